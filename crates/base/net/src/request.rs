@@ -1,0 +1,70 @@
+//! What a call is: its name, its reply, its lane and who may make it.
+
+use keyfall_types::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// What a certificate lets its holder do. A storage node holds two: `Storage` and `Custodian`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    Storage,
+    Custodian,
+    Key,
+}
+
+/// A caller, as its certificate names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    pub node: NodeId,
+    pub role: Role,
+}
+
+/// Each lane has its own connection, so Raft and leases never queue behind chunk data (rule 12).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Consensus,
+    Foreground,
+    Background,
+}
+
+/// A message that expects a reply. Declare it with [`requests!`](crate::requests).
+pub trait Request: Serialize + DeserializeOwned + Send + 'static {
+    /// Unique in the cluster, and part of the wire format.
+    const METHOD: &'static str;
+    const LANE: Lane;
+    /// Any other role gets [`RpcError::Forbidden`], and the handler is not run.
+    const CALLERS: &'static [Role];
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Why a call got no reply. Only after `Timeout` and `Broken` may the handler have run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum RpcError {
+    #[error("cannot connect: {0}")]
+    Unreachable(String),
+    #[error("no answer in time")]
+    Timeout,
+    #[error("the connection broke")]
+    Broken,
+    #[error("too many calls are waiting")]
+    Overloaded,
+    #[error("this certificate's role may not make that call")]
+    Forbidden,
+    #[error("the node does not serve that call yet")]
+    NotServed,
+    #[error("malformed message: {0}")]
+    Malformed(String),
+}
+
+/// Implements [`Request`]: `Type => Reply, "method", Lane, [Role, ...];`
+#[macro_export]
+macro_rules! requests {
+    ($($request:ty => $reply:ty, $method:literal, $lane:ident, [$($role:ident),+];)*) => {$(
+        impl $crate::Request for $request {
+            const METHOD: &'static str = $method;
+            const LANE: $crate::Lane = $crate::Lane::$lane;
+            const CALLERS: &'static [$crate::Role] = &[$($crate::Role::$role),+];
+            type Reply = $reply;
+        }
+    )*};
+}
