@@ -1,0 +1,171 @@
+//! Calls on buckets: creation, listing and bulk deletion.
+
+use http::Method;
+use roxmltree::Node;
+
+use crate::{Client, Error, Request, xml};
+
+/// One line of a listing.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Entry {
+    pub key: String,
+    pub version_id: Option<String>,
+    /// With its quotes. Empty for a delete marker.
+    pub etag: String,
+    pub size: u64,
+    /// Milliseconds since 1970.
+    pub modified_ms: i64,
+    pub is_latest: bool,
+    pub delete_marker: bool,
+}
+
+#[derive(Debug)]
+pub struct Page {
+    pub entries: Vec<Entry>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<Marker>,
+}
+
+/// A place in a listing.
+#[derive(Debug, Clone)]
+pub struct Marker {
+    position: String,
+    version_id: Option<String>,
+}
+
+impl Client {
+    /// Succeeds too if the tenant already has the bucket.
+    pub async fn create_bucket(&self, bucket: &str) -> Result<(), Error> {
+        self.create(Request::new(Method::PUT, bucket, "")).await
+    }
+
+    /// Creates a versioned bucket with Object Lock, which holds need.
+    pub async fn create_locked_bucket(&self, bucket: &str) -> Result<(), Error> {
+        self.create(
+            Request::new(Method::PUT, bucket, "")
+                .header("x-amz-bucket-object-lock-enabled", "true"),
+        )
+        .await
+    }
+
+    async fn create(&self, request: Request) -> Result<(), Error> {
+        match self.send(request).await {
+            Err(error) if error.code() != "BucketAlreadyOwnedByYou" => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn delete_bucket(&self, bucket: &str) -> Result<(), Error> {
+        self.send(Request::new(Method::DELETE, bucket, "")).await.map(drop)
+    }
+
+    pub async fn enable_versioning(&self, bucket: &str) -> Result<(), Error> {
+        let body = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+        self.send(Request::new(Method::PUT, bucket, "").query("versioning", "").digested_body(body))
+            .await
+            .map(drop)
+    }
+
+    /// One page of ListObjectsV2.
+    pub async fn list_page(
+        &self,
+        bucket: &str,
+        prefix: &str,
+        from: Option<&Marker>,
+    ) -> Result<Page, Error> {
+        let request = Request::new(Method::GET, bucket, "")
+            .query("list-type", "2")
+            .query("prefix", prefix)
+            .optional_query("continuation-token", from.map(|marker| marker.position.as_str()));
+        xml::parse(&self.send(request).await?, |root| page(root, "NextContinuationToken"))
+    }
+
+    /// One page of ListObjectVersions: keys in order, and each key's newest version first.
+    pub async fn versions_page(
+        &self,
+        bucket: &str,
+        prefix: &str,
+        from: Option<&Marker>,
+    ) -> Result<Page, Error> {
+        let request = Request::new(Method::GET, bucket, "")
+            .query("versions", "")
+            .query("prefix", prefix)
+            .optional_query("key-marker", from.map(|marker| marker.position.as_str()))
+            .optional_query(
+                "version-id-marker",
+                from.and_then(|marker| marker.version_id.as_deref()),
+            );
+        xml::parse(&self.send(request).await?, |root| page(root, "NextKeyMarker"))
+    }
+
+    /// Every object under `prefix`.
+    pub async fn list(&self, bucket: &str, prefix: &str) -> Result<Vec<Entry>, Error> {
+        let Page { mut entries, mut next } = self.list_page(bucket, prefix, None).await?;
+        while let Some(marker) = next {
+            let page = self.list_page(bucket, prefix, Some(&marker)).await?;
+            entries.extend(page.entries);
+            next = page.next;
+        }
+        Ok(entries)
+    }
+
+    /// Every version and delete marker under `prefix`.
+    pub async fn versions(&self, bucket: &str, prefix: &str) -> Result<Vec<Entry>, Error> {
+        let Page { mut entries, mut next } = self.versions_page(bucket, prefix, None).await?;
+        while let Some(marker) = next {
+            let page = self.versions_page(bucket, prefix, Some(&marker)).await?;
+            entries.extend(page.entries);
+            next = page.next;
+        }
+        Ok(entries)
+    }
+
+    /// Deletes up to 1,000 (key, version id) pairs. Returns the key and error code of each refusal.
+    pub async fn delete_many(
+        &self,
+        bucket: &str,
+        objects: &[(&str, Option<&str>)],
+    ) -> Result<Vec<(String, String)>, Error> {
+        let mut body = String::from("<Delete><Quiet>true</Quiet>");
+        for (key, version_id) in objects {
+            let version = version_id.map(|id| xml::element("VersionId", id)).unwrap_or_default();
+            body.extend(["<Object>", &xml::element("Key", key), &version, "</Object>"]);
+        }
+        let request = Request::new(Method::POST, bucket, "")
+            .query("delete", "")
+            .digested_body(body + "</Delete>");
+        xml::parse(&self.send(request).await?, |root| {
+            let refusals = root.children().filter(|node| node.has_tag_name("Error"));
+            refusals
+                .map(|node| Ok((xml::required(node, "Key")?, xml::required(node, "Code")?)))
+                .collect()
+        })
+    }
+}
+
+fn page(root: Node, position_field: &str) -> Result<Page, Error> {
+    let is_entry =
+        |node: &Node| matches!(node.tag_name().name(), "Contents" | "Version" | "DeleteMarker");
+    let entries = root.children().filter(is_entry).map(entry).collect::<Result<_, _>>()?;
+    if !xml::is_true(root, "IsTruncated") {
+        return Ok(Page { entries, next: None });
+    }
+    let (position, version_id) =
+        (xml::required(root, position_field)?, xml::optional(root, "NextVersionIdMarker"));
+    Ok(Page { entries, next: Some(Marker { position, version_id }) })
+}
+
+fn entry(node: Node) -> Result<Entry, Error> {
+    let date = xml::required(node, "LastModified")?;
+    let modified: jiff::Timestamp =
+        date.parse().map_err(|_| Error::BadAnswer(format!("{date:?} is not a date")))?;
+    Ok(Entry {
+        key: xml::required(node, "Key")?,
+        version_id: xml::optional(node, "VersionId"),
+        etag: xml::optional(node, "ETag").unwrap_or_default(),
+        size: xml::optional(node, "Size").and_then(|size| size.parse().ok()).unwrap_or(0),
+        modified_ms: modified.as_millisecond(),
+        is_latest: node.has_tag_name("Contents") || xml::is_true(node, "IsLatest"),
+        delete_marker: node.has_tag_name("DeleteMarker"),
+    })
+}
