@@ -1,0 +1,144 @@
+//! Small files that are replaced whole: `magic (4) | version (2) | postcard body | CRC32C (4)`.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FormatError {
+    #[error("the data is damaged")]
+    Damaged,
+    #[error("the data has format version {found}, but this release reads {known}; upgrade Keyfall")]
+    Version { found: u16, known: u16 },
+}
+
+impl From<FormatError> for io::Error {
+    fn from(error: FormatError) -> Self {
+        let kind = match error {
+            FormatError::Damaged => io::ErrorKind::InvalidData,
+            FormatError::Version { .. } => io::ErrorKind::Unsupported,
+        };
+        Self::new(kind, error)
+    }
+}
+
+/// A value with a versioned, checksummed encoding.
+pub trait Format: Serialize + DeserializeOwned {
+    const MAGIC: [u8; 4];
+    const VERSION: u16;
+
+    fn encode(&self) -> Vec<u8> {
+        let head = [&Self::MAGIC[..], &Self::VERSION.to_le_bytes()].concat();
+        let mut bytes = postcard::to_extend(self, head).expect("stored types always serialise");
+        bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        let (checked, crc) = bytes.split_last_chunk().ok_or(FormatError::Damaged)?;
+        let (version, body) = checked
+            .strip_prefix(&Self::MAGIC)
+            .filter(|_| crc_fast::crc32_iscsi(checked) == u32::from_le_bytes(*crc))
+            .and_then(|rest| rest.split_first_chunk())
+            .ok_or(FormatError::Damaged)?;
+        let found = u16::from_le_bytes(*version);
+        if found != Self::VERSION {
+            return Err(FormatError::Version { found, known: Self::VERSION });
+        }
+        postcard::from_bytes(body).map_err(|_| FormatError::Damaged)
+    }
+
+    /// `None` if there is no such file; `InvalidData` if it is damaged.
+    fn load(path: &Path) -> io::Result<Option<Self>> {
+        match fs::read(path) {
+            Ok(bytes) => Ok(Some(Self::decode(&bytes)?)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn save(&self, path: &Path) -> io::Result<()> {
+        replace(path, &self.encode())
+    }
+}
+
+/// After a crash the file holds the old bytes or the new. Only its owner may read it.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_added_extension("draft");
+    let mut file =
+        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_data()?;
+    fs::rename(&draft, path)?;
+    sync_parent(path)
+}
+
+/// Unlinks a file for good. One that is already gone is no error.
+pub fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => sync_parent(path),
+    }
+}
+
+/// Creates a directory and its parents, so that they outlast a power cut.
+pub fn create_dir(path: &Path) -> io::Result<()> {
+    if let Some(parent) = path.parent().filter(|dir| !dir.as_os_str().is_empty() && !dir.exists()) {
+        create_dir(parent)?;
+    }
+    fs::create_dir_all(path)?;
+    sync_parent(path)
+}
+
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    sync_dir(path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new(".")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    struct Note<const VERSION: u16>(String);
+
+    impl<const VERSION: u16> Format for Note<VERSION> {
+        const MAGIC: [u8; 4] = *b"NOTE";
+        const VERSION: u16 = VERSION;
+    }
+
+    #[test]
+    fn a_saved_value_loads_until_it_is_removed() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("a/b/note");
+        create_dir(path.parent().unwrap()).unwrap();
+        Note::<1>("kept".into()).save(&path).unwrap();
+        assert_eq!(Note::<1>::load(&path).unwrap(), Some(Note("kept".into())));
+        remove(&path).unwrap();
+        assert_eq!(Note::<1>::load(&path).unwrap(), None);
+    }
+
+    #[test]
+    fn every_flipped_bit_and_every_cut_is_damage() {
+        let bytes = Note::<1>("kept".into()).encode();
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(matches!(Note::<1>::decode(&flipped), Err(FormatError::Damaged)));
+            assert!(matches!(Note::<1>::decode(&bytes[..bit / 8]), Err(FormatError::Damaged)));
+        }
+    }
+
+    #[test]
+    fn a_later_format_is_not_taken_for_damage() {
+        let later = Note::<2>("new".into()).encode();
+        assert!(matches!(Note::<1>::decode(&later), Err(FormatError::Version { found: 2, .. })));
+    }
+}

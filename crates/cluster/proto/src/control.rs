@@ -1,0 +1,128 @@
+//! What nodes tell control, and ask of it. `Member::call_control` finds the leader.
+
+use keyfall_net::requests;
+use keyfall_types::{
+    ChunkId, GroupEpoch, GroupId, Incarnation, NodeId, RangeId, SurveyId, TenantId, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{ObjectName, Position, RangeDescriptor, Span};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum ControlError {
+    #[error("this key node does not lead control")]
+    NotLeader(Option<NodeId>),
+    #[error("control cannot be reached: {0}")]
+    Unavailable(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Invalid(String),
+    /// Refused because it is not safe yet.
+    #[error("not safe yet")]
+    Blocked(Vec<crate::operator::Blocker>),
+}
+
+pub type ControlResult<T> = Result<T, ControlError>;
+
+/// The caller holds all that the group's witnesses listed at `epoch`. Ends its move or its refill.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupFilled {
+    pub group: GroupId,
+    pub epoch: GroupEpoch,
+    pub incarnation: Incarnation,
+}
+
+/// An evicted node has offered its chunks and erased its disk. It becomes an empty member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskErased {
+    pub incarnation: Incarnation,
+}
+
+/// From range leaders, after a split or a change of members.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportRanges {
+    pub ranges: Vec<RangeDescriptor>,
+}
+
+/// The known ranges from the one that holds `from` onward. Any key node answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindRanges {
+    pub from: Position,
+    pub limit: u32,
+}
+
+/// Which nodes should hold the voters of this range? Control sees how many each node has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlaceRange {
+    pub range: RangeDescriptor,
+}
+
+/// What one range found in its part of a survey. A later report for the same span replaces it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurveyFinding {
+    pub survey: SurveyId,
+    pub range: RangeId,
+    /// What was scanned. The survey is done once spans without `lacking` chunks cover its own.
+    pub span: Span,
+    pub counts: SurveyCounts,
+    /// Some of the chunks with too few good copies.
+    pub lacking: Vec<LackingChunk>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurveyCounts {
+    pub chunks: u64,
+    pub bytes: u64,
+    pub versions: u64,
+    pub held_versions: u64,
+    pub held_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LackingChunk {
+    pub chunk: ChunkId,
+    pub object: ObjectName,
+    pub good_copies: u8,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportSurveys {
+    pub findings: Vec<SurveyFinding>,
+}
+
+/// How a node's sweep of one tenant stands. For display; never part of a proof.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SweepProgress {
+    pub bytes_left: u64,
+    pub copies_left: u64,
+    /// Since the job began, or since this node last started.
+    pub bytes_done: u64,
+    pub copies_done: u64,
+    pub key_calls: u64,
+    /// Some of the chunks that have no good copy anywhere (rule 3).
+    pub stuck: Vec<LackingChunk>,
+    /// Why the sweep cannot go on, such as a disk error.
+    pub trouble: Option<String>,
+}
+
+/// Sent with each renewal. For display and placement; never part of a proof.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLoad {
+    pub time: Timestamp,
+    pub stored_bytes: u64,
+    pub free_bytes: u64,
+    pub foreground_p99_us: u32,
+    pub sweep_bytes_per_s: u64,
+    /// Only sweeps that are unfinished on this node, and a bounded number of those.
+    pub sweeps: Vec<(TenantId, SweepProgress)>,
+}
+
+requests! {
+    GroupFilled => ControlResult<()>, "control.group-filled", Foreground, [Storage];
+    DiskErased => ControlResult<()>, "control.disk-erased", Foreground, [Storage];
+    ReportRanges => ControlResult<()>, "control.report-ranges", Foreground, [Storage];
+    FindRanges => ControlResult<Vec<RangeDescriptor>>, "control.find-ranges", Foreground, [Storage, Key];
+    PlaceRange => ControlResult<Vec<NodeId>>, "control.place-range", Foreground, [Storage];
+    ReportSurveys => ControlResult<()>, "control.report-surveys", Foreground, [Storage];
+}

@@ -1,0 +1,10 @@
+//! What nodes say to each other. Data only: every decision is made by the crate that serves a call.
+
+pub mod catalog;
+pub mod chunk;
+pub mod control;
+pub mod keys;
+pub mod operator;
+pub mod settings;
+pub mod store;
+pub mod view;

@@ -1,0 +1,79 @@
+//! Calls that a storage node serves about the copies on its disk.
+
+use bytes::Bytes;
+use keyfall_net::requests;
+use keyfall_types::{ChunkId, GroupEpoch, GroupId, Revision, TenantId};
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::{ChunkRef, Record};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum StoreError {
+    /// The sender catches up to the revision, then seals again under the active key.
+    #[error("the key version is revoked (as of revision {0})")]
+    Fenced(Revision),
+    /// The group is closed, has another epoch, or is not kept on this node.
+    #[error("the placement group has changed (as of revision {0})")]
+    GroupChanged(Revision),
+    #[error("the node has no lease")]
+    NoLease,
+    /// Says nothing about other members.
+    #[error("no copy on this node")]
+    NotHere,
+    #[error("the copy on this node is damaged")]
+    Damaged,
+    #[error("the disk is full")]
+    DiskFull,
+    #[error("the node is too busy")]
+    Busy,
+    #[error("the key service did not release the data key: {0}")]
+    Key(String),
+    #[error("disk error: {0}")]
+    Io(String),
+}
+
+/// A client's write. Answered once the record is synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutCopy {
+    pub record: Record,
+    pub epoch: GroupEpoch,
+    /// The sender's view. A store that is behind it catches up first.
+    pub revision: Revision,
+}
+
+/// Opens this node's copy, through the custodian if its key is revoked. The reply is plaintext.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadChunk {
+    pub tenant: TenantId,
+    pub chunk: ChunkRef,
+}
+
+/// For a survey: which of these chunks have a sound copy here with the right digest?
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmCopies {
+    pub chunks: Vec<ChunkRef>,
+    pub accepts_revoked: bool,
+    /// The asker's view, in which it chose this node as a witness. A node that is behind catches
+    /// up first, and confirms nothing in a group of which it is no witness.
+    pub revision: Revision,
+}
+
+/// From the owning range: nothing refers to these chunks or ever can (rule 7).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DropCopies {
+    pub chunks: Vec<(GroupId, ChunkId)>,
+}
+
+/// From a survey that found too few copies: fetch these from peers now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MendCopies {
+    pub chunks: Vec<ChunkRef>,
+}
+
+requests! {
+    PutCopy => Result<(), StoreError>, "store.put", Foreground, [Storage];
+    ReadChunk => Result<Bytes, StoreError>, "store.read", Foreground, [Storage];
+    ConfirmCopies => Result<Vec<bool>, StoreError>, "store.confirm", Background, [Storage];
+    DropCopies => Result<(), StoreError>, "store.drop", Background, [Storage];
+    MendCopies => Result<(), StoreError>, "repair.mend", Background, [Storage];
+}

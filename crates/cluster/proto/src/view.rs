@@ -1,0 +1,198 @@
+//! The cluster as control last described it. Every node keeps a copy, which deltas keep current.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use keyfall_types::{
+    Fingerprint, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId, Revision, Start,
+    SurveyId, TenantId, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{RangeDescriptor, Span};
+use crate::settings::Settings;
+
+/// Copies of each chunk.
+pub const COPIES: usize = 3;
+/// Copies that make a write durable.
+pub const MAJORITY: usize = COPIES / 2 + 1;
+
+/// Cheap to clone, and `OrdMap::diff` finds what changed without walking what did not.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterView {
+    pub revision: Revision,
+    pub settings: Settings,
+    /// The ranges that the founding storage nodes create at their first start.
+    pub first_ranges: Arc<Vec<RangeDescriptor>>,
+    pub nodes: OrdMap<NodeId, Node>,
+    pub groups: OrdMap<GroupId, Group>,
+    pub tenants: OrdMap<TenantId, Arc<Tenant>>,
+    /// By access key id. Secrets are not here: the key service derives them.
+    pub access_keys: OrdMap<String, AccessKey>,
+    pub surveys: OrdMap<SurveyId, Arc<Survey>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeKind {
+    Storage,
+    KeyVoter,
+    /// Serves keys, but has no vote in control.
+    KeyLearner,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Membership {
+    Member,
+    /// Its groups and ranges are moving away: it is being drained or evicted.
+    Leaving,
+    /// Counts for nothing. If it returns, it offers its chunks, erases its disk and joins empty.
+    Evicted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub kind: NodeKind,
+    /// `host:port` for calls between nodes.
+    pub address: String,
+    /// The failure domain.
+    pub zone: String,
+    pub incarnation: Incarnation,
+    pub start: Start,
+    pub membership: Membership,
+    /// False once its lease has run out. A hint for routing, never a ground for safety.
+    pub up: bool,
+}
+
+/// The nodes that hold the copies of some chunks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    pub epoch: GroupEpoch,
+    pub members: [GroupMember; COPIES],
+    /// While set, the group takes no writes (rule 10).
+    pub moving: Option<Move>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupMember {
+    pub node: NodeId,
+    /// False from a new incarnation until it is refilled: no witness, and no part of a majority.
+    pub filled: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub from: NodeId,
+    pub to: NodeId,
+}
+
+impl Group {
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.iter().map(|member| member.node)
+    }
+
+    /// The members that count toward a majority.
+    pub fn witnesses(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.iter().filter(|member| member.filled).map(|member| member.node)
+    }
+
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.nodes().any(|member| member == node)
+    }
+
+    /// Whether `node` should keep this group's copies: a member, or the target of a move.
+    pub fn is_kept_on(&self, node: NodeId) -> bool {
+        self.has_member(node) || self.moving.is_some_and(|step| step.to == node)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum KeyState {
+    Active,
+    Retired,
+    Revoked,
+    Destroyed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenant {
+    pub name: String,
+    /// Always the highest version.
+    pub active: KeyVersion,
+    /// Every version that is not destroyed, the active one included.
+    pub live_keys: BTreeMap<KeyVersion, LiveKey>,
+    /// Present while any version is revoked.
+    pub job: Option<Job>,
+    pub steering: Steering,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveKey {
+    pub fingerprint: Fingerprint,
+    pub revoked: bool,
+}
+
+impl Tenant {
+    /// `None` for a version that is newer than this view.
+    pub fn key_state(&self, version: KeyVersion) -> Option<KeyState> {
+        (version <= self.active).then(|| match self.live_keys.get(&version) {
+            None => KeyState::Destroyed,
+            Some(key) if key.revoked => KeyState::Revoked,
+            Some(_) if version == self.active => KeyState::Active,
+            Some(_) => KeyState::Retired,
+        })
+    }
+
+    /// Whether stores refuse records under `version` (rule 1).
+    pub fn is_fenced(&self, version: KeyVersion) -> bool {
+        self.key_state(version) >= Some(KeyState::Revoked)
+    }
+
+    pub fn revoked_versions(&self) -> impl Iterator<Item = KeyVersion> + '_ {
+        self.live_keys.iter().filter(|(_, key)| key.revoked).map(|(version, _)| *version)
+    }
+}
+
+/// The sweep of a tenant's revoked versions. A further revocation joins the open job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    pub deadline: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Steering {
+    pub paused: bool,
+    /// For each node.
+    pub limit_bytes_per_s: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessKey {
+    pub tenant: TenantId,
+    pub rights: Rights,
+}
+
+/// Every key may read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rights {
+    pub write: bool,
+    /// May lift legal holds and bypass GOVERNANCE retention.
+    pub release_locks: bool,
+}
+
+/// Asks the ranges over `span` to confirm that every chunk they refer to has enough good copies:
+/// the right digest, an unrevoked key, on witnesses. Serves destruction (rule 4) and eviction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    pub span: Span,
+    /// Only chunks in these groups, or all.
+    pub groups: Option<BTreeSet<GroupId>>,
+    pub copies_needed: u8,
+    /// Whether a copy under a revoked key counts. It does for an eviction during a job.
+    pub accepts_revoked: bool,
+}
