@@ -68,3 +68,27 @@ macro_rules! requests {
         }
     )*};
 }
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Consensus, Self::Foreground, Self::Background];
+
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Consensus => "consensus",
+            Self::Foreground => "foreground",
+            Self::Background => "background",
+        }
+    }
+}
+
+impl Role {
+    pub const ALL: [Self; 3] = [Self::Storage, Self::Custodian, Self::Key];
+
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Storage => "storage",
+            Self::Custodian => "custodian",
+            Self::Key => "key",
+        }
+    }
+}

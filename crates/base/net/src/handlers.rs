@@ -1,0 +1,90 @@
+//! The calls that a node serves, and the one place where a caller's role is checked.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::RwLock;
+
+use crate::frame::{self, Frame};
+use crate::{Peer, Request, Role, RpcError};
+
+type Typed<R> = Box<dyn Fn(Peer, R) -> BoxFuture<'static, <R as Request>::Reply> + Send + Sync>;
+type Encoded = fn(&Handler, Peer, &[u8]) -> Result<BoxFuture<'static, Frame>, RpcError>;
+type Observer = Arc<dyn Fn(Peer, &'static str) + Send + Sync>;
+
+struct Handler {
+    method: &'static str,
+    callers: &'static [Role],
+    /// A `Typed<R>`.
+    typed: Box<dyn Any + Send + Sync>,
+    encoded: Encoded,
+}
+
+impl Handler {
+    fn run<R: Request>(
+        &self,
+        peer: Peer,
+        request: R,
+    ) -> Result<BoxFuture<'static, R::Reply>, RpcError> {
+        let clash = || RpcError::Malformed(format!("two types share the method {}", R::METHOD));
+        Ok(self.typed.downcast_ref::<Typed<R>>().ok_or_else(clash)?(peer, request))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Handlers {
+    by_method: RwLock<BTreeMap<&'static str, Arc<Handler>>>,
+    observers: RwLock<Vec<Observer>>,
+}
+
+impl Handlers {
+    pub fn insert<R: Request>(&self, typed: Typed<R>) {
+        let encoded: Encoded = |handler, peer, body| {
+            let reply = handler.run::<R>(peer, frame::decode(body)?)?;
+            Ok(reply.map(|reply| Frame::reply(&reply)).boxed())
+        };
+        let handler =
+            Handler { method: R::METHOD, callers: R::CALLERS, typed: Box::new(typed), encoded };
+        self.by_method.write().insert(R::METHOD, Arc::new(handler));
+    }
+
+    pub fn observe_refusals(&self, observer: Observer) {
+        self.observers.write().push(observer);
+    }
+
+    /// Handlers usually hold a `Net`, so they must be dropped by hand.
+    pub fn clear(&self) {
+        let handlers = std::mem::take(&mut *self.by_method.write());
+        let observers = std::mem::take(&mut *self.observers.write());
+        drop((handlers, observers));
+    }
+
+    pub fn serve_typed<R: Request>(
+        &self,
+        peer: Peer,
+        request: R,
+    ) -> Result<BoxFuture<'static, R::Reply>, RpcError> {
+        self.admit(peer, R::METHOD)?.run(peer, request)
+    }
+
+    pub fn serve_encoded(&self, peer: Peer, payload: &[u8]) -> BoxFuture<'static, Frame> {
+        let started = frame::split_request(payload).and_then(|(method, body)| {
+            let handler = self.admit(peer, method)?;
+            (handler.encoded)(&handler, peer, body)
+        });
+        started.unwrap_or_else(|error| std::future::ready(Frame::refusal(error)).boxed())
+    }
+
+    fn admit(&self, peer: Peer, method: &str) -> Result<Arc<Handler>, RpcError> {
+        let handler = self.by_method.read().get(method).cloned().ok_or(RpcError::NotServed)?;
+        if handler.callers.contains(&peer.role) {
+            return Ok(handler);
+        }
+        let observers = self.observers.read().clone();
+        observers.iter().for_each(|observer| observer(peer, handler.method));
+        Err(RpcError::Forbidden)
+    }
+}

@@ -1,0 +1,276 @@
+//! A node's handle on the network, the same over TLS and in memory.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use keyfall_types::NodeId;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::frame::{self, Frame};
+use crate::handlers::Handlers;
+use crate::health::Health;
+use crate::pki::{Identity, PkiError};
+use crate::{Lane, Peer, Request, Role, RpcError, memory, tls};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A call that has waited this long has its peer probed, even if nobody asks about that peer.
+const SLOW_CALL: Duration = Duration::from_secs(1);
+
+/// Answered by every node, to tell a slow call from a silent peer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping;
+
+crate::requests! { Ping => (), "net.ping", Foreground, [Storage, Custodian, Key]; }
+
+/// What the identities of one node have in common.
+pub(crate) struct Host {
+    pub id: NodeId,
+    pub handlers: Handlers,
+    pub health: Health,
+    pub addresses: RwLock<HashMap<NodeId, Arc<str>>>,
+    pub stopped: CancellationToken,
+    bytes_sent: [AtomicU64; Lane::ALL.len()],
+}
+
+impl Host {
+    pub fn new(id: NodeId) -> Arc<Self> {
+        let handlers = Handlers::default();
+        handlers.insert::<Ping>(Box::new(|_, Ping| async {}.boxed()));
+        Arc::new(Self {
+            id,
+            handlers,
+            health: Health::default(),
+            addresses: RwLock::default(),
+            stopped: CancellationToken::new(),
+            bytes_sent: Default::default(),
+        })
+    }
+
+    /// Runs `task` to its end, unless the node stops first.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<Option<T>> {
+        let stopped = self.stopped.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = stopped.cancelled() => None,
+                output = task => Some(output),
+            }
+        })
+    }
+
+    pub fn count_sent(&self, lane: Lane, frame: &Frame) {
+        self.bytes_sent[lane as usize].fetch_add(frame.bytes().len() as u64, Ordering::Relaxed);
+    }
+
+    pub fn stop(&self) {
+        self.stopped.cancel();
+        self.handlers.clear();
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum Transport {
+    Tls(Arc<tls::Client>),
+    Memory(memory::Network),
+}
+
+/// Makes and serves calls under one identity. Clones are cheap and share everything.
+#[derive(Clone)]
+pub struct Net {
+    pub(crate) host: Arc<Host>,
+    pub(crate) role: Role,
+    pub(crate) transport: Transport,
+}
+
+impl Net {
+    /// Starts serving on `listener`, as the node that `identity` names.
+    pub fn listen(listener: TcpListener, identity: Identity) -> Self {
+        let Peer { node, role } = identity.peer();
+        let host = Host::new(node);
+        let client = tls::Client::new(host.clone(), identity);
+        host.spawn(tls::serve(host.clone(), listener, client.watch_identity()));
+        Self { host, role, transport: Transport::Tls(client) }
+    }
+
+    /// A second identity to call with. It shares addresses, handlers and health with this one.
+    #[must_use]
+    pub fn with_identity(&self, identity: Identity) -> Self {
+        let role = identity.peer().role;
+        let transport = match &self.transport {
+            Transport::Tls(_) => Transport::Tls(tls::Client::new(self.host.clone(), identity)),
+            Transport::Memory(network) => Transport::Memory(network.clone()),
+        };
+        Self { host: self.host.clone(), role, transport }
+    }
+
+    /// Switches to a renewed certificate or trust bundle. Calls under way finish, but callers that
+    /// the new bundle does not trust are disconnected.
+    pub fn reload(&self, identity: Identity) -> Result<(), PkiError> {
+        let expected = Peer { node: self.me(), role: self.role };
+        if identity.peer() != expected {
+            return Err(PkiError::WrongHolder { expected, found: identity.peer() });
+        }
+        if let Transport::Tls(client) = &self.transport {
+            client.reload(identity);
+        }
+        Ok(())
+    }
+
+    /// Closes every connection, aborts running handlers and drops them all.
+    pub fn shutdown(&self) {
+        self.host.stop();
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.host.id
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    /// Records where `node` listens, as `host:port`.
+    pub fn set_address(&self, node: NodeId, address: impl AsRef<str>) {
+        self.host.addresses.write().insert(node, address.as_ref().into());
+    }
+
+    /// Serves `R` from now on, in place of any earlier handler. Each call runs in its own task, to
+    /// its end even if the caller goes away. `handler` itself must return its future at once.
+    pub fn handle<R, F, Fut>(&self, handler: F)
+    where
+        R: Request,
+        F: Fn(Peer, R) -> Fut + Send + Sync + 'static,
+        Fut: Future<Output = R::Reply> + Send + 'static,
+    {
+        self.host.handlers.insert(Box::new(move |peer, request: R| handler(peer, request).boxed()));
+    }
+
+    /// Tells `observer` the caller and method of each call that is refused for its role.
+    pub fn on_forbidden(&self, observer: impl Fn(Peer, &'static str) + Send + Sync + 'static) {
+        self.host.handlers.observe_refusals(Arc::new(observer));
+    }
+
+    /// Calls `to`, once. If the future is dropped, the handler may or may not run.
+    pub async fn call<R: Request>(
+        &self,
+        to: NodeId,
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Reply, RpcError> {
+        if self.host.stopped.is_cancelled() {
+            // A caller that retries at once must not starve the runtime.
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            return Err(RpcError::Unreachable("this node has stopped".into()));
+        }
+        // Other lanes carry long polls and bulk work, which say nothing about latency.
+        let timed = R::LANE == Lane::Foreground && R::METHOD != Ping::METHOD;
+        let mut stopwatch = timed.then(|| Stopwatch::start(&self.host.health, to));
+        let reply = if to == self.me() {
+            self.call_self(request, timeout).await
+        } else {
+            let frame = Frame::request(&request)?;
+            drop(request);
+            let payload = self.exchange(to, R::LANE, frame, timeout).await?;
+            frame::decode::<Result<R::Reply, RpcError>>(&payload)?
+        };
+        if let Some(stopwatch) = &mut stopwatch {
+            stopwatch.answered = reply.is_ok();
+        }
+        reply
+    }
+
+    async fn call_self<R: Request>(
+        &self,
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Reply, RpcError> {
+        let caller = Peer { node: self.me(), role: self.role };
+        let running = self.host.spawn(self.host.handlers.serve_typed(caller, request)?);
+        let ended = tokio::time::timeout(timeout, running).await.map_err(|_| RpcError::Timeout)?;
+        ended.ok().flatten().ok_or(RpcError::Broken)
+    }
+
+    async fn exchange(
+        &self,
+        to: NodeId,
+        lane: Lane,
+        frame: Frame,
+        timeout: Duration,
+    ) -> Result<Vec<u8>, RpcError> {
+        self.host.count_sent(lane, &frame);
+        self.host.health.asked(to);
+        let mut reply = std::pin::pin!(async {
+            match &self.transport {
+                Transport::Tls(client) => client.exchange(to, lane, frame).await,
+                Transport::Memory(network) => network.exchange(self, to, lane, frame).await,
+            }
+        });
+        let mut result = tokio::time::timeout(timeout.min(SLOW_CALL), &mut reply).await;
+        if result.is_err() && timeout > SLOW_CALL {
+            self.is_suspect(to);
+            result = tokio::time::timeout(timeout - SLOW_CALL, reply).await;
+        }
+        let result = result.unwrap_or(Err(RpcError::Timeout));
+        match result {
+            Ok(_) => self.host.health.answered(to),
+            Err(_) => self.host.health.failed(to),
+        }
+        result
+    }
+
+    /// Whether `node` lately refused, broke off or timed out a call, or has gone silent. Asking
+    /// sends a suspect node a probe now and then, so it recovers without real calls paying for it.
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        let verdict = self.host.health.judge(node);
+        if verdict.probe {
+            let net = self.clone();
+            self.host.spawn(async move {
+                // The outcome lands in `health`, like that of any call.
+                let _ = net.call(node, Ping, PROBE_TIMEOUT).await;
+                net.host.health.probed(node);
+            });
+        }
+        verdict.suspect
+    }
+
+    /// The smoothed time that foreground calls to `node` take. Zero if there were none.
+    pub fn latency(&self, node: NodeId) -> Duration {
+        self.host.health.latency(node)
+    }
+
+    /// Bytes of requests and replies that this node has sent to others on `lane`.
+    pub fn bytes_sent(&self, lane: Lane) -> u64 {
+        self.host.bytes_sent[lane as usize].load(Ordering::Relaxed)
+    }
+}
+
+/// Records a call's duration when dropped, so that the loser of a hedge counts too.
+struct Stopwatch<'a> {
+    health: &'a Health,
+    node: NodeId,
+    started: Instant,
+    answered: bool,
+}
+
+impl<'a> Stopwatch<'a> {
+    fn start(health: &'a Health, node: NodeId) -> Self {
+        Self { health, node, started: Instant::now(), answered: false }
+    }
+}
+
+impl Drop for Stopwatch<'_> {
+    fn drop(&mut self) {
+        self.health.sample(self.node, self.started.elapsed(), self.answered);
+    }
+}

@@ -1,0 +1,109 @@
+//! The cluster's certificate authority.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use keyfall_types::NodeId;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use zeroize::Zeroizing;
+
+use super::{DOMAIN, Identity, PkiError, Trust, files, holder_name, invalid};
+use crate::{Peer, Role};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const AUTHORITY_DAYS: u32 = 20 * 365;
+const IDENTITY_DAYS: u32 = 5 * 365;
+/// Certificates start in the past, so that a node whose clock is behind still accepts them.
+const BACKDATE_DAYS: u32 = 365;
+
+/// Issues identities. Its file holds its certificate and its private key.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    trust: Trust,
+    pem: Zeroizing<String>,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self, PkiError> {
+        // Names differ, so that an old and a new CA can share a trust bundle in any TLS library.
+        let name = format!("Keyfall CA {:016x}", rand::random::<u64>());
+        let mut params = params(&name, Vec::new(), AUTHORITY_DAYS)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let key = KeyPair::generate().map_err(invalid)?;
+        let certificate = params.self_signed(&key).map_err(invalid)?;
+        Self::from_pem(&Zeroizing::new(certificate.pem() + &key.serialize_pem()))
+    }
+
+    pub fn from_pem(pem: &str) -> Result<Self, PkiError> {
+        let certificate = files::certificate(pem)?;
+        let key = KeyPair::try_from(&files::private_key(pem)?).map_err(invalid)?;
+        Ok(Self {
+            issuer: Issuer::from_ca_cert_der(&certificate, key).map_err(invalid)?,
+            trust: Trust::new(vec![certificate])?,
+            pem: Zeroizing::new(pem.to_owned()),
+        })
+    }
+
+    /// The certificate and the private key.
+    pub fn secret_pem(&self) -> &str {
+        &self.pem
+    }
+
+    pub fn load(path: &Path) -> Result<Self, PkiError> {
+        files::load(path, Self::from_pem)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), PkiError> {
+        files::save(path, &self.pem)
+    }
+
+    /// A bundle that trusts this authority alone.
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    pub fn issue(&self, node: NodeId, role: Role) -> Result<Identity, PkiError> {
+        self.issue_for_hosts(node, role, &[])
+    }
+
+    /// Issues an identity that can also serve HTTPS under `hosts`: DNS names or IP addresses.
+    pub fn issue_for_hosts(
+        &self,
+        node: NodeId,
+        role: Role,
+        hosts: &[String],
+    ) -> Result<Identity, PkiError> {
+        let reserved = |host: &&String| host.to_lowercase().trim_end_matches('.').ends_with(DOMAIN);
+        if let Some(host) = hosts.iter().find(reserved) {
+            return Err(invalid(format!("the host name {host:?} is reserved")));
+        }
+        let mut names = vec![holder_name(Peer { node, role })];
+        let mut usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if role != Role::Custodian {
+            names.push(format!("{node}{DOMAIN}"));
+            names.extend_from_slice(hosts);
+            usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let mut params = params(&format!("{} node {node}", role.name()), names, IDENTITY_DAYS)?;
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = usages;
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate().map_err(invalid)?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(invalid)?;
+        let pem = Zeroizing::new(certificate.pem() + &key.serialize_pem());
+        Identity::from_pem(&pem, self.trust.clone())
+    }
+}
+
+fn params(name: &str, hosts: Vec<String>, days: u32) -> Result<CertificateParams, PkiError> {
+    let mut params = CertificateParams::new(hosts).map_err(invalid)?;
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.not_before = (SystemTime::now() - DAY * BACKDATE_DAYS).into();
+    params.not_after = (SystemTime::now() + DAY * days).into();
+    Ok(params)
+}

@@ -1,0 +1,136 @@
+//! A certificate, its private key, and the CAs that its holder trusts.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use aws_lc_rs::rand::SystemRandom;
+use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair};
+use rustls::client::Resumption;
+use rustls::pki_types::CertificateDer;
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, ServerConfig};
+use zeroize::Zeroizing;
+
+use super::trust::{SIGNING_CONTEXT, validity};
+use super::{PkiError, Signature, Trust, files, holder, invalid};
+use crate::Peer;
+use crate::frame::ALPN;
+
+/// Cheap to clone. Its file holds the certificate and the key, so one rename replaces both.
+#[derive(Clone)]
+pub struct Identity(Arc<Inner>);
+
+struct Inner {
+    peer: Peer,
+    expires: SystemTime,
+    certificate: CertificateDer<'static>,
+    key: EcdsaKeyPair,
+    pem: Zeroizing<String>,
+    trust: Trust,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    https: Arc<ServerConfig>,
+}
+
+impl Identity {
+    /// Fails unless the key matches the certificate, and `trust` holds its issuer.
+    pub fn from_pem(pem: &str, trust: Trust) -> Result<Self, PkiError> {
+        let certificate = files::certificate(pem)?;
+        let key = files::private_key(pem)?;
+        trust.check(&certificate)?;
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let chain = || vec![certificate.clone()];
+
+        // No resumption: each connection proves its certificate against today's trust bundle.
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .map_err(invalid)?
+            .with_root_certificates(trust.roots())
+            .with_client_auth_cert(chain(), key.clone_key().into())
+            .map_err(invalid)?;
+        client.alpn_protocols = vec![ALPN.to_vec()];
+        client.resumption = Resumption::disabled();
+
+        let builder = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .map_err(invalid)?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(trust.roots(), provider)
+            .build()
+            .map_err(invalid)?;
+        let mut server = builder
+            .clone()
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain(), key.clone_key().into())
+            .map_err(invalid)?;
+        server.alpn_protocols = vec![ALPN.to_vec()];
+        server.send_tls13_tickets = 0;
+
+        let mut https =
+            builder.with_no_client_auth().with_cert_resolver(server.cert_resolver.clone());
+        https.alpn_protocols = vec![b"http/1.1".to_vec()];
+
+        Ok(Self(Arc::new(Inner {
+            peer: holder(&certificate)?,
+            expires: SystemTime::UNIX_EPOCH + *validity(&certificate)?.end(),
+            key: EcdsaKeyPair::from_pkcs8(&ECDSA_P256_SHA256_ASN1_SIGNING, key.secret_pkcs8_der())
+                .map_err(invalid)?,
+            certificate,
+            pem: Zeroizing::new(pem.to_owned()),
+            trust,
+            client: Arc::new(client),
+            server: Arc::new(server),
+            https: Arc::new(https),
+        })))
+    }
+
+    /// The certificate and the private key.
+    pub fn secret_pem(&self) -> &str {
+        &self.0.pem
+    }
+
+    /// Reads the identity at `path`, and the trust bundle at `ca_path`.
+    pub fn load(path: &Path, ca_path: &Path) -> Result<Self, PkiError> {
+        let trust = Trust::load(ca_path)?;
+        files::load(path, |pem| Self::from_pem(pem, trust))
+    }
+
+    /// Writes the certificate and the key. The bundle is saved apart, through [`Self::trust`].
+    pub fn save(&self, path: &Path) -> Result<(), PkiError> {
+        files::save(path, &self.0.pem)
+    }
+
+    pub fn peer(&self) -> Peer {
+        self.0.peer
+    }
+
+    pub fn trust(&self) -> &Trust {
+        &self.0.trust
+    }
+
+    pub fn expires(&self) -> SystemTime {
+        self.0.expires
+    }
+
+    /// Signs `message`, for [`Trust::verify`].
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        let signed = self.0.key.sign(&SystemRandom::new(), &[SIGNING_CONTEXT, message].concat());
+        Signature {
+            certificate: files::certificate_pem(&self.0.certificate),
+            value: signed.expect("a checked key can sign").as_ref().to_vec(),
+        }
+    }
+
+    /// For an HTTPS listener: presents this certificate, and asks clients for none.
+    pub fn https_config(&self) -> Arc<ServerConfig> {
+        self.0.https.clone()
+    }
+
+    pub(crate) fn client_config(&self) -> Arc<ClientConfig> {
+        self.0.client.clone()
+    }
+
+    pub(crate) fn server_config(&self) -> Arc<ServerConfig> {
+        self.0.server.clone()
+    }
+}

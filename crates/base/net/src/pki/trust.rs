@@ -1,0 +1,109 @@
+//! The CAs that a node or an auditor trusts, and checking signatures against them.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::RootCertStore;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use serde::{Deserialize, Serialize};
+use webpki::aws_lc_rs::ECDSA_P256_SHA256;
+use webpki::{EndEntityCert, KeyUsage};
+
+use super::{PkiError, files, holder, invalid};
+use crate::Peer;
+
+/// Keeps a signed message from ever being a valid part of a TLS handshake.
+pub(super) const SIGNING_CONTEXT: &[u8] = b"keyfall signature v1\0";
+
+/// A node's signature, with all that is needed to check it against a CA.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature {
+    /// The signer's certificate, in PEM.
+    pub certificate: String,
+    /// ECDSA P-256 with SHA-256, in ASN.1 form.
+    #[serde(with = "hex")]
+    pub value: Vec<u8>,
+}
+
+/// One or more CA certificates. There are two while the CA is being replaced.
+#[derive(Clone)]
+pub struct Trust {
+    certificates: Arc<[CertificateDer<'static>]>,
+    roots: Arc<RootCertStore>,
+}
+
+impl Trust {
+    pub(super) fn new(certificates: Vec<CertificateDer<'static>>) -> Result<Self, PkiError> {
+        if certificates.is_empty() {
+            return Err(invalid("expected at least one PEM certificate"));
+        }
+        let mut roots = RootCertStore::empty();
+        for certificate in &certificates {
+            roots.add(certificate.clone()).map_err(invalid)?;
+        }
+        Ok(Self { certificates: certificates.into(), roots: Arc::new(roots) })
+    }
+
+    pub fn from_pem(pem: &str) -> Result<Self, PkiError> {
+        let certificates: Result<_, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+        Self::new(certificates.map_err(invalid)?)
+    }
+
+    pub fn to_pem(&self) -> String {
+        self.certificates.iter().map(files::certificate_pem).collect()
+    }
+
+    pub fn load(path: &Path) -> Result<Self, PkiError> {
+        files::load(path, Self::from_pem)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), PkiError> {
+        files::save(path, &self.to_pem())
+    }
+
+    pub fn roots(&self) -> Arc<RootCertStore> {
+        self.roots.clone()
+    }
+
+    /// Checks, offline, that a holder of a trusted certificate signed `message`, and returns it.
+    /// Evidence outlives certificates, so expiry is ignored.
+    pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<Peer, PkiError> {
+        let certificate = files::certificate(&signature.certificate)?;
+        self.check(&certificate)?;
+        EndEntityCert::try_from(&certificate)
+            .map_err(invalid)?
+            .verify_signature(
+                ECDSA_P256_SHA256,
+                &[SIGNING_CONTEXT, message].concat(),
+                &signature.value,
+            )
+            .map_err(|_| PkiError::BadSignature)?;
+        holder(&certificate)
+    }
+
+    pub(crate) fn admits(&self, certificate: &CertificateDer<'_>) -> bool {
+        self.check(certificate).is_ok()
+    }
+
+    /// Checks who issued `certificate`, whatever the time is now.
+    pub(super) fn check(&self, certificate: &CertificateDer<'_>) -> Result<(), PkiError> {
+        let time = UnixTime::since_unix_epoch(*validity(certificate)?.start());
+        let usage = KeyUsage::client_auth();
+        EndEntityCert::try_from(certificate)
+            .map_err(invalid)?
+            .verify_for_usage(&[ECDSA_P256_SHA256], &self.roots.roots, &[], time, usage, None, None)
+            .map(drop)
+            .map_err(|cause| PkiError::Untrusted(cause.to_string()))
+    }
+}
+
+/// When `certificate` is valid, counted from the Unix epoch.
+pub(super) fn validity(certificate: &[u8]) -> Result<RangeInclusive<Duration>, PkiError> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate).map_err(invalid)?;
+    let [start, end] = [parsed.validity.not_before, parsed.validity.not_after]
+        .map(|time| Duration::from_secs(time.timestamp().try_into().unwrap_or(0)));
+    Ok(start..=end)
+}

@@ -1,0 +1,68 @@
+//! One identity's outgoing connections.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use keyfall_types::NodeId;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::link::{Call, Link, Route};
+use crate::frame::Frame;
+use crate::net::Host;
+use crate::pki::Identity;
+use crate::{Lane, RpcError};
+
+pub(crate) struct Client {
+    host: Arc<Host>,
+    identity: watch::Sender<Identity>,
+    links: Mutex<HashMap<(NodeId, Lane), Arc<Link>>>,
+}
+
+impl Client {
+    pub fn new(host: Arc<Host>, identity: Identity) -> Arc<Self> {
+        Arc::new(Self { host, identity: watch::Sender::new(identity), links: Mutex::default() })
+    }
+
+    pub fn watch_identity(&self) -> watch::Receiver<Identity> {
+        self.identity.subscribe()
+    }
+
+    /// New calls get new connections. The old ones finish their calls, and close once idle.
+    pub fn reload(&self, identity: Identity) {
+        self.identity.send_replace(identity);
+        self.links.lock().clear();
+    }
+
+    pub async fn exchange(
+        &self,
+        to: NodeId,
+        lane: Lane,
+        frame: Frame,
+    ) -> Result<Vec<u8>, RpcError> {
+        match self.begin(to, lane) {
+            Ok(call) => call.finish(frame).await,
+            Err(error) => {
+                // A caller that retries at once must not starve the runtime.
+                tokio::task::yield_now().await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Calls queue on a link while it connects, so a peer sees one handshake however many wait.
+    fn begin(&self, node: NodeId, lane: Lane) -> Result<Call, RpcError> {
+        let address = self.host.addresses.read().get(&node).cloned();
+        let address = address
+            .ok_or_else(|| RpcError::Unreachable(format!("node {node} has no known address")))?;
+        let mut links = self.links.lock();
+        let current = links.get(&(node, lane)).filter(|link| link.route.address == address);
+        if let Some(begun) = current.and_then(Link::begin) {
+            return begun;
+        }
+        let identity = self.identity.borrow().clone();
+        let (link, call) = Link::open(&self.host, Route { node, lane, address }, identity);
+        links.insert((node, lane), link);
+        Ok(call)
+    }
+}

@@ -1,0 +1,152 @@
+//! Incoming connections.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::CertificateDer;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+use super::socket::{Pulse, Socket};
+use super::stream::{Outbox, read_frame};
+use super::{
+    HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WELCOME, WRITE_BATCH_BYTES,
+};
+use crate::frame::{ALPN, Frame, MAX_FRAME_BYTES};
+use crate::net::Host;
+use crate::pki::{self, Identity};
+use crate::{Lane, Peer, RpcError};
+
+/// The requests of one connection that may be in their handlers at once.
+const IN_FLIGHT_BYTES: usize = 8 * MAX_FRAME_BYTES;
+const LEAST_CALL_BYTES: usize = IN_FLIGHT_BYTES / MAX_CALLS_PER_CONNECTION;
+const MAX_HANDSHAKES: usize = 1024;
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+pub(crate) async fn serve(host: Arc<Host>, listener: TcpListener, own: watch::Receiver<Identity>) {
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    while let Ok(handshake) = handshakes.clone().acquire_owned().await {
+        let (tcp, from) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(cause) => {
+                tracing::warn!(%cause, "cannot accept a connection from another node");
+                sleep(ACCEPT_RETRY).await;
+                continue;
+            }
+        };
+        let (connection_host, mut own) = (host.clone(), own.clone());
+        host.spawn(async move {
+            let identity = own.borrow_and_update().clone();
+            let greeting = Connection::greet(connection_host, tcp, identity);
+            let greeted = async { timeout(HANDSHAKE_TIMEOUT, greeting).await? }.await;
+            drop(handshake);
+            let ended = async {
+                let (connection, stream) = greeted?;
+                connection.run(stream, own).await
+            };
+            if let Err(cause) = ended.await {
+                tracing::debug!(%from, %cause, "a connection ended");
+            }
+        });
+    }
+}
+
+struct Connection {
+    host: Arc<Host>,
+    certificate: CertificateDer<'static>,
+    peer: Peer,
+    lane: Lane,
+    pulse: Pulse,
+    in_flight: Arc<Semaphore>,
+}
+
+impl Connection {
+    async fn greet(
+        host: Arc<Host>,
+        tcp: TcpStream,
+        identity: Identity,
+    ) -> io::Result<(Self, TlsStream<Socket>)> {
+        let pulse = Pulse::default();
+        let socket = Socket::new(tcp, pulse.clone())?;
+        let mut stream = TlsAcceptor::from(identity.server_config()).accept(socket).await?;
+        let session = stream.get_mut().1;
+        session.set_buffer_limit(Some(WRITE_BATCH_BYTES));
+        if session.alpn_protocol() != Some(ALPN) {
+            return Err(io::Error::other("the caller named no wire version"));
+        }
+        let certificate = session.peer_certificates().and_then(<[_]>::first).cloned();
+        let certificate = certificate.ok_or_else(|| io::Error::other("no certificate"))?;
+        let peer = pki::holder(&certificate).map_err(io::Error::other)?;
+        stream.write_u8(WELCOME).await?;
+        stream.flush().await?;
+        let lane = Lane::ALL.get(usize::from(stream.read_u8().await?));
+        let lane = *lane.ok_or_else(|| io::Error::other("unknown lane"))?;
+        let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_BYTES));
+        Ok((Self { host, certificate, peer, lane, pulse, in_flight }, stream))
+    }
+
+    async fn run(
+        self,
+        stream: TlsStream<Socket>,
+        own: watch::Receiver<Identity>,
+    ) -> io::Result<()> {
+        let (mut incoming, mut outgoing) = tokio::io::split(stream);
+        let (outbox, mut writer) = Outbox::new();
+        let count = |frame: &Frame| {
+            self.host.count_sent(self.lane, frame);
+            true
+        };
+        tokio::select! {
+            biased;
+            ended = writer.run(&mut outgoing, count) => ended,
+            ended = self.serve_requests(&mut incoming, outbox) => ended,
+            () = self.until_abandoned() => Ok(()),
+            () = self.until_distrusted(own) => Ok(()),
+        }
+    }
+
+    async fn serve_requests(
+        &self,
+        incoming: &mut (impl AsyncRead + Unpin),
+        outbox: Outbox,
+    ) -> io::Result<()> {
+        loop {
+            // A caller that does not read its replies is not read from.
+            outbox.has_room().await;
+            let (id, payload) = read_frame(incoming).await?;
+            // Refusing, not waiting: a waiting call could be the one that running handlers need.
+            let cost = payload.len().max(LEAST_CALL_BYTES) as u32;
+            let Ok(permit) = self.in_flight.clone().try_acquire_many_owned(cost) else {
+                outbox.send(Frame::refusal(RpcError::Overloaded).with_id(id)).await;
+                continue;
+            };
+            let (host, peer, outbox) = (self.host.clone(), self.peer, outbox.clone());
+            self.host.spawn(async move {
+                let reply = host.handlers.serve_encoded(peer, &payload);
+                drop(payload);
+                outbox.send(reply.await.with_id(id)).await;
+                drop(permit);
+            });
+        }
+    }
+
+    async fn until_abandoned(&self) {
+        loop {
+            let before = self.pulse.count();
+            sleep(2 * IDLE_TIMEOUT).await;
+            if self.pulse.count() == before && self.in_flight.available_permits() == IN_FLIGHT_BYTES
+            {
+                return;
+            }
+        }
+    }
+
+    async fn until_distrusted(&self, mut own: watch::Receiver<Identity>) {
+        while own.changed().await.is_ok() && own.borrow().trust().admits(&self.certificate) {}
+    }
+}

@@ -1,0 +1,99 @@
+//! The TCP socket under TLS. It reads in large pieces, and notes signs of life.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+const READ_BYTES: usize = 256 << 10;
+
+/// Counts up whenever the peer shows that it is there.
+#[derive(Clone, Default)]
+pub(super) struct Pulse(Arc<AtomicU64>);
+
+impl Pulse {
+    pub fn count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    fn beat(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+/// rustls asks for as little as 4 KiB at a time, which would cost a chunk dozens of system calls.
+/// The buffer in between exists only while it holds something, so idle connections stay small.
+pub(super) struct Socket {
+    tcp: TcpStream,
+    buffer: Vec<u8>,
+    consumed: usize,
+    write_blocked: bool,
+    pulse: Pulse,
+}
+
+impl Socket {
+    pub fn new(tcp: TcpStream, pulse: Pulse) -> io::Result<Self> {
+        tcp.set_nodelay(true)?;
+        Ok(Self { tcp, buffer: Vec::new(), consumed: 0, write_blocked: false, pulse })
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        out: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        if this.buffer.is_empty() {
+            ready!(this.tcp.poll_read_ready(cx))?;
+            let mut buffer = Vec::with_capacity(READ_BYTES);
+            ready!(tokio_util::io::poll_read_buf(Pin::new(&mut this.tcp), cx, &mut buffer))?;
+            (this.buffer, this.consumed) = (buffer, 0);
+            this.pulse.beat();
+        }
+        let end = this.buffer.len().min(this.consumed + out.remaining());
+        out.put_slice(&this.buffer[this.consumed..end]);
+        this.consumed = end;
+        if end == this.buffer.len() {
+            this.buffer = Vec::new();
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, data: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(data)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        data: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.tcp).poll_write_vectored(cx, data);
+        // A full socket drains only if the peer acknowledges, so a slow link is not taken for dead.
+        if self.write_blocked && written.is_ready() {
+            self.pulse.beat();
+        }
+        self.write_blocked = written.is_pending();
+        written
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,102 @@
+use keyfall_net::memory::Network;
+use keyfall_net::{Net, Role, RpcError, hedge};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn echoing(network: &Network, node: NodeId) -> Net {
+    let net = network.join(node, Role::Storage);
+    net.handle(|_, Echo(bytes)| async { bytes });
+    net
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_one_way_cut_loses_the_reply_after_the_handler_ran() {
+    let network = Network::new(1);
+    let (a, b) = (echoing(&network, A), echoing(&network, B));
+    let (ran, mut runs) = mpsc::unbounded_channel();
+    b.handle(move |_, Bulk(_)| std::future::ready(ran.send(()).unwrap()));
+    network.cut_one_way(B, A);
+    assert_eq!(a.call(B, Bulk(Bytes::new()), ms(50)).await, Err(RpcError::Timeout));
+    assert!(runs.try_recv().is_ok() && a.is_suspect(B));
+    network.heal();
+    eventually(async || !a.is_suspect(B)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_breaks_calls_and_disables_the_old_handle() {
+    let network = Network::new(1);
+    let (a, b) = (echoing(&network, A), echoing(&network, B));
+    b.handle(|_, Bulk(_)| std::future::pending());
+    let crash = async {
+        sleep(ms(5)).await;
+        network.crash(B);
+    };
+    let (reply, ()) = tokio::join!(a.call(B, Bulk(Bytes::new()), PATIENT), crash);
+    assert_eq!(reply, Err(RpcError::Broken));
+    assert!(matches!(a.call(B, hello(), PATIENT).await, Err(RpcError::Unreachable(_))));
+    let _restarted = echoing(&network, B);
+    a.call(B, hello(), PATIENT).await.unwrap();
+    assert!(b.call(A, hello(), PATIENT).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn silence_makes_a_peer_suspect_but_a_long_poll_does_not() {
+    for cut in [false, true] {
+        let network = Network::new(1);
+        let (a, b) = (echoing(&network, A), echoing(&network, B));
+        b.handle(|_, Bulk(_)| std::future::pending());
+        if cut {
+            network.cut(A, B);
+        }
+        tokio::select! {
+            _ = a.call(B, Bulk(Bytes::new()), PATIENT) => panic!("nothing answers"),
+            () = sleep(ms(1500)) => assert_eq!(a.is_suspect(B), cut),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn latency_follows_calls_and_fades() {
+    let network = Network::new(1);
+    let (a, _b) = (echoing(&network, A), echoing(&network, B));
+    network.set_delay(ms(10), ms(10));
+    a.call(B, hello(), PATIENT).await.unwrap();
+    assert_eq!(a.latency(B), ms(20));
+    sleep(PATIENT).await;
+    assert!(a.latency(B) < ms(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seed_replays() {
+    let history = async |seed| {
+        let network = Network::new(seed);
+        let (a, _b) = (echoing(&network, A), echoing(&network, B));
+        network.set_delay(ms(1), ms(30));
+        network.set_loss(0.2);
+        let start = Instant::now();
+        let call = async || (a.call(B, hello(), ms(100)).await.is_ok(), start.elapsed());
+        futures::future::join_all((0..50).map(|_| call())).await
+    };
+    assert_eq!(history(7).await, history(7).await);
+    assert_ne!(history(7).await, history(8).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hedge_moves_on_after_a_delay_or_at_once_on_failure() {
+    let attempt = |(wait, outcome): (u64, Result<u8, u8>)| async move {
+        sleep(ms(wait)).await;
+        outcome
+    };
+    let start = Instant::now();
+    let plan = [(500, Ok(1)), (2, Err(2)), (3, Ok(3)), (0, Ok(4))];
+    assert_eq!(hedge(plan, ms(10), attempt).await, Ok(3));
+    assert_eq!(start.elapsed(), ms(15));
+    assert_eq!(hedge([(50, Err(1)), (0, Err(2))], ms(10), attempt).await, Err(vec![2, 1]));
+    assert_eq!(hedge([], ms(10), attempt).await, Err(vec![]));
+}

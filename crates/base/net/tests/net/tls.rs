@@ -1,0 +1,202 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use futures::future::join_all;
+use keyfall_net::pki::{Authority, Identity, Trust};
+use keyfall_net::{Lane, MAX_FRAME_BYTES, Net, Peer, Role, RpcError};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, mpsc};
+
+use super::*;
+
+async fn start(identity: Identity) -> (Net, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let net = Net::listen(listener, identity);
+    net.handle(|_, Echo(bytes)| async { bytes });
+    net.handle(|peer, Secret| async move { peer });
+    (net, address)
+}
+
+struct Pair {
+    ca: Authority,
+    a: Net,
+    b: Net,
+    b_address: String,
+}
+
+async fn pair() -> Pair {
+    let ca = Authority::generate().unwrap();
+    let (a, _) = start(ca.issue(A, Role::Storage).unwrap()).await;
+    let (b, b_address) = start(ca.issue(B, Role::Key).unwrap()).await;
+    a.set_address(B, &b_address);
+    Pair { ca, a, b, b_address }
+}
+
+/// Relays connections and counts them. Those numbered below `swallowed` go silent but stay open.
+#[derive(Default)]
+struct Relay {
+    accepted: AtomicUsize,
+    swallowed: tokio::sync::watch::Sender<usize>,
+}
+
+async fn relay(net: &Net, target: String) -> Arc<Relay> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    net.set_address(B, listener.local_addr().unwrap().to_string());
+    let relay = Arc::new(Relay::default());
+    let shared = relay.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let number = shared.accepted.fetch_add(1, SeqCst);
+            let mut far = TcpStream::connect(&target).await.unwrap();
+            let mut swallowed = shared.swallowed.subscribe();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = swallowed.wait_for(|below| number < *below) => {}
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut far) => return,
+                }
+                std::future::pending::<()>().await;
+            });
+        }
+    });
+    relay
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_calls_share_one_connection_and_get_their_own_replies() {
+    let Pair { a, b, b_address, .. } = pair().await;
+    let relay = relay(&a, b_address).await;
+    let body = |i: usize| Bytes::from(vec![i as u8; i * i * 7]);
+    let replies = join_all((0..300).map(|i| a.call(B, Echo(body(i)), PATIENT))).await;
+    assert!(replies.into_iter().enumerate().all(|(i, reply)| reply.unwrap() == body(i)));
+    assert_eq!(relay.accepted.load(SeqCst), 1);
+    let total: u64 = (0..300).map(|i| body(i).len() as u64).sum();
+    assert!(a.bytes_sent(Lane::Foreground) > total && b.bytes_sent(Lane::Foreground) > total);
+    assert_eq!(a.bytes_sent(Lane::Background), 0);
+}
+
+#[tokio::test]
+async fn frames_pass_up_to_the_limit_and_are_refused_beyond_it() {
+    let Pair { a, .. } = pair().await;
+    let largest = Bytes::from(vec![7; MAX_FRAME_BYTES - 64]);
+    assert!(a.call(B, Echo(largest.clone()), PATIENT).await.unwrap() == largest);
+    let over = a.call(B, Echo(vec![7; MAX_FRAME_BYTES].into()), PATIENT).await;
+    assert!(matches!(over, Err(RpcError::Malformed(_))));
+}
+
+#[tokio::test]
+async fn the_role_in_the_certificate_decides_and_refusals_are_reported() {
+    let Pair { ca, a, b, .. } = pair().await;
+    let (report, mut reported) = mpsc::unbounded_channel();
+    b.on_forbidden(move |peer, method| report.send((peer, method)).unwrap());
+    assert_eq!(a.call(B, Secret, PATIENT).await, Err(RpcError::Forbidden));
+    assert_eq!(reported.try_recv(), Ok((Peer { node: A, role: Role::Storage }, "test.secret")));
+    assert_eq!(a.call(A, Secret, PATIENT).await, Err(RpcError::Forbidden));
+
+    let custodian = a.with_identity(ca.issue(A, Role::Custodian).unwrap());
+    for to in [A, B] {
+        let seen = custodian.call(to, Secret, PATIENT).await;
+        assert_eq!(seen, Ok(Peer { node: A, role: Role::Custodian }));
+    }
+    assert_eq!(a.call(B, Bulk(Bytes::new()), PATIENT).await, Err(RpcError::NotServed));
+}
+
+#[tokio::test]
+async fn the_wrong_node_and_a_foreign_caller_are_refused() {
+    let Pair { ca, a, b_address, .. } = pair().await;
+    a.set_address(NodeId(3), &b_address);
+    assert!(matches!(a.call(NodeId(3), hello(), PATIENT).await, Err(RpcError::Unreachable(_))));
+
+    let foreign = Authority::generate().unwrap();
+    let (stranger, _) = start(trusting(&foreign, A, Role::Storage, &[&foreign, &ca])).await;
+    stranger.set_address(B, &b_address);
+    assert!(matches!(stranger.call(B, hello(), PATIENT).await, Err(RpcError::Unreachable(_))));
+}
+
+fn trusting(issuer: &Authority, node: NodeId, role: Role, cas: &[&Authority]) -> Identity {
+    let bundle: String = cas.iter().map(|ca| ca.trust().to_pem()).collect();
+    let issued = issuer.issue(node, role).unwrap();
+    Identity::from_pem(issued.secret_pem(), Trust::from_pem(&bundle).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn a_new_ca_takes_over_without_a_failed_call_and_shuts_out_the_old_one() {
+    let Pair { ca: old, a, b, .. } = pair().await;
+    let thief = a.with_identity(old.issue(A, Role::Storage).unwrap());
+    thief.call(B, hello(), PATIENT).await.unwrap();
+    let new = Authority::generate().unwrap();
+    for (issuer, cas) in [(&old, &[&old, &new][..]), (&new, &[&old, &new]), (&new, &[&new])] {
+        for net in [&a, &b] {
+            net.reload(trusting(issuer, net.me(), net.role(), cas)).unwrap();
+            a.call(B, hello(), PATIENT).await.unwrap();
+        }
+    }
+    assert!(thief.call(B, hello(), PATIENT).await.is_err());
+    assert!(a.reload(new.issue(B, Role::Storage).unwrap()).is_err());
+}
+
+#[tokio::test]
+async fn a_handler_finishes_after_its_caller_has_gone() {
+    let Pair { a, b, .. } = pair().await;
+    let (step, mut steps) = mpsc::unbounded_channel();
+    let gate = Arc::new(Semaphore::new(0));
+    let handler_gate = gate.clone();
+    b.handle(move |_, Bulk(_)| {
+        let (step, gate) = (step.clone(), handler_gate.clone());
+        async move {
+            step.send("started").unwrap();
+            drop(gate.acquire().await);
+            step.send("finished").unwrap();
+        }
+    });
+    tokio::select! {
+        _ = a.call(B, Bulk(Bytes::new()), PATIENT) => panic!("the gate is shut"),
+        step = steps.recv() => assert_eq!(step, Some("started")),
+    }
+    a.shutdown();
+    gate.add_permits(1);
+    assert_eq!(steps.recv().await, Some("finished"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rule_12_a_full_lane_refuses_more_and_does_not_hold_up_another() {
+    let Pair { a, b, .. } = pair().await;
+    b.handle(|_, Bulk(_)| std::future::pending());
+    let body = Bytes::from(vec![0; 16 << 20]);
+    let calls = (0..17).map(|_| Box::pin(a.call(B, Bulk(body.clone()), PATIENT)));
+    let (first_to_end, _, _still_waiting) = futures::future::select_all(calls).await;
+    assert_eq!(first_to_end, Err(RpcError::Overloaded));
+    a.call(B, hello(), PATIENT).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stopped_peer_is_suspect_until_it_returns() {
+    let Pair { ca, a, b, .. } = pair().await;
+    a.call(B, hello(), PATIENT).await.unwrap();
+    assert!(!a.is_suspect(B));
+    b.shutdown();
+    eventually(async || matches!(a.call(B, hello(), PATIENT).await, Err(RpcError::Unreachable(_))))
+        .await;
+    assert!(a.is_suspect(B));
+    let (_b, address) = start(ca.issue(B, Role::Key).unwrap()).await;
+    a.set_address(B, address);
+    eventually(async || !a.is_suspect(B)).await;
+}
+
+#[tokio::test]
+async fn a_silent_connection_is_replaced() {
+    let Pair { a, b_address, .. } = pair().await;
+    let relay = relay(&a, b_address).await;
+    a.call(B, hello(), PATIENT).await.unwrap();
+    relay.swallowed.send_replace(1);
+    assert_eq!(a.call(B, hello(), PATIENT).await, Err(RpcError::Broken));
+    a.call(B, hello(), PATIENT).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_long_poll_is_not_taken_for_a_silent_connection() {
+    let Pair { a, b, .. } = pair().await;
+    b.handle(|_, Bulk(_)| tokio::time::sleep(Duration::from_secs(8)));
+    assert_eq!(a.call(B, Bulk(Bytes::new()), PATIENT).await, Ok(()));
+}
