@@ -7,13 +7,23 @@ use keyfall_types::{ChunkId, Digest, Fingerprint, KeyVersion, NodeId, TenantId, 
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
-/// Seals exactly one plaintext, so its nonce may be fixed.
+/// Seals one chunk.
 #[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 pub struct DataKey(pub [u8; 32]);
 
 impl fmt::Debug for DataKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("DataKey(..)")
+    }
+}
+
+/// The bytes of a tenant key or a root key. Only key nodes ever hold them.
+#[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
+pub struct KeyMaterial(pub [u8; 32]);
+
+impl fmt::Debug for KeyMaterial {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("KeyMaterial(..)")
     }
 }
 
