@@ -33,7 +33,7 @@ impl Authority {
         let mut params = params(&name, Vec::new(), AUTHORITY_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate().map_err(invalid)?;
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(invalid)?;
         let certificate = params.self_signed(&key).map_err(invalid)?;
         Self::from_pem(&Zeroizing::new(certificate.pem() + &key.serialize_pem()))
     }
@@ -93,7 +93,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = usages;
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate().map_err(invalid)?;
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(invalid)?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(invalid)?;
         let pem = Zeroizing::new(certificate.pem() + &key.serialize_pem());
         Identity::from_pem(&pem, self.trust.clone())

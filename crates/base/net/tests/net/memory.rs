@@ -20,7 +20,10 @@ async fn a_one_way_cut_loses_the_reply_after_the_handler_ran() {
     let network = Network::new(1);
     let (a, b) = (echoing(&network, A), echoing(&network, B));
     let (ran, mut runs) = mpsc::unbounded_channel();
-    b.handle(move |_, Bulk(_)| std::future::ready(ran.send(()).unwrap()));
+    b.handle(move |_, Bulk(_)| {
+        ran.send(()).unwrap();
+        async {}
+    });
     network.cut_one_way(B, A);
     assert_eq!(a.call(B, Bulk(Bytes::new()), ms(50)).await, Err(RpcError::Timeout));
     assert!(runs.try_recv().is_ok() && a.is_suspect(B));
