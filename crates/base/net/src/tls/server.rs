@@ -147,6 +147,12 @@ impl Connection {
     }
 
     async fn until_distrusted(&self, mut own: watch::Receiver<Identity>) {
-        while own.changed().await.is_ok() && own.borrow().trust().admits(&self.certificate) {}
+        while own.changed().await.is_ok() {
+            if !own.borrow().trust().admits(&self.certificate) {
+                return;
+            }
+        }
+        // Every `Net` is dropped, so the bundle can no longer change.
+        std::future::pending().await
     }
 }
