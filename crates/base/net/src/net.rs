@@ -127,6 +127,14 @@ impl Net {
         Ok(())
     }
 
+    /// The identity in use now. A `Net` in memory has none.
+    pub fn identity(&self) -> Option<Identity> {
+        match &self.transport {
+            Transport::Tls(client) => Some(client.watch_identity().borrow().clone()),
+            Transport::Memory(_) => None,
+        }
+    }
+
     /// Closes every connection, aborts running handlers and drops them all.
     pub fn shutdown(&self) {
         self.host.stop();
