@@ -3,9 +3,18 @@
 use std::fmt;
 
 use keyfall_net::requests;
-use keyfall_types::{ChunkId, Digest, Fingerprint, KeyVersion, NodeId, TenantId, Timestamp};
+use keyfall_types::{ChunkId, Fingerprint, KeyVersion, NodeId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
+
+pub use crate::audit::{AuditHeads, ChainHead, OperatorAction, RecordActions};
+use crate::view::KeyState;
+
+/// The most keys that one call may mint or unwrap.
+pub const MAX_KEYS_PER_CALL: usize = 4096;
+
+/// The name under which the key that S3 secrets derive from is kept. No tenant has id zero.
+pub const CREDENTIAL_KEY: (TenantId, KeyVersion) = (TenantId(0), KeyVersion::FIRST);
 
 /// Seals one chunk.
 #[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
@@ -24,6 +33,16 @@ pub struct KeyMaterial(pub [u8; 32]);
 impl fmt::Debug for KeyMaterial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("KeyMaterial(..)")
+    }
+}
+
+/// The secret half of an S3 access key.
+#[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
+pub struct Secret(pub String);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
     }
 }
 
@@ -53,7 +72,7 @@ pub struct Envelope {
     pub wrapped: WrappedKey,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Purpose {
     Read,
@@ -73,6 +92,34 @@ pub enum KeyError {
     BadWrap,
     #[error("no key node can answer: {0}")]
     Unavailable(String),
+    #[error("there is no such access key")]
+    NoSuchAccessKey,
+}
+
+impl KeyError {
+    pub fn unavailable(cause: impl ToString) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+}
+
+/// The two ways to a data key. At any time a version is open to one of them at most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnwrapPath {
+    Routine,
+    Custodian(Purpose),
+}
+
+impl UnwrapPath {
+    /// `state` is `None` for a version that the view does not have yet.
+    pub fn admits(self, state: Option<KeyState>) -> Result<(), KeyError> {
+        match (self, state) {
+            (_, None) => Err(KeyError::unavailable("the key version is not known yet")),
+            (_, Some(KeyState::Destroyed)) => Err(KeyError::Destroyed),
+            (Self::Routine, Some(KeyState::Revoked)) => Err(KeyError::Revoked),
+            (Self::Routine, _) | (Self::Custodian(_), Some(KeyState::Revoked)) => Ok(()),
+            (Self::Custodian(_), _) => Err(KeyError::NotRevoked),
+        }
+    }
 }
 
 /// Control to its own node: make these versions and store them on a majority of voters (rule 5).
@@ -81,36 +128,58 @@ pub struct PrepareKeys {
     pub versions: Vec<(TenantId, KeyVersion)>,
 }
 
-/// Control to its own node: add operator actions to the audit. Answered once they are synced.
+/// Fresh data keys under the tenant's active version, which is no older than `at_least`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RecordActions {
-    pub actions: Vec<OperatorAction>,
+pub struct Mint {
+    pub tenant: TenantId,
+    pub chunks: Vec<ChunkId>,
+    pub at_least: KeyVersion,
+    /// The caller's view. A key node catches up to it if the answer depends on that.
+    pub revision: Revision,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OperatorAction {
-    pub time: Timestamp,
-    pub actor: String,
-    /// Such as `revoke`, `destroy`, `destroy-refused` or `evict`.
-    pub action: String,
-    pub tenant: Option<TenantId>,
-    pub version: Option<KeyVersion>,
-    pub detail: String,
+/// Data keys of active and retired versions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unwrap {
+    pub envelopes: Vec<Envelope>,
+    pub revision: Revision,
 }
 
-/// Control to its own node: the newest entry of each audit chain, for a certificate.
+/// Data keys of revoked versions. Answered once the audit entry is synced on two key nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AuditHeads;
+pub struct CustodianUnwrap {
+    pub unwrap: Unwrap,
+    pub purpose: Purpose,
+}
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChainHead {
-    pub chain: String,
-    pub entries: u64,
-    pub hash: Digest,
+/// The same call on the background lane, so that no client's request queues behind a sweep.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bulk<R>(pub R);
+
+/// Keys in the order asked for, and the view in which the key node decided.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Keys<K> {
+    pub keys: Vec<K>,
+    pub revision: Revision,
+}
+
+pub type MintReply = Result<Keys<MintedKey>, KeyError>;
+pub type UnwrapReply = Result<Keys<Result<DataKey, KeyError>>, KeyError>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AccessSecret {
+    pub access_key: String,
+    /// A view that has the access key.
+    pub revision: Revision,
 }
 
 requests! {
     PrepareKeys => Result<Vec<Fingerprint>, KeyError>, "keys.prepare", Foreground, [Key];
-    RecordActions => Result<(), KeyError>, "audit.record", Foreground, [Key];
-    AuditHeads => Result<Vec<ChainHead>, KeyError>, "audit.heads", Foreground, [Key];
+    Mint => MintReply, "keys.mint", Foreground, [Storage, Custodian];
+    Bulk<Mint> => MintReply, "keys.mint-bulk", Background, [Storage, Custodian];
+    Unwrap => UnwrapReply, "keys.unwrap", Foreground, [Storage, Custodian];
+    Bulk<Unwrap> => UnwrapReply, "keys.unwrap-bulk", Background, [Storage, Custodian];
+    CustodianUnwrap => UnwrapReply, "keys.custodian-unwrap", Foreground, [Custodian];
+    Bulk<CustodianUnwrap> => UnwrapReply, "keys.custodian-unwrap-bulk", Background, [Custodian];
+    AccessSecret => Result<Secret, KeyError>, "keys.access-secret", Foreground, [Storage, Key];
 }

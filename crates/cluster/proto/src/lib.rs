@@ -1,5 +1,6 @@
 //! What nodes say to each other. Data only: every decision is made by the crate that serves a call.
 
+pub mod audit;
 pub mod catalog;
 pub mod chunk;
 pub mod control;

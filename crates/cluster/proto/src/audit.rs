@@ -1,0 +1,163 @@
+//! What control and the admin API ask of the audit. Any key node answers.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use keyfall_net::requests;
+use keyfall_types::{Digest, KeyVersion, TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{KeyError, Purpose};
+
+/// Adds operator actions to the audit. Answered once they are synced on two key nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordActions {
+    pub actions: Vec<OperatorAction>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorAction {
+    pub time: Timestamp,
+    pub actor: String,
+    /// Such as `revoke`, `destroy`, `destroy-refused` or `evict`.
+    pub action: String,
+    pub tenant: Option<TenantId>,
+    pub version: Option<KeyVersion>,
+    pub detail: String,
+}
+
+/// The newest entry of each audit chain that two key nodes hold, for a certificate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AuditHeads;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChainHead {
+    pub chain: String,
+    pub entries: u64,
+    pub hash: Digest,
+}
+
+/// One page of all chains' entries, merged by time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAudit {
+    /// `None` lists everything, also what concerns no tenant.
+    pub tenant: Option<TenantId>,
+    pub cursor: AuditCursor,
+    /// A page may be shorter and still not be the last.
+    pub limit: u32,
+}
+
+/// Where a listing stands: a byte offset in each chain. The default is the beginning.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditCursor(pub BTreeMap<String, u64>);
+
+impl fmt::Display for AuditCursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(chain, offset)| write!(f, "{chain}.{offset}_"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("not an audit cursor; pass the one that the previous page gave")]
+pub struct BadCursor;
+
+impl FromStr for AuditCursor {
+    type Err = BadCursor;
+
+    fn from_str(text: &str) -> Result<Self, BadCursor> {
+        let place = |part: &str| {
+            let (chain, offset) = part.split_once('.')?;
+            Some((chain.to_owned(), offset.parse().ok()?))
+        };
+        text.split_terminator('_').map(place).collect::<Option<_>>().map(Self).ok_or(BadCursor)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AuditPage {
+    pub lines: Vec<AuditLine>,
+    /// `None` after the last page.
+    pub next: Option<AuditCursor>,
+}
+
+/// An entry as `keyfall audit list` prints it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditLine {
+    pub time: Timestamp,
+    /// An operator, or a node's role and name, such as `custodian:s3`.
+    pub actor: String,
+    pub action: String,
+    pub tenant: Option<String>,
+    pub version: Option<KeyVersion>,
+    /// How many keys were released or refused. One for anything else.
+    pub count: u64,
+    pub purpose: Option<Purpose>,
+    /// For a read through the custodian: the ids of its chunks.
+    pub chunks: Vec<String>,
+    /// For a sweep or repair batch: BLAKE3 of its chunk ids, in the order asked for.
+    pub digest: Option<String>,
+    pub detail: String,
+    pub chain: String,
+    /// The entry's number in its chain, from 1.
+    pub entry: u64,
+}
+
+/// Has every voter check each of its copies, against the other voters' and against `heads`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyAudit {
+    pub heads: Vec<ChainHead>,
+    /// Sets a damaged copy aside and fetches it again, if another voter has a sound one.
+    pub repair: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditReport {
+    pub chains: u64,
+    pub entries: u64,
+    /// Names of the voters whose copies were read.
+    pub checked: Vec<String>,
+    pub unreachable: Vec<String>,
+    pub problems: Vec<AuditProblem>,
+    pub repaired: Vec<AuditProblem>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditProblem {
+    pub node: String,
+    pub chain: String,
+    /// The entry in question, from 1.
+    pub entry: u64,
+    pub fault: ChainFault,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ChainFault {
+    #[error("was altered")]
+    Altered,
+    #[error("is missing")]
+    Missing,
+    #[error("and all after it are missing")]
+    Truncated,
+    #[error("or an earlier one differs from what another voter or a certificate holds")]
+    Diverged,
+    #[error("cannot be read from the disk")]
+    Unreadable,
+    #[error("is in an index file that was altered")]
+    BadIndex,
+}
+
+impl fmt::Display for AuditProblem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { node, chain, entry, fault } = self;
+        write!(f, "on {node}, entry {entry} of chain {chain} {fault}")
+    }
+}
+
+requests! {
+    RecordActions => Result<(), KeyError>, "audit.record", Foreground, [Key];
+    AuditHeads => Result<Vec<ChainHead>, KeyError>, "audit.heads", Foreground, [Key];
+    ListAudit => Result<AuditPage, KeyError>, "audit.list", Background, [Key];
+    VerifyAudit => Result<AuditReport, KeyError>, "audit.verify", Background, [Key];
+}
