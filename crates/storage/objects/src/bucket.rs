@@ -1,0 +1,82 @@
+//! What a bucket is.
+
+use keyfall_proto::catalog::{ObjectName, Position, Span};
+use keyfall_types::{TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{DefaultRetention, Pairs};
+
+/// Each tenant has its own bucket names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketName {
+    pub tenant: TenantId,
+    /// Never empty, and without a zero byte.
+    pub name: String,
+}
+
+impl BucketName {
+    pub fn of(object: &ObjectName) -> Self {
+        Self { tenant: object.tenant, name: object.bucket.clone() }
+    }
+
+    pub fn object(&self, key: impl Into<String>) -> ObjectName {
+        ObjectName { tenant: self.tenant, bucket: self.name.clone(), key: key.into() }
+    }
+
+    /// A tenant's home rows sit together, as the keys of a bucket with no name.
+    pub fn home(&self) -> Position {
+        ObjectName { tenant: self.tenant, bucket: String::new(), key: self.name.clone() }.position()
+    }
+
+    /// Where the keys that start with `prefix` may be.
+    pub fn span(&self, prefix: &str) -> Span {
+        let mut span = Span::of_prefix(self.tenant, &self.name, prefix);
+        span.start = self.object(prefix).position();
+        span
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Versioning {
+    #[default]
+    Never,
+    Enabled,
+    Suspended,
+}
+
+/// What a range must know of a bucket to apply a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketConfig {
+    pub versioning: Versioning,
+    /// Once set, it stays, and versioning stays enabled.
+    pub object_lock: bool,
+    pub default_retention: Option<DefaultRetention>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    Open,
+    /// A delete is checking that the bucket is empty. A closed range takes no writes (rule 8).
+    Closed,
+    Gone,
+}
+
+/// Decided by the home row, then installed on every range that the bucket spans.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketState {
+    /// Grows with each change, also across deletions. A range never goes back to a lower one.
+    pub epoch: u64,
+    pub phase: Phase,
+    pub config: BucketConfig,
+}
+
+/// The row that orders a bucket's changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home {
+    pub state: BucketState,
+    /// Whether every range has `state`. Until then no other change starts, and whoever meets the
+    /// row finishes the installation first.
+    pub settled: bool,
+    pub created: Timestamp,
+    pub tags: Pairs,
+}

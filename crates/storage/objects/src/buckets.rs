@@ -1,0 +1,143 @@
+//! Creating, configuring and deleting buckets.
+//!
+//! The home row decides each change and gives it an epoch. A gateway then installs the new state
+//! on the bucket's ranges, one after another, and reports back. Every step can be repeated, so any
+//! gateway can finish what another left. Writes consult only their own range's copy.
+
+use keyfall_proto::catalog::{ObjectName, Position, Span};
+
+use crate::rows::{load, scan_span, store};
+use crate::{
+    BucketConfig, BucketName, BucketState, Clock, Home, HomeChange, Installed, Phase, Refusal,
+    Reply, Rows, RowsMut, Table, Versioning, uploads,
+};
+
+pub(crate) fn home(rows: &dyn Rows, bucket: &BucketName) -> Result<Home, Refusal> {
+    load(rows, Table::Homes, &bucket.home().0).ok_or(Refusal::NoSuchBucket)
+}
+
+pub(crate) fn change_home(
+    rows: &mut dyn RowsMut,
+    clock: Clock,
+    bucket: &BucketName,
+    change: HomeChange,
+) -> Reply {
+    let key = bucket.home().0.to_vec();
+    let home = match (load(rows, Table::Homes, &key), change) {
+        (Some(home), change) => next_home(home, change)?,
+        (None, HomeChange::Create { object_lock }) => {
+            let epoch = load::<u64>(rows, Table::FormerHomes, &key).unwrap_or(0) + 1;
+            let versioning = if object_lock { Versioning::Enabled } else { Versioning::Never };
+            let config = BucketConfig { versioning, object_lock, default_retention: None };
+            let state = BucketState { epoch, phase: Phase::Open, config };
+            Home { state, settled: false, created: clock.now, tags: Vec::new() }
+        }
+        (None, _) => return Err(Refusal::NoSuchBucket),
+    };
+    if home.settled && home.state.phase == Phase::Gone {
+        rows.delete(Table::Homes, &key);
+        store(rows, Table::FormerHomes, key, &home.state.epoch);
+    } else {
+        store(rows, Table::Homes, key, &home);
+    }
+    Ok(home.into())
+}
+
+fn next_home(mut home: Home, change: HomeChange) -> Result<Home, Refusal> {
+    let BucketState { epoch: current, mut phase, mut config } = home.state;
+    match change {
+        HomeChange::Installed { epoch } if epoch == current => match phase {
+            Phase::Closed => phase = Phase::Gone,
+            Phase::Open | Phase::Gone => home.settled = true,
+        },
+        HomeChange::NotEmpty { epoch } if epoch == current && phase == Phase::Closed => {
+            phase = Phase::Open;
+        }
+        HomeChange::Installed { .. } | HomeChange::NotEmpty { .. } => {}
+        _ if !home.settled => return Err(Refusal::BucketChanging),
+        HomeChange::Create { .. } => return Err(Refusal::BucketExists),
+        HomeChange::SetVersioning { enabled: true } => config.versioning = Versioning::Enabled,
+        HomeChange::SetVersioning { enabled: false } => config.versioning = Versioning::Suspended,
+        HomeChange::SetObjectLock(default) => {
+            config.object_lock = true;
+            config.default_retention = default;
+        }
+        HomeChange::SetTags(tags) => home.tags = tags,
+        HomeChange::Delete => phase = Phase::Closed,
+    }
+    if config.object_lock && config.versioning != Versioning::Enabled {
+        return Err(Refusal::LockNeedsVersioning);
+    }
+    if (phase, config) != (home.state.phase, home.state.config) {
+        home.state = BucketState { epoch: current + 1, phase, config };
+        home.settled = false;
+    }
+    Ok(home)
+}
+
+/// A range keeps its copy at the first position that it holds of the bucket.
+fn copy_key(bounds: &Span, bucket: &BucketName) -> Position {
+    bucket.object("").position().max(bounds.start.clone())
+}
+
+fn copy(rows: &dyn Rows, bounds: &Span, bucket: &BucketName) -> Option<BucketState> {
+    load(rows, Table::Buckets, &copy_key(bounds, bucket).0)
+}
+
+pub(crate) fn install(
+    rows: &mut dyn RowsMut,
+    bounds: &Span,
+    clock: Clock,
+    bucket: &BucketName,
+    state: &BucketState,
+) -> Installed {
+    let whole = bucket.span("");
+    let Some(mine) = whole.intersect(bounds) else { return Installed::Superseded };
+    if copy(rows, bounds, bucket).is_some_and(|held| held.epoch > state.epoch) {
+        return Installed::Superseded;
+    }
+    let has_rows = |table| scan_span(rows, table, &mine).next().is_some();
+    if state.phase == Phase::Closed && (has_rows(Table::Current) || has_rows(Table::History)) {
+        return Installed::NotEmpty;
+    }
+    // A deleted bucket's copy stays, to refuse an earlier state that arrives late.
+    store(rows, Table::Buckets, mine.start.0.to_vec(), state);
+    if state.phase == Phase::Gone && !uploads::abort_some(rows, &mine, clock.now) {
+        return Installed::ContinueAt(mine.start);
+    }
+    mine.end.filter(|end| whole.contains(end)).map_or(Installed::Everywhere, Installed::ContinueAt)
+}
+
+pub(crate) fn state_for_read(
+    rows: &dyn Rows,
+    bounds: &Span,
+    bucket: &BucketName,
+) -> Result<BucketState, Refusal> {
+    copy(rows, bounds, bucket).filter(|held| held.phase != Phase::Gone).ok_or(Refusal::NoSuchBucket)
+}
+
+pub(crate) fn config_for_read(
+    rows: &dyn Rows,
+    bounds: &Span,
+    name: &ObjectName,
+) -> Result<BucketConfig, Refusal> {
+    Ok(state_for_read(rows, bounds, &BucketName::of(name))?.config)
+}
+
+pub(crate) fn config_for_write(
+    rows: &dyn Rows,
+    bounds: &Span,
+    name: &ObjectName,
+) -> Result<BucketConfig, Refusal> {
+    let state = state_for_read(rows, bounds, &BucketName::of(name))?;
+    (state.phase == Phase::Open).then_some(state.config).ok_or(Refusal::BucketChanging)
+}
+
+/// Gives the half that starts at `at` its own copy of the state of the bucket that is cut there.
+/// `at` is a [`crate::split_point`].
+pub fn prepare_split(rows: &mut dyn RowsMut, bounds: &Span, at: &Position) {
+    let cut = ObjectName::from_row(&at.0).map(|(name, _)| BucketName::of(&name));
+    if let Some(state) = cut.and_then(|bucket| copy(rows, bounds, &bucket)) {
+        store(rows, Table::Buckets, at.0.to_vec(), &state);
+    }
+}

@@ -1,0 +1,146 @@
+//! The changes that a range commits.
+
+use keyfall_proto::catalog::{ObjectName, Position};
+use keyfall_proto::chunk::{ChunkRef, WriteId};
+use keyfall_types::{Timestamp, UploadId, VersionId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attributes, BucketName, BucketState, Checksum, ChecksumKind, DefaultRetention, Pairs, Retention,
+};
+
+/// The time that a range's leader wrote in the log beside a command.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clock {
+    pub now: Timestamp,
+    /// The lower of two nodes' clocks, so that one that jumps cannot end retention early.
+    pub retention_now: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    Home(BucketName, HomeChange),
+    /// Gives `state` to the range that holds `at`. Answered by [`crate::Installed`].
+    Install {
+        bucket: BucketName,
+        at: Position,
+        state: BucketState,
+    },
+    Object(ObjectName, ObjectChange),
+    /// Chunks that their writer will never commit, so that they need not wait for a scrub.
+    Discard(ObjectName, Written),
+}
+
+/// Answered by the [`crate::Home`] as it then is, if there is one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HomeChange {
+    Create {
+        object_lock: bool,
+    },
+    SetVersioning {
+        enabled: bool,
+    },
+    SetObjectLock(Option<DefaultRetention>),
+    SetTags(Pairs),
+    Delete,
+    /// Every range has the state of `epoch`. Ignored if the home has moved on.
+    Installed {
+        epoch: u64,
+    },
+    /// A range would not close for `epoch`. Ignored if the home has moved on.
+    NotEmpty {
+        epoch: u64,
+    },
+}
+
+/// Answered by [`crate::Changed`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObjectChange {
+    Put { body: Body, attributes: Attributes, commit: Commit },
+    Delete { version: Option<VersionId>, bypass_governance: bool, commit: Commit },
+    Amend { version: Option<VersionId>, amendment: Amendment },
+    StartUpload { upload: UploadId, checksum: Option<ChecksumKind>, attributes: Attributes },
+    PutPart { upload: UploadId, number: u16, body: Body },
+    CompleteUpload { upload: UploadId, assembly: Assembly, commit: Commit },
+    AbortUpload(UploadId),
+}
+
+/// A change to a version that leaves its content, id and date alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Amendment {
+    Tags(Pairs),
+    LegalHold(bool),
+    Retention { retention: Option<Retention>, bypass_governance: bool },
+}
+
+/// The stored chunks of one write, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    pub write: WriteId,
+    pub chunks: Vec<ChunkRef>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Body {
+    pub written: Written,
+    pub md5: [u8; 16],
+    pub checksum: Option<Checksum>,
+}
+
+/// The parts that make up an object, with what the gateway computed from them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assembly {
+    /// Ascending. Refused if one of them has since been uploaded again.
+    pub parts: Vec<(u16, WriteId)>,
+    pub md5: [u8; 16],
+    pub checksum: Option<Checksum>,
+}
+
+/// What every command that may make a version carries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// Random. Keeps a version's id apart from those of deleted versions.
+    pub nonce: u64,
+    /// A second opinion on the time, so that one slow clock cannot shorten default retention.
+    pub sent: Timestamp,
+    pub conditions: Vec<Condition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Exists,
+    Absent,
+    /// Without quotes.
+    Etag(String),
+    NotEtag(String),
+    Size(u64),
+    /// Compared in whole seconds.
+    Modified(Timestamp),
+}
+
+impl Command {
+    pub fn position(&self) -> Position {
+        match self {
+            Self::Home(bucket, _) => bucket.home(),
+            Self::Install { at, .. } => at.clone(),
+            Self::Object(name, _) | Self::Discard(name, _) => name.position(),
+        }
+    }
+
+    /// The write whose chunks this command adopts. It must not be below the floor (rule 7).
+    pub fn write_id(&self) -> Option<WriteId> {
+        match self {
+            Self::Object(
+                _,
+                ObjectChange::Put { body, .. } | ObjectChange::PutPart { body, .. },
+            ) => Some(body.written.write),
+            _ => None,
+        }
+    }
+}
+
+impl Written {
+    pub fn size(&self) -> u64 {
+        self.chunks.iter().map(|chunk| u64::from(chunk.len)).sum()
+    }
+}

@@ -1,0 +1,126 @@
+//! Which chunks the catalog refers to: one row for each committed write.
+//!
+//! A delete moves the row to `Garbage`, where running downloads still find it (rule 6) until the
+//! catalog has its chunks dropped and forgets it.
+
+use keyfall_proto::catalog::{Position, Span};
+use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
+use keyfall_proto::control::SurveyCounts;
+use keyfall_types::{NodeId, Start, Timestamp};
+
+use crate::rows::{decode, load, name_of, row_key, scan_span, store};
+use crate::{Rows, RowsMut, Table, Version, Written};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub owner: Owner,
+    pub chunks: Vec<ChunkRef>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Expired {
+    pub extents: Vec<Extent>,
+    /// The start of the span to ask for next, if this one was not read to its end.
+    pub resume: Option<Position>,
+}
+
+/// When it was released, and its chunks.
+type GarbageRow = (Timestamp, Vec<ChunkRef>);
+
+fn key(position: &Position, write: WriteId) -> Vec<u8> {
+    let WriteId { node, start, sequence } = write;
+    [&position.0[..], &node.0.to_be_bytes(), &start.0.to_be_bytes(), &sequence.to_be_bytes()]
+        .concat()
+}
+
+fn owner_of(key: &[u8]) -> Owner {
+    let (object, suffix) = name_of(key);
+    let number = |bytes: &[u8]| bytes.iter().fold(0, |sum, byte| sum << 8 | u64::from(*byte));
+    let write = WriteId {
+        node: NodeId(number(&suffix[..4]) as u32),
+        start: Start(number(&suffix[4..12])),
+        sequence: number(&suffix[12..]),
+    };
+    Owner { object, write }
+}
+
+/// The chunks of a write that is live, or released and not yet forgotten.
+pub fn find(rows: &dyn Rows, owner: &Owner) -> Option<Vec<ChunkRef>> {
+    chunks_of(rows, &owner.object.position(), owner.write)
+}
+
+pub(crate) fn chunks_of(rows: &dyn Rows, at: &Position, write: WriteId) -> Option<Vec<ChunkRef>> {
+    let key = key(at, write);
+    load(rows, Table::Extents, &key)
+        .or_else(|| load::<GarbageRow>(rows, Table::Garbage, &key).map(|(_, chunks)| chunks))
+}
+
+/// Every live write in `span`: of current, old and held versions, and of unfinished uploads.
+pub fn scan<'a>(rows: &'a dyn Rows, span: &Span) -> impl Iterator<Item = Extent> + use<'a> {
+    scan_span(rows, Table::Extents, span)
+        .map(|(key, value)| Extent { owner: owner_of(&key), chunks: decode(&value) })
+}
+
+/// Where a [`scan`] goes on after `owner`. It lies within an object, so no range may be cut there.
+pub fn after(owner: &Owner) -> Position {
+    let exact = Position(key(&owner.object.position(), owner.write).into());
+    Position(row_key(&exact, &[0]).into())
+}
+
+pub fn count(rows: &dyn Rows, span: &Span, now: Timestamp) -> SurveyCounts {
+    let mut counts = SurveyCounts::default();
+    for (_, value) in scan_span(rows, Table::Extents, span) {
+        for chunk in decode::<Vec<ChunkRef>>(&value) {
+            counts.chunks += 1;
+            counts.bytes += u64::from(chunk.len);
+        }
+    }
+    let versions =
+        scan_span(rows, Table::Current, span).chain(scan_span(rows, Table::History, span));
+    for object in versions.filter_map(|(_, value)| decode::<Version>(&value).object) {
+        counts.versions += 1;
+        if object.attributes.lock.protects(now, false) {
+            counts.held_versions += 1;
+            counts.held_bytes += object.size;
+        }
+    }
+    counts
+}
+
+/// The writes released before `before`, among the first `max_rows` released ones in `span`.
+pub fn expired(rows: &dyn Rows, span: &Span, before: Timestamp, max_rows: usize) -> Expired {
+    let mut garbage = scan_span(rows, Table::Garbage, span);
+    let extents = (garbage.by_ref().take(max_rows))
+        .filter_map(|(key, value)| {
+            let (released, chunks): GarbageRow = decode(&value);
+            (released < before).then(|| Extent { owner: owner_of(&key), chunks })
+        })
+        .collect();
+    Expired { extents, resume: garbage.next().map(|(key, _)| Position(key)) }
+}
+
+/// Drops the record of a released write. A live one is left alone.
+pub fn forget(rows: &mut dyn RowsMut, owner: &Owner) {
+    rows.delete(Table::Garbage, &key(&owner.object.position(), owner.write));
+}
+
+pub(crate) fn adopt(rows: &mut dyn RowsMut, at: &Position, written: &Written) {
+    if !written.chunks.is_empty() {
+        store(rows, Table::Extents, key(at, written.write), &written.chunks);
+    }
+}
+
+pub(crate) fn release(rows: &mut dyn RowsMut, at: &Position, write: WriteId, now: Timestamp) {
+    let key = key(at, write);
+    if let Some(chunks) = load::<Vec<ChunkRef>>(rows, Table::Extents, &key) {
+        rows.delete(Table::Extents, &key);
+        store(rows, Table::Garbage, key, &(now, chunks));
+    }
+}
+
+/// A write that was committed after all stays live (rule 7).
+pub(crate) fn discard(rows: &mut dyn RowsMut, at: &Position, written: Written, now: Timestamp) {
+    if chunks_of(rows, at, written.write).is_none() {
+        store(rows, Table::Garbage, key(at, written.write), &(now, written.chunks));
+    }
+}

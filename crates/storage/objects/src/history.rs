@@ -1,0 +1,110 @@
+//! How one key's versions are laid out.
+//!
+//! The newest is in `Current` unless it is a delete marker, so a listing of objects walks past
+//! neither old versions nor deleted keys. All others are in `History`. A version's id starts with
+//! its sequence number, which is its place there.
+
+use keyfall_proto::catalog::{Position, Span};
+use keyfall_types::VersionId;
+
+use crate::rows::{decode, load, row_key, scan_span, store};
+use crate::{Refusal, Rows, RowsMut, Table, Version};
+
+pub(crate) fn version_id(sequence: u64, nonce: u64) -> VersionId {
+    VersionId((u128::from(sequence) << 64 | u128::from(nonce)).to_be_bytes())
+}
+
+pub(crate) fn history_key(at: &Position, sequence: u64) -> Vec<u8> {
+    row_key(at, &(!sequence).to_be_bytes())
+}
+
+pub(crate) fn current(rows: &dyn Rows, at: &Position) -> Option<Version> {
+    load(rows, Table::Current, &at.0)
+}
+
+fn newest_in_history(rows: &dyn Rows, at: &Position) -> Option<Version> {
+    let span = Span::starting_with(at.0.to_vec());
+    scan_span(rows, Table::History, &span).next().map(|(_, value)| decode(&value))
+}
+
+pub(crate) fn latest(rows: &dyn Rows, at: &Position) -> Option<Version> {
+    current(rows, at).or_else(|| newest_in_history(rows, at))
+}
+
+/// Known even for a version that is gone, unless it was the null version.
+pub(crate) fn sequence_of(rows: &dyn Rows, at: &Position, id: VersionId) -> Option<u64> {
+    if id != VersionId::NULL {
+        return Some((u128::from_be_bytes(id.0) >> 64) as u64);
+    }
+    let in_current = current(rows, at).filter(|version| version.id == id);
+    in_current.map(|version| version.sequence).or_else(|| load(rows, Table::Nulls, &at.0))
+}
+
+/// The version `id`, or the latest.
+pub(crate) fn find(
+    rows: &dyn Rows,
+    at: &Position,
+    id: Option<VersionId>,
+) -> Result<Version, Refusal> {
+    let Some(id) = id else { return latest(rows, at).ok_or(Refusal::NoSuchKey) };
+    let is_it = |version: &Version| version.id == id;
+    let in_history = || load(rows, Table::History, &history_key(at, sequence_of(rows, at, id)?));
+    (current(rows, at).filter(is_it))
+        .or_else(|| in_history().filter(is_it))
+        .ok_or(Refusal::NoSuchVersion)
+}
+
+fn is_current(rows: &dyn Rows, at: &Position, version: &Version) -> bool {
+    current(rows, at).is_some_and(|current| current.sequence == version.sequence)
+}
+
+fn put_in_history(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
+    store(rows, Table::History, history_key(at, version.sequence), version);
+    if version.id == VersionId::NULL {
+        store(rows, Table::Nulls, at.0.to_vec(), &version.sequence);
+    }
+}
+
+pub(crate) fn take_from_history(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
+    rows.delete(Table::History, &history_key(at, version.sequence));
+    if version.id == VersionId::NULL {
+        rows.delete(Table::Nulls, &at.0);
+    }
+}
+
+/// Makes `new` the latest. What is in `Current` is lost unless it is passed as `kept`.
+pub(crate) fn push(rows: &mut dyn RowsMut, at: &Position, kept: Option<&Version>, new: &Version) {
+    if let Some(kept) = kept {
+        put_in_history(rows, at, kept);
+    }
+    if new.object.is_some() {
+        store(rows, Table::Current, at.0.to_vec(), new);
+    } else {
+        rows.delete(Table::Current, &at.0);
+        put_in_history(rows, at, new);
+    }
+}
+
+/// Rewrites a version where it is.
+pub(crate) fn update(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
+    if is_current(rows, at, version) {
+        store(rows, Table::Current, at.0.to_vec(), version);
+    } else {
+        put_in_history(rows, at, version);
+    }
+}
+
+/// Removes a version. If it was the latest, the one before it takes its place.
+pub(crate) fn remove(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
+    if is_current(rows, at, version) {
+        rows.delete(Table::Current, &at.0);
+    } else {
+        take_from_history(rows, at, version);
+    }
+    if rows.get(Table::Current, &at.0).is_none()
+        && let Some(heir) = newest_in_history(rows, at).filter(|heir| heir.object.is_some())
+    {
+        take_from_history(rows, at, &heir);
+        push(rows, at, None, &heir);
+    }
+}

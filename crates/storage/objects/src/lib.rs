@@ -1,0 +1,71 @@
+//! S3's object model as a deterministic state machine over ordered rows.
+//!
+//! The catalog hosts it: each range [`apply`]s committed [`Command`]s and answers [`Query`]s
+//! within its bounds. Nothing here reads a clock, draws a random number or does I/O.
+//!
+//! Rows and commands outlive a release, so enums only gain variants at their end, and any other
+//! change to a stored type needs a new row format (see `rows`). `tests/formats.rs` pins both.
+
+mod bucket;
+mod buckets;
+mod command;
+pub mod extents;
+mod history;
+mod listing;
+mod lock;
+mod object;
+mod query;
+mod reads;
+mod reply;
+mod rows;
+mod uploads;
+mod writes;
+
+pub use bucket::*;
+pub use buckets::prepare_split;
+pub use command::*;
+pub use lock::*;
+pub use object::*;
+pub use query::*;
+pub use reply::*;
+pub use rows::{MemoryRows, Rows, RowsMut, Scan, Table, split_point};
+
+use keyfall_proto::catalog::Span;
+
+/// Applies a committed command whose position lies in `bounds`. A refusal changes no row.
+pub fn apply(rows: &mut dyn RowsMut, bounds: &Span, clock: Clock, command: Command) -> Reply {
+    match command {
+        Command::Home(bucket, change) => buckets::change_home(rows, clock, &bucket, change),
+        Command::Install { bucket, state, .. } => {
+            Ok(buckets::install(rows, bounds, clock, &bucket, &state).into())
+        }
+        Command::Object(name, change) => {
+            let config = buckets::config_for_write(rows, bounds, &name)?;
+            writes::Writer::new(rows, clock, &config, &name).apply(change)
+        }
+        Command::Discard(name, written) => {
+            extents::discard(rows, &name.position(), written, clock.now);
+            Ok(().into())
+        }
+    }
+}
+
+/// Answers a query whose position lies in `bounds`.
+pub fn query(rows: &dyn Rows, bounds: &Span, query: Query) -> Reply {
+    match query {
+        Query::Home(bucket) => Ok(buckets::home(rows, &bucket)?.into()),
+        Query::Buckets { tenant, from, limit } => {
+            Ok(listing::buckets(rows, bounds, tenant, &from, limit).into())
+        }
+        Query::List(listing) => Ok(listing::page(rows, bounds, &listing)?.into()),
+        Query::Version { name, version, bytes } => {
+            let config = buckets::config_for_read(rows, bounds, &name)?;
+            Ok(reads::version(rows, &config, &name.position(), version, bytes)?.into())
+        }
+        Query::Chunks(name, piece) => Ok(reads::chunks(rows, &name.position(), piece)?.into()),
+        Query::Upload { name, upload, after_part, limit } => {
+            buckets::config_for_read(rows, bounds, &name)?;
+            Ok(uploads::read(rows, &name.position(), upload, after_part, limit)?.into())
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The ordered rows that the model lives in.
+//!
+//! Every key starts with a [`Position`], so the catalog splits and copies ranges without knowing
+//! what the rows mean. Every value is `format (1) | postcard`.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use keyfall_proto::catalog::{ObjectName, Position, Span};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const ROW_FORMAT: u8 = 1;
+
+/// Each variant gives what follows the position in a key, then the value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(u8)]
+pub enum Table {
+    /// Nothing; the `Home` of a bucket.
+    Homes,
+    /// Nothing; the last epoch of a deleted bucket, which the next of that name goes on from.
+    FormerHomes,
+    /// Nothing; this range's copy of a `BucketState`.
+    Buckets,
+    /// Nothing; a key's newest `Version`, unless that is a delete marker.
+    Current,
+    /// The inverted sequence number; every other `Version`, newest first.
+    History,
+    /// Nothing; the sequence number of the null version, while that is in `History`.
+    Nulls,
+    /// The upload id; an unfinished `Upload`.
+    Uploads,
+    /// The upload id and part number; a `Part` of an unfinished upload.
+    Parts,
+    /// The upload id; all the `Part`s of a finished upload.
+    Manifests,
+    /// The write id; the chunks of a body that something refers to.
+    Extents,
+    /// The write id; when a body was released, and its chunks.
+    Garbage,
+}
+
+impl Table {
+    pub const ALL: [Self; 11] = [
+        Self::Homes,
+        Self::FormerHomes,
+        Self::Buckets,
+        Self::Current,
+        Self::History,
+        Self::Nulls,
+        Self::Uploads,
+        Self::Parts,
+        Self::Manifests,
+        Self::Extents,
+        Self::Garbage,
+    ];
+}
+
+/// Keys and values, in ascending order.
+pub type Scan<'a> = Box<dyn Iterator<Item = (Bytes, Bytes)> + 'a>;
+
+pub trait Rows {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes>;
+
+    /// From `from`, up to but not including `to`. Must be lazy: callers stop early.
+    fn scan(&self, table: Table, from: &[u8], to: Option<&[u8]>) -> Scan<'_>;
+}
+
+/// Reads see the writes made before them.
+pub trait RowsMut: Rows {
+    fn put(&mut self, table: Table, key: Vec<u8>, value: Vec<u8>);
+
+    fn delete(&mut self, table: Table, key: &[u8]);
+}
+
+/// The position of the object that a row belongs to, where a range may be cut.
+pub fn split_point(row_key: &[u8]) -> Option<Position> {
+    let (_, suffix) = ObjectName::from_row(row_key)?;
+    Some(Position(Bytes::copy_from_slice(&row_key[..row_key.len() - suffix.len()])))
+}
+
+pub(crate) fn row_key(position: &Position, suffix: &[u8]) -> Vec<u8> {
+    [&position.0, suffix].concat()
+}
+
+pub(crate) fn load<T: DeserializeOwned>(rows: &dyn Rows, table: Table, key: &[u8]) -> Option<T> {
+    rows.get(table, key).map(|value| decode(&value))
+}
+
+pub(crate) fn store(rows: &mut dyn RowsMut, table: Table, key: Vec<u8>, value: &impl Serialize) {
+    let mut bytes = Vec::with_capacity(128);
+    bytes.push(ROW_FORMAT);
+    rows.put(table, key, postcard::to_extend(value, bytes).expect("rows always serialise"));
+}
+
+pub(crate) fn scan_span<'a>(rows: &'a dyn Rows, table: Table, span: &Span) -> Scan<'a> {
+    if span.end.as_ref().is_some_and(|end| *end <= span.start) {
+        return Box::new(std::iter::empty());
+    }
+    rows.scan(table, &span.start.0, span.end.as_ref().map(|end| &end.0[..]))
+}
+
+/// Panics on a row that it cannot read: a replica that carried on would diverge from its peers.
+pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
+    match value.split_first() {
+        Some((&ROW_FORMAT, body)) => postcard::from_bytes(body).expect("a catalog row is damaged"),
+        _ => panic!("a catalog row has a format that this release cannot read; upgrade Keyfall"),
+    }
+}
+
+/// The name that a row's key starts with, and the rest of the key.
+pub(crate) fn name_of(row_key: &[u8]) -> (ObjectName, &[u8]) {
+    ObjectName::from_row(row_key).expect("a catalog row's key is damaged")
+}
+
+/// Rows in memory, for tests and simulation.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemoryRows([BTreeMap<Bytes, Bytes>; Table::ALL.len()]);
+
+impl MemoryRows {
+    /// Takes out every row from `at` onward.
+    #[must_use]
+    pub fn split_off(&mut self, at: &Position) -> Self {
+        Self(self.0.each_mut().map(|table| table.split_off(&at.0)))
+    }
+}
+
+impl Rows for MemoryRows {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
+        self.0[table as usize].get(key).cloned()
+    }
+
+    fn scan(&self, table: Table, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        let to = to.map_or(Bound::Unbounded, |to| Bound::Excluded(to.max(from)));
+        let rows = self.0[table as usize].range::<[u8], _>((Bound::Included(from), to));
+        Box::new(rows.map(|(key, value)| (key.clone(), value.clone())))
+    }
+}
+
+impl RowsMut for MemoryRows {
+    fn put(&mut self, table: Table, key: Vec<u8>, value: Vec<u8>) {
+        self.0[table as usize].insert(key.into(), value.into());
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) {
+        self.0[table as usize].remove(key);
+    }
+}

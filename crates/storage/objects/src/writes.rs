@@ -1,0 +1,238 @@
+//! Applies changes to one object. Each checks everything before it writes anything.
+
+use keyfall_proto::catalog::{ObjectName, Position};
+use keyfall_types::{Timestamp, UploadId, VersionId};
+
+use crate::{
+    Amendment, Assembly, Attributes, Body, BucketConfig, Changed, Clock, Commit, Condition, Etag,
+    Layout, Lock, Object, ObjectChange, Refusal, Reply, RowsMut, Table, Upload, Version,
+    Versioning, extents, history, uploads,
+};
+
+pub(crate) struct Writer<'a> {
+    rows: &'a mut dyn RowsMut,
+    clock: Clock,
+    bucket: &'a BucketConfig,
+    at: Position,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(
+        rows: &'a mut dyn RowsMut,
+        clock: Clock,
+        bucket: &'a BucketConfig,
+        name: &ObjectName,
+    ) -> Self {
+        Self { rows, clock, bucket, at: name.position() }
+    }
+
+    pub fn apply(mut self, change: ObjectChange) -> Reply {
+        let now = self.clock.now;
+        let changed = match change {
+            ObjectChange::Put { body, attributes, commit } => {
+                self.put(body, attributes, &commit)?
+            }
+            ObjectChange::Delete { version: None, commit, .. } => self.delete_key(&commit)?,
+            ObjectChange::Delete { version: Some(id), bypass_governance, commit } => {
+                self.delete_version(id, bypass_governance, &commit)?
+            }
+            ObjectChange::Amend { version, amendment } => self.amend(version, amendment)?,
+            ObjectChange::StartUpload { upload, checksum, attributes } => {
+                self.check_lockable(attributes.lock)?;
+                let row = Upload { started: now, checksum, attributes };
+                uploads::start(self.rows, &self.at, upload, &row);
+                self.report(None)
+            }
+            ObjectChange::PutPart { upload, number, body } => {
+                uploads::put_part(self.rows, &self.at, upload, number, body, now)?;
+                self.report(None)
+            }
+            ObjectChange::CompleteUpload { upload, assembly, commit } => {
+                self.complete(upload, assembly, &commit)?
+            }
+            ObjectChange::AbortUpload(upload) => {
+                uploads::find(self.rows, &self.at, upload)?;
+                uploads::close(self.rows, &self.at, upload, &[], now);
+                self.report(None)
+            }
+        };
+        Ok(changed.into())
+    }
+
+    fn put(&mut self, body: Body, attributes: Attributes, commit: &Commit) -> Outcome {
+        self.check_lockable(attributes.lock)?;
+        let current = self.current_for_write(commit)?;
+        extents::adopt(self.rows, &self.at, &body.written);
+        let object = Object {
+            size: body.written.size(),
+            etag: Etag { md5: body.md5, parts: 0 },
+            checksum: body.checksum,
+            layout: Layout::Whole(body.written.write),
+            attributes,
+        };
+        Ok(self.push(current, Some(object), commit))
+    }
+
+    fn complete(&mut self, id: UploadId, assembly: Assembly, commit: &Commit) -> Outcome {
+        let upload = uploads::find(self.rows, &self.at, id)?;
+        let parts = uploads::chosen_parts(self.rows, &self.at, id, &assembly.parts)?;
+        let current = self.current_for_write(commit)?;
+        uploads::close(self.rows, &self.at, id, &parts, self.clock.now);
+        let object = Object {
+            size: parts.iter().map(|part| part.size).sum(),
+            etag: Etag { md5: assembly.md5, parts: parts.len() as u16 },
+            checksum: assembly.checksum,
+            layout: Layout::Parts(id),
+            attributes: upload.attributes,
+        };
+        Ok(self.push(current, Some(object), commit))
+    }
+
+    fn delete_key(&mut self, commit: &Commit) -> Outcome {
+        let current = history::current(self.rows, &self.at);
+        if self.bucket.versioning != Versioning::Never {
+            if let Some(latest) = history::latest(self.rows, &self.at) {
+                check_conditions(&commit.conditions, &latest)?;
+            }
+            return Ok(self.push(current, None, commit));
+        }
+        if let Some(only) = current {
+            check_conditions(&commit.conditions, &only)?;
+            self.rows.delete(Table::Current, &self.at.0);
+            self.release(&only);
+        }
+        Ok(self.report(None))
+    }
+
+    fn delete_version(&mut self, id: VersionId, bypass: bool, commit: &Commit) -> Outcome {
+        let Ok(version) = history::find(self.rows, &self.at, Some(id)) else {
+            return Ok(Changed { version: Some(id), ..self.report(None) });
+        };
+        // The only place where a version that may be locked is removed (rule 8).
+        if lock_of(&version).protects(self.clock.retention_now, bypass) {
+            return Err(Refusal::Locked);
+        }
+        check_conditions(&commit.conditions, &version)?;
+        history::remove(self.rows, &self.at, &version);
+        self.release(&version);
+        Ok(self.report(Some(&version)))
+    }
+
+    fn amend(&mut self, id: Option<VersionId>, amendment: Amendment) -> Outcome {
+        if !matches!(amendment, Amendment::Tags(_)) && !self.bucket.object_lock {
+            return Err(Refusal::LockNotEnabled);
+        }
+        let mut version = history::find(self.rows, &self.at, id)?;
+        let object = version.object.as_mut().ok_or(Refusal::DeleteMarker(version.id))?;
+        let Attributes { tags, lock, .. } = &mut object.attributes;
+        match amendment {
+            Amendment::Tags(new) => *tags = new,
+            Amendment::LegalHold(on) => lock.legal_hold = Some(on),
+            Amendment::Retention { retention, bypass_governance } => {
+                if !lock.allows(retention, self.clock.retention_now, bypass_governance) {
+                    return Err(Refusal::Locked);
+                }
+                lock.retention = retention;
+            }
+        }
+        history::update(self.rows, &self.at, &version);
+        Ok(self.report(Some(&version)))
+    }
+
+    fn check_lockable(&self, lock: Lock) -> Result<(), Refusal> {
+        let allowed = self.bucket.object_lock || lock == Lock::default();
+        allowed.then_some(()).ok_or(Refusal::LockNotEnabled)
+    }
+
+    /// The current version, if the conditions let a write follow it.
+    fn current_for_write(&self, commit: &Commit) -> Result<Option<Version>, Refusal> {
+        let current = history::current(self.rows, &self.at);
+        let needs_object =
+            |test: &Condition| !matches!(test, Condition::Absent | Condition::NotEtag(_));
+        match &current {
+            Some(version) => check_conditions(&commit.conditions, version)?,
+            None if commit.conditions.iter().any(needs_object) => return Err(Refusal::NoSuchKey),
+            None => {}
+        }
+        Ok(current)
+    }
+
+    /// Adds the latest version: an object, or a delete marker.
+    fn push(
+        &mut self,
+        mut current: Option<Version>,
+        mut object: Option<Object>,
+        commit: &Commit,
+    ) -> Changed {
+        let versioning = self.bucket.versioning;
+        let sequence = 1 + match &current {
+            Some(current) => current.sequence,
+            None if versioning == Versioning::Never => 0,
+            None => history::latest(self.rows, &self.at).map_or(0, |marker| marker.sequence),
+        };
+        let id = if versioning == Versioning::Enabled {
+            history::version_id(sequence, commit.nonce)
+        } else {
+            self.drop_null_version(&mut current);
+            VersionId::NULL
+        };
+        if let (Some(object), Some(default)) = (&mut object, self.bucket.default_retention) {
+            let start = self.clock.now.max(commit.sent);
+            object.attributes.lock.retention.get_or_insert(default.starting(start));
+        }
+        let version = Version { sequence, id, modified: self.clock.now, object };
+        history::push(self.rows, &self.at, current.as_ref(), &version);
+        self.report(Some(&version))
+    }
+
+    /// No lock is in the way: a bucket with Object Lock always has versioning enabled.
+    fn drop_null_version(&mut self, current: &mut Option<Version>) {
+        if let Some(null) = current.take_if(|version| version.id == VersionId::NULL) {
+            self.release(&null);
+        } else if self.bucket.versioning == Versioning::Suspended
+            && let Ok(null) = history::find(self.rows, &self.at, Some(VersionId::NULL))
+        {
+            history::take_from_history(self.rows, &self.at, &null);
+            self.release(&null);
+        }
+    }
+
+    fn release(&mut self, version: &Version) {
+        let now = self.clock.now;
+        match version.object.as_ref().map(|object| object.layout) {
+            Some(Layout::Whole(write)) => extents::release(self.rows, &self.at, write, now),
+            Some(Layout::Parts(id)) => uploads::release_manifest(self.rows, &self.at, id, now),
+            None => {}
+        }
+    }
+
+    fn report(&self, version: Option<&Version>) -> Changed {
+        let versioned = self.bucket.versioning != Versioning::Never;
+        Changed {
+            version: version.filter(|_| versioned).map(|version| version.id),
+            delete_marker: version.is_some_and(|version| version.object.is_none()),
+            modified: self.clock.now,
+        }
+    }
+}
+
+type Outcome = Result<Changed, Refusal>;
+
+fn lock_of(version: &Version) -> Lock {
+    version.object.as_ref().map(|object| object.attributes.lock).unwrap_or_default()
+}
+
+fn check_conditions(conditions: &[Condition], version: &Version) -> Result<(), Refusal> {
+    let object = version.object.as_ref();
+    let has_etag = |etag: &str| object.is_some_and(|object| object.etag.to_string() == etag);
+    let seconds = |time: Timestamp| time.0 / 1000;
+    let holds = |condition: &Condition| match condition {
+        Condition::Exists => true,
+        Condition::Absent => false,
+        Condition::Etag(etag) => has_etag(etag),
+        Condition::NotEtag(etag) => !has_etag(etag),
+        Condition::Size(size) => object.map_or(0, |object| object.size) == *size,
+        Condition::Modified(time) => seconds(version.modified) == seconds(*time),
+    };
+    conditions.iter().all(holds).then_some(()).ok_or(Refusal::PreconditionFailed)
+}
