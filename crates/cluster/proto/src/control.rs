@@ -2,7 +2,8 @@
 
 use keyfall_net::requests;
 use keyfall_types::{
-    ChunkId, GroupEpoch, GroupId, Incarnation, NodeId, RangeId, SurveyId, TenantId, Timestamp,
+    ChunkId, GroupEpoch, GroupId, Incarnation, NodeId, RangeId, Revision, SurveyId, TenantId,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +105,23 @@ pub struct SweepProgress {
     pub stuck: Vec<LackingChunk>,
     /// Why the sweep cannot go on, such as a disk error.
     pub trouble: Option<String>,
+}
+
+/// What one node rewrote for a job, as far as it remembers. For the certificate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SweepTotals {
+    pub bytes: u64,
+    pub copies: u64,
+    pub key_calls: u64,
+}
+
+/// How a key node's files stand, as revisions of the view.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyReport {
+    /// It has synced the file of every version that is live at this revision (rule 5).
+    pub held: Revision,
+    /// It has erased, for good, every version that is destroyed at this revision.
+    pub erased: Revision,
 }
 
 /// Sent with each renewal. For display and placement; never part of a proof.

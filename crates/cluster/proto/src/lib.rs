@@ -5,6 +5,7 @@ pub mod catalog;
 pub mod chunk;
 pub mod control;
 pub mod keys;
+pub mod lease;
 pub mod operator;
 pub mod settings;
 pub mod store;

@@ -2,7 +2,30 @@
 
 use std::time::Duration;
 
+use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
+
+use crate::view::NodeKind;
+
+/// What control starts from. Every founding key voter must be given the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    #[serde(default)]
+    pub settings: Settings,
+    /// At least one key voter and three storage nodes. More of either may join later.
+    pub nodes: Vec<Founder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founder {
+    pub id: NodeId,
+    pub name: String,
+    pub kind: NodeKind,
+    pub address: String,
+    pub zone: String,
+}
 
 /// Fixed when the cluster is founded, and carried in the view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

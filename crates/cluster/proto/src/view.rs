@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 use keyfall_types::{
     Fingerprint, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId, Revision, Start,
     SurveyId, TenantId, Timestamp,
@@ -31,6 +32,94 @@ pub struct ClusterView {
     /// By access key id. Secrets are not here: the key service derives them.
     pub access_keys: OrdMap<String, AccessKey>,
     pub surveys: OrdMap<SurveyId, Arc<Survey>>,
+}
+
+/// What brings a view up to date.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ViewUpdate {
+    Whole(ClusterView),
+    Delta(ViewDelta),
+}
+
+/// New values by key; `None` removes.
+type Changes<K, V> = Vec<(K, Option<V>)>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewDelta {
+    pub from: Revision,
+    pub to: Revision,
+    nodes: Changes<NodeId, Node>,
+    groups: Changes<GroupId, Group>,
+    tenants: Changes<TenantId, Arc<Tenant>>,
+    access_keys: Changes<String, AccessKey>,
+    surveys: Changes<SurveyId, Arc<Survey>>,
+}
+
+/// The entries of `new` that differ from `old`. Quick if one map was made from the other.
+pub fn changes<'a, K: Ord, V: PartialEq>(
+    old: &'a OrdMap<K, V>,
+    new: &'a OrdMap<K, V>,
+) -> impl Iterator<Item = (&'a K, Option<&'a V>)> {
+    old.diff(new).map(|item| match item {
+        DiffItem::Add(key, value) | DiffItem::Update { new: (key, value), .. } => {
+            (key, Some(value))
+        }
+        DiffItem::Remove(key, _) => (key, None),
+    })
+}
+
+fn collect_changes<K, V>(old: &OrdMap<K, V>, new: &OrdMap<K, V>) -> Changes<K, V>
+where
+    K: Ord + Clone,
+    V: PartialEq + Clone,
+{
+    changes(old, new).map(|(key, value)| (key.clone(), value.cloned())).collect()
+}
+
+fn apply_changes<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, changes: &Changes<K, V>) {
+    for (key, value) in changes {
+        match value {
+            Some(value) => map.insert(key.clone(), value.clone()),
+            None => map.remove(key),
+        };
+    }
+}
+
+impl ClusterView {
+    pub fn delta_since(&self, old: &Self) -> ViewDelta {
+        ViewDelta {
+            from: old.revision,
+            to: self.revision,
+            nodes: collect_changes(&old.nodes, &self.nodes),
+            groups: collect_changes(&old.groups, &self.groups),
+            tenants: collect_changes(&old.tenants, &self.tenants),
+            access_keys: collect_changes(&old.access_keys, &self.access_keys),
+            surveys: collect_changes(&old.surveys, &self.surveys),
+        }
+    }
+
+    /// `None` if the update does not lead forward from this view.
+    pub fn updated(&self, update: &ViewUpdate) -> Option<Self> {
+        match update {
+            ViewUpdate::Whole(view) => (view.revision > self.revision).then(|| view.clone()),
+            ViewUpdate::Delta(delta) => (delta.from == self.revision).then(|| {
+                let mut view = Self { revision: delta.to, ..self.clone() };
+                apply_changes(&mut view.nodes, &delta.nodes);
+                apply_changes(&mut view.groups, &delta.groups);
+                apply_changes(&mut view.tenants, &delta.tenants);
+                apply_changes(&mut view.access_keys, &delta.access_keys);
+                apply_changes(&mut view.surveys, &delta.surveys);
+                view
+            }),
+        }
+    }
+
+    /// The key nodes that vote in control, or will once they have caught up.
+    pub fn key_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let votes =
+            |node: &Node| node.kind == NodeKind::KeyVoter && node.membership != Membership::Evicted;
+        self.nodes.iter().filter(move |(_, node)| votes(node)).map(|(id, _)| *id)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,85 @@
+//! A member without control, for tests and simulation.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_net::Net;
+use keyfall_proto::control::{KeyReport, NodeLoad};
+use keyfall_proto::lease::CleanReport;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{Incarnation, NodeId, Revision, Start};
+use tokio::time::Instant;
+
+use crate::Member;
+use crate::leader::LeaderFinder;
+use crate::lease::Lease;
+use crate::member::Shared;
+
+/// Plays control's part for a fake member.
+#[derive(Clone)]
+pub struct FakeHandle(Arc<Shared>);
+
+impl Member {
+    /// Starts with a lease. Its incarnation and start are those in `view`, or else the first.
+    pub fn fake(me: NodeId, view: ClusterView) -> (Self, FakeHandle) {
+        Self::fake_with(me, view, None)
+    }
+
+    /// A fake whose [`Member::call_control`] asks `control`, where the test serves those calls.
+    pub fn fake_calling(net: Net, control: NodeId, view: ClusterView) -> (Self, FakeHandle) {
+        Self::fake_with(net.me(), view, Some(LeaderFinder::new(net, vec![control])))
+    }
+
+    fn fake_with(
+        me: NodeId,
+        view: ClusterView,
+        finder: Option<LeaderFinder>,
+    ) -> (Self, FakeHandle) {
+        let node = view.nodes.get(&me).map(|node| (node.incarnation, node.start));
+        let (incarnation, start) = node.unwrap_or((Incarnation::FIRST, Start(1)));
+        let member = Self::from_shared(Shared { finder, ..Shared::new(me, incarnation, start) });
+        let handle = FakeHandle(member.shared.clone());
+        handle.publish(view);
+        handle.set_lease(true);
+        (member, handle)
+    }
+}
+
+impl FakeHandle {
+    /// Publishes `view`, then has every keeper store its fences.
+    pub async fn set_view(&self, view: ClusterView) -> io::Result<()> {
+        self.publish(view.clone());
+        self.0.call_keepers(&view).await
+    }
+
+    /// Publishes `view` without telling the keepers.
+    pub fn publish(&self, view: ClusterView) {
+        self.0.show(Arc::new(view));
+    }
+
+    pub fn set_lease(&self, held: bool) {
+        let (mut lease, now) = (Lease::default(), Instant::now());
+        if held {
+            lease.grant(Revision(0), now + Duration::from_hours(24 * 365), now);
+        }
+        self.0.lease.send_replace(lease);
+    }
+
+    /// The newest disk report for each tenant.
+    pub fn clean_reports(&self) -> Vec<CleanReport> {
+        self.0.outbox.lock().clean.values().cloned().collect()
+    }
+
+    pub fn key_report(&self) -> Option<KeyReport> {
+        self.0.outbox.lock().keys
+    }
+
+    pub fn load(&self) -> NodeLoad {
+        self.0.load.lock().clone()
+    }
+
+    pub fn supersede(&self) {
+        self.0.superseded.cancel();
+    }
+}

@@ -1,0 +1,71 @@
+//! Handing each change of keys to the parts of the node that must act on it (rule 1).
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::join_all;
+use keyfall_proto::lease::Acknowledge;
+use keyfall_proto::view::{ClusterView, changes};
+
+use crate::member::Shared;
+
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
+
+/// A part of the node that holds keys or admits records.
+#[async_trait]
+pub trait FenceKeeper: Send + Sync + 'static {
+    /// Called once at first, then after each published view in which a tenant's keys changed.
+    /// The node acknowledges that revision, and uses leases granted at it, only after `Ok`.
+    async fn store_fences(&self, view: &ClusterView) -> io::Result<()>;
+}
+
+fn keys_changed(old: &ClusterView, new: &ClusterView) -> bool {
+    changes(&old.tenants, &new.tenants).any(|(id, tenant)| {
+        old.tenants.get(id).map(|old| &old.live_keys) != tenant.map(|new| &new.live_keys)
+    })
+}
+
+impl Shared {
+    pub async fn keep_fences(&self) {
+        let mut views = self.views.subscribe();
+        let mut stored: Option<Arc<ClusterView>> = None;
+        loop {
+            let view = views.borrow_and_update().clone();
+            if stored.as_ref().is_none_or(|old| keys_changed(old, &view))
+                && let Err(error) = self.call_keepers(&view).await
+            {
+                tracing::error!(%error, "cannot store the fences; this node will lose its lease");
+                tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                continue;
+            }
+            self.lease.send_modify(|lease| lease.store_fences(view.revision));
+            // Operators wait for these changes alone, so others cost no message.
+            if stored.is_none_or(|old| {
+                !old.tenants.ptr_eq(&view.tenants) || !old.access_keys.ptr_eq(&view.access_keys)
+            }) {
+                self.acknowledge_now.notify_one();
+            }
+            if self.outbox.lock().has_clean_reports() {
+                self.renew_now.notify_one();
+            }
+            stored = Some(view);
+            _ = views.changed().await;
+        }
+    }
+
+    pub async fn call_keepers(&self, view: &ClusterView) -> io::Result<()> {
+        let keepers = self.keepers.lock().clone();
+        join_all(keepers.iter().map(|keeper| keeper.store_fences(view))).await.into_iter().collect()
+    }
+
+    pub async fn send_acknowledgements(&self) {
+        loop {
+            self.acknowledge_now.notified().await;
+            let request = Acknowledge { start: self.start, fenced: self.lease.borrow().fenced() };
+            // If this is lost, the next renewal says the same.
+            _ = self.finder().call(request, self.view.load().settings.lease).await;
+        }
+    }
+}

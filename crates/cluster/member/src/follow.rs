@@ -1,0 +1,79 @@
+//! Keeping the view current by long polls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_proto::lease::WatchView;
+use keyfall_proto::view::{ClusterView, changes};
+use keyfall_types::Revision;
+use tokio::time::sleep;
+
+use crate::member::Shared;
+
+/// Longer than a key node holds a poll.
+const POLL_TIMEOUT: Duration = Duration::from_mins(1);
+/// A key node that withholds a revision that is known to exist may be frozen or cut off.
+const FIRST_PATIENCE: Duration = Duration::from_millis(250);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+
+impl Shared {
+    pub async fn follow_view(&self) {
+        // Storage nodes spread over the voters. A voter starts with itself.
+        let own_place = self.finder().voters().iter().position(|voter| *voter == self.me);
+        let mut turn = own_place.unwrap_or(self.me.0 as usize);
+        let mut failures = 0;
+        loop {
+            let voters = self.finder().voters();
+            let have = self.view.load().revision;
+            let source = voters[turn % voters.len()];
+            let patience = (FIRST_PATIENCE * (1 + failures)).min(LONGEST_PATIENCE);
+            let reply = tokio::select! {
+                biased;
+                reply = self.finder().net().call(source, WatchView { have }, POLL_TIMEOUT) => reply.ok(),
+                () = self.overdue(have, patience) => None,
+            };
+            if let Some(update) = reply {
+                failures = 0;
+                if let Some(view) = update.and_then(|update| self.view.load().updated(&update)) {
+                    self.publish(view);
+                }
+            } else {
+                turn += 1;
+                sleep(PAUSE_AFTER_FAILURE * failures.min(5)).await;
+                failures += 1;
+            }
+        }
+    }
+
+    async fn overdue(&self, have: Revision, patience: Duration) {
+        _ = self.wanted.subscribe().wait_for(|wanted| *wanted > have).await;
+        sleep(patience).await;
+    }
+
+    pub fn want(&self, revision: Revision) {
+        self.wanted.send_if_modified(|wanted| {
+            let newer = revision > *wanted;
+            *wanted = revision.max(*wanted);
+            newer
+        });
+    }
+
+    fn publish(&self, view: ClusterView) {
+        let old = self.view.load_full();
+        if !old.nodes.ptr_eq(&view.nodes) {
+            for (id, node) in changes(&old.nodes, &view.nodes) {
+                if let Some(node) = node {
+                    self.finder().net().set_address(*id, &node.address);
+                }
+            }
+            self.finder().set_voters(view.key_voters().collect());
+        }
+        self.show(Arc::new(view));
+    }
+
+    pub fn show(&self, view: Arc<ClusterView>) {
+        self.view.store(view.clone());
+        self.views.send_replace(view);
+    }
+}

@@ -1,0 +1,67 @@
+//! When a granted lease may be used. No clock: times come from the caller.
+
+use std::collections::VecDeque;
+
+use keyfall_types::Revision;
+use tokio::time::Instant;
+
+/// A grant waits here until the node has stored the fences of the revision that made it. So a
+/// revocation need only outwait the grants before it, and never has to refuse a renewal.
+#[derive(Debug, Default)]
+pub(crate) struct Lease {
+    fenced: Revision,
+    waiting: VecDeque<(Revision, Instant)>,
+    usable_until: Option<Instant>,
+    given_up: bool,
+}
+
+impl Lease {
+    pub fn grant(&mut self, revision: Revision, until: Instant, now: Instant) {
+        self.waiting.retain(|(_, until)| *until > now);
+        self.waiting.push_back((revision, until));
+        self.store_fences(self.fenced);
+    }
+
+    pub fn store_fences(&mut self, fenced: Revision) {
+        self.fenced = fenced;
+        while let Some((_, until)) = self.waiting.pop_front_if(|(needs, _)| *needs <= fenced) {
+            self.usable_until = self.usable_until.max(Some(until));
+        }
+    }
+
+    /// For good: no later grant counts.
+    pub fn give_up(&mut self) {
+        self.given_up = true;
+    }
+
+    pub fn fenced(&self) -> Revision {
+        self.fenced
+    }
+
+    pub fn is_held(&self, now: Instant) -> bool {
+        !self.given_up && self.usable_until.is_some_and(|until| now < until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn rule_1_a_grant_waits_for_the_fences_of_its_revision() {
+        let (mut lease, now) = (Lease::default(), Instant::now());
+        let after = |seconds| now + Duration::from_secs(seconds);
+        lease.grant(Revision(4), after(5), now);
+        lease.grant(Revision(9), after(6), now);
+        assert!(!lease.is_held(now));
+        lease.store_fences(Revision(8));
+        assert!(lease.is_held(after(4)) && !lease.is_held(after(5)));
+        lease.store_fences(Revision(9));
+        assert!(lease.is_held(after(5)) && !lease.is_held(after(6)));
+        lease.give_up();
+        lease.grant(Revision(9), after(7), now);
+        assert!(!lease.is_held(now));
+    }
+}

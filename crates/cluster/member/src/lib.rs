@@ -1,0 +1,20 @@
+//! A node's standing in the cluster: its incarnation, its lease and its copy of the view.
+//!
+//! Call [`Member::join`], add every [`FenceKeeper`], then [`Member::start_renewing`]. From then on
+//! the node may serve whenever [`Member::has_lease`] says so.
+
+mod fake;
+mod fences;
+mod follow;
+mod foreground;
+mod leader;
+mod lease;
+mod mark_file;
+mod member;
+mod renew;
+
+pub use fake::FakeHandle;
+pub use fences::FenceKeeper;
+pub use foreground::{ForegroundLatency, Percentiles};
+pub use mark_file::read_disk_mark;
+pub use member::{JoinError, Member, MemberConfig};

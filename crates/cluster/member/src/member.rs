@@ -1,0 +1,323 @@
+//! The handle that every part of a node holds.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use keyfall_net::{Net, Request};
+use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
+use keyfall_proto::lease::{CleanReport, Register, Registered, StopCleanly};
+use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::leader::LeaderFinder;
+use crate::lease::Lease;
+use crate::mark_file::{MarkFile, read_disk_mark};
+use crate::renew::Outbox;
+use crate::{FenceKeeper, ForegroundLatency};
+
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(1);
+const CALL_PATIENCE: Duration = Duration::from_secs(10);
+const STOP_LIMIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct MemberConfig {
+    pub data_dir: PathBuf,
+    pub name: String,
+    pub kind: NodeKind,
+    /// `host:port` at which other nodes reach this one.
+    pub address: String,
+    pub zone: String,
+    /// Some of the voting key nodes, with their addresses. The view names the rest.
+    pub key_nodes: Vec<(NodeId, String)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum JoinError {
+    #[error("cannot use the data directory: {0}")]
+    Disk(#[from] io::Error),
+    #[error("cannot join the cluster: {0}")]
+    Refused(String),
+}
+
+pub(crate) struct Shared {
+    pub me: NodeId,
+    pub incarnation: Incarnation,
+    pub start: Start,
+    pub stopped_cleanly: bool,
+    pub finder: Option<LeaderFinder>,
+    pub mark_file: Option<Arc<Mutex<MarkFile>>>,
+    /// The same as `views` holds, for readers on the data path.
+    pub view: ArcSwap<ClusterView>,
+    pub views: watch::Sender<Arc<ClusterView>>,
+    /// The newest revision that is known to exist.
+    pub wanted: watch::Sender<Revision>,
+    pub lease: watch::Sender<Lease>,
+    pub keepers: Mutex<Vec<Arc<dyn FenceKeeper>>>,
+    pub outbox: Mutex<Outbox>,
+    pub renew_now: Notify,
+    pub acknowledge_now: Notify,
+    pub load: Mutex<NodeLoad>,
+    pub control_clock: Mutex<Option<(Timestamp, Instant)>>,
+    pub foreground: ForegroundLatency,
+    pub metrics: Mutex<Registry>,
+    pub superseded: CancellationToken,
+    pub stopped: CancellationToken,
+}
+
+impl Shared {
+    pub fn new(me: NodeId, incarnation: Incarnation, start: Start) -> Self {
+        let view = Arc::new(ClusterView::default());
+        Self {
+            me,
+            incarnation,
+            start,
+            stopped_cleanly: false,
+            finder: None,
+            mark_file: None,
+            view: ArcSwap::new(view.clone()),
+            views: watch::Sender::new(view),
+            wanted: watch::Sender::default(),
+            lease: watch::Sender::default(),
+            keepers: Mutex::default(),
+            outbox: Mutex::default(),
+            renew_now: Notify::new(),
+            acknowledge_now: Notify::new(),
+            load: Mutex::default(),
+            control_clock: Mutex::default(),
+            foreground: ForegroundLatency::default(),
+            metrics: Mutex::new(Registry::with_prefix("keyfall")),
+            superseded: CancellationToken::new(),
+            stopped: CancellationToken::new(),
+        }
+    }
+
+    pub fn finder(&self) -> &LeaderFinder {
+        self.finder.as_ref().expect("a fake member runs no tasks")
+    }
+}
+
+/// Clones share everything. The background tasks end with the last one.
+#[derive(Clone)]
+pub struct Member {
+    pub(crate) shared: Arc<Shared>,
+    _stop_on_drop: Arc<DropGuard>,
+}
+
+async fn register(finder: &LeaderFinder, request: Register) -> Result<Registered, JoinError> {
+    loop {
+        match finder.call(request.clone(), CALL_PATIENCE).await {
+            Ok(registered) => return Ok(registered),
+            Err(ControlError::Unavailable(why)) => tracing::warn!(why, "waiting for the key nodes"),
+            Err(error) => return Err(JoinError::Refused(error.to_string())),
+        }
+    }
+}
+
+impl Member {
+    /// Registers this start, waiting for control as long as it takes. Returns with a view, but
+    /// before any lease.
+    pub async fn join(net: Net, config: MemberConfig) -> Result<Self, JoinError> {
+        let MemberConfig { data_dir, name, kind, address, zone, key_nodes } = config;
+        if key_nodes.is_empty() {
+            return Err(JoinError::Refused("the configuration lists no key node".into()));
+        }
+        key_nodes.iter().for_each(|(id, address)| net.set_address(*id, address));
+        let finder = LeaderFinder::new(net.clone(), key_nodes.iter().map(|(id, _)| *id).collect());
+        let disk = read_disk_mark(&data_dir)?;
+        let request = Register { nonce: rand::random(), name, kind, address, zone, disk };
+        let registered = register(&finder, request).await?;
+        let incarnation = registered.disk.incarnation;
+        if incarnation != disk.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
+            tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");
+        }
+        let open = move || MarkFile::open(&data_dir, disk, registered.disk);
+        let mark_file = tokio::task::spawn_blocking(open).await.map_err(io::Error::from)??;
+        let member = Self::from_shared(Shared {
+            stopped_cleanly: registered.stopped_cleanly,
+            finder: Some(finder),
+            mark_file: Some(Arc::new(Mutex::new(mark_file))),
+            control_clock: Mutex::new(Some((registered.time, Instant::now()))),
+            ..Shared::new(net.me(), incarnation, registered.start)
+        });
+        member.spawn(|shared| async move { shared.follow_view().await });
+        member.shared.want(registered.revision);
+        _ = member.watch().wait_for(|view| view.revision >= registered.revision).await;
+        Ok(member)
+    }
+
+    pub(crate) fn from_shared(shared: Shared) -> Self {
+        let guard = Arc::new(shared.stopped.clone().drop_guard());
+        Self { shared: Arc::new(shared), _stop_on_drop: guard }
+    }
+
+    fn spawn<F>(&self, task: impl FnOnce(Arc<Shared>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let stopped = self.shared.stopped.clone();
+        tokio::spawn(stopped.run_until_cancelled_owned(task(self.shared.clone())));
+    }
+
+    fn is_fake(&self) -> bool {
+        self.shared.mark_file.is_none()
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.shared.me
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.shared.incarnation
+    }
+
+    pub fn start(&self) -> Start {
+        self.shared.start
+    }
+
+    /// Whether control recorded a clean stop of this very disk (rule 11).
+    pub fn stopped_cleanly(&self) -> bool {
+        self.shared.stopped_cleanly
+    }
+
+    pub fn view(&self) -> Arc<ClusterView> {
+        self.shared.view.load_full()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<ClusterView>> {
+        self.shared.views.subscribe()
+    }
+
+    /// Waits up to a second for `revision`, so the view that it returns may still be older.
+    pub async fn catch_up(&self, revision: Revision) -> Arc<ClusterView> {
+        if self.shared.view.load().revision < revision {
+            self.shared.want(revision);
+            let mut views = self.watch();
+            _ = timeout(CATCH_UP_LIMIT, views.wait_for(|view| view.revision >= revision)).await;
+        }
+        self.view()
+    }
+
+    pub fn has_lease(&self) -> bool {
+        self.shared.lease.borrow().is_held(Instant::now())
+    }
+
+    pub async fn wait_for_lease(&self) {
+        _ = self.shared.lease.subscribe().wait_for(|lease| lease.is_held(Instant::now())).await;
+    }
+
+    /// Call this before [`Self::start_renewing`].
+    pub fn add_fence_keeper(&self, keeper: Arc<dyn FenceKeeper>) {
+        self.shared.keepers.lock().push(keeper);
+    }
+
+    pub fn start_renewing(&self) {
+        if !self.is_fake() {
+            self.spawn(|shared| async move { shared.keep_fences().await });
+            self.spawn(|shared| async move { shared.send_acknowledgements().await });
+            self.spawn(|shared| async move { shared.keep_renewing().await });
+        }
+    }
+
+    /// The disk proof (rule 4): after the store had the fence, a walk of its synced directories
+    /// found nothing under `versions`. It counts only if they are all that the job has revoked.
+    pub fn report_clean(
+        &self,
+        tenant: TenantId,
+        versions: BTreeSet<KeyVersion>,
+        totals: SweepTotals,
+    ) {
+        let report = CleanReport { tenant, versions, fenced: self.view().revision, totals };
+        self.shared.outbox.lock().clean.insert(tenant, report);
+        self.shared.renew_now.notify_one();
+    }
+
+    /// For key nodes: once at first, then after each view in which a tenant's keys changed.
+    pub fn report_keys(&self, report: KeyReport) {
+        self.shared.outbox.lock().keys = Some(report);
+        self.shared.renew_now.notify_one();
+    }
+
+    /// Changes what the next renewals report. The time and the p99 are filled in for the caller.
+    pub fn update_load(&self, update: impl FnOnce(&mut NodeLoad)) {
+        let mut load = self.shared.load.lock();
+        let sweeps_before = load.sweeps.len();
+        update(&mut load);
+        // The operator who has just revoked is waiting to see how much there is to do.
+        if load.sweeps.len() > sweeps_before {
+            self.shared.renew_now.notify_one();
+        }
+    }
+
+    /// Finds the leader, and retries through a failover, so `request` may arrive more than once.
+    pub async fn call_control<R, T>(&self, request: R) -> ControlResult<T>
+    where
+        R: Request<Reply = ControlResult<T>> + Clone,
+    {
+        match &self.shared.finder {
+            Some(finder) => finder.call(request, CALL_PATIENCE).await,
+            None => Err(ControlError::Unavailable("this member has no network".into())),
+        }
+    }
+
+    /// The lower of this node's wall clock and control's, so that one jump ends no retention.
+    pub fn retention_clock(&self) -> Timestamp {
+        let control = self.shared.control_clock.lock().map(|(time, at)| time.plus(at.elapsed()));
+        Timestamp::now().min(control.unwrap_or(Timestamp(u64::MAX)))
+    }
+
+    pub fn foreground(&self) -> &ForegroundLatency {
+        &self.shared.foreground
+    }
+
+    /// The node's one registry. Names get the prefix `keyfall_`.
+    pub fn metrics(&self) -> &Mutex<Registry> {
+        &self.shared.metrics
+    }
+
+    /// Makes the next start a new incarnation. Blocks for two small syncs.
+    pub fn distrust_disk(&self) {
+        if let Some(Err(error)) = self.shared.mark_file.as_ref().map(|file| file.lock().distrust())
+        {
+            tracing::error!(%error, "cannot mark the disk as damaged; empty it before a restart");
+        }
+    }
+
+    /// Resolves when the process must restart: it was evicted, or control knows a newer start.
+    pub async fn superseded(&self) {
+        self.shared.superseded.cancelled().await;
+    }
+
+    /// Gives up the lease and ends the background tasks, as a crash would.
+    pub fn abandon(&self) {
+        self.shared.stopped.cancel();
+        self.shared.lease.send_modify(Lease::give_up);
+        // Keepers usually hold a `Member`.
+        let keepers = std::mem::take(&mut *self.shared.keepers.lock());
+        drop(keepers);
+    }
+
+    /// Call this once everything is synced. If control cannot be told, the stop counts as a crash.
+    pub async fn stop_cleanly(&self) {
+        self.abandon();
+        if self.is_fake() {
+            return;
+        }
+        let record = async {
+            let counter = self.shared.advance_counter().await?;
+            let call = self.call_control(StopCleanly { start: self.start(), counter });
+            timeout(STOP_LIMIT, call).await?.map_err(io::Error::other)
+        };
+        if let Err(error) = record.await {
+            tracing::info!(%error, "control did not record the clean stop");
+        }
+    }
+}

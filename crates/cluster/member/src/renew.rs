@@ -1,0 +1,105 @@
+//! Renewing the lease, and the reports that ride on renewals.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use keyfall_proto::control::{KeyReport, NodeLoad};
+use keyfall_proto::lease::{CleanReport, Grant, Renew, Renewal};
+use keyfall_types::{DiskCounter, Revision, TenantId, Timestamp};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::member::Shared;
+
+const RENEWALS_PER_LEASE: u32 = 5;
+const MAX_REPORTS_PER_RENEWAL: usize = 1000;
+const MAX_SWEEPS_PER_RENEWAL: usize = 64;
+
+/// What control has yet to commit.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub clean: BTreeMap<TenantId, CleanReport>,
+    pub keys: Option<KeyReport>,
+}
+
+impl Outbox {
+    pub fn has_clean_reports(&self) -> bool {
+        !self.clean.is_empty()
+    }
+
+    /// A disk report counts only after the fence is stored (rule 4).
+    fn ready(&self, fenced: Revision) -> impl Iterator<Item = &CleanReport> {
+        self.clean.values().filter(move |report| report.fenced <= fenced)
+    }
+
+    fn forget(&mut self, committed: &Renewal) {
+        for report in &committed.clean {
+            if self.clean.get(&report.tenant) == Some(report) {
+                self.clean.remove(&report.tenant);
+            }
+        }
+        self.keys.take_if(|keys| committed.keys == Some(*keys));
+    }
+}
+
+impl Shared {
+    pub async fn keep_renewing(&self) {
+        while !self.superseded.is_cancelled() {
+            let period = self.view.load().settings.lease / RENEWALS_PER_LEASE;
+            let due = Instant::now() + period;
+            match self.renew().await {
+                Ok(()) => _ = timeout_at(due, self.renew_now.notified()).await,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot renew the lease");
+                    sleep(period / 4).await;
+                }
+            }
+        }
+    }
+
+    async fn renew(&self) -> io::Result<()> {
+        let fenced = self.lease.borrow().fenced();
+        // Taken before the counter advances, so a disk with that counter is as they describe it.
+        let (clean, keys) = {
+            let outbox = self.outbox.lock();
+            (outbox.ready(fenced).take(MAX_REPORTS_PER_RENEWAL).cloned().collect(), outbox.keys)
+        };
+        let counter = self.advance_counter().await?;
+        let renewal = Renewal { start: self.start, counter, clean, keys };
+        let request = Renew { renewal: renewal.clone(), fenced, load: self.current_load() };
+        let (asked, length) = (Instant::now(), self.view.load().settings.lease);
+        let call = self.finder().call(request, length / 2);
+        match timeout_at(asked + length, call).await?.map_err(io::Error::other)? {
+            Grant::Lease { revision, time } => {
+                self.want(revision);
+                *self.control_clock.lock() = Some((time, Instant::now()));
+                self.lease
+                    .send_modify(|lease| lease.grant(revision, asked + length, Instant::now()));
+                let mut outbox = self.outbox.lock();
+                outbox.forget(&renewal);
+                if outbox.ready(fenced).next().is_some() {
+                    self.renew_now.notify_one();
+                }
+            }
+            Grant::Superseded => {
+                self.lease.send_modify(|lease| lease.give_up());
+                self.superseded.cancel();
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn advance_counter(&self) -> io::Result<DiskCounter> {
+        let file = self.mark_file.clone().expect("only a fake member has no disk");
+        tokio::task::spawn_blocking(move || file.lock().advance()).await?
+    }
+
+    fn current_load(&self) -> NodeLoad {
+        let mut load = self.load.lock().clone();
+        load.time = Timestamp::now();
+        let p99 = self.foreground.recent(Duration::from_secs(2)).p99;
+        load.foreground_p99_us = p99.as_micros().try_into().unwrap_or(u32::MAX);
+        load.sweeps.truncate(MAX_SWEEPS_PER_RENEWAL);
+        load
+    }
+}

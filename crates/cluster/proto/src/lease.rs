@@ -1,0 +1,112 @@
+//! How a node joins, keeps its lease and follows the view. Only `keyfall-member` makes these calls.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use keyfall_net::requests;
+use keyfall_types::{DiskCounter, Incarnation, KeyVersion, Revision, Start, TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::control::{ControlResult, KeyReport, NodeLoad, SweepTotals};
+use crate::view::{NodeKind, ViewUpdate};
+
+/// Drawn when control is founded, so that no disk is ever taken into another cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+/// What a node last synced to its disk (rule 11).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskMark {
+    pub cluster: ClusterId,
+    pub incarnation: Incarnation,
+    pub counter: DiskCounter,
+    /// False once the node has found damage that may hide lost writes.
+    pub trusted: bool,
+}
+
+/// The first call of every start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Register {
+    /// Drawn at each start, so that a retry is not taken for another start.
+    pub nonce: u64,
+    pub name: String,
+    pub kind: NodeKind,
+    pub address: String,
+    pub zone: String,
+    /// `None` for an empty disk.
+    pub disk: Option<DiskMark>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registered {
+    /// To be synced before the node does anything else.
+    pub disk: DiskMark,
+    pub start: Start,
+    pub stopped_cleanly: bool,
+    pub revision: Revision,
+    pub time: Timestamp,
+}
+
+/// A walk of the node's files found nothing under `versions` (rule 4).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CleanReport {
+    pub tenant: TenantId,
+    pub versions: BTreeSet<KeyVersion>,
+    /// The node has stored the fences of this revision.
+    pub fenced: Revision,
+    pub totals: SweepTotals,
+}
+
+/// The part of a renewal that control commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    pub start: Start,
+    /// Synced after everything that the reports describe.
+    pub counter: DiskCounter,
+    pub clean: Vec<CleanReport>,
+    pub keys: Option<KeyReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renew {
+    pub renewal: Renewal,
+    /// As in [`Acknowledge`], for a leader that missed it.
+    pub fenced: Revision,
+    pub load: NodeLoad,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grant {
+    /// Runs from when it was asked for. Usable once the fences of `revision` are stored.
+    Lease { revision: Revision, time: Timestamp },
+    /// The node was evicted, or has started again since.
+    Superseded,
+}
+
+/// The node has stored the fences of `fenced`, and dropped the keys that they revoke.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Acknowledge {
+    pub start: Start,
+    pub fenced: Revision,
+}
+
+/// The node has synced everything and given up its lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StopCleanly {
+    pub start: Start,
+    pub counter: DiskCounter,
+}
+
+/// A long poll that any voting key node answers: with `None` if nothing changes for a while.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchView {
+    pub have: Revision,
+}
+
+requests! {
+    Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key];
+    Renew => ControlResult<Grant>, "control.renew", Consensus, [Storage, Key];
+    Acknowledge => ControlResult<()>, "control.acknowledge", Consensus, [Storage, Key];
+    StopCleanly => ControlResult<()>, "control.stop", Consensus, [Storage, Key];
+    WatchView => Option<Arc<ViewUpdate>>, "control.watch", Consensus, [Storage, Key];
+}
