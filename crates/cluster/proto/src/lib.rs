@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod catalog;
+pub mod certificate;
 pub mod chunk;
 pub mod control;
 pub mod keys;

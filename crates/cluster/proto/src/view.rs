@@ -26,6 +26,8 @@ pub struct ClusterView {
     pub settings: Settings,
     /// The ranges that the founding storage nodes create at their first start.
     pub first_ranges: Arc<Vec<RangeDescriptor>>,
+    /// The key from which access keys' secrets are derived. Made with the first tenant.
+    pub credential_key: Option<Fingerprint>,
     pub nodes: OrdMap<NodeId, Node>,
     pub groups: OrdMap<GroupId, Group>,
     pub tenants: OrdMap<TenantId, Arc<Tenant>>,
@@ -48,6 +50,7 @@ type Changes<K, V> = Vec<(K, Option<V>)>;
 pub struct ViewDelta {
     pub from: Revision,
     pub to: Revision,
+    credential_key: Option<Fingerprint>,
     nodes: Changes<NodeId, Node>,
     groups: Changes<GroupId, Group>,
     tenants: Changes<TenantId, Arc<Tenant>>,
@@ -90,6 +93,7 @@ impl ClusterView {
         ViewDelta {
             from: old.revision,
             to: self.revision,
+            credential_key: self.credential_key,
             nodes: collect_changes(&old.nodes, &self.nodes),
             groups: collect_changes(&old.groups, &self.groups),
             tenants: collect_changes(&old.tenants, &self.tenants),
@@ -104,6 +108,7 @@ impl ClusterView {
             ViewUpdate::Whole(view) => (view.revision > self.revision).then(|| view.clone()),
             ViewUpdate::Delta(delta) => (delta.from == self.revision).then(|| {
                 let mut view = Self { revision: delta.to, ..self.clone() };
+                view.credential_key = delta.credential_key;
                 apply_changes(&mut view.nodes, &delta.nodes);
                 apply_changes(&mut view.groups, &delta.groups);
                 apply_changes(&mut view.tenants, &delta.tenants);

@@ -1,0 +1,70 @@
+//! What a certificate of destruction states. Control keeps the contents; a key node signs them.
+
+use keyfall_types::{JobId, KeyVersion, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::audit::ChainHead;
+use crate::control::{SurveyCounts, SweepTotals};
+use crate::view::NodeKind;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    /// The version of this layout.
+    pub format: u32,
+    /// Counts the cluster's certificates, from 1.
+    pub serial: u64,
+    pub cluster: String,
+    pub tenant: String,
+    pub job: JobId,
+    pub versions: Vec<DestroyedVersion>,
+    /// When every node had stored the fence or lost its lease, if an operator's call saw it.
+    pub fenced_at: Option<Timestamp>,
+    /// When the last disk was reported clean.
+    pub swept_at: Timestamp,
+    /// When the catalog had confirmed every chunk.
+    pub verified_at: Timestamp,
+    pub destroyed_at: Timestamp,
+    pub issued_at: Timestamp,
+    /// The version that new writes used at the time of destruction. It is not revoked.
+    pub active_version: KeyVersion,
+    /// The sum of the nodes' reports. A node that restarted may have counted only part of its work.
+    pub rewritten: SweepTotals,
+    /// What the catalog refers to: all of it was found under unrevoked keys.
+    pub verified: SurveyCounts,
+    pub ranges_scanned: u64,
+    pub nodes: Vec<NodeReport>,
+    /// The key nodes that have confirmed the erasure of their key files.
+    pub key_nodes_erased: Vec<String>,
+    pub disks_outstanding: Vec<OutstandingDisk>,
+    pub audit_heads: Vec<ChainHead>,
+    pub not_scanned: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DestroyedVersion {
+    pub version: KeyVersion,
+    pub fingerprint: String,
+    pub created_at: Timestamp,
+    pub revoked_at: Timestamp,
+    pub revoked_by: String,
+    pub destruction_ordered_at: Timestamp,
+    pub destruction_ordered_by: String,
+}
+
+/// A storage node found nothing under the versions in its files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub node: String,
+    pub incarnation: u32,
+    pub reported_at: Timestamp,
+    pub bytes_rewritten: u64,
+    pub copies_rewritten: u64,
+}
+
+/// A disk that may still hold old ciphertext, or a key file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutstandingDisk {
+    pub node: String,
+    pub kind: NodeKind,
+    pub reason: String,
+}
