@@ -91,6 +91,12 @@ impl Request {
         self.header("content-md5", BASE64_STANDARD.encode(Md5::digest(&body))).body(body)
     }
 
+    /// A body with a CRC32, which Object Lock accepts in place of the far slower MD5.
+    pub fn checksummed_body(self, body: Bytes) -> Self {
+        let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32IsoHdlc, &body) as u32;
+        self.header("x-amz-checksum-crc32", BASE64_STANDARD.encode(crc.to_be_bytes())).body(body)
+    }
+
     /// A body that is generated while it is sent, so that its size costs no memory.
     pub fn content(mut self, content: Content, range: Range<u64>) -> Self {
         self.body_bytes = range.end - range.start;

@@ -1,0 +1,114 @@
+//! Running re-protection jobs and sampling their progress.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::args::JobArgs;
+use crate::load::Clock;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const SAMPLE_INTERVAL_S: f64 = 1.0;
+
+/// The way to a cluster's admin API.
+#[async_trait::async_trait]
+pub trait Jobs: Sync {
+    /// Revokes all of the tenant's versions, to be destroyed on proof. Returns once the fence holds.
+    async fn start(&self, tenant: &str) -> Result<()>;
+
+    /// The progress of the job that `start` began last.
+    async fn progress(&self, tenant: &str) -> Result<Progress>;
+}
+
+/// Totals of one job so far, over all nodes.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub phase: String,
+    pub destroyed: bool,
+    pub bytes_rewritten: u64,
+    pub copies_rewritten: u64,
+    /// The sweep's calls to the key service, if known.
+    pub key_calls: Option<u64>,
+    /// Each node's mean rate while it swept, if known.
+    pub node_bytes_per_s: Vec<f64>,
+}
+
+/// One job as it was observed. Times other than the start are seconds since the start.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Job {
+    /// In seconds since 1970.
+    pub start_s: f64,
+    pub revoked_s: f64,
+    pub ended_s: f64,
+    /// Each phase, and when it was first seen.
+    pub phases: Vec<(String, f64)>,
+    /// Bytes rewritten by each time.
+    pub samples: Vec<(f64, u64)>,
+    pub last: Progress,
+    pub failure: Option<String>,
+}
+
+/// Runs the jobs that `args` asks for, up to the first that fails.
+pub async fn drive(args: &JobArgs, api: &dyn Jobs, clock: Clock) -> Vec<Job> {
+    let Some(tenant) = &args.tenant else { return Vec::new() };
+    let first_start = clock.start + args.job_after;
+    sleep_until(first_start).await;
+    let mut jobs = Vec::new();
+    loop {
+        let started = Instant::now();
+        let mut job = Job { start_s: clock.unix_us(started) as f64 / 1e6, ..Job::default() };
+        let outcome = timeout(args.job_timeout, job.observe(api, tenant, started)).await;
+        job.ended_s = started.elapsed().as_secs_f64();
+        job.samples.push((job.ended_s, job.last.bytes_rewritten));
+        job.failure = match outcome {
+            Ok(outcome) => outcome.err().map(|error| format!("{error:#}")),
+            Err(_) => Some(format!(
+                "still in phase {:?} at --job-timeout; see `keyfall status`",
+                job.last.phase
+            )),
+        };
+        eprintln!("job {}: {} after {:.1} s", jobs.len() + 1, job.last.phase, job.ended_s);
+        let failed = job.failure.is_some();
+        jobs.push(job);
+        if failed || first_start.elapsed() >= args.jobs_for.unwrap_or_default() {
+            return jobs;
+        }
+    }
+}
+
+impl Job {
+    async fn observe(&mut self, api: &dyn Jobs, tenant: &str, started: Instant) -> Result<()> {
+        api.start(tenant).await.context("cannot start the job")?;
+        self.revoked_s = started.elapsed().as_secs_f64();
+        self.phases.push(("revoke".into(), 0.0));
+        self.samples.push((self.revoked_s, 0));
+        loop {
+            // A failed poll is no failed job: the control leader may be killed on purpose.
+            if let Ok(progress) = api.progress(tenant).await {
+                self.note(progress, started.elapsed().as_secs_f64());
+            }
+            if self.last.destroyed {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn note(&mut self, progress: Progress, now_s: f64) {
+        if !progress.destroyed
+            && self.phases.last().is_none_or(|(phase, _)| *phase != progress.phase)
+        {
+            self.phases.push((progress.phase.clone(), now_s));
+        }
+        let is_due = |&(at_s, bytes): &(f64, u64)| {
+            now_s - at_s >= SAMPLE_INTERVAL_S
+                && (bytes != progress.bytes_rewritten || now_s - at_s >= 3.0)
+        };
+        if self.samples.last().is_none_or(is_due) {
+            self.samples.push((now_s, progress.bytes_rewritten));
+        }
+        self.last = progress;
+    }
+}

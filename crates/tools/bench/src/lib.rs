@@ -1,0 +1,37 @@
+//! `keyfall bench`: checked load for any S3 endpoint, from one machine or many, and a job's figures under it.
+//!
+//! Machines never talk to each other. They share a command line, from which each derives the same
+//! objects and contents, and a start time. Each writes a small file of histograms for `report` to merge.
+
+mod args;
+mod histogram;
+mod jobs;
+mod load;
+mod report;
+mod results;
+mod target;
+mod timing;
+
+pub use args::Args;
+pub use jobs::{Jobs, Progress};
+pub use target::Tenant;
+
+use args::Command;
+
+/// Runs a `bench` subcommand. `jobs` is used only by `run --job`.
+pub async fn run(args: Args, jobs: &dyn Jobs) -> anyhow::Result<()> {
+    match args.command {
+        Command::Preload(args) => load::preload(&args).await,
+        Command::Run(args) => {
+            let results = load::run(&args, jobs).await?;
+            if let Some(path) = &args.out {
+                results.save(path)?;
+            }
+            report::publish(&results, &args.output)
+        }
+        Command::Report(args) => {
+            report::publish(&results::Results::load_all(&args.files)?, &args.output)
+        }
+        Command::Time(args) => timing::run(&args).await,
+    }
+}
