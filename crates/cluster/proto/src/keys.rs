@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 pub use crate::audit::{AuditHeads, ChainHead, OperatorAction, RecordActions};
-use crate::view::KeyState;
+use crate::view::{ClusterView, KeyState, Membership, Node, NodeKind};
 
 /// The most keys that one call may mint or unwrap.
-pub const MAX_KEYS_PER_CALL: usize = 4096;
+pub const MAX_KEYS_PER_CALL: usize = 16_384;
 
 /// The name under which the key that S3 secrets derive from is kept. No tenant has id zero.
 pub const CREDENTIAL_KEY: (TenantId, KeyVersion) = (TenantId(0), KeyVersion::FIRST);
@@ -63,6 +63,12 @@ pub struct MintedKey {
     pub minted_by: NodeId,
 }
 
+impl MintedKey {
+    pub fn envelope(&self, tenant: TenantId) -> Envelope {
+        Envelope { tenant, version: self.version, chunk: self.chunk, wrapped: self.wrapped }
+    }
+}
+
 /// All that the key service needs to unwrap one data key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Envelope {
@@ -99,6 +105,20 @@ pub enum KeyError {
 impl KeyError {
     pub fn unavailable(cause: impl ToString) -> Self {
         Self::Unavailable(cause.to_string())
+    }
+}
+
+impl ClusterView {
+    /// The nodes that serve keys, with or without a vote.
+    pub fn key_nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        let serves =
+            |node: &Node| node.kind != NodeKind::Storage && node.membership != Membership::Evicted;
+        self.nodes.iter().filter(move |(_, node)| serves(node)).map(|(id, node)| (*id, node))
+    }
+
+    /// `None` for a tenant or a version that is newer than this view.
+    pub fn key_state(&self, tenant: TenantId, version: KeyVersion) -> Option<KeyState> {
+        self.tenants.get(&tenant)?.key_state(version)
     }
 }
 

@@ -1,0 +1,181 @@
+//! Keys of active and retired versions, for a node's gateway and store.
+
+use std::io;
+use std::sync::{Arc, Weak};
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use keyfall_member::{FenceKeeper, Member};
+use keyfall_net::Net;
+use keyfall_proto::keys::{DataKey, Envelope, KeyError, MintedKey, Secret, UnwrapPath};
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{ChunkId, NodeId, TenantId};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+
+use crate::batcher::Batcher;
+use crate::cache::{KeyCache, check_routine};
+use crate::pools::{Pool, Pools};
+use crate::router::{Route, Router};
+
+const CACHED_SECRETS: usize = 32_768;
+
+#[derive(Clone)]
+pub struct KeyClient(Arc<Inner>);
+
+struct Inner {
+    router: Router,
+    unwraps: Batcher,
+    cache: KeyCache,
+    /// Whoever adds or takes a key reads the view under this lock, so a fence misses none.
+    pools: Mutex<Pools>,
+    secrets: Cache<String, Secret>,
+}
+
+impl KeyClient {
+    /// Registers with `member`, which then acknowledges a fence only once its keys are dropped.
+    pub fn new(net: Net, member: Member) -> Self {
+        let router = Router::new(net, member.clone());
+        let inner = Arc::new(Inner {
+            unwraps: Batcher::start(router.clone(), UnwrapPath::Routine),
+            router,
+            cache: KeyCache::new(&member.view()),
+            pools: Mutex::default(),
+            secrets: Cache::new(CACHED_SECRETS),
+        });
+        member.add_fence_keeper(Arc::new(Keeper(Arc::downgrade(&inner))));
+        Self(inner)
+    }
+
+    /// A new chunk id and its data key under the active version, checked by a second key node.
+    pub async fn take(&self, tenant: TenantId) -> Result<MintedKey, KeyError> {
+        loop {
+            let refill = {
+                let mut pools = self.0.pools.lock();
+                let pool = pools.entry(tenant).or_default();
+                pool.drop_stale(&self.member().view(), tenant);
+                let key = pool.take();
+                self.top_up(tenant, pool);
+                match key {
+                    Some(key) => return Ok(key),
+                    None => pool.refill.clone(),
+                }
+            };
+            if let Some(refill) = refill {
+                refill.await?;
+            }
+        }
+    }
+
+    /// After [`KeyError::Revoked`] this node's view shows the revocation: use the custodian.
+    pub async fn unwrap(&self, envelope: Envelope) -> Result<DataKey, KeyError> {
+        // Without a lease the view may lack a fence that the operator was told holds.
+        let leased = self.member().has_lease();
+        check_routine(&self.member().view(), &envelope)?;
+        if leased && let Some(key) = self.0.cache.get(&envelope) {
+            return Ok(key);
+        }
+        let key = self.0.unwraps.unwrap(envelope).await?;
+        self.0.cache.insert(self.member(), envelope, key.clone())?;
+        Ok(key)
+    }
+
+    /// For background work, and never cached. While only `avoid` can be reached, this waits for
+    /// some seconds and then fails: a key node never checks its own work (rule 2).
+    pub async fn unwrap_many(
+        &self,
+        envelopes: Vec<Envelope>,
+        avoid: Option<NodeId>,
+    ) -> Result<Vec<Result<DataKey, KeyError>>, KeyError> {
+        self.0.router.unwrap(&envelopes, UnwrapPath::Routine, Route { avoid, ..Route::BULK }).await
+    }
+
+    /// New keys for existing chunks, all from one key node and not checked by another. At most
+    /// [`MAX_KEYS_PER_CALL`](keyfall_proto::keys::MAX_KEYS_PER_CALL).
+    pub async fn mint_for(
+        &self,
+        tenant: TenantId,
+        chunks: Vec<ChunkId>,
+    ) -> Result<Vec<MintedKey>, KeyError> {
+        self.0.router.mint(tenant, chunks, Route::BULK).await
+    }
+
+    /// The secret of an access key that this node's view has.
+    pub async fn secret(&self, access_key: &str) -> Result<Secret, KeyError> {
+        if !self.member().view().access_keys.contains_key(access_key) {
+            self.0.secrets.remove(access_key);
+            return Err(KeyError::NoSuchAccessKey);
+        }
+        self.0.secrets.get_or_insert_async(access_key, self.0.router.secret(access_key)).await
+    }
+
+    /// How many data keys this node has in its pools and its cache.
+    pub fn keys_held(&self) -> usize {
+        self.0.cache.len() + self.0.pools.lock().values().map(Pool::len).sum::<usize>()
+    }
+
+    fn member(&self) -> &Member {
+        &self.0.router.member
+    }
+
+    fn top_up(&self, tenant: TenantId, pool: &mut Pool) {
+        if pool.needs_refill() {
+            let task = tokio::spawn(self.clone().refill(tenant, pool.next_batch()));
+            let ended = task.map(|ended| ended.map_err(KeyError::unavailable)?);
+            pool.refill = Some(ended.boxed().shared());
+        }
+    }
+
+    async fn refill(self, tenant: TenantId, count: usize) -> Result<(), KeyError> {
+        let minted = self.mint_checked(tenant, count).await;
+        let mut pools = self.0.pools.lock();
+        let pool = pools.entry(tenant).or_default();
+        pool.refill = None;
+        pool.add(minted?);
+        pool.drop_stale(&self.member().view(), tenant);
+        Ok(())
+    }
+
+    /// One key node's bad processor must not make all three copies of a chunk unreadable.
+    /// Gives nothing if a revocation came between the two calls.
+    async fn mint_checked(
+        &self,
+        tenant: TenantId,
+        count: usize,
+    ) -> Result<Vec<MintedKey>, KeyError> {
+        let chunks = (0..count).map(|_| ChunkId::random()).collect();
+        let minted = self.0.router.mint(tenant, chunks, Route::FOREGROUND).await?;
+        let envelopes: Vec<_> = minted.iter().map(|key| key.envelope(tenant)).collect();
+        let route = Route { avoid: minted.first().map(|key| key.minted_by), ..Route::FOREGROUND };
+        let unwrapped = self.0.router.unwrap(&envelopes, UnwrapPath::Routine, route).await?;
+        let mut sound = Vec::with_capacity(count);
+        for (key, unwrapped) in minted.into_iter().zip(unwrapped) {
+            match unwrapped {
+                Ok(again) if again.0 == key.key.0 => sound.push(key),
+                Ok(_) | Err(KeyError::BadWrap) => {}
+                Err(KeyError::Revoked | KeyError::Destroyed) => return Ok(Vec::new()),
+                Err(error) => return Err(error),
+            }
+        }
+        if sound.is_empty() {
+            return Err(KeyError::unavailable("two key nodes disagree about freshly minted keys"));
+        }
+        Ok(sound)
+    }
+}
+
+struct Keeper(Weak<Inner>);
+
+#[async_trait]
+impl FenceKeeper for Keeper {
+    async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
+        if let Some(client) = self.0.upgrade().map(KeyClient) {
+            client.0.cache.purge(view);
+            for (tenant, pool) in client.0.pools.lock().iter_mut() {
+                pool.drop_stale(view, *tenant);
+                client.top_up(*tenant, pool);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! Keys of revoked versions. Each release is audited, and none is ever cached.
+
+use keyfall_member::Member;
+use keyfall_net::Net;
+use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose, UnwrapPath};
+
+use crate::batcher::Batcher;
+use crate::router::{Route, Router};
+
+#[derive(Clone)]
+pub struct CustodianKeys {
+    router: Router,
+    reads: Batcher,
+}
+
+impl CustodianKeys {
+    /// `net` must have the custodian's identity; key nodes refuse any other.
+    pub fn new(net: Net, member: Member) -> Self {
+        let router = Router::new(net, member);
+        let reads = Batcher::start(router.clone(), UnwrapPath::Custodian(Purpose::Read));
+        Self { router, reads }
+    }
+
+    pub async fn unwrap_for_read(&self, envelope: Envelope) -> Result<DataKey, KeyError> {
+        self.reads.unwrap(envelope).await
+    }
+
+    pub async fn unwrap_many(
+        &self,
+        envelopes: Vec<Envelope>,
+        purpose: Purpose,
+    ) -> Result<Vec<Result<DataKey, KeyError>>, KeyError> {
+        let route = if purpose == Purpose::Read { Route::FOREGROUND } else { Route::BULK };
+        self.router.unwrap(&envelopes, UnwrapPath::Custodian(purpose), route).await
+    }
+}

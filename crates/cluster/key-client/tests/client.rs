@@ -1,0 +1,171 @@
+//! The client against three fake key nodes on a simulated network and clock.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
+use keyfall_member::{FakeHandle, Member};
+use keyfall_net::memory::Network;
+use keyfall_net::{Net, Role};
+use keyfall_proto::keys::{Envelope, KeyError, Keys, Mint, Purpose};
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{ChunkId, KeyVersion, NodeId, TenantId};
+use tokio::time::{Instant, sleep};
+
+const TENANT: TenantId = TenantId(5);
+const KEY_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const ME: NodeId = NodeId(9);
+
+fn view(active: u32) -> ClusterView {
+    FakeKeyService::view(&KEY_NODES, TENANT, active)
+}
+
+struct Rig {
+    network: Network,
+    key_nets: Vec<Net>,
+    services: Vec<FakeKeyService>,
+    key_side: FakeHandle,
+    my_side: FakeHandle,
+    member: Member,
+    keys: KeyClient,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let network = Network::new(1);
+        network.set_delay(Duration::from_millis(1), Duration::from_millis(1));
+        let (key_member, key_side) = Member::fake(KEY_NODES[0], view(1));
+        let key_nets = KEY_NODES.map(|id| network.join(id, Role::Key)).to_vec();
+        let services =
+            key_nets.iter().map(|net| FakeKeyService::serve(net, key_member.clone())).collect();
+        let (member, my_side) = Member::fake(ME, view(1));
+        let keys = KeyClient::new(network.join(ME, Role::Storage), member.clone());
+        Self { network, key_nets, services, key_side, my_side, member, keys }
+    }
+
+    fn calls(&self) -> u64 {
+        self.services.iter().map(FakeKeyService::calls).sum()
+    }
+
+    async fn revoke(&self) {
+        self.key_side.publish(view(2));
+        self.my_side.set_view(view(2)).await.unwrap();
+    }
+}
+
+fn envelope() -> Envelope {
+    let key = FakeKeyService::tenant_key(TENANT, KeyVersion::FIRST);
+    key.mint(&[ChunkId::random()], NodeId(0))[0].envelope(TENANT)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_writer_makes_few_calls_and_a_quiet_one_holds_few_keys() {
+    let rig = Rig::new();
+    rig.keys.take(TENANT).await.unwrap();
+    assert_eq!(rig.keys.keys_held(), 7);
+    for _ in 0..5000 {
+        rig.keys.take(TENANT).await.unwrap();
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(rig.calls() < 50, "{} calls", rig.calls());
+}
+
+#[tokio::test(start_paused = true)]
+async fn unwraps_that_queue_share_a_call_and_repeats_need_none() {
+    let rig = Rig::new();
+    let envelopes: Vec<_> = (0..1000).map(|_| envelope()).collect();
+    let unwrap_all = || try_join_all(envelopes.iter().map(|envelope| rig.keys.unwrap(*envelope)));
+    unwrap_all().await.unwrap();
+    let calls = rig.calls();
+    assert!(calls <= 10, "{calls} calls");
+    unwrap_all().await.unwrap();
+    assert_eq!(rig.calls(), calls);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_empties_pool_and_cache_and_a_recent_writer_does_not_wait() {
+    let rig = Rig::new();
+    let old = rig.keys.take(TENANT).await.unwrap().envelope(TENANT);
+    rig.keys.unwrap(old).await.unwrap();
+    rig.revoke().await;
+    assert_eq!(rig.keys.keys_held(), 0);
+    assert_eq!(rig.keys.unwrap(old).await.unwrap_err(), KeyError::Revoked);
+    sleep(Duration::from_millis(20)).await;
+    let asked = Instant::now();
+    assert_eq!(rig.keys.take(TENANT).await.unwrap().version, KeyVersion(2));
+    assert_eq!(asked.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_that_were_on_their_way_at_the_fence_are_dropped() {
+    for fence_after_ms in 0..8 {
+        let rig = Rig::new();
+        let fence = async {
+            sleep(Duration::from_millis(fence_after_ms)).await;
+            rig.revoke().await;
+        };
+        let _ = tokio::join!(rig.keys.unwrap(envelope()), fence);
+        assert_eq!(rig.keys.keys_held(), 0, "after a fence at {fence_after_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_one_key_node_may_die_or_go_silent() {
+    for node in KEY_NODES {
+        for fault in [Network::crash, Network::isolate] {
+            let rig = Rig::new();
+            fault(&rig.network, node);
+            for _ in 0..100 {
+                let asked = Instant::now();
+                let key = rig.keys.take(TENANT).await.unwrap();
+                assert_eq!(rig.keys.unwrap(key.envelope(TENANT)).await.unwrap().0, key.key.0);
+                assert!(asked.elapsed() < Duration::from_millis(100), "simulated time");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_2_the_check_waits_for_a_second_key_node() {
+    let rig = Rig::new();
+    rig.network.isolate(KEY_NODES[1]);
+    rig.network.isolate(KEY_NODES[2]);
+    let check = || rig.keys.unwrap_many(vec![envelope()], Some(KEY_NODES[0]));
+    assert!(matches!(check().await, Err(KeyError::Unavailable(_))));
+    assert_eq!(rig.calls(), 0);
+    let heal = async {
+        sleep(Duration::from_secs(3)).await;
+        rig.network.heal();
+    };
+    assert!(tokio::join!(check(), heal).0.unwrap()[0].is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_wrap_from_one_key_node_never_reaches_a_writer() {
+    let rig = Rig::new();
+    let key = || FakeKeyService::tenant_key(TENANT, KeyVersion::FIRST);
+    rig.key_nets[0].handle(move |_, mint: Mint| async move {
+        let mut keys = key().mint(&mint.chunks, KEY_NODES[0]);
+        keys[0].wrapped.sealed[0] ^= 1;
+        keys[1].key.0[0] ^= 1;
+        Ok(Keys { keys, revision: mint.revision })
+    });
+    for _ in 0..2000 {
+        let minted = rig.keys.take(TENANT).await.unwrap();
+        assert_eq!(key().unwrap(minted.chunk, &minted.wrapped).unwrap().0, minted.key.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_custodian_asks_again_for_every_read() {
+    let rig = Rig::new();
+    let custodian = CustodianKeys::new(rig.network.join(ME, Role::Custodian), rig.member.clone());
+    let old = envelope();
+    assert_eq!(custodian.unwrap_for_read(old).await.unwrap_err(), KeyError::NotRevoked);
+    rig.revoke().await;
+    for _ in 0..3 {
+        custodian.unwrap_for_read(old).await.unwrap();
+    }
+    let released = rig.services.iter().map(|service| service.custodian_unwraps(Purpose::Read));
+    assert_eq!(released.sum::<u64>(), 3);
+}
