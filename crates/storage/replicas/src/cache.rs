@@ -1,0 +1,53 @@
+//! Hot chunks, in plaintext. A chunk never changes, so nothing here goes stale.
+
+use bytes::Bytes;
+use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES};
+use keyfall_types::ChunkId;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+const CAPACITY_BYTES: u64 = 256 << 20;
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
+const EXPECTED_CHUNKS: usize = 8192;
+const REMEMBERED_FULL_CHUNKS: usize = 1024;
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<ChunkId, Bytes> for ByLength {
+    fn weight(&self, _: &ChunkId, content: &Bytes) -> u64 {
+        content.len() as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+pub struct ChunkCache {
+    content: Cache<ChunkId, Bytes, ByLength>,
+    /// Full chunks are kept from their second read on, so one long download takes no memory.
+    read_once: Cache<ChunkId, ()>,
+}
+
+impl ChunkCache {
+    pub fn new() -> Self {
+        Self {
+            content: Cache::with_weighter(EXPECTED_CHUNKS, CAPACITY_BYTES, ByLength),
+            read_once: Cache::new(REMEMBERED_FULL_CHUNKS),
+        }
+    }
+
+    /// Readers of one chunk at one time share a single `fetch`.
+    pub async fn get_or_fetch<E>(
+        &self,
+        chunk: &ChunkRef,
+        fetch: impl Future<Output = Result<Bytes, E>>,
+    ) -> Result<Bytes, E> {
+        let is_full = chunk.len as usize == MAX_CHUNK_BYTES;
+        if is_full
+            && !self.content.contains_key(&chunk.id)
+            && self.read_once.get(&chunk.id).is_none()
+        {
+            self.read_once.insert(chunk.id, ());
+            return fetch.await;
+        }
+        self.content.get_or_insert_async(&chunk.id, fetch).await
+    }
+}

@@ -1,0 +1,67 @@
+//! A gateway's side of the chunk store: seal and write to a group, or read from any holder.
+
+mod cache;
+mod placement;
+mod read;
+mod write;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_key_client::KeyClient;
+use keyfall_member::Member;
+use keyfall_net::Net;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::NodeId;
+use tokio::sync::Semaphore;
+
+/// A chunk's read or write, retries included, gives up after this long.
+const PATIENCE: Duration = Duration::from_secs(20);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplicaError {
+    #[error("too few storage nodes answered: {0}")]
+    Unavailable(String),
+    #[error("the storage nodes' disks are full")]
+    DiskFull,
+    #[error("no storage node holds a good copy of the data")]
+    Missing,
+}
+
+#[derive(Clone)]
+pub struct Replicas(Arc<Inner>);
+
+struct Inner {
+    net: Net,
+    member: Member,
+    keys: KeyClient,
+    cache: cache::ChunkCache,
+    read_latency: read::SmoothedLatency,
+    /// One permit for each byte of third copies that are still on their way after the write returned.
+    trailing_bytes: Arc<Semaphore>,
+}
+
+impl Replicas {
+    pub fn new(net: Net, member: Member, keys: KeyClient) -> Self {
+        Self(Arc::new(Inner {
+            net,
+            member,
+            keys,
+            cache: cache::ChunkCache::new(),
+            read_latency: read::SmoothedLatency::default(),
+            trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
+        }))
+    }
+}
+
+impl Inner {
+    fn looks_healthy(&self, view: &ClusterView, node: NodeId) -> bool {
+        view.nodes.get(&node).is_some_and(|node| node.up) && !self.net.is_suspect(node)
+    }
+}
+
+/// The pause before try number `tries + 1`. The first retry is immediate: it goes elsewhere.
+fn backoff(tries: u32) -> Duration {
+    Duration::from_millis(2 * u64::from(tries.saturating_sub(1)).pow(2).min(100))
+}

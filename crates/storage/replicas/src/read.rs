@@ -1,0 +1,95 @@
+//! Reads a chunk from any holder, with hedging, and checks it against the catalog's digest.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::store::{ReadChunk, StoreError};
+use keyfall_types::{NodeId, TenantId};
+use tokio::time::{Instant, sleep};
+
+use crate::placement::read_order;
+use crate::{CALL_TIMEOUT, Inner, PATIENCE, ReplicaError, Replicas, backoff};
+
+const SOONEST_HEDGE: Duration = Duration::from_millis(10);
+const LATEST_HEDGE: Duration = Duration::from_millis(300);
+/// All members may lack a chunk for a moment, to a gateway whose view of the group is behind.
+const MISSING_FOR_SURE: Duration = Duration::from_secs(2);
+
+/// A moving average of how long reads take. Hedging by it adds little to a cluster that is slow
+/// because it is overloaded.
+#[derive(Default)]
+pub struct SmoothedLatency {
+    micros: AtomicU64,
+}
+
+impl SmoothedLatency {
+    fn record(&self, took: Duration) {
+        let sample = took.min(LATEST_HEDGE).as_micros() as u64;
+        self.micros.store((self.micros.load(Relaxed) * 31 + sample) / 32, Relaxed);
+    }
+
+    fn hedge_after(&self) -> Duration {
+        Duration::from_micros(3 * self.micros.load(Relaxed)).clamp(SOONEST_HEDGE, LATEST_HEDGE)
+    }
+}
+
+impl Replicas {
+    pub async fn read(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
+        self.0.cache.get_or_fetch(chunk, self.0.fetch(tenant, chunk)).await
+    }
+}
+
+impl Inner {
+    async fn fetch(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
+        let began = Instant::now();
+        let mut tries = 0;
+        loop {
+            let error = match self.ask_group(tenant, chunk).await {
+                Ok(content) => {
+                    self.read_latency.record(began.elapsed());
+                    return Ok(content);
+                }
+                Err(error) => error,
+            };
+            let patience = if error == ReplicaError::Missing { MISSING_FOR_SURE } else { PATIENCE };
+            if began.elapsed() >= patience {
+                return Err(error);
+            }
+            tries += 1;
+            sleep(backoff(tries)).await;
+        }
+    }
+
+    async fn ask_group(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
+        let view = self.member.view();
+        let group = view.groups.get(&chunk.group).ok_or_else(|| {
+            ReplicaError::Unavailable("this node has not heard of the placement group yet".into())
+        })?;
+        let order = read_order(group, chunk, self.net.me(), |node| self.looks_healthy(&view, node));
+        let ask = |node| self.ask_holder(node, tenant, chunk);
+        keyfall_net::hedge(order, self.read_latency.hedge_after(), ask).await.map_err(|errors| {
+            let passing = errors.into_iter().find(|error| *error != ReplicaError::Missing);
+            passing.unwrap_or(ReplicaError::Missing)
+        })
+    }
+
+    async fn ask_holder(
+        &self,
+        node: NodeId,
+        tenant: TenantId,
+        chunk: &ChunkRef,
+    ) -> Result<Bytes, ReplicaError> {
+        match self.net.call(node, ReadChunk { tenant, chunk: *chunk }, CALL_TIMEOUT).await {
+            Ok(Ok(content)) if keyfall_crypto::digest(&content) == chunk.digest => Ok(content),
+            Ok(Ok(_)) => {
+                tracing::error!(%node, chunk = %chunk.id, "a copy opened, but to the wrong content");
+                Err(ReplicaError::Missing)
+            }
+            Ok(Err(StoreError::NotHere | StoreError::Damaged)) => Err(ReplicaError::Missing),
+            Ok(Err(error)) => Err(ReplicaError::Unavailable(error.to_string())),
+            Err(error) => Err(ReplicaError::Unavailable(error.to_string())),
+        }
+    }
+}
