@@ -1,5 +1,13 @@
-//! Durable files.
+//! Durable files: small ones that are replaced whole, and large ones behind [`Disk`].
 
+mod buffer;
+mod disk;
+mod memory;
+mod real;
 mod small_file;
 
+pub use buffer::AlignedBuffer;
+pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
+pub use memory::MemoryDisk;
+pub use real::RealDisk;
 pub use small_file::{Format, FormatError, create_dir, remove, replace, sync_dir};

@@ -1,0 +1,104 @@
+//! One directory of large files, and the threads that may block on them.
+
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+
+use tokio::sync::oneshot;
+
+/// Direct I/O needs buffers, offsets and lengths that are multiples of this.
+pub const BLOCK_BYTES: usize = 4096;
+
+/// Which threads run a job. Each has its own, so a read never queues behind a sync or a sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Queue {
+    Reads,
+    Writes,
+    /// Low-priority threads, for sweeps, compaction, scrubs and repair (rule 12).
+    Background,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Cached,
+    /// Bypasses the page cache; see [`BLOCK_BYTES`].
+    Direct,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Every method but `spawn` may block, so call them from a job.
+pub trait Disk: Send + Sync + 'static {
+    fn spawn(&self, queue: Queue, job: Job);
+    /// Fails if the name is taken. Names are durable only after `sync_dir`.
+    fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    /// A file that is already gone is no error.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// In order of name.
+    fn list(&self) -> io::Result<Vec<String>>;
+    fn sync_dir(&self) -> io::Result<()>;
+    fn space(&self) -> io::Result<Space>;
+}
+
+pub trait File: Send + Sync {
+    /// Fills the buffer, unless the file ends first. Returns the bytes read.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Fills the buffer if the page cache has it all. Never blocks.
+    fn read_if_cached(&self, buffer: &mut [u8], offset: u64) -> bool;
+    fn write_parts_at(&self, parts: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
+    /// After a failure, whatever was written since the last success may be lost for good.
+    fn sync(&self) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Grows the file to `size` with zeroes, taking the space now.
+    fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Lets the page cache forget these bytes.
+    fn uncache(&self, offset: u64, len: u64);
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_parts_at(&mut [IoSlice::new(bytes)], offset)
+    }
+}
+
+impl dyn Disk {
+    /// Starts `job` at once. It runs to its end even if the future is dropped.
+    pub fn run<T, F>(&self, queue: Queue, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (done, result) = oneshot::channel();
+        self.spawn(queue, Box::new(move || drop(done.send(job()))));
+        async move { result.await.expect("a disk job panicked") }
+    }
+
+    /// `None` if there is no such file.
+    pub fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open(name, Access::Cached) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            other => other?,
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        let len = file.read_at(&mut bytes, 0)?;
+        bytes.truncate(len);
+        Ok(Some(bytes))
+    }
+
+    /// After a crash the file holds the old bytes or the new.
+    pub fn replace_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.draft");
+        self.remove(&draft)?;
+        let file = self.create(&draft, Access::Cached)?;
+        file.write_at(bytes, 0)?;
+        file.sync()?;
+        self.rename(&draft, name)?;
+        self.sync_dir()
+    }
+}

@@ -1,0 +1,443 @@
+//! A disk for tests and simulation. Jobs run inline, and faults follow a seed.
+
+use std::collections::BTreeMap;
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
+
+/// The unit in which a write tears.
+const SECTOR_BYTES: usize = 512;
+
+/// One process's handle on the disk. A crash makes a new handle, and the old one fails for good.
+#[derive(Clone)]
+pub struct MemoryDisk {
+    medium: Arc<Mutex<Medium>>,
+    life: u64,
+}
+
+#[derive(Default)]
+struct Medium {
+    life: u64,
+    capacity_bytes: u64,
+    contents: Contents,
+    next_inode: u64,
+    open_files: usize,
+    changes_left: Option<u64>,
+    failing_syncs: u32,
+    failing_reads: bool,
+    held_jobs: Option<Vec<Job>>,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    inodes: BTreeMap<u64, Inode>,
+    names: BTreeMap<String, u64>,
+    synced_names: BTreeMap<String, u64>,
+    /// Each is atomic, and may outlast a power cut without those before it.
+    unsynced_renames: Vec<Rename>,
+}
+
+/// Creation has no `from`, and removal no `to`.
+#[derive(Clone)]
+struct Rename {
+    inode: u64,
+    from: Option<String>,
+    to: Option<String>,
+}
+
+#[derive(Clone, Default)]
+struct Inode {
+    bytes: Vec<u8>,
+    synced: Vec<u8>,
+    unsynced: Vec<Range<usize>>,
+    handles: usize,
+}
+
+impl Rename {
+    fn apply(&self, names: &mut BTreeMap<String, u64>) {
+        if let Some(from) = self.from.as_ref().filter(|from| names.get(*from) == Some(&self.inode))
+        {
+            names.remove(from);
+        }
+        names.extend(self.to.clone().map(|to| (to, self.inode)));
+    }
+}
+
+impl Inode {
+    /// Makes a file of `len` bytes durable, with those unsynced sectors that `keeps` picks.
+    fn settle(&mut self, len: usize, mut keeps: impl FnMut() -> bool) {
+        self.synced.resize(len, 0);
+        for range in std::mem::take(&mut self.unsynced) {
+            let end = range.end.min(len).min(self.bytes.len());
+            let mut start = range.start;
+            while start < end {
+                let sector = start..(start + 1).next_multiple_of(SECTOR_BYTES).min(end);
+                start = sector.end;
+                if keeps() {
+                    self.synced[sector.clone()].copy_from_slice(&self.bytes[sector]);
+                }
+            }
+        }
+    }
+}
+
+impl Medium {
+    fn inode_of(&self, name: &str) -> io::Result<u64> {
+        self.contents.names.get(name).copied().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn inode(&mut self, inode: u64) -> &mut Inode {
+        self.contents.inodes.get_mut(&inode).expect("an open or named file has an inode")
+    }
+
+    fn rename(&mut self, inode: u64, from: Option<&str>, to: Option<&str>) {
+        let rename = Rename { inode, from: from.map(Into::into), to: to.map(Into::into) };
+        rename.apply(&mut self.contents.names);
+        self.contents.unsynced_renames.push(rename);
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let Contents { names, inodes, .. } = &self.contents;
+        let used: usize = names.values().map(|inode| inodes[inode].bytes.len()).sum();
+        self.capacity_bytes.saturating_sub(used as u64)
+    }
+
+    fn grow(&mut self, inode: u64, len: usize) -> io::Result<()> {
+        let old_len = self.inode(inode).bytes.len();
+        if len.saturating_sub(old_len) as u64 > self.free_bytes() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.inode(inode).bytes.resize(len.max(old_len), 0);
+        Ok(())
+    }
+
+    fn take_sync_failure(&mut self) -> io::Result<()> {
+        let Some(left) = self.failing_syncs.checked_sub(1) else { return Ok(()) };
+        self.failing_syncs = left;
+        Err(io::Error::other("the sync failed"))
+    }
+}
+
+impl MemoryDisk {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let medium = Medium { capacity_bytes, ..Medium::default() };
+        Self { medium: Arc::new(Mutex::new(medium)), life: 0 }
+    }
+
+    /// The process dies, and the page cache lives on. Returns the next process's handle.
+    #[must_use]
+    pub fn crash(&self) -> Self {
+        let mut medium = self.medium.lock();
+        medium.life += 1;
+        medium.changes_left = None;
+        medium.open_files = 0;
+        medium.contents.inodes.values_mut().for_each(|inode| inode.handles = 0);
+        let next = Self { medium: self.medium.clone(), life: medium.life };
+        drop(medium);
+        self.release_jobs();
+        next
+    }
+
+    /// A crash that keeps all that was synced, and a random share of the rest.
+    #[must_use]
+    pub fn power_loss(&self, seed: u64) -> Self {
+        let next = self.crash();
+        let mut rng = StdRng::seed_from_u64(seed);
+        let share = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
+        let contents = &mut self.medium.lock().contents;
+        for rename in std::mem::take(&mut contents.unsynced_renames) {
+            if rng.random_bool(0.5) {
+                rename.apply(&mut contents.synced_names);
+            }
+        }
+        contents.names = contents.synced_names.clone();
+        for inode in contents.inodes.values_mut() {
+            let (old, new) = (inode.synced.len(), inode.bytes.len());
+            let between = rng.random_range(old.min(new)..=old.max(new));
+            let len = [old, between, new, new][rng.random_range(0..4)];
+            inode.settle(len, || rng.random_bool(share));
+            inode.bytes = inode.synced.clone();
+        }
+        next
+    }
+
+    /// A separate disk with the same contents, to come back to later as an old disk.
+    #[must_use]
+    pub fn image(&self) -> Self {
+        let medium = self.medium.lock();
+        let Medium { capacity_bytes, next_inode, .. } = *medium;
+        let contents = medium.contents.clone();
+        let copy = Medium { capacity_bytes, next_inode, contents, ..Medium::default() };
+        Self { medium: Arc::new(Mutex::new(copy)), life: 0 }.crash()
+    }
+
+    /// After this many more writes, syncs and changes of names, the process is as good as dead.
+    pub fn stop_after(&self, changes: u64) {
+        self.medium.lock().changes_left = Some(changes);
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.lock().is_err()
+    }
+
+    /// The next `count` syncs fail, and lose what they should have saved.
+    pub fn fail_syncs(&self, count: u32) {
+        self.medium.lock().failing_syncs = count;
+    }
+
+    pub fn fail_reads(&self, failing: bool) {
+        self.medium.lock().failing_reads = failing;
+    }
+
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.medium.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Panics if there is no such byte.
+    pub fn flip_bit(&self, name: &str, offset: usize, bit: u8) {
+        let mut medium = self.medium.lock();
+        let inode = medium.inode_of(name).expect("no such file");
+        let inode = medium.inode(inode);
+        inode.bytes[offset] ^= 1 << bit;
+        if let Some(byte) = inode.synced.get_mut(offset) {
+            *byte ^= 1 << bit;
+        }
+    }
+
+    /// Jobs wait, as on a slow disk, until `release_jobs`.
+    pub fn hold_jobs(&self) {
+        self.medium.lock().held_jobs.get_or_insert_default();
+    }
+
+    /// Runs the jobs that wait now, and goes on holding later ones. Returns how many ran.
+    pub fn run_held_jobs(&self) -> usize {
+        let jobs = self.medium.lock().held_jobs.as_mut().map(std::mem::take);
+        jobs.into_iter().flatten().map(|job| job()).count()
+    }
+
+    pub fn release_jobs(&self) {
+        let jobs = self.medium.lock().held_jobs.take();
+        jobs.into_iter().flatten().for_each(|job| job());
+    }
+
+    /// Every file's name and bytes.
+    pub fn files(&self) -> BTreeMap<String, Vec<u8>> {
+        let Contents { names, inodes, .. } = &self.medium.lock().contents;
+        names.iter().map(|(name, inode)| (name.clone(), inodes[inode].bytes.clone())).collect()
+    }
+
+    pub fn open_files(&self) -> usize {
+        self.medium.lock().open_files
+    }
+
+    fn lock(&self) -> io::Result<MutexGuard<'_, Medium>> {
+        let medium = self.medium.lock();
+        if medium.life != self.life || medium.changes_left == Some(0) {
+            return Err(io::Error::other("the process has crashed"));
+        }
+        Ok(medium)
+    }
+
+    fn lock_to_change(&self) -> io::Result<MutexGuard<'_, Medium>> {
+        let mut medium = self.lock()?;
+        medium.changes_left = medium.changes_left.map(|left| left - 1);
+        Ok(medium)
+    }
+
+    fn handle(&self, medium: &mut Medium, inode: u64, access: Access) -> Arc<dyn File> {
+        medium.open_files += 1;
+        medium.contents.inodes.entry(inode).or_default().handles += 1;
+        Arc::new(MemoryFile { disk: self.clone(), inode, access })
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn spawn(&self, _: Queue, job: Job) {
+        if let Some(held) = &mut self.medium.lock().held_jobs {
+            return held.push(job);
+        }
+        job();
+    }
+
+    fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let mut medium = self.lock_to_change()?;
+        if medium.inode_of(name).is_ok() {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        medium.next_inode += 1;
+        let inode = medium.next_inode;
+        medium.rename(inode, None, Some(name));
+        Ok(self.handle(&mut medium, inode, access))
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let mut medium = self.lock()?;
+        let inode = medium.inode_of(name)?;
+        Ok(self.handle(&mut medium, inode, access))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut medium = self.lock_to_change()?;
+        if let Ok(inode) = medium.inode_of(name) {
+            medium.rename(inode, Some(name), None);
+        }
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut medium = self.lock_to_change()?;
+        let inode = medium.inode_of(from)?;
+        medium.rename(inode, Some(from), Some(to));
+        Ok(())
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.lock()?.contents.names.keys().cloned().collect())
+    }
+
+    fn sync_dir(&self) -> io::Result<()> {
+        let mut medium = self.lock_to_change()?;
+        medium.take_sync_failure()?;
+        let Contents { inodes, names, synced_names, unsynced_renames } = &mut medium.contents;
+        *synced_names = names.clone();
+        unsynced_renames.clear();
+        let named: std::collections::BTreeSet<_> = names.values().collect();
+        inodes.retain(|number, inode| inode.handles > 0 || named.contains(number));
+        Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let medium = self.lock()?;
+        Ok(Space { total_bytes: medium.capacity_bytes, free_bytes: medium.free_bytes() })
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    inode: u64,
+    access: Access,
+}
+
+impl MemoryFile {
+    fn check_alignment(&self, bytes: &[u8], offset: usize) {
+        let aligned = (bytes.as_ptr().addr() | bytes.len() | offset).is_multiple_of(BLOCK_BYTES);
+        assert!(aligned || self.access == Access::Cached, "direct I/O must be aligned");
+    }
+}
+
+impl Drop for MemoryFile {
+    fn drop(&mut self) {
+        if let Ok(mut medium) = self.disk.lock() {
+            medium.open_files -= 1;
+            medium.inode(self.inode).handles -= 1;
+        }
+    }
+}
+
+impl File for MemoryFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.check_alignment(buffer, offset as usize);
+        let mut medium = self.disk.lock()?;
+        if medium.failing_reads {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let rest = medium.inode(self.inode).bytes.get(offset as usize..).unwrap_or_default();
+        let len = rest.len().min(buffer.len());
+        buffer[..len].copy_from_slice(&rest[..len]);
+        Ok(len)
+    }
+
+    fn read_if_cached(&self, _: &mut [u8], _: u64) -> bool {
+        false
+    }
+
+    fn write_parts_at(&self, parts: &mut [IoSlice<'_>], offset: u64) -> io::Result<()> {
+        let mut medium = self.disk.lock_to_change()?;
+        let mut start = offset as usize;
+        for part in parts {
+            self.check_alignment(part, start);
+            let range = start..start + part.len();
+            start = range.end;
+            medium.grow(self.inode, range.end)?;
+            let inode = medium.inode(self.inode);
+            inode.bytes[range.clone()].copy_from_slice(part);
+            inode.unsynced.push(range);
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut medium = self.disk.lock_to_change()?;
+        let outcome = medium.take_sync_failure();
+        let inode = medium.inode(self.inode);
+        inode.settle(inode.bytes.len(), || outcome.is_ok());
+        if outcome.is_err() {
+            inode.bytes = inode.synced.clone();
+        }
+        outcome
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.disk.lock()?.inode(self.inode).bytes.len() as u64)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        let mut medium = self.disk.lock_to_change()?;
+        let inode = medium.inode(self.inode);
+        inode.unsynced.push(size as usize..inode.bytes.len());
+        inode.bytes.truncate(size as usize);
+        Ok(())
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        self.disk.lock_to_change()?.grow(self.inode, size as usize)
+    }
+
+    fn uncache(&self, _: u64, _: u64) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn power_loss_keeps_what_was_synced_and_may_tear_the_rest() {
+        let mut outcomes = BTreeSet::new();
+        for seed in 0..200 {
+            let disk = MemoryDisk::new(1 << 20);
+            let file = disk.create("kept", Access::Cached).unwrap();
+            file.write_at(&[1; 700], 0).unwrap();
+            file.sync().unwrap();
+            disk.sync_dir().unwrap();
+            file.write_at(&[2; 2000], 700).unwrap();
+            disk.create("unsynced", Access::Cached).unwrap();
+            let files = disk.power_loss(seed).files();
+            assert!(file.sync().is_err(), "the old process still runs");
+            assert_eq!(files["kept"][..700], [1; 700]);
+            let survived = files["kept"].iter().filter(|byte| **byte == 2).count();
+            outcomes.insert((files.len(), survived.div_ceil(1999)));
+        }
+        assert_eq!(outcomes.len(), 6, "name lost or kept; write lost, torn or whole");
+    }
+
+    #[test]
+    fn a_replaced_file_is_old_or_new_wherever_the_power_fails() {
+        for seed in 0..300 {
+            let memory = MemoryDisk::new(1 << 20);
+            let disk: &dyn Disk = &memory;
+            disk.replace_file("a", &[1; 900]).unwrap();
+            memory.stop_after(seed % 8);
+            let replaced = disk.replace_file("a", &[2; 1500]).is_ok();
+            let bytes = &memory.power_loss(seed).files()["a"];
+            assert!(*bytes == [2; 1500] || (!replaced && *bytes == [1; 900]));
+        }
+    }
+}

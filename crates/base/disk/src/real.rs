@@ -1,0 +1,221 @@
+//! A directory of the operating system.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::num::NonZeroU64;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::io::ReadWriteFlags;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
+
+const FOREGROUND_THREADS: usize = 16;
+const BACKGROUND_THREADS: usize = 8;
+/// About a tenth of a busy core: clients go first, but a sweep never starves.
+const BACKGROUND_NICENESS: i32 = 10;
+
+pub struct RealDisk {
+    dir: PathBuf,
+    writable: bool,
+    reads: Threads,
+    writes: Threads,
+    background: Threads,
+}
+
+/// Threads that start on need and end when idle: the blocking pool of an otherwise unused runtime.
+struct Threads(Option<Runtime>);
+
+impl Threads {
+    fn new(name: &str, limit: usize, on_start: fn()) -> io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        builder.thread_name(name).max_blocking_threads(limit).on_thread_start(on_start);
+        Ok(Self(Some(builder.build()?)))
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+fn lower_priority() {
+    // On Linux this applies to the calling thread alone.
+    rustix::process::nice(BACKGROUND_NICENESS).ok();
+}
+
+impl RealDisk {
+    /// Creates `dir` if need be.
+    pub fn new(dir: &Path) -> io::Result<Self> {
+        crate::create_dir(dir)?;
+        Self::with_access(dir, true)
+    }
+
+    pub fn read_only(dir: &Path) -> io::Result<Self> {
+        Self::with_access(dir, false)
+    }
+
+    fn with_access(dir: &Path, writable: bool) -> io::Result<Self> {
+        Ok(Self {
+            dir: dir.to_owned(),
+            writable,
+            reads: Threads::new("disk-read", FOREGROUND_THREADS, || ())?,
+            writes: Threads::new("disk-write", FOREGROUND_THREADS, || ())?,
+            background: Threads::new("custodian", BACKGROUND_THREADS, lower_priority)?,
+        })
+    }
+
+    fn open_file(&self, name: &str, access: Access, create: bool) -> io::Result<Arc<dyn File>> {
+        let flags = if access == Access::Direct { OFlags::DIRECT } else { OFlags::empty() };
+        let file = OpenOptions::new()
+            .read(true)
+            .write(self.writable)
+            .create_new(create)
+            .mode(0o600)
+            .custom_flags(flags.bits() as i32)
+            .open(self.dir.join(name))?;
+        if access == Access::Cached {
+            // Neighbouring records are unrelated, so reading ahead only wastes the disk.
+            rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        }
+        Ok(Arc::new(RealFile { file, access }))
+    }
+}
+
+impl Disk for RealDisk {
+    fn spawn(&self, queue: Queue, job: Job) {
+        let threads = match queue {
+            Queue::Reads => &self.reads,
+            Queue::Writes => &self.writes,
+            Queue::Background => &self.background,
+        };
+        threads.0.as_ref().expect("only a drop takes the runtime").spawn_blocking(job);
+    }
+
+    fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.open_file(name, access, true)
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.open_file(name, access, false)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.dir.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            other => other,
+        }
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.dir.join(from), self.dir.join(to))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(&self.dir)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_dir(&self) -> io::Result<()> {
+        crate::sync_dir(&self.dir)
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let stat = rustix::fs::statvfs(&self.dir)?;
+        Ok(Space {
+            total_bytes: stat.f_blocks * stat.f_frsize,
+            free_bytes: stat.f_bavail * stat.f_frsize,
+        })
+    }
+}
+
+struct RealFile {
+    file: fs::File,
+    access: Access,
+}
+
+impl File for RealFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let mut filled = 0;
+        while filled < buffer.len() {
+            let read = self.file.read_at(&mut buffer[filled..], offset + filled as u64)?;
+            filled += read;
+            // A direct read ends inside a block only at the end of the file, and cannot go on there.
+            if read == 0 || (self.access == Access::Direct && read % BLOCK_BYTES != 0) {
+                break;
+            }
+        }
+        Ok(filled)
+    }
+
+    fn read_if_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let wanted = buffer.len();
+        let parts = &mut [IoSliceMut::new(buffer)];
+        rustix::io::preadv2(&self.file, parts, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
+    }
+
+    fn write_parts_at(&self, mut parts: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
+        IoSlice::advance_slices(&mut parts, 0);
+        while !parts.is_empty() {
+            let written = rustix::io::pwritev(&self.file, parts, offset)?;
+            if written == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            offset += written as u64;
+            IoSlice::advance_slices(&mut parts, written);
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size)?)
+    }
+
+    fn uncache(&self, offset: u64, len: u64) {
+        rustix::fs::fadvise(&self.file, offset, NonZeroU64::new(len), Advice::DontNeed).ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::AlignedBuffer;
+
+    #[tokio::test]
+    async fn direct_reads_see_cached_writes_up_to_an_unaligned_end() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(dir.path()).unwrap());
+        let file = disk.create("a", Access::Cached).unwrap();
+        // More parts than one system call takes.
+        let mut parts = vec![IoSlice::new(b"abc"); 3000];
+        file.write_parts_at(&mut parts, 0).unwrap();
+        let direct = disk.open("a", Access::Direct).unwrap();
+        let read = disk.run(Queue::Background, move || {
+            let mut buffer = AlignedBuffer::new(20_000);
+            let len = direct.read_at(&mut buffer, 0).unwrap();
+            buffer[..len].to_vec()
+        });
+        assert_eq!(read.await, b"abc".repeat(3000));
+    }
+}
