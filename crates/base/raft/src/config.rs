@@ -1,0 +1,60 @@
+//! A host's settings.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_net::Role;
+use keyfall_types::Incarnation;
+
+use crate::GroupKey;
+
+/// While it returns false, the group's replica neither votes nor campaigns. It must not block.
+pub type VoteGate = Arc<dyn Fn(GroupKey) -> bool + Send + Sync>;
+
+#[derive(Clone)]
+pub struct HostConfig {
+    /// The host's alone. Delete it before starting a new incarnation.
+    pub directory: PathBuf,
+    pub incarnation: Incarnation,
+    /// The only role that may speak to this host.
+    pub role: Role,
+    /// Control recorded a clean stop, so this start is no rollback (rule 11).
+    pub clean_stop: bool,
+    pub vote_gate: Option<VoteGate>,
+    /// A machine is made durable, and its log purged, after this many entries at most.
+    pub checkpoint_entries: u64,
+    pub timing: Timing,
+}
+
+impl HostConfig {
+    pub fn new(directory: PathBuf, incarnation: Incarnation, role: Role) -> Self {
+        Self {
+            directory,
+            incarnation,
+            role,
+            clean_stop: false,
+            vote_gate: None,
+            checkpoint_entries: 20_000,
+            timing: Timing::default(),
+        }
+    }
+}
+
+/// Every timeout is a number of ticks, so they all scale together.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub tick: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self { tick: Duration::from_millis(50) }
+    }
+}
+
+impl Timing {
+    pub(crate) fn ticks(self, count: u32) -> Duration {
+        self.tick * count
+    }
+}

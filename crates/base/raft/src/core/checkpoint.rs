@@ -1,0 +1,31 @@
+//! How much log a group may keep. Logs are held in memory, so this bounds memory and disk alike.
+
+/// Shared by all of a host's groups, of which few are busy at once.
+const HOST_BYTES: u64 = 64 << 20;
+const GROUP_BYTES: u64 = 16 << 20;
+/// What a leader keeps for a replica that is receiving a snapshot, lest it need another.
+const CATCH_UP_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogSize {
+    pub entries: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Budget(LogSize);
+
+impl Budget {
+    pub fn new(checkpoint_entries: u64, host_bytes: u64, groups: usize) -> Self {
+        let share = HOST_BYTES / groups.max(1) as u64;
+        let bytes = if host_bytes > HOST_BYTES { share.min(GROUP_BYTES) } else { GROUP_BYTES };
+        Self(LogSize { entries: checkpoint_entries, bytes })
+    }
+
+    /// How many entries to leave for slow followers, if it is time to purge the rest.
+    pub fn entries_to_keep(self, log: LogSize, sending_snapshot: bool) -> Option<u64> {
+        let full = log.entries > self.0.entries || log.bytes > self.0.bytes;
+        let needed = sending_snapshot && log.bytes < CATCH_UP_BYTES;
+        (full && !needed).then(|| log.entries.min(self.0.entries) / 4)
+    }
+}

@@ -1,0 +1,6 @@
+//! Decisions, with no clock and no socket.
+
+pub mod checkpoint;
+pub mod liveness;
+mod quorum;
+pub mod recovery;

@@ -1,0 +1,161 @@
+//! An owner's [`Machine`], as openraft's state machine.
+//!
+//! No snapshot is ever stored. To openraft, "building" one is making the machine durable, and the
+//! "current" one is taken from the machine when a follower needs it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, alias};
+use tokio::sync::{Mutex, watch};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::{LogId, Snapshot, StoredMembership, Types};
+use crate::{Applied, Entry, Machine, SnapshotStream};
+
+type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+
+/// What the replica sees of its machine's work.
+#[derive(Default)]
+pub struct Progress {
+    pub applied_index: watch::Sender<u64>,
+    pub durable_index: AtomicU64,
+    /// While it starts, openraft asks for the current snapshot but reads only its position.
+    pub started: AtomicBool,
+    /// Cancelled once openraft has let go of the machine.
+    pub released: CancellationToken,
+}
+
+struct Shared {
+    machine: Arc<dyn Machine>,
+    progress: Arc<Progress>,
+    /// Keeps `make_durable`, which runs in a task of its own, apart from `install`.
+    replacing: Mutex<()>,
+    _release: DropGuard,
+}
+
+pub struct MachineAdapter {
+    shared: Arc<Shared>,
+    meta: SnapshotMeta,
+}
+
+#[derive(Default)]
+struct Batch {
+    entries: Vec<Entry>,
+    responders: Vec<Option<ApplyResponder<Types>>>,
+    /// Of entries that hold no command.
+    other_responders: Vec<ApplyResponder<Types>>,
+}
+
+impl MachineAdapter {
+    pub fn new(machine: Arc<dyn Machine>, applied: &Applied, progress: Arc<Progress>) -> Self {
+        progress.applied_index.send_replace(applied.index());
+        let _release = progress.released.clone().drop_guard();
+        let shared = Arc::new(Shared { machine, progress, replacing: Mutex::new(()), _release });
+        let meta =
+            SnapshotMeta { last_log_id: applied.log_id(), last_membership: applied.membership() };
+        Self { shared, meta }
+    }
+
+    fn applied(&self) -> Applied {
+        Applied::new(self.meta.last_log_id, &self.meta.last_membership)
+    }
+
+    async fn flush(&self, batch: Batch) -> io::Result<()> {
+        let applied = self.applied();
+        let index = applied.index();
+        let replies = self.shared.machine.apply(batch.entries, applied).await?;
+        if replies.len() != batch.responders.len() {
+            return Err(io::Error::other("the machine did not give one reply for each entry"));
+        }
+        self.shared.progress.applied_index.send_replace(index);
+        for (responder, reply) in batch.responders.into_iter().zip(replies) {
+            if let Some(responder) = responder {
+                responder.send(reply);
+            }
+        }
+        batch.other_responders.into_iter().for_each(|responder| responder.send(Bytes::new()));
+        Ok(())
+    }
+}
+
+impl RaftStateMachine<Types> for MachineAdapter {
+    type SnapshotData = SnapshotStream;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut batch = Batch::default();
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let id = entry.log_id;
+            match entry.payload {
+                EntryPayload::Normal(command) => {
+                    let (index, term) = (id.index, id.leader_id.term);
+                    batch.entries.push(Entry { index, term, command: command.0 });
+                    batch.responders.push(responder);
+                }
+                EntryPayload::Blank => batch.other_responders.extend(responder),
+                EntryPayload::Membership(membership) => {
+                    if !batch.entries.is_empty() {
+                        self.flush(std::mem::take(&mut batch)).await?;
+                    }
+                    self.meta.last_membership = StoredMembership::new(Some(id), membership);
+                    batch.other_responders.extend(responder);
+                }
+            }
+            self.meta.last_log_id = Some(id);
+        }
+        self.flush(batch).await
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        Self { shared: self.shared.clone(), meta: self.meta.clone() }
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        pieces: SnapshotStream,
+    ) -> io::Result<()> {
+        self.meta = meta.clone();
+        let Shared { machine, progress, replacing, .. } = &*self.shared;
+        let _replacing = replacing.lock().await;
+        let applied = self.applied();
+        let index = applied.index();
+        machine.install(applied, pieces).await?;
+        progress.durable_index.fetch_max(index, Ordering::SeqCst);
+        progress.applied_index.send_replace(index);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let snapshot = if self.shared.progress.started.load(Ordering::SeqCst) {
+            self.shared.machine.snapshot().await?
+        } else {
+            stream::empty().boxed()
+        };
+        Ok(Some(Snapshot { meta: self.meta.clone(), snapshot }))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for MachineAdapter {
+    type SnapshotData = SnapshotStream;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let Shared { machine, progress, replacing, .. } = &*self.shared;
+        let _replacing = replacing.lock().await;
+        machine.make_durable().await?;
+        progress.durable_index.fetch_max(self.applied().index(), Ordering::SeqCst);
+        Ok(Snapshot { meta: self.meta.clone(), snapshot: stream::empty().boxed() })
+    }
+}

@@ -1,0 +1,112 @@
+//! The owner's handle to one group.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyfall_types::{Incarnation, NodeId};
+use tokio::sync::watch;
+
+use crate::replica::Replica;
+use crate::{GroupKey, Machine, RaftError, ReplicaId};
+
+pub const MAX_COMMAND_BYTES: usize = 4 << 20;
+
+/// A replica's view of its group. It is a hint: only a proposal or a read barrier proves anything.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub term: u64,
+    /// `None` too once the leader has stopped answering.
+    pub leader: Option<ReplicaId>,
+    pub is_leader: bool,
+    /// The latest in the log. During a change, the old and the new together.
+    pub voters: BTreeSet<ReplicaId>,
+    pub learners: BTreeSet<ReplicaId>,
+    /// It has started, and not yet heard from enough voters (rule 11).
+    pub recovering: bool,
+    /// It has left the group for good, and the owner should destroy it.
+    pub removed: bool,
+}
+
+/// This host's replica of a group.
+#[derive(Clone)]
+pub struct Group(pub(crate) Arc<Replica>);
+
+impl Group {
+    pub fn key(&self) -> GroupKey {
+        self.0.key
+    }
+
+    pub fn id(&self) -> ReplicaId {
+        self.0.id
+    }
+
+    pub fn machine(&self) -> Arc<dyn Machine> {
+        self.0.machine.clone()
+    }
+
+    pub fn status(&self) -> Status {
+        self.0.status.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Status> {
+        self.0.status.subscribe()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.0.status.borrow().is_leader
+    }
+
+    /// On the leader: commits the command, and returns the machine's reply.
+    pub async fn propose(&self, command: Bytes) -> Result<Bytes, RaftError> {
+        if command.len() > MAX_COMMAND_BYTES {
+            return Err(RaftError::TooLarge);
+        }
+        self.0.propose(command).await
+    }
+
+    /// On any replica: returns once its machine has applied all that was committed before the call.
+    pub async fn read_barrier(&self) -> Result<(), RaftError> {
+        self.0.read_barrier().await
+    }
+
+    /// On the leader: how many entries each other replica lacks.
+    pub fn lag(&self) -> BTreeMap<ReplicaId, u64> {
+        self.0.lag()
+    }
+
+    /// On the leader: adds the node unless it is a member. Does not wait for it to catch up.
+    pub async fn add_learner(
+        &self,
+        node: NodeId,
+        incarnation: Incarnation,
+    ) -> Result<ReplicaId, RaftError> {
+        self.0.add_learner(node, incarnation).await
+    }
+
+    /// On the leader: waits until `replica` has all that the log holds now, or gives `Busy`.
+    pub async fn wait_caught_up(
+        &self,
+        replica: ReplicaId,
+        timeout: Duration,
+    ) -> Result<(), RaftError> {
+        self.0.wait_caught_up(replica, timeout).await
+    }
+
+    /// On the leader: makes exactly these members the voters. Former voters leave the group.
+    /// After an error the change may be half done; calling again finishes it.
+    pub async fn change_voters(&self, voters: BTreeSet<ReplicaId>) -> Result<(), RaftError> {
+        self.0.change_voters(voters).await
+    }
+
+    /// On the leader: removes a voter or a learner.
+    pub async fn remove(&self, replica: ReplicaId) -> Result<(), RaftError> {
+        self.0.remove(replica).await
+    }
+
+    /// On the leader. Gives `Busy`, and goes on leading, if that voter is behind or silent.
+    pub async fn transfer_leadership(&self, to: NodeId) -> Result<(), RaftError> {
+        self.0.transfer_leadership(to).await
+    }
+}

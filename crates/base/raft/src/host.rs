@@ -1,0 +1,354 @@
+//! A process's replicas: starting, making, destroying and stopping them, and routing to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Weak};
+
+use futures::future::join_all;
+use keyfall_net::{Net, Peer, RpcError};
+use keyfall_types::NodeId;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, OwnedMutexGuard};
+use tokio::time::{Instant, MissedTickBehavior};
+use tokio_util::sync::CancellationToken;
+
+use crate::core::checkpoint::Budget;
+use crate::core::liveness::LEASE_TICKS;
+use crate::error::Failure;
+use crate::replica::{Context, Past, Replica};
+use crate::wal::{Change, GroupLog, Log, Wal};
+use crate::wire::{Answer, Batch, Bulk, Envelope, Message, Outbox, Refusal};
+use crate::{
+    Applied, Factory, Group, GroupKey, HostConfig, Machine, OpenError, RaftError, ReplicaId,
+};
+
+/// How long a founder has to make its own replica, before a leader's calls make an empty one.
+const FOUNDER_GRACE_TICKS: u32 = 40;
+
+/// A new group. Every founder must give the same.
+#[derive(Clone, Debug)]
+pub struct Founding {
+    pub group: GroupKey,
+    pub members: Vec<ReplicaId>,
+    /// Campaigns at once.
+    pub first_leader: NodeId,
+    /// For a split: the parent group, and the index of the entry that splits it.
+    pub parent: Option<(GroupKey, u64)>,
+}
+
+/// All of this node's replicas. Dropping the last handle without [`Host::stop`] is a crash.
+#[derive(Clone)]
+pub struct Host(Arc<Inner>);
+
+struct Inner {
+    node: NodeId,
+    context: Arc<Context>,
+    factory: Arc<dyn Factory>,
+    replicas: RwLock<BTreeMap<GroupKey, Arc<Replica>>>,
+    replica_added: Notify,
+    /// Held while a group's replica is opened, made or destroyed.
+    locks: Mutex<BTreeMap<GroupKey, Arc<tokio::sync::Mutex<()>>>>,
+    /// When a leader first called each founder that is not here.
+    missing_founders: Mutex<BTreeMap<GroupKey, Instant>>,
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        self.context.stopped.cancel();
+        self.context.wal.close();
+    }
+}
+
+impl Host {
+    /// Replays the log, reopens every group and serves peers. Waits for none of them.
+    pub async fn open(
+        net: Net,
+        config: HostConfig,
+        factory: Arc<dyn Factory>,
+    ) -> Result<Self, OpenError> {
+        let failure = Failure::default();
+        let (wal, mut settled) = Wal::open(config.directory.clone(), failure.clone()).await?;
+        if !config.clean_stop {
+            settled.clear();
+        }
+        let (outbox, stopped) = (Outbox::new(net.clone()), CancellationToken::new());
+        let host = Self(Arc::new(Inner {
+            node: net.me(),
+            context: Arc::new(Context { config, outbox, wal, failure, stopped }),
+            factory,
+            replicas: RwLock::default(),
+            replica_added: Notify::new(),
+            locks: Mutex::default(),
+            missing_founders: Mutex::default(),
+        }));
+        for log in host.0.context.wal.logs() {
+            let shunned = settled.remove(&log.group);
+            host.reopen(log, shunned).await?;
+        }
+        host.serve(&net);
+        tokio::spawn(tick(Arc::downgrade(&host.0), host.0.context.clone()));
+        Ok(host)
+    }
+
+    /// Founds a group whose first state `machine` already holds, durably.
+    ///
+    /// Returns the existing replica if there is one, and `None` if it has been destroyed. It waits
+    /// for no peer, so a parent's [`Machine::apply`] may call it.
+    pub async fn create(
+        &self,
+        founding: Founding,
+        machine: Arc<dyn Machine>,
+    ) -> Result<Option<Group>, RaftError> {
+        let Founding { group, members, first_leader, parent } = founding;
+        let context = &self.0.context;
+        let id = ReplicaId::founder(self.0.node, context.config.incarnation);
+        let _only = self.lock(group).lock_owned().await;
+        if let Some(existing) = self.group(group) {
+            return Ok(Some(existing));
+        }
+        if context.wal.was_destroyed(group, id.serial) {
+            return Ok(None);
+        }
+        if !members.contains(&id) {
+            return Err(RaftError::Invalid(format!("{id} is not a founder of group {group}")));
+        }
+        // After a rollback, a split that is applied again founds a replica that has lived before.
+        let is_first_life = parent.is_some_and(|(parent, index)| {
+            self.replica(parent).is_some_and(|parent| parent.standing().is_new(index))
+        });
+        let past = match is_first_life {
+            true => Past::Intact { shunned: BTreeSet::new() },
+            false => Past::Unknown { inviter: None },
+        };
+        let applied = Some(machine.applied()).filter(|applied| !applied.is_empty());
+        let applied = applied.unwrap_or_else(|| Applied::founded(&members));
+        let replica = self.add(group, id, machine, applied, past).await.map_err(self.fatal())?;
+        if first_leader == id.node {
+            replica.campaign_first();
+        }
+        Ok(Some(Group(replica)))
+    }
+
+    pub fn group(&self, key: GroupKey) -> Option<Group> {
+        self.replica(key).map(Group)
+    }
+
+    pub fn groups(&self) -> Vec<Group> {
+        self.0.replicas().into_iter().map(Group).collect()
+    }
+
+    /// Stops and erases this node's replica. Must not be called from that replica's machine.
+    pub async fn destroy(&self, key: GroupKey) -> Result<(), RaftError> {
+        let Some(replica) = self.replica(key) else { return Ok(()) };
+        let host = self.clone();
+        // In a task, so that a caller that gives up cannot leave it half done.
+        let destroyed = tokio::spawn(async move {
+            let _only = host.lock(key).lock_owned().await;
+            host.dismantle(key, replica.id.serial).await.map_err(host.fatal())
+        });
+        destroyed.await.unwrap_or(Err(RaftError::Stopped))
+    }
+
+    /// Lets every replica that still waits for other voters go on without them, which can lose
+    /// acknowledged writes if this disk was rolled back (rule 11). Returns their groups.
+    pub fn skip_recovery(&self) -> Vec<GroupKey> {
+        let replicas = self.0.replicas().into_iter();
+        replicas.filter(|replica| replica.skip_recovery()).map(|replica| replica.key).collect()
+    }
+
+    /// Resolves, with the cause, if the log or a machine fails. The node should then exit.
+    pub async fn failed(&self) -> String {
+        self.0.context.failure.wait().await
+    }
+
+    /// Hands over every leadership, stops every replica and marks the log as cleanly stopped.
+    pub async fn stop(&self) {
+        let context = &self.0.context;
+        join_all(self.0.replicas().iter().map(Replica::hand_over)).await;
+        context.stopped.cancel();
+        let replicas = self.0.replicas();
+        join_all(replicas.iter().map(|replica| replica.stop())).await;
+        let settled = replicas.iter().filter_map(|r| Some((r.key, r.settled()?))).collect();
+        if let Err(error) = context.wal.stop(settled).await {
+            tracing::warn!(%error, "the Raft log did not stop cleanly");
+        }
+    }
+
+    fn replica(&self, key: GroupKey) -> Option<Arc<Replica>> {
+        self.0.replicas.read().get(&key).cloned()
+    }
+
+    fn lock(&self, key: GroupKey) -> Arc<tokio::sync::Mutex<()>> {
+        self.0.locks.lock().entry(key).or_default().clone()
+    }
+
+    fn fatal(&self) -> impl Fn(io::Error) -> RaftError {
+        |error| {
+            if !self.0.context.wal.is_closed() {
+                self.0.context.failure.report(format!("cannot change a replica: {error}"));
+            }
+            RaftError::Stopped
+        }
+    }
+
+    async fn reopen(
+        &self,
+        log: Log,
+        shunned: Option<BTreeSet<ReplicaId>>,
+    ) -> Result<(), OpenError> {
+        let context = &self.0.context;
+        let id = log.read().id;
+        if !self.is_mine(id) {
+            return Err(OpenError::Corrupt("it belongs to another node or incarnation".into()));
+        }
+        let machine = self.0.factory.open(log.group).await?;
+        if log.read().doomed {
+            machine.erase().await?;
+            return Ok(context.wal.destroy(log.group, id.serial).await?);
+        }
+        let past =
+            shunned.map_or(Past::Unknown { inviter: None }, |shunned| Past::Intact { shunned });
+        let applied = machine.applied();
+        self.insert(Replica::start(context, log, machine, applied, past).await?);
+        Ok(())
+    }
+
+    fn is_mine(&self, id: ReplicaId) -> bool {
+        (id.node, id.incarnation) == (self.0.node, self.0.context.config.incarnation)
+    }
+
+    async fn add(
+        &self,
+        group: GroupKey,
+        id: ReplicaId,
+        machine: Arc<dyn Machine>,
+        applied: Applied,
+        past: Past,
+    ) -> io::Result<Arc<Replica>> {
+        let context = &self.0.context;
+        let log = context.wal.create(group, GroupLog::new(id, applied.log_id())).await?;
+        let replica = Replica::start(context, log, machine, applied, past).await?;
+        self.insert(replica.clone());
+        Ok(replica)
+    }
+
+    fn insert(&self, replica: Arc<Replica>) {
+        self.0.missing_founders.lock().remove(&replica.key);
+        self.0.replicas.write().insert(replica.key, replica);
+        self.0.replica_added.notify_waiters();
+    }
+
+    /// Destroys the group's replica, unless its serial is above `serial`.
+    async fn dismantle(&self, key: GroupKey, serial: u64) -> io::Result<()> {
+        let Some(replica) = self.replica(key).filter(|replica| replica.id.serial <= serial) else {
+            return Ok(());
+        };
+        replica.stop().await;
+        self.0.replicas.write().remove(&key);
+        replica.mark_removed();
+        replica.log.change_durably(Change::Doom).await?;
+        replica.machine.erase().await?;
+        self.0.context.wal.destroy(key, replica.id.serial).await
+    }
+
+    fn serve(&self, net: &Net) {
+        let inner = Arc::downgrade(&self.0);
+        net.handle(move |peer, Batch(envelopes)| {
+            join_all(envelopes.into_iter().map(|envelope| route(inner.clone(), peer, envelope)))
+        });
+        let inner = Arc::downgrade(&self.0);
+        net.handle(move |peer, Bulk(envelope)| route(inner.clone(), peer, envelope));
+    }
+
+    async fn find(&self, peer: Peer, envelope: &Envelope) -> Result<Arc<Replica>, Refusal> {
+        let Envelope { group, from, to, .. } = *envelope;
+        let config = &self.0.context.config;
+        if peer.role != config.role || peer.node != from.node {
+            return Err(RpcError::Forbidden.into());
+        }
+        let find = || self.replica(group).filter(|replica| replica.id == to);
+        // A split's first election can arrive just before the split is applied here.
+        if matches!(envelope.message, Message::Vote(_)) && to.is_founder() && self.is_mine(to) {
+            let founded = async {
+                while let (added, None) = (self.0.replica_added.notified(), find()) {
+                    added.await;
+                }
+            };
+            _ = tokio::time::timeout(config.timing.ticks(LEASE_TICKS), founded).await;
+        }
+        find().ok_or_else(|| {
+            if envelope.message.is_invitation() {
+                self.consider_invitation(group, to, from);
+            }
+            Refusal::UnknownReplica
+        })
+    }
+
+    /// A leader calls a replica that is not here: a new learner, or a founder that missed a split.
+    fn consider_invitation(&self, group: GroupKey, id: ReplicaId, leader: ReplicaId) {
+        let context = &self.0.context;
+        if !self.is_mine(id) || context.stopped.is_cancelled() {
+            return;
+        }
+        let Ok(only) = self.lock(group).try_lock_owned() else { return };
+        let superseded = self.replica(group).is_some_and(|old| old.id.serial >= id.serial);
+        if superseded || context.wal.was_destroyed(group, id.serial) {
+            return;
+        }
+        if id.is_founder() {
+            let since = *self.0.missing_founders.lock().entry(group).or_insert_with(Instant::now);
+            if since.elapsed() < context.config.timing.ticks(FOUNDER_GRACE_TICKS) {
+                return;
+            }
+        }
+        if self.0.factory.admits(group) {
+            tokio::spawn(self.clone().join(group, id, leader, only));
+        }
+    }
+
+    async fn join(
+        self,
+        group: GroupKey,
+        id: ReplicaId,
+        leader: ReplicaId,
+        _only: OwnedMutexGuard<()>,
+    ) {
+        let joined = async {
+            self.dismantle(group, id.serial).await?;
+            let machine = self.0.factory.open(group).await?;
+            // State that outlived its log is used, so the log will start after it.
+            let applied = machine.applied();
+            if !applied.is_empty() {
+                machine.make_durable().await?;
+            }
+            self.add(group, id, machine, applied, Past::Unknown { inviter: Some(leader) }).await
+        };
+        _ = joined.await.map_err(self.fatal());
+    }
+}
+
+impl Inner {
+    fn replicas(&self) -> Vec<Arc<Replica>> {
+        self.replicas.read().values().cloned().collect()
+    }
+}
+
+async fn route(inner: Weak<Inner>, peer: Peer, envelope: Envelope) -> Answer {
+    let running = inner.upgrade().filter(|inner| !inner.context.stopped.is_cancelled());
+    let replica = Host(running.ok_or(Refusal::UnknownReplica)?).find(peer, &envelope).await?;
+    replica.serve(envelope.from, envelope.message).await
+}
+
+/// The one timer of all replicas.
+async fn tick(inner: Weak<Inner>, context: Arc<Context>) {
+    let mut interval = tokio::time::interval(context.config.timing.tick);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut tick = u64::from(rand::random::<u16>());
+    while context.stopped.run_until_cancelled(interval.tick()).await.is_some() {
+        let Some(replicas) = inner.upgrade().map(|inner| inner.replicas()) else { return };
+        let live_bytes = context.wal.live_bytes();
+        let budget = Budget::new(context.config.checkpoint_entries, live_bytes, replicas.len());
+        tick += 1;
+        replicas.iter().for_each(|replica| replica.handle_tick(tick, budget));
+    }
+}

@@ -1,0 +1,45 @@
+//! The names of groups and replicas.
+
+use std::fmt;
+
+use keyfall_types::{Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// A Raft group. The owner picks the number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupKey(pub u64);
+
+/// A member of a group. Never reused: a node that rejoins does so under a higher serial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplicaId {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// Zero for a founder, or else the group's first uncommitted index when it was added.
+    pub serial: u64,
+}
+
+impl ReplicaId {
+    /// Holds the vote in a term in which a replica must vote for no one.
+    pub(crate) const NOBODY: Self =
+        Self { node: NodeId(0), incarnation: Incarnation(0), serial: u64::MAX };
+
+    pub fn founder(node: NodeId, incarnation: Incarnation) -> Self {
+        Self { node, incarnation, serial: 0 }
+    }
+
+    pub(crate) fn is_founder(self) -> bool {
+        self.serial == 0
+    }
+}
+
+impl fmt::Display for GroupKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}.{}", self.node, self.incarnation, self.serial)
+    }
+}

@@ -1,0 +1,31 @@
+//! Many Raft groups on one node, over openraft.
+//!
+//! A process opens one [`Host`], which keeps a replica of each of its groups and hands out
+//! [`Group`] handles. The owner supplies each replica's state as a [`Machine`].
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `core` | Decisions with no clock or socket: when to campaign, and when a restarted voter may vote |
+//! | `wal` | The one log, and the one sync, that all groups share |
+//! | `wire` | Messages, merged per peer |
+//! | `engine` | openraft's storage and network traits, over those two |
+//! | `replica` | One replica at work: its timers, reads, recovery and snapshots |
+
+mod config;
+mod core;
+mod engine;
+mod error;
+mod group;
+mod host;
+mod ids;
+mod machine;
+mod replica;
+mod wal;
+mod wire;
+
+pub use config::{HostConfig, Timing, VoteGate};
+pub use error::{OpenError, RaftError};
+pub use group::{Group, MAX_COMMAND_BYTES, Status};
+pub use host::{Founding, Host};
+pub use ids::{GroupKey, ReplicaId};
+pub use machine::{Applied, Entry, Factory, Machine, SnapshotStream};

@@ -1,0 +1,120 @@
+//! What a group's owner implements.
+
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+
+use crate::engine::{self, LogId, StoredMembership};
+use crate::{GroupKey, ReplicaId};
+
+/// A committed command.
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub index: u64,
+    pub term: u64,
+    pub command: Bytes,
+}
+
+/// Pieces of up to 4 MiB. They arrive with the same boundaries.
+pub type SnapshotStream = BoxStream<'static, io::Result<Bytes>>;
+
+/// A replica's state.
+///
+/// `apply`, `snapshot`, `install` and `erase` never overlap. `make_durable`, and the reading of a
+/// snapshot, may overlap `apply`. An error from any of these calls stops the host.
+#[async_trait]
+pub trait Machine: Send + Sync + 'static {
+    fn applied(&self) -> Applied;
+
+    /// Returns one reply for each entry, and stores `applied` atomically with the state.
+    /// `entries` may be empty, and never spans a change of membership.
+    async fn apply(&self, entries: Vec<Entry>, applied: Applied) -> io::Result<Vec<Bytes>>;
+
+    /// Once this returns, all that was applied before the call survives a crash.
+    async fn make_durable(&self) -> io::Result<()>;
+
+    /// The state as it is now. Should return quickly, and make the pieces on demand.
+    async fn snapshot(&self) -> io::Result<SnapshotStream>;
+
+    /// Replaces the state, durably. A crash may leave the old state, the new one or an empty one.
+    async fn install(&self, applied: Applied, pieces: SnapshotStream) -> io::Result<()>;
+
+    /// Removes the state, durably. Called again after a crash.
+    async fn erase(&self) -> io::Result<()>;
+}
+
+/// Opens machines: at the start, and when a leader adds this node to a group.
+#[async_trait]
+pub trait Factory: Send + Sync + 'static {
+    /// A group with no state here gets an empty machine, which a snapshot then fills.
+    async fn open(&self, group: GroupKey) -> io::Result<Arc<dyn Machine>>;
+
+    /// Whether an empty replica may be made now. If not, the leader asks again.
+    fn admits(&self, _group: GroupKey) -> bool {
+        true
+    }
+}
+
+/// How far a machine has got, and the group's members at that point. The default is "empty".
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    last: Option<Position>,
+    members: Members,
+}
+
+/// A log entry's place. Ordered as Raft orders logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Members {
+    /// The entry that set them.
+    pub since: Option<Position>,
+    /// One set of voters, or two during a change.
+    pub configs: Vec<std::collections::BTreeSet<ReplicaId>>,
+    pub learners: Vec<ReplicaId>,
+}
+
+impl Applied {
+    /// Where a founder starts. No log leads here, so every other replica needs a snapshot.
+    pub fn founded(members: &[ReplicaId]) -> Self {
+        let start = Some(Position { term: 0, index: 1 });
+        let configs = vec![members.iter().copied().collect()];
+        Self { last: start, members: Members { since: start, configs, learners: Vec::new() } }
+    }
+
+    pub fn index(&self) -> u64 {
+        self.last.map_or(0, |last| last.index)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.last.is_none()
+    }
+
+    pub fn voters(&self) -> Vec<ReplicaId> {
+        self.members.voters().into_iter().collect()
+    }
+
+    pub fn learners(&self) -> Vec<ReplicaId> {
+        self.members.learners.clone()
+    }
+
+    pub(crate) fn new(last: Option<LogId>, membership: &StoredMembership) -> Self {
+        Self { last: last.map(engine::position), members: engine::members(membership) }
+    }
+
+    pub(crate) fn log_id(&self) -> Option<LogId> {
+        self.last.map(engine::log_id)
+    }
+
+    pub(crate) fn membership(&self) -> StoredMembership {
+        engine::membership(&self.members)
+    }
+}

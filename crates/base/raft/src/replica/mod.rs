@@ -1,0 +1,254 @@
+//! One replica at work: openraft, and what this crate does around it.
+
+mod lead;
+mod read;
+mod recover;
+mod serve;
+pub mod snapshot;
+mod timers;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::VoteRequest;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tokio_util::sync::CancellationToken;
+
+use self::timers::{Role, Timers};
+use crate::core::liveness::PROBE_TIMEOUT_TICKS;
+use crate::core::recovery::{Shunned, Standing};
+use crate::engine::{self, MachineAdapter, Network, Progress, Raft, Vote};
+use crate::error::Failure;
+use crate::machine::{Members, Position};
+use crate::wal::{Change, Log, Wal};
+use crate::wire::{Answer, Link, Message, Outbox};
+use crate::{Applied, GroupKey, HostConfig, Machine, RaftError, ReplicaId, Status};
+
+/// What all of a host's replicas share.
+pub struct Context {
+    pub config: HostConfig,
+    pub outbox: Arc<Outbox>,
+    pub wal: Arc<Wal>,
+    pub failure: Failure,
+    pub stopped: CancellationToken,
+}
+
+/// What is known of a replica's past as it starts.
+pub enum Past {
+    /// It has forgotten nothing.
+    Intact { shunned: BTreeSet<ReplicaId> },
+    /// It may have. An empty replica knows no one but the leader that invited it.
+    Unknown { inviter: Option<ReplicaId> },
+}
+
+pub struct Replica {
+    pub key: GroupKey,
+    pub id: ReplicaId,
+    pub machine: Arc<dyn Machine>,
+    pub log: Log,
+    pub status: watch::Sender<Status>,
+    context: Arc<Context>,
+    raft: Raft,
+    network: Network,
+    progress: Arc<Progress>,
+    stopped: CancellationToken,
+
+    standing: Mutex<Standing>,
+    shunned: Mutex<Shunned>,
+    inviter: Mutex<Option<ReplicaId>>,
+    surveying: AtomicBool,
+    skip_recovery: AtomicBool,
+
+    timers: Mutex<Timers>,
+    reads: Mutex<read::Rounds>,
+    proposal_kib: Semaphore,
+    membership_change: tokio::sync::Mutex<()>,
+    incoming_snapshot: tokio::sync::Mutex<Option<snapshot::Spool>>,
+}
+
+impl Replica {
+    pub async fn start(
+        context: &Arc<Context>,
+        log: Log,
+        machine: Arc<dyn Machine>,
+        applied: Applied,
+        past: Past,
+    ) -> io::Result<Arc<Self>> {
+        let (key, id, timing) = (log.group, log.read().id, context.config.timing);
+        let lost_entries = align(&log, &*machine, &applied).await?;
+        let (mut shunned, mut standing, mut inviter) =
+            (Shunned::default(), Standing::Recovering, None);
+        match past {
+            Past::Intact { .. } if lost_entries => {}
+            Past::Intact { shunned: voters } => {
+                shunned.add(voters);
+                standing = Standing::INTACT;
+            }
+            Past::Unknown { inviter: leader } => inviter = leader,
+        }
+        let link = Link { outbox: context.outbox.clone(), group: key, me: id };
+        let network = Network { link, timing, snapshot_senders: watch::Sender::default() };
+        let progress = Arc::new(Progress::default());
+        let adapter = MachineAdapter::new(machine.clone(), &applied, progress.clone());
+        let config = engine::config(timing).map_err(io::Error::other)?;
+        let raft = Raft::new(id, config, network.clone(), log.clone(), adapter).await;
+        progress.started.store(true, Ordering::SeqCst);
+        let members = engine::members(&applied.membership());
+        let term = log.read().vote.leader_id.term;
+        let replica = Arc::new(Self {
+            key,
+            id,
+            machine,
+            log,
+            status: watch::Sender::default(),
+            context: context.clone(),
+            raft: raft.map_err(io::Error::other)?,
+            network,
+            progress,
+            stopped: context.stopped.child_token(),
+            standing: Mutex::new(standing),
+            shunned: Mutex::new(shunned),
+            inviter: Mutex::new(inviter),
+            surveying: AtomicBool::new(false),
+            skip_recovery: AtomicBool::new(false),
+            timers: Mutex::new(Timers::new(term, members, PROBE_TIMEOUT_TICKS)),
+            reads: Mutex::default(),
+            proposal_kib: Semaphore::new(lead::MAX_PROPOSED_KIB),
+            membership_change: tokio::sync::Mutex::default(),
+            incoming_snapshot: tokio::sync::Mutex::default(),
+        });
+        replica.publish(&replica.timers.lock());
+        replica.spawn(Self::follow_engine);
+        if standing == Standing::Recovering {
+            replica.start_survey();
+        }
+        Ok(replica)
+    }
+
+    /// Returns once openraft has let go of the machine.
+    pub async fn stop(&self) {
+        self.stopped.cancel();
+        _ = self.raft.shutdown().await;
+        self.progress.released.cancelled().await;
+        self.status.send_modify(|status| (status.is_leader, status.leader) = (false, None));
+    }
+
+    pub fn mark_removed(&self) {
+        self.status.send_if_modified(|status| !std::mem::replace(&mut status.removed, true));
+    }
+
+    /// Runs a task until it ends or the replica stops.
+    fn spawn<F: Future + Send + 'static>(self: &Arc<Self>, task: impl FnOnce(Arc<Self>) -> F) {
+        let (stopped, task) = (self.stopped.clone(), task(self.clone()));
+        tokio::spawn(async move { _ = stopped.run_until_cancelled(task).await });
+    }
+
+    async fn send(&self, to: ReplicaId, message: Message, timeout_ticks: u32) -> Answer {
+        self.network.link.send(to, message, self.ticks(timeout_ticks)).await
+    }
+
+    fn ticks(&self, count: u32) -> std::time::Duration {
+        self.context.config.timing.ticks(count)
+    }
+
+    /// Never behind a vote that was granted, unlike openraft's metrics.
+    fn vote(&self) -> Vote {
+        self.log.read().vote
+    }
+
+    fn members(&self) -> Arc<Members> {
+        self.timers.lock().members.clone()
+    }
+
+    fn may_vote_for(&self, candidate_last: Option<Position>) -> bool {
+        let gate = self.context.config.vote_gate.as_ref();
+        let standing = *self.standing.lock();
+        standing.may_vote_for(candidate_last) && gate.is_none_or(|gate| gate(self.key))
+    }
+
+    fn may_campaign(&self) -> bool {
+        let last = self.log.read().last();
+        self.may_vote_for(last.map(engine::position)) && !self.status.borrow().removed
+    }
+
+    /// Moves up to `term` with a vote for no one, which ends any leadership or campaign.
+    /// openraft refuses while a lease runs, so this returns whether it worked.
+    async fn adopt_term(&self, term: u64) -> bool {
+        if self.vote().leader_id.term < term {
+            let longest = engine::log_id(Position { term: u64::MAX, index: 0 });
+            let request = VoteRequest::new(Vote::new(term, ReplicaId::NOBODY), Some(longest));
+            _ = self.raft.vote(request).await;
+        }
+        self.vote().leader_id.term >= term
+    }
+
+    fn not_leader(&self) -> RaftError {
+        let leader = self.status.borrow().leader.filter(|leader| *leader != self.id);
+        RaftError::NotLeader { leader: leader.map(|leader| leader.node) }
+    }
+
+    /// Keeps the timers and the status in step with openraft, and reports its death.
+    async fn follow_engine(self: Arc<Self>) {
+        let mut changes = self.raft.server_metrics();
+        loop {
+            let metrics = changes.borrow_and_update().clone();
+            if metrics.state == openraft::ServerState::Shutdown {
+                break;
+            }
+            self.handle_engine_change(&metrics);
+            if changes.changed().await.is_err() {
+                break;
+            }
+        }
+        if !self.stopped.is_cancelled() {
+            let state = self.raft.metrics().borrow_watched().running_state.clone();
+            let cause = state.err().map_or_else(|| "it panicked".to_owned(), |e| e.to_string());
+            self.context.failure.report(format!("group {} stopped: {cause}", self.key));
+            self.stop().await;
+        }
+    }
+
+    fn publish(&self, timers: &Timers) {
+        let recovering = *self.standing.lock() == Standing::Recovering;
+        let (is_leader, leader) = match &timers.role {
+            Role::Leading(_) => (true, Some(self.id)),
+            Role::Following(follower) => {
+                (false, timers.leader.filter(|_| follower.trusts_leader()))
+            }
+        };
+        self.status.send_if_modified(|status| {
+            let next = Status {
+                term: timers.term,
+                leader,
+                is_leader,
+                voters: timers.members.voters(),
+                learners: timers.members.learners.iter().copied().collect(),
+                recovering,
+                removed: status.removed,
+            };
+            let changed = *status != next && !self.stopped.is_cancelled();
+            if changed {
+                if is_leader != status.is_leader {
+                    tracing::info!(group = %self.key, term = next.term, is_leader, "leadership");
+                }
+                *status = next;
+            }
+            changed
+        });
+    }
+}
+
+/// Makes the log go on from where the machine is. A crash can leave the machine ahead of the log,
+/// or (during an install) behind its start. Returns whether acknowledged entries may be lost.
+async fn align(log: &Log, machine: &dyn Machine, applied: &Applied) -> io::Result<bool> {
+    if log.read().contains(applied.log_id()) {
+        return Ok(false);
+    }
+    machine.make_durable().await?;
+    log.change_durably(Change::Reset(applied.log_id())).await?;
+    Ok(true)
+}

@@ -1,0 +1,168 @@
+//! Linearizable reads.
+//!
+//! A round finds an index that covers everything committed before the round began. Readers that
+//! arrive during one share the next. openraft's own round would call every member through its
+//! log path; this one asks just enough followers, who answer from memory.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::Replica;
+use crate::core::liveness::{Leading, QUORUM_TIMEOUT_TICKS};
+use crate::engine;
+use crate::machine::Members;
+use crate::wire::{Message, Refusal, Reply};
+use crate::{RaftError, ReplicaId};
+
+/// How long the chosen followers have before the others are asked too.
+const HEDGE_AFTER: Duration = Duration::from_millis(8);
+
+type Outcome = Option<Result<u64, RaftError>>;
+
+#[derive(Default)]
+pub struct Rounds {
+    next: Option<watch::Sender<Outcome>>,
+    running: bool,
+    /// The followers that made the last quorum.
+    quickest: BTreeSet<ReplicaId>,
+}
+
+impl Replica {
+    pub async fn read_barrier(self: &Arc<Self>) -> Result<(), RaftError> {
+        let barrier = async {
+            let index = self.read_index().await?;
+            let mut applied = self.progress.applied_index.subscribe();
+            let reached = applied.wait_for(|applied| *applied >= index).await;
+            reached.map(|_| ()).map_err(|_| RaftError::Stopped)
+        };
+        let limit = self.ticks(QUORUM_TIMEOUT_TICKS);
+        timeout(limit, barrier).await.unwrap_or(Err(RaftError::NoQuorum))
+    }
+
+    pub(super) async fn read_index_as_leader(self: &Arc<Self>) -> Result<u64, RaftError> {
+        if !self.status.borrow().is_leader {
+            return Err(self.not_leader());
+        }
+        self.read_index().await
+    }
+
+    async fn read_index(self: &Arc<Self>) -> Result<u64, RaftError> {
+        let mut outcome = {
+            let mut rounds = self.reads.lock();
+            if !std::mem::replace(&mut rounds.running, true) {
+                self.spawn(Self::run_rounds);
+            }
+            rounds.next.get_or_insert_default().subscribe()
+        };
+        let outcome = self.stopped.run_until_cancelled(outcome.wait_for(Option::is_some)).await;
+        let outcome = outcome.and_then(|outcome| outcome.ok()?.clone());
+        outcome.unwrap_or(Err(RaftError::Stopped))
+    }
+
+    async fn run_rounds(self: Arc<Self>) {
+        loop {
+            let readers = {
+                let mut rounds = self.reads.lock();
+                rounds.running = rounds.next.is_some();
+                let Some(readers) = rounds.next.take() else { return };
+                readers
+            };
+            let outcome = timeout(self.ticks(QUORUM_TIMEOUT_TICKS), self.round()).await;
+            readers.send_replace(Some(outcome.unwrap_or(Err(RaftError::NoQuorum))));
+        }
+    }
+
+    async fn round(self: &Arc<Self>) -> Result<u64, RaftError> {
+        self.handle_use();
+        let mut status = self.status.subscribe();
+        let leader = status.borrow_and_update().leader;
+        let index = async {
+            match leader {
+                Some(leader) if leader == self.id => self.lead_round().await,
+                Some(leader) => self.ask_leader(leader).await,
+                None => Err(self.not_leader()),
+            }
+        };
+        tokio::select! {
+            biased;
+            index = index => index,
+            () = async { _ = status.wait_for(|status| status.leader != leader).await } => {
+                Err(self.not_leader())
+            }
+        }
+    }
+
+    async fn ask_leader(&self, leader: ReplicaId) -> Result<u64, RaftError> {
+        match self.send(leader, Message::ReadIndex, QUORUM_TIMEOUT_TICKS).await {
+            Ok(Reply::ReadIndex(index)) => index,
+            _ => Err(RaftError::NoQuorum),
+        }
+    }
+
+    async fn lead_round(&self) -> Result<u64, RaftError> {
+        let (term, index, members) = self.commit_as_leader().await?;
+        self.timers.lock().leading().map(Leading::handle_quorum_needed);
+        self.confirm(term, &members).await?;
+        self.timers.lock().leading().map(Leading::handle_quorum_acknowledged);
+        Ok(index)
+    }
+
+    /// The term, commit index and members, once this leader has committed an entry of its own.
+    /// Until then it does not know how far its predecessors got.
+    pub(super) async fn commit_as_leader(&self) -> Result<(u64, u64, Members), RaftError> {
+        loop {
+            let state = self.raft.with_raft_state(|state| {
+                let members = engine::members(state.membership_state.effective());
+                let (term, committed) = (state.vote_ref().leader_id.term, state.local_committed());
+                state.server_state.is_leader().then_some((term, committed.copied(), members))
+            });
+            let state = state.await.map_err(|_| RaftError::Stopped)?;
+            let (term, committed, members) = state.ok_or_else(|| self.not_leader())?;
+            if let Some(committed) = committed.filter(|id| id.leader_id.term == term) {
+                return Ok((term, committed.index, members));
+            }
+            let mut commits = self.raft.watch_commit_progress();
+            _ = timeout(self.ticks(1), commits.wait_until(|now| *now > committed)).await;
+        }
+    }
+
+    /// Succeeds once a quorum says that it has voted in no later term.
+    async fn confirm(&self, term: u64, members: &Members) -> Result<(), RaftError> {
+        let mut confirmed = BTreeSet::from([self.id]);
+        let mut spare = &members.voters() - &confirmed;
+        let mut chosen = &self.reads.lock().quickest & &spare;
+        if !members.is_quorum(&(&chosen | &confirmed)) {
+            chosen = spare.clone();
+        }
+        spare.retain(|voter| !chosen.contains(voter));
+        let ask = |voter| async move {
+            (voter, self.send(voter, Message::Confirm { term }, QUORUM_TIMEOUT_TICKS).await)
+        };
+        let mut answers: FuturesUnordered<_> = chosen.into_iter().map(ask).collect();
+        let mut hedge = std::pin::pin!(sleep(HEDGE_AFTER));
+        while !members.is_quorum(&confirmed) {
+            let answer = tokio::select! {
+                biased;
+                answer = answers.next() => answer,
+                () = &mut hedge, if !spare.is_empty() => None,
+            };
+            match answer {
+                Some((voter, Ok(Reply::Yes))) => _ = confirmed.insert(voter),
+                // It has seen a later term, which a heartbeat will bring back.
+                Some((_, Err(Refusal::No))) if spare.is_empty() => {
+                    _ = self.raft.trigger().heartbeat().await;
+                }
+                _ if spare.is_empty() && answers.is_empty() => return Err(RaftError::NoQuorum),
+                _ => answers.extend(std::mem::take(&mut spare).into_iter().map(ask)),
+            }
+        }
+        self.reads.lock().quickest = confirmed;
+        Ok(())
+    }
+}

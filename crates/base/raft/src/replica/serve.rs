@@ -1,0 +1,178 @@
+//! Answers other replicas.
+
+use std::sync::Arc;
+
+use openraft::LogIdOptionExt;
+use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
+
+use super::Replica;
+use crate::ReplicaId;
+use crate::core::liveness::BUSY_PROBE_TICKS;
+use crate::core::recovery::Standing;
+use crate::engine::{self, Types};
+use crate::wire::{Answer, Message, Refusal, Reply};
+
+impl Replica {
+    pub async fn serve(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
+        match message {
+            Message::Survey { shun } => self.testify(shun).await,
+            Message::Renounce => self.renounce().await,
+            message if self.standing() == Standing::Recovering => {
+                if message.is_invitation() {
+                    *self.inviter.lock() = Some(from);
+                }
+                Err(Refusal::Recovering)
+            }
+            Message::Probe { term, needs_heartbeat } => {
+                self.answer_probe(from, term, needs_heartbeat).await
+            }
+            Message::ReadIndex => Ok(Reply::ReadIndex(self.read_index_as_leader().await)),
+            message => {
+                self.seek_pardon(from).await;
+                self.ensure_not_shunned(from)?;
+                let answer = self.serve_leader_or_candidate(from, message).await;
+                // A survey may have been answered meanwhile, without what this one promises.
+                self.ensure_not_shunned(from).and(answer)
+            }
+        }
+    }
+
+    async fn serve_leader_or_candidate(
+        self: &Arc<Self>,
+        from: ReplicaId,
+        message: Message,
+    ) -> Answer {
+        match message {
+            Message::Append { request, pipelined } => self.append(from, request, pipelined).await,
+            Message::PreVote(request) => self.pre_vote(from, request).await,
+            Message::Vote(request) => {
+                self.ensure_may_vote(&request)?;
+                self.raft.vote(request).await.map(Reply::Voted).map_err(Refusal::failed)
+            }
+            Message::CanLead => yes_if(self.may_campaign()),
+            Message::TransferLeader(request) => self.accept_transfer(request).await,
+            Message::Confirm { term } => {
+                let current = self.vote().leader_id.term <= term;
+                if current {
+                    self.handle_leader_heard(from, term, true);
+                }
+                yes_if(current)
+            }
+            Message::SnapshotOffer => yes_if(self.incoming_snapshot.try_lock().is_ok()),
+            Message::SnapshotPieces { transfer, first, pieces } => {
+                self.spool(transfer, first, pieces).await
+            }
+            Message::SnapshotEnd { transfer, pieces, vote, applied } => {
+                self.install(transfer, pieces, vote, applied).await
+            }
+            _ => Err(Refusal::No),
+        }
+    }
+
+    async fn append(
+        &self,
+        from: ReplicaId,
+        request: AppendEntriesRequest<Types>,
+        pipelined: bool,
+    ) -> Answer {
+        let term = request.vote.leader_id.term;
+        if term >= self.vote().leader_id.term {
+            self.handle_leader_heard(from, term, true);
+        }
+        if pipelined {
+            self.await_log(request.prev_log_id.next_index()).await;
+        }
+        Ok(match self.raft.append_entries(request).await.map_err(Refusal::failed)? {
+            Ok(last) => Reply::Appended(last),
+            Err(AppendError::HigherVote(vote)) => Reply::HigherVote(vote),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Reply::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
+        })
+    }
+
+    /// Calls can overtake each other. Waiting for the earlier one is cheaper than a conflict.
+    async fn await_log(&self, next_index: u64) {
+        let is_there = || self.log.read().last().next_index() >= next_index;
+        let arrival = async {
+            loop {
+                let changed = self.log.changed.notified();
+                if is_there() {
+                    return;
+                }
+                changed.await;
+            }
+        };
+        _ = tokio::time::timeout(self.ticks(2), arrival).await;
+    }
+
+    fn ensure_may_vote(&self, request: &VoteRequest<Types>) -> Result<(), Refusal> {
+        yes_if(self.may_vote_for(request.last_log_id.map(engine::position))).map(|_| ())
+    }
+
+    /// An idle group's lease has always run out, so the leader is checked on before it is given up.
+    async fn pre_vote(self: &Arc<Self>, from: ReplicaId, request: VoteRequest<Types>) -> Answer {
+        self.ensure_may_vote(&request)?;
+        let leader = self.status.borrow().leader;
+        let leader_lives = match leader {
+            Some(leader) if leader == self.id => {
+                self.heartbeat();
+                self.read_index_as_leader().await.is_ok()
+            }
+            Some(leader) if leader != from => {
+                self.handle_use();
+                self.probe(leader, false, BUSY_PROBE_TICKS).await
+            }
+            _ => false,
+        };
+        yes_if(!leader_lives)?;
+        self.raft.pre_vote(request).await.map(Reply::Voted).map_err(Refusal::failed)
+    }
+
+    async fn accept_transfer(&self, request: TransferLeaderRequest<Types>) -> Answer {
+        yes_if(*request.to_node_id() != self.id || self.may_campaign())?;
+        let result = self.raft.handle_transfer_leader(request).await.map_err(Refusal::failed)?;
+        yes_if(result.is_ok())
+    }
+
+    async fn answer_probe(self: &Arc<Self>, from: ReplicaId, term: u64, heartbeat: bool) -> Answer {
+        let (own_term, is_member) = {
+            let mut timers = self.timers.lock();
+            yes_if(timers.leading().is_some() && timers.renounced_term.is_none())?;
+            let members = &timers.members;
+            let is_voter = members.configs.iter().any(|voters| voters.contains(&from));
+            let is_member = is_voter || members.learners.contains(&from);
+            if is_voter {
+                timers.handle_probe(self.id, from);
+            }
+            (timers.term, is_member)
+        };
+        if !is_member {
+            return yes_if(self.has_removed(from, term).await).map(|_| Reply::Removed);
+        }
+        if heartbeat || term != own_term {
+            _ = self.raft.trigger().reset_backoff([from]).await;
+            self.heartbeat();
+        }
+        Ok(Reply::Leading { term: own_term })
+    }
+
+    /// `replica` was added in `term` or earlier. If a leader of that term or a later one has
+    /// committed an entry of its own and lacks it, no leader will have it again.
+    async fn has_removed(&self, replica: ReplicaId, term: u64) -> bool {
+        let verdict = self.raft.with_raft_state(move |state| {
+            let own_term = state.vote_ref().leader_id.term;
+            let members = &state.membership_state;
+            state.server_state.is_leader()
+                && own_term >= term
+                && state.local_committed().is_some_and(|id| id.leader_id.term == own_term)
+                && members.effective().get_node(&replica).is_none()
+                && members.committed().get_node(&replica).is_none()
+        });
+        verdict.await.unwrap_or(false)
+    }
+}
+
+fn yes_if(condition: bool) -> Answer {
+    if condition { Ok(Reply::Yes) } else { Err(Refusal::No) }
+}

@@ -1,0 +1,296 @@
+//! Feeds `core::liveness` and `core::checkpoint`, and does what they decide.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::metrics::RaftServerMetrics;
+
+use super::Replica;
+use crate::ReplicaId;
+use crate::core::checkpoint::{Budget, LogSize};
+use crate::core::liveness::{
+    Follower, FollowerTick, IDLE_PROBE_TICKS, LeaderAction, Leading, PROBE_TIMEOUT_TICKS,
+};
+use crate::core::recovery::Standing;
+use crate::engine::{self, Types};
+use crate::machine::Members;
+use crate::wire::{Message, Reply};
+
+pub enum Role {
+    Following(Follower),
+    Leading(Leading),
+}
+
+pub struct Timers {
+    pub term: u64,
+    pub role: Role,
+    /// Another replica that is known to have won `term`.
+    pub leader: Option<ReplicaId>,
+    pub members: Arc<Members>,
+    /// This replica must give up leading or campaigning in terms up to this one.
+    pub renounced_term: Option<u64>,
+    probing: bool,
+    /// Who has probed this leader since a quorum last had.
+    probers: BTreeSet<ReplicaId>,
+    last_acknowledged: Option<openraft::TokioInstant>,
+}
+
+impl Timers {
+    pub fn new(term: u64, members: Members, patience_ticks: u32) -> Self {
+        Self {
+            term,
+            role: Role::Following(Follower::new(patience_ticks)),
+            leader: None,
+            members: Arc::new(members),
+            renounced_term: None,
+            probing: false,
+            probers: BTreeSet::new(),
+            last_acknowledged: None,
+        }
+    }
+
+    pub fn follower(&mut self) -> Option<&mut Follower> {
+        let Role::Following(follower) = &mut self.role else { return None };
+        Some(follower)
+    }
+
+    pub fn leading(&mut self) -> Option<&mut Leading> {
+        let Role::Leading(leading) = &mut self.role else { return None };
+        Some(leading)
+    }
+
+    pub fn handle_probe(&mut self, me: ReplicaId, prober: ReplicaId) {
+        self.probers.extend([me, prober]);
+        if self.members.is_quorum(&self.probers) {
+            self.probers.clear();
+            self.leading().map(Leading::handle_quorum_probed);
+        }
+    }
+
+    /// Groups take turns in different orders, so that a dead node's leaderships spread out.
+    fn rank(&self, me: ReplicaId, rotation: u64) -> u32 {
+        let mut voters = self.members.voters();
+        voters.retain(|voter| Some(*voter) != self.leader);
+        let place = voters.iter().position(|voter| *voter == me);
+        place.map_or(0, |place| (rotation.wrapping_add(place as u64) % voters.len() as u64) as u32)
+    }
+}
+
+impl Replica {
+    pub(super) fn handle_engine_change(&self, metrics: &RaftServerMetrics<Types>) {
+        let mut timers = self.timers.lock();
+        let term = metrics.vote.leader_id.term;
+        // The metrics' vote is the synced one, and can be behind their state.
+        let leads = metrics.state.is_leader() && metrics.vote.leader_id.voted_for == self.id;
+        let since = metrics.membership_config.log_id().map(engine::position);
+        let new_term = term > timers.term;
+        let new_role = leads != timers.leading().is_some();
+        if since != timers.members.since && since.is_some() {
+            timers.members = Arc::new(engine::members(&metrics.membership_config));
+        } else if !new_term && !new_role {
+            return self.check_removal(metrics);
+        }
+        if new_term {
+            (timers.term, timers.leader) = (term, None);
+        }
+        match (leads, timers.follower()) {
+            (true, _) if new_role || new_term => timers.role = Role::Leading(Leading::default()),
+            (false, None) => timers.role = Role::Following(Follower::new(PROBE_TIMEOUT_TICKS)),
+            (false, Some(follower)) if new_term => follower.handle_new_term(rand::random()),
+            _ => {}
+        }
+        self.publish(&timers);
+    }
+
+    /// A leader that removed itself has no one to ask, but has seen the commit.
+    fn check_removal(&self, metrics: &RaftServerMetrics<Types>) {
+        let committed = &metrics.committed_membership_config;
+        let vote = metrics.vote;
+        let led_it = committed.log_id().is_some_and(|id| id.leader_id.term == vote.leader_id.term)
+            && vote.leader_id.voted_for == self.id
+            && vote.committed;
+        if led_it && !metrics.state.is_leader() && committed.get_node(&self.id).is_none() {
+            self.mark_removed();
+        }
+    }
+
+    /// `leader`, which won `term`, has been heard from.
+    pub(super) fn handle_leader_heard(&self, leader: ReplicaId, term: u64, in_use: bool) {
+        let mut timers = self.timers.lock();
+        if term < timers.term {
+            return;
+        }
+        let known = (timers.term, timers.leader) == (term, Some(leader));
+        if !known {
+            (timers.term, timers.leader) = (term, Some(leader));
+            timers.role = Role::Following(Follower::new(0));
+        }
+        let Some(follower) = timers.follower() else { return };
+        let trusted = follower.trusts_leader();
+        follower.handle_leader_heard();
+        if in_use {
+            follower.handle_use();
+        }
+        if !trusted {
+            self.publish(&timers);
+        }
+    }
+
+    /// Someone wants this group, so a silent leader is checked on now.
+    pub(super) fn handle_use(self: &Arc<Self>) {
+        let mut timers = self.timers.lock();
+        let Some(follower) = timers.follower() else { return };
+        follower.handle_use();
+        if follower.trusts_leader() && !follower.heard_leader_lately() {
+            self.start_probe(&mut timers);
+        }
+    }
+
+    fn start_probe(self: &Arc<Self>, timers: &mut Timers) {
+        let (Some(leader), term, false) = (timers.leader, timers.term, timers.probing) else {
+            return;
+        };
+        timers.probing = true;
+        self.spawn(|replica| async move {
+            let alive = replica.probe(leader, false, PROBE_TIMEOUT_TICKS).await;
+            let mut timers = replica.timers.lock();
+            timers.probing = false;
+            if !alive && timers.term == term {
+                timers.follower().map(Follower::handle_probe_failed);
+                replica.publish(&timers);
+            }
+        });
+    }
+
+    /// Whether `voter` leads, in this replica's term or a later one.
+    pub(super) async fn probe(&self, voter: ReplicaId, needs_heartbeat: bool, ticks: u32) -> bool {
+        let own_term = self.vote().leader_id.term;
+        match self.send(voter, Message::Probe { term: own_term, needs_heartbeat }, ticks).await {
+            Ok(Reply::Leading { term }) if term >= own_term => {
+                self.handle_leader_heard(voter, term, false);
+                return true;
+            }
+            Ok(Reply::Removed) => self.mark_removed(),
+            _ => {}
+        }
+        false
+    }
+
+    /// Asks every voter whether it leads. The one that does sends a heartbeat.
+    pub(super) fn search(self: &Arc<Self>, members: &Members) {
+        let mut voters = members.voters();
+        voters.extend(*self.inviter.lock());
+        for voter in voters.into_iter().filter(|voter| *voter != self.id) {
+            self.spawn(
+                |replica| async move { replica.probe(voter, true, PROBE_TIMEOUT_TICKS).await },
+            );
+        }
+    }
+
+    /// A group's first election. A founder that comes late must not depose anyone.
+    pub fn campaign_first(self: &Arc<Self>) {
+        self.spawn(|replica| async move {
+            _ = replica.status.subscribe().wait_for(|status| !status.recovering).await;
+            replica.campaign(replica.vote().leader_id.term > 0).await;
+        });
+    }
+
+    async fn campaign(&self, pre_vote: bool) {
+        if self.may_campaign() {
+            _ = self.raft.trigger().elect(pre_vote).await;
+        }
+    }
+
+    pub(super) fn heartbeat(self: &Arc<Self>) {
+        self.spawn(|replica| async move { replica.raft.trigger().heartbeat().await });
+    }
+
+    pub fn handle_tick(self: &Arc<Self>, tick: u64, budget: Budget) {
+        if *self.standing.lock() == Standing::Recovering || self.status.borrow().removed {
+            return;
+        }
+        let is_due = |phase: u64| tick.wrapping_add(phase).is_multiple_of(IDLE_PROBE_TICKS.into());
+        let mut timers = self.timers.lock();
+        if timers.leading().is_some() {
+            self.tick_as_leader(&mut timers);
+        } else {
+            let idle_probe_due = timers.leader.is_some_and(|leader| is_due(leader.node.0.into()));
+            self.tick_as_follower(&mut timers, idle_probe_due);
+        }
+        timers.renounced_term.take_if(|term| self.vote().leader_id.term > *term);
+        if let Some(term) = timers.renounced_term {
+            self.spawn(|replica| async move { replica.adopt_term(term + 1).await });
+        }
+        drop(timers);
+        if is_due(self.key.0) {
+            self.review_recovery();
+            self.drop_abandoned_snapshot();
+        }
+        self.checkpoint(budget);
+    }
+
+    fn tick_as_follower(self: &Arc<Self>, timers: &mut Timers, idle_probe_due: bool) {
+        let trusts_leader = timers.follower().is_some_and(|follower| follower.trusts_leader());
+        let rank = if trusts_leader { 0 } else { timers.rank(self.id, self.key.0) };
+        let Some(follower) = timers.follower() else { return };
+        let actions =
+            follower.handle_tick(FollowerTick { idle_probe_due, rank, random: rand::random() });
+        if actions.probe_leader {
+            self.start_probe(timers);
+        }
+        if actions.search {
+            self.search(&timers.members);
+        }
+        if actions.campaign {
+            self.spawn(|replica| async move { replica.campaign(true).await });
+        }
+    }
+
+    fn tick_as_leader(self: &Arc<Self>, timers: &mut Timers) {
+        let (acknowledged, has_uncommitted) = {
+            let metrics = self.raft.data_metrics();
+            let metrics = metrics.borrow_watched();
+            let acknowledged = metrics.last_quorum_acked.map(|at| at.into_inner());
+            (acknowledged, metrics.last_log > metrics.local_committed)
+        };
+        let is_news = std::mem::replace(&mut timers.last_acknowledged, acknowledged)
+            != acknowledged
+            || timers.members.configs.iter().all(|voters| voters.iter().eq([&self.id]));
+        let Some(leading) = timers.leading() else { return };
+        if is_news {
+            leading.handle_quorum_acknowledged();
+        }
+        if has_uncommitted {
+            leading.handle_quorum_needed();
+        }
+        match leading.handle_tick() {
+            Some(LeaderAction::Heartbeat) => self.heartbeat(),
+            Some(LeaderAction::StepDown) => timers.renounced_term = Some(timers.term),
+            None => {}
+        }
+    }
+
+    /// First makes the machine durable, and on a later tick purges.
+    fn checkpoint(self: &Arc<Self>, budget: Budget) {
+        let (size, last) = {
+            let log = self.log.read();
+            let size = LogSize { entries: log.entries.len() as u64, bytes: log.bytes };
+            (size, log.last().map_or(0, |last| last.index))
+        };
+        let sending_snapshot = self.network.snapshot_senders.receiver_count() > 0;
+        let Some(keep) = budget.entries_to_keep(size, sending_snapshot) else { return };
+        let durable = self.progress.durable_index.load(Ordering::SeqCst);
+        let applied = *self.progress.applied_index.borrow();
+        let is_stale = applied > durable && last.saturating_sub(durable) > size.entries / 2;
+        self.spawn(|replica| async move {
+            let trigger = replica.raft.trigger();
+            if is_stale {
+                trigger.snapshot().await
+            } else {
+                trigger.purge_log(durable.min(last.saturating_sub(keep))).await
+            }
+        });
+    }
+}

@@ -1,0 +1,263 @@
+//! The write-ahead log that all of a host's groups share.
+//!
+//! Each group's unpurged entries live in memory; the files are read only at a start. Whatever
+//! queues up during one sync goes out in the next. When the newest file has outgrown the live
+//! data, a new one is begun, each group's image is copied into it between other writes, and the
+//! older files are deleted. So an idle group pins nothing.
+//!
+//! Locks nest in this order: `groups`, a group's log, `queue`.
+
+mod files;
+mod record;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, oneshot};
+
+use self::files::Files;
+pub use self::files::crc;
+use self::record::Record;
+pub use self::record::{Change, GroupLog, Settled};
+use crate::error::Failure;
+use crate::{GroupKey, OpenError};
+
+/// A file is replaced once it holds this much more than four times the live data.
+const SLACK_BYTES: u64 = 16 << 20;
+/// Images are added to a write until they come to this much.
+const COPY_STEP_BYTES: u64 = 256 << 10;
+
+/// Told when a record is synced, or never will be.
+pub type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+pub struct Wal {
+    groups: Mutex<Groups>,
+    queue: Mutex<Queue>,
+    failure: Failure,
+}
+
+struct Groups {
+    live: BTreeMap<GroupKey, Arc<Mutex<GroupLog>>>,
+    destroyed: BTreeMap<GroupKey, u64>,
+}
+
+/// Bounded by what groups admit: leaders limit proposals, and each has few appends in flight.
+#[derive(Default)]
+struct Queue {
+    records: Vec<Record>,
+    waiters: Vec<Synced>,
+    /// Here while no write is under way.
+    idle_writer: Option<Writer>,
+    closed: bool,
+}
+
+struct Writer {
+    files: Files,
+    /// The groups whose images are still to be copied to the newest file.
+    to_copy: Option<Vec<GroupKey>>,
+}
+
+impl Wal {
+    pub async fn open(path: PathBuf, failure: Failure) -> Result<(Arc<Self>, Settled), OpenError> {
+        let opening = tokio::task::spawn_blocking(move || Files::open(&path));
+        let (files, replayed) = opening.await.map_err(io::Error::other)??;
+        let live = replayed.groups.into_iter().map(|(key, log)| (key, Arc::new(Mutex::new(log))));
+        let idle_writer = Some(Writer { files, to_copy: None });
+        let wal = Arc::new(Self {
+            groups: Mutex::new(Groups { live: live.collect(), destroyed: replayed.destroyed }),
+            queue: Mutex::new(Queue { idle_writer, ..Queue::default() }),
+            failure,
+        });
+        wal.write(Record::Started).await?;
+        Ok((wal, replayed.settled))
+    }
+
+    pub fn logs(self: &Arc<Self>) -> Vec<Log> {
+        let groups = self.groups.lock();
+        groups.live.iter().map(|(key, state)| Log::new(self, *key, state.clone())).collect()
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.groups.lock().live.values().map(|log| log.lock().bytes).sum()
+    }
+
+    pub fn was_destroyed(&self, group: GroupKey, serial: u64) -> bool {
+        self.groups.lock().destroyed.get(&group).is_some_and(|highest| serial <= *highest)
+    }
+
+    pub async fn create(self: &Arc<Self>, group: GroupKey, log: GroupLog) -> io::Result<Log> {
+        let state = Arc::new(Mutex::new(log.clone()));
+        let synced = {
+            let mut groups = self.groups.lock();
+            groups.live.insert(group, state.clone());
+            self.write(Record::Image(group, log))
+        };
+        synced.await.map(|()| Log::new(self, group, state))
+    }
+
+    pub async fn destroy(self: &Arc<Self>, group: GroupKey, serial: u64) -> io::Result<()> {
+        let synced = {
+            let mut groups = self.groups.lock();
+            groups.live.remove(&group);
+            groups.destroyed.insert(group, serial);
+            self.write(Record::Destroyed(group, serial))
+        };
+        synced.await
+    }
+
+    /// Ends the log with the mark of a clean stop.
+    pub async fn stop(self: &Arc<Self>, settled: Settled) -> io::Result<()> {
+        // The mark gets a frame of its own, so that damage to any other is known for corruption.
+        self.write(Record::Started).await?;
+        let result = self.write(Record::Stopped(settled)).await;
+        self.close();
+        result
+    }
+
+    /// Refuses all further writes, and frees the directory.
+    pub fn close(&self) {
+        let mut queue = self.queue.lock();
+        let queue = std::mem::replace(&mut *queue, Queue { closed: true, ..Queue::default() });
+        queue.waiters.into_iter().for_each(|waiter| waiter(Err(closed())));
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.queue.lock().closed
+    }
+
+    /// Queues the record now; the future only waits for the sync.
+    fn write(self: &Arc<Self>, record: Record) -> impl Future<Output = io::Result<()>> + use<> {
+        let (synced, wait) = waiter();
+        self.push(record, Some(synced));
+        wait
+    }
+
+    /// A record with no waiter starts no sync, and goes out with the next that does.
+    fn push(self: &Arc<Self>, record: Record, synced: Option<Synced>) {
+        let mut queue = self.queue.lock();
+        if queue.closed {
+            return synced.into_iter().for_each(|waiter| waiter(Err(closed())));
+        }
+        queue.records.push(record);
+        let Some(synced) = synced else { return };
+        queue.waiters.push(synced);
+        if let Some(writer) = queue.idle_writer.take() {
+            drop(queue);
+            let wal = self.clone();
+            tokio::task::spawn_blocking(move || wal.drain(writer));
+        }
+    }
+
+    fn drain(self: Arc<Self>, mut writer: Writer) {
+        loop {
+            let (records, waiters) = {
+                let mut queue = self.queue.lock();
+                if queue.closed {
+                    return;
+                }
+                if queue.records.is_empty() {
+                    queue.idle_writer = Some(writer);
+                    return;
+                }
+                (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
+            };
+            let written = writer.files.append(&records);
+            for waiter in waiters {
+                waiter(written.as_ref().map(|_| ()).map_err(|error| error.kind().into()));
+            }
+            let stopping = matches!(records.last(), Some(Record::Stopped(_)));
+            // After a failed sync the kernel may have dropped the pages, so there is no retry.
+            match written.and_then(|()| if stopping { Ok(()) } else { self.compact(&mut writer) }) {
+                Ok(()) => {}
+                Err(error) => {
+                    self.failure.report(format!(
+                        "cannot write the Raft log: {error}; free or replace the disk, and restart"
+                    ));
+                    return self.close();
+                }
+            }
+        }
+    }
+
+    /// One step of moving to a new file. All that earlier steps queued has been synced.
+    fn compact(self: &Arc<Self>, writer: &mut Writer) -> io::Result<()> {
+        let Writer { files, to_copy } = writer;
+        if to_copy.take_if(|groups| groups.is_empty()).is_some() {
+            let deleted = files.delete_older_files()?;
+            tokio::task::spawn_blocking(move || drop(deleted));
+        }
+        let tail_bytes = files.tail_bytes();
+        if !files.has_older_files() {
+            if tail_bytes < SLACK_BYTES || tail_bytes < SLACK_BYTES + 4 * self.live_bytes() {
+                return Ok(());
+            }
+            files.start_next()?;
+        }
+        let groups = self.groups.lock();
+        let to_copy = to_copy.get_or_insert_with(|| {
+            for (group, serial) in &groups.destroyed {
+                self.push(Record::Destroyed(*group, *serial), None);
+            }
+            groups.live.keys().copied().collect()
+        });
+        let mut copied_bytes = 0;
+        while copied_bytes < COPY_STEP_BYTES
+            && let Some(group) = to_copy.pop()
+        {
+            if let Some(log) = groups.live.get(&group) {
+                let log = log.lock();
+                copied_bytes += log.bytes;
+                self.push(Record::Image(group, log.clone()), None);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the Raft log is closed")
+}
+
+fn waiter() -> (Synced, impl Future<Output = io::Result<()>>) {
+    let (sender, receiver) = oneshot::channel();
+    let wait = async { receiver.await.unwrap_or_else(|_| Err(closed())) };
+    (Box::new(|result| _ = sender.send(result)), wait)
+}
+
+/// One group's part of the log.
+#[derive(Clone)]
+pub struct Log {
+    pub group: GroupKey,
+    /// Woken by every change.
+    pub changed: Arc<Notify>,
+    wal: Arc<Wal>,
+    state: Arc<Mutex<GroupLog>>,
+}
+
+impl Log {
+    fn new(wal: &Arc<Wal>, group: GroupKey, state: Arc<Mutex<GroupLog>>) -> Self {
+        Self { group, changed: Arc::default(), wal: wal.clone(), state }
+    }
+
+    /// Includes what is not synced yet.
+    pub fn read(&self) -> MutexGuard<'_, GroupLog> {
+        self.state.lock()
+    }
+
+    pub fn change(&self, change: Change, synced: Option<Synced>) {
+        let mut state = self.state.lock();
+        state.apply(change.clone());
+        self.wal.push(Record::Change(self.group, change), synced);
+        drop(state);
+        self.changed.notify_waiters();
+    }
+
+    pub async fn change_durably(&self, change: Change) -> io::Result<()> {
+        let (synced, wait) = waiter();
+        self.change(change, Some(synced));
+        wait.await
+    }
+}

@@ -1,0 +1,129 @@
+//! What the log records, and the state that replaying it gives.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use crate::engine::{self, LogEntry, LogId, Vote};
+use crate::{GroupKey, ReplicaId};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// All of a group's log: when it is made, and again before older files are deleted.
+    Image(GroupKey, GroupLog),
+    Change(GroupKey, Change),
+    /// The replica with this serial is gone, and no id up to it may return.
+    Destroyed(GroupKey, u64),
+    Started,
+    /// A clean stop. Lists the replicas that had nothing left to recover, and whom they shunned.
+    Stopped(Settled),
+}
+
+pub type Settled = BTreeMap<GroupKey, BTreeSet<ReplicaId>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Vote(Vote),
+    Append(Vec<LogEntry>),
+    TruncateFrom(u64),
+    Purge(LogId),
+    /// Drops every entry, and goes on from where the machine is.
+    Reset(Option<LogId>),
+    /// The machine is about to be erased.
+    Doom,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupLog {
+    pub id: ReplicaId,
+    pub vote: Vote,
+    pub purged: Option<LogId>,
+    /// Consecutive, and following `purged`.
+    pub entries: VecDeque<LogEntry>,
+    /// The sum of `engine::entry_bytes` over `entries`.
+    pub bytes: u64,
+    pub doomed: bool,
+}
+
+impl GroupLog {
+    pub fn new(id: ReplicaId, purged: Option<LogId>) -> Self {
+        let vote = Vote::new(0, ReplicaId::NOBODY);
+        Self { id, vote, purged, entries: VecDeque::new(), bytes: 0, doomed: false }
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        self.entries.back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    /// The entries held with indexes in `start..end`.
+    pub fn range(&self, start: u64, end: u64) -> impl Iterator<Item = &LogEntry> {
+        let start = self.offset(start);
+        self.entries.range(start..self.offset(end).max(start))
+    }
+
+    pub fn contains(&self, id: Option<LogId>) -> bool {
+        let held = |id: LogId| self.range(id.index, id.index + 1).any(|entry| entry.log_id == id);
+        id == self.purged || id.is_some_and(held)
+    }
+
+    fn offset(&self, index: u64) -> usize {
+        let first = self.entries.front().map_or(0, |entry| entry.log_id.index);
+        index.saturating_sub(first).min(self.entries.len() as u64) as usize
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Vote(vote) => self.vote = vote,
+            Change::Append(entries) => {
+                self.bytes += entries.iter().map(engine::entry_bytes).sum::<u64>();
+                self.entries.extend(entries);
+            }
+            Change::TruncateFrom(index) => self.remove(self.offset(index)..self.entries.len()),
+            Change::Purge(id) => {
+                self.remove(0..self.offset(id.index + 1));
+                self.entries.shrink_to(2 * self.entries.len());
+                self.purged = Some(id);
+            }
+            Change::Reset(id) => {
+                self.remove(0..self.entries.len());
+                self.purged = id;
+            }
+            Change::Doom => self.doomed = true,
+        }
+    }
+
+    fn remove(&mut self, offsets: std::ops::Range<usize>) {
+        self.bytes -= self.entries.drain(offsets).map(|old| engine::entry_bytes(&old)).sum::<u64>();
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Replayed {
+    pub groups: BTreeMap<GroupKey, GroupLog>,
+    pub destroyed: BTreeMap<GroupKey, u64>,
+    /// Empty unless the log ends with a clean stop.
+    pub settled: Settled,
+}
+
+impl Replayed {
+    pub fn apply(&mut self, record: Record) {
+        self.settled.clear();
+        match record {
+            Record::Image(group, log) => _ = self.groups.insert(group, log),
+            // A change whose image was in a deleted file is covered by a later image.
+            Record::Change(group, change) => {
+                if let Some(log) = self.groups.get_mut(&group) {
+                    log.apply(change);
+                }
+            }
+            Record::Destroyed(group, serial) => {
+                self.destroyed.insert(group, serial);
+                if self.groups.get(&group).is_some_and(|log| log.id.serial <= serial) {
+                    self.groups.remove(&group);
+                }
+            }
+            Record::Started => {}
+            Record::Stopped(settled) => self.settled = settled,
+        }
+    }
+}

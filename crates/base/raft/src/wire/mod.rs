@@ -1,0 +1,136 @@
+//! What hosts say to each other.
+
+mod outbox;
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use keyfall_net::RpcError;
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
+use serde::{Deserialize, Serialize};
+
+pub use self::outbox::{Link, Outbox};
+use crate::core::recovery::Testimony;
+use crate::engine::{self, LogId, Types, Vote};
+use crate::{Applied, GroupKey, RaftError, ReplicaId};
+
+keyfall_net::requests! {
+    Batch => Vec<Answer>, "raft.batch.v1", Consensus, [Storage, Key];
+    Bulk => Answer, "raft.bulk.v1", Background, [Storage, Key];
+}
+
+/// Messages for any of one node's groups. Answered in the same order.
+#[derive(Serialize, Deserialize)]
+pub struct Batch(pub Vec<Envelope>);
+
+/// A part of a snapshot.
+#[derive(Serialize, Deserialize)]
+pub struct Bulk(pub Envelope);
+
+#[derive(Serialize, Deserialize)]
+pub struct Envelope {
+    pub group: GroupKey,
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub message: Message,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Message {
+    /// `pipelined`: the append before it may still be on its way.
+    Append {
+        request: AppendEntriesRequest<Types>,
+        pipelined: bool,
+    },
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    /// Would you campaign, if told to?
+    CanLead,
+    TransferLeader(TransferLeaderRequest<Types>),
+    /// Do you lead? `needs_heartbeat`: the sender is not following anyone.
+    Probe {
+        term: u64,
+        needs_heartbeat: bool,
+    },
+    /// Have you voted in no term above this one?
+    Confirm {
+        term: u64,
+    },
+    /// How far must I apply before I serve a read?
+    ReadIndex,
+    /// What do you know? And shun these voters, who have not answered me (rule 11).
+    Survey {
+        shun: BTreeSet<ReplicaId>,
+    },
+    /// I shun you until you neither lead nor campaign.
+    Renounce,
+    /// Would you take a snapshot now?
+    SnapshotOffer,
+    SnapshotPieces {
+        transfer: u64,
+        first: u64,
+        pieces: Vec<Bytes>,
+    },
+    SnapshotEnd {
+        transfer: u64,
+        pieces: u64,
+        vote: Vote,
+        applied: Applied,
+    },
+}
+
+impl Message {
+    /// Only a leader sends these, and only to members, so they are reason to make a replica.
+    pub fn is_invitation(&self) -> bool {
+        matches!(self, Self::Append { .. } | Self::SnapshotOffer)
+    }
+
+    fn bytes(&self) -> u64 {
+        let Self::Append { request, .. } = self else { return 64 };
+        request.entries.iter().map(engine::entry_bytes).sum::<u64>() + 64
+    }
+}
+
+pub type Answer = Result<Reply, Refusal>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Yes,
+    Appended(Option<LogId>),
+    Conflict {
+        at: LogId,
+        hint: Option<Vec<LogId>>,
+    },
+    HigherVote(Vote),
+    Voted(VoteResponse<Types>),
+    Leading {
+        term: u64,
+    },
+    /// The sender is no member, and never will be again.
+    Removed,
+    ReadIndex(Result<u64, RaftError>),
+    Testimony(Testimony),
+    Installed(Vote),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Refusal {
+    #[error("the peer said no")]
+    No,
+    #[error("the peer has no such replica")]
+    UnknownReplica,
+    #[error("the peer is recovering from a restart")]
+    Recovering,
+    #[error("the peer waits for this replica to give up its term")]
+    Shunned,
+    #[error("the peer failed: {0}")]
+    Failed(String),
+    #[error(transparent)]
+    Network(#[from] RpcError),
+}
+
+impl Refusal {
+    pub fn failed(cause: impl ToString) -> Self {
+        Self::Failed(cause.to_string())
+    }
+}

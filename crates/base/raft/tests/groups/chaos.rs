@@ -1,0 +1,120 @@
+//! Random faults under writes and reads. `RAFT_SEEDS=1000` runs more of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyfall_raft::Group;
+use keyfall_types::NodeId;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::cluster::{Cluster, Disk, GROUP};
+use crate::journal::Journal;
+
+/// Each acknowledged command, by its place in the journal.
+type Acknowledged = Arc<Mutex<BTreeMap<usize, Bytes>>>;
+
+#[tokio::test(start_paused = true)]
+async fn acknowledged_writes_survive_and_reads_are_never_stale() {
+    let seeds = std::env::var("RAFT_SEEDS").map_or(6, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        run(seed, if seed % 2 == 0 { 5 } else { 3 }).await;
+    }
+}
+
+async fn run(seed: u64, voters: u32) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::new(seed).found(voters).await;
+    let acknowledged = Acknowledged::default();
+    // Only this node's disk goes back, since a majority that forgets cannot be survived.
+    let forgetful = random.random_range(1..=voters);
+    let mut old_disk = cluster.copy_disk(forgetful).await;
+    let mut clients = tokio::task::JoinSet::new();
+    for step in 0..600 {
+        if random.random_ratio(1, 12) {
+            fault(&mut cluster, &mut random, voters, forgetful, &mut old_disk).await;
+        }
+        for node in cluster.nodes() {
+            let (group, journal) = (cluster.group(node), cluster.journal(node, GROUP).unwrap());
+            let command = Bytes::from(format!("{step} {node}"));
+            clients.spawn(write(group.clone(), command, acknowledged.clone()));
+            clients.spawn(read(group, journal, acknowledged.clone()));
+        }
+        tokio::time::sleep(Duration::from_millis(random.random_range(1..80))).await;
+    }
+    mend(&mut cluster, voters).await;
+    clients.join_all().await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    cluster.commit("end").await;
+    let commands = cluster.converge(GROUP).await;
+    for (place, command) in acknowledged.lock().iter() {
+        assert_eq!(commands.get(*place), Some(command));
+    }
+    assert!(!acknowledged.lock().is_empty());
+}
+
+async fn write(group: Group, command: Bytes, acknowledged: Acknowledged) {
+    if let Ok(place) = group.propose(command.clone()).await {
+        let place = str::from_utf8(&place).unwrap().parse().unwrap();
+        assert_eq!(acknowledged.lock().insert(place, command), None, "two writes took one place");
+    }
+}
+
+async fn read(group: Group, journal: Arc<Journal>, acknowledged: Acknowledged) {
+    let latest = acknowledged.lock().last_key_value().map(|(at, command)| (*at, command.clone()));
+    if let (Some((place, command)), Ok(())) = (latest, group.read_barrier().await) {
+        assert_eq!(journal.commands().get(place), Some(&command), "a stale read");
+    }
+}
+
+async fn fault(
+    cluster: &mut Cluster,
+    random: &mut StdRng,
+    voters: u32,
+    forgetful: u32,
+    old: &mut Disk,
+) {
+    let leader = cluster.find_leader(GROUP);
+    let [any, other] = [(); 2].map(|()| random.random_range(1..=voters));
+    let node = leader.as_ref().filter(|_| random.random()).map_or(any, |leader| leader.id().node.0);
+    let is_up = |node| cluster.nodes().contains(&node);
+    match random.random_range(0..14) {
+        0 if is_up(node) => cluster.crash(node).await,
+        1 if is_up(node) => {
+            cluster.stop(node).await;
+            cluster.open(node, true).await.unwrap();
+        }
+        2 | 3 if is_up(forgetful) => {
+            cluster.crash(forgetful).await;
+            cluster.replace_disk(forgetful, old);
+            cluster.start(forgetful).await;
+        }
+        4 => *old = cluster.copy_disk(forgetful).await,
+        5 => cluster.network.isolate(NodeId(node)),
+        6 => cluster.cut(node, &[other]),
+        7 => cluster.network.cut_one_way(NodeId(node), NodeId(other)),
+        8 => cluster.network.set_delay(Duration::ZERO, Duration::from_millis(120)),
+        9 => cluster.network.set_loss(0.05),
+        10 => {
+            if let Some(leader) = leader {
+                tokio::spawn(async move { leader.transfer_leadership(NodeId(other)).await });
+            }
+        }
+        _ => mend(cluster, voters).await,
+    }
+}
+
+async fn mend(cluster: &mut Cluster, voters: u32) {
+    cluster.network.heal();
+    cluster.network.set_loss(0.0);
+    cluster.network.set_delay(Duration::ZERO, Duration::from_millis(3));
+    for node in 1..=voters {
+        if !cluster.nodes().contains(&node) {
+            cluster.start(node).await;
+        }
+    }
+}

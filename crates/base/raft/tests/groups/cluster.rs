@@ -1,0 +1,210 @@
+//! Nodes 1, 2, ... that can be crashed, stopped, rolled back and wiped.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyfall_net::Role;
+use keyfall_net::memory::Network;
+use keyfall_raft::{Founding, Group, GroupKey, Host, HostConfig, OpenError, ReplicaId, VoteGate};
+use keyfall_types::{Incarnation, NodeId};
+use tokio::time::{Instant, sleep};
+
+use crate::journal::Journals;
+
+pub const GROUP: GroupKey = GroupKey(1);
+
+/// The files of a node.
+pub type Disk = BTreeMap<PathBuf, Vec<u8>>;
+
+pub struct Cluster {
+    pub network: Network,
+    pub checkpoint_entries: u64,
+    pub vote_gates: BTreeMap<u32, VoteGate>,
+    pub incarnations: BTreeMap<u32, Incarnation>,
+    root: tempfile::TempDir,
+    running: BTreeMap<u32, Arc<Journals>>,
+}
+
+impl Cluster {
+    pub fn new(seed: u64) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
+        let network = Network::new(seed);
+        network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
+        Self {
+            network,
+            checkpoint_entries: 40,
+            vote_gates: BTreeMap::new(),
+            incarnations: BTreeMap::new(),
+            root: tempfile::tempdir().unwrap(),
+            running: BTreeMap::new(),
+        }
+    }
+
+    /// One group on `voters` nodes, led by node 1, that has committed the command "a".
+    pub async fn of(voters: u32) -> Self {
+        Self::new(0).found(voters).await
+    }
+
+    pub async fn found(mut self, voters: u32) -> Self {
+        for node in 1..=voters {
+            self.start(node).await;
+        }
+        self.found_group(GROUP, voters).await;
+        self.commit("a").await;
+        self.converge(GROUP).await;
+        self
+    }
+
+    pub async fn found_group(&self, group: GroupKey, voters: u32) {
+        let members: Vec<_> = (1..=voters).map(founder).collect();
+        let founding = Founding { group, members, first_leader: NodeId(1), parent: None };
+        for node in 1..=voters {
+            self.running[&node].found(founding.clone()).await;
+        }
+    }
+
+    pub fn directory(&self, node: u32) -> PathBuf {
+        self.root.path().join(node.to_string())
+    }
+
+    pub async fn start(&mut self, node: u32) {
+        self.open(node, false).await.unwrap();
+    }
+
+    pub async fn open(&mut self, node: u32, clean_stop: bool) -> Result<(), OpenError> {
+        let incarnation = self.incarnations.get(&node).copied().unwrap_or(Incarnation::FIRST);
+        let config = HostConfig {
+            clean_stop,
+            checkpoint_entries: self.checkpoint_entries,
+            vote_gate: self.vote_gates.get(&node).cloned(),
+            ..HostConfig::new(self.directory(node), incarnation, Role::Storage)
+        };
+        let journals = Journals::new(&self.directory(node));
+        let net = self.network.join(NodeId(node), Role::Storage);
+        *journals.host.lock() = Some(Host::open(net, config, journals.clone()).await?);
+        self.running.insert(node, journals);
+        Ok(())
+    }
+
+    pub async fn crash(&mut self, node: u32) {
+        self.network.crash(NodeId(node));
+        self.running.remove(&node).unwrap().host.lock().take();
+        // The clock moves only once its last write has ended.
+        sleep(Duration::from_millis(1)).await;
+    }
+
+    pub async fn stop(&mut self, node: u32) {
+        self.host(node).stop().await;
+        self.crash(node).await;
+    }
+
+    pub async fn copy_disk(&self, node: u32) -> Disk {
+        sleep(Duration::from_millis(1)).await;
+        files(&self.directory(node))
+            .map(|path| (path.clone(), std::fs::read(path).unwrap()))
+            .collect()
+    }
+
+    pub fn replace_disk(&self, node: u32, disk: &Disk) {
+        files(&self.directory(node)).for_each(|path| std::fs::remove_file(path).unwrap());
+        disk.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+    }
+
+    pub fn cut(&self, node: u32, others: &[u32]) {
+        others.iter().for_each(|other| self.network.cut(NodeId(node), NodeId(*other)));
+    }
+
+    pub fn nodes(&self) -> Vec<u32> {
+        self.running.keys().copied().collect()
+    }
+
+    pub fn host(&self, node: u32) -> Host {
+        self.running[&node].host.lock().clone().unwrap()
+    }
+
+    pub fn group(&self, node: u32) -> Group {
+        self.host(node).group(GROUP).unwrap()
+    }
+
+    pub fn journal(&self, node: u32, group: GroupKey) -> Option<Arc<crate::journal::Journal>> {
+        self.running[&node].opened.lock().get(&group).cloned()
+    }
+
+    pub fn commands(&self, node: u32, group: GroupKey) -> Vec<Bytes> {
+        self.journal(node, group).map(|journal| journal.commands()).unwrap_or_default()
+    }
+
+    /// The running replica that leads in the highest term.
+    pub fn find_leader(&self, group: GroupKey) -> Option<Group> {
+        let replicas = self.nodes().into_iter().filter_map(|node| self.host(node).group(group));
+        replicas.filter(Group::is_leader).max_by_key(|replica| replica.status().term)
+    }
+
+    /// A leader that a quorum confirms.
+    pub async fn leader(&self, group: GroupKey) -> Group {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            if let Some(leader) = self.find_leader(group)
+                && leader.read_barrier().await.is_ok()
+            {
+                return leader;
+            }
+            assert!(Instant::now() < deadline, "group {group} has no leader");
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub async fn commit(&self, command: impl Into<Bytes>) {
+        self.leader(GROUP).await.propose(command.into()).await.unwrap();
+    }
+
+    pub async fn commit_many(&self, count: u32) {
+        for number in 0..count {
+            self.commit(number.to_string()).await;
+        }
+    }
+
+    /// Waits until every running member has the leader's commands, and returns them.
+    pub async fn converge(&self, group: GroupKey) -> Vec<Bytes> {
+        let leader = self.leader(group).await;
+        let commands = self.commands(leader.id().node.0, group);
+        let status = leader.status();
+        let members = status.voters.union(&status.learners).map(|member| member.node.0);
+        for node in members.filter(|node| self.running.contains_key(node)) {
+            eventually("a replica catches up", || self.commands(node, group) == commands).await;
+        }
+        commands
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.running.values().for_each(|journals| _ = journals.host.lock().take());
+    }
+}
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+pub fn founder(node: u32) -> ReplicaId {
+    ReplicaId::founder(NodeId(node), Incarnation::FIRST)
+}
+
+pub fn files(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path())
+}
+
+pub async fn eventually(what: &str, condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !condition() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+pub async fn seconds(count: u64) {
+    sleep(Duration::from_secs(count)).await;
+}

@@ -1,0 +1,118 @@
+//! A machine that lists its commands, and reaches the disk only when told to.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_raft::{Applied, Entry, Factory, Founding, GroupKey, Host, Machine, SnapshotStream};
+use keyfall_types::NodeId;
+use parking_lot::Mutex;
+
+/// Makes the group with the next key.
+pub const SPLIT: &[u8] = b"split";
+
+pub struct Journals {
+    pub directory: PathBuf,
+    pub host: Mutex<Option<Host>>,
+    pub opened: Mutex<std::collections::BTreeMap<GroupKey, Arc<Journal>>>,
+    me: Weak<Self>,
+}
+
+impl Journals {
+    pub fn new(directory: &Path) -> Arc<Self> {
+        let (directory, host, opened) = (directory.to_owned(), Mutex::default(), Mutex::default());
+        Arc::new_cyclic(|me| Self { directory, host, opened, me: me.clone() })
+    }
+
+    /// Opens the group's machine, giving it a founder's state if it has none.
+    pub async fn found(&self, founding: Founding) {
+        let host = self.host.lock().clone();
+        let Some(host) = host.filter(|host| host.group(founding.group).is_none()) else { return };
+        let journal = self.load(founding.group);
+        if journal.applied().is_empty() {
+            *journal.state.lock() = (Applied::founded(&founding.members), vec!["first".into()]);
+        }
+        journal.make_durable().await.unwrap();
+        _ = host.create(founding, journal).await;
+    }
+
+    fn load(&self, group: GroupKey) -> Arc<Journal> {
+        let path = self.directory.join(format!("journal-{group}"));
+        let state = std::fs::read(&path).map(|bytes| postcard::from_bytes(&bytes).unwrap());
+        let state = Mutex::new(state.unwrap_or_default());
+        let journal = Arc::new(Journal { group, path, state, owner: self.me.clone() });
+        self.opened.lock().insert(group, journal.clone());
+        journal
+    }
+}
+
+#[async_trait]
+impl Factory for Journals {
+    async fn open(&self, group: GroupKey) -> io::Result<Arc<dyn Machine>> {
+        Ok(self.load(group))
+    }
+}
+
+pub struct Journal {
+    group: GroupKey,
+    path: PathBuf,
+    state: Mutex<(Applied, Vec<Bytes>)>,
+    owner: Weak<Journals>,
+}
+
+impl Journal {
+    pub fn commands(&self) -> Vec<Bytes> {
+        self.state.lock().1.clone()
+    }
+}
+
+#[async_trait]
+impl Machine for Journal {
+    fn applied(&self) -> Applied {
+        self.state.lock().0.clone()
+    }
+
+    /// Replies with each command's place in the list.
+    async fn apply(&self, entries: Vec<Entry>, applied: Applied) -> io::Result<Vec<Bytes>> {
+        for split in entries.iter().filter(|entry| entry.command == SPLIT) {
+            let (group, parent) = (GroupKey(self.group.0 + 1), Some((self.group, split.index)));
+            let members = applied.voters();
+            if let Some(owner) = self.owner.upgrade() {
+                owner.found(Founding { group, members, first_leader: NodeId(1), parent }).await;
+            }
+        }
+        let mut state = self.state.lock();
+        state.0 = applied;
+        let reply = |entry: Entry| {
+            state.1.push(entry.command);
+            Bytes::from((state.1.len() - 1).to_string())
+        };
+        Ok(entries.into_iter().map(reply).collect())
+    }
+
+    async fn make_durable(&self) -> io::Result<()> {
+        // A crashed node's tasks take a moment to end, and must not write meanwhile.
+        if self.owner.strong_count() == 0 {
+            return Err(io::Error::other("crashed"));
+        }
+        std::fs::write(&self.path, postcard::to_stdvec(&*self.state.lock()).unwrap())
+    }
+
+    async fn snapshot(&self) -> io::Result<SnapshotStream> {
+        Ok(stream::iter(self.commands()).map(Ok).boxed())
+    }
+
+    async fn install(&self, applied: Applied, pieces: SnapshotStream) -> io::Result<()> {
+        let commands = pieces.try_collect().await?;
+        *self.state.lock() = (applied, commands);
+        self.make_durable().await
+    }
+
+    async fn erase(&self) -> io::Result<()> {
+        *self.state.lock() = Default::default();
+        self.make_durable().await
+    }
+}

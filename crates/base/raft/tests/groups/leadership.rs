@@ -1,0 +1,168 @@
+//! Proposals, reads and elections. Times here are simulated, so they do not depend on the machine.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use keyfall_net::Role;
+use keyfall_raft::{GroupKey, Host, HostConfig, MAX_COMMAND_BYTES, RaftError};
+use keyfall_types::{Incarnation, NodeId};
+use tokio::time::Instant;
+
+use crate::cluster::{Cluster, GROUP, eventually, founder, seconds};
+use crate::journal::Journals;
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_proposals_each_get_their_own_reply() {
+    for voters in [1, 3, 5] {
+        let cluster = Cluster::of(voters).await;
+        let leader = cluster.leader(GROUP).await;
+        let replies = join_all((0..500).map(|n| leader.propose(n.to_string().into()))).await;
+        let commands = cluster.converge(GROUP).await;
+        for (number, reply) in replies.into_iter().enumerate() {
+            let place: usize = str::from_utf8(&reply.unwrap()).unwrap().parse().unwrap();
+            assert_eq!(commands[place], number.to_string());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_names_the_leader_and_reads_what_was_committed() {
+    let cluster = Cluster::of(5).await;
+    let refusal = cluster.group(2).propose("x".into()).await;
+    assert_eq!(refusal, Err(RaftError::NotLeader { leader: Some(NodeId(1)) }));
+    cluster.network.set_delay(Duration::ZERO, Duration::from_millis(20));
+    for number in 0..50 {
+        cluster.commit(number.to_string()).await;
+        cluster.group(2).read_barrier().await.unwrap();
+        assert_eq!(cluster.commands(2, GROUP).last().unwrap(), &number.to_string());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_largest_command_commits_and_a_larger_one_is_refused() {
+    let cluster = Cluster::of(3).await;
+    let command = Bytes::from(vec![7; MAX_COMMAND_BYTES + 1]);
+    assert_eq!(cluster.group(1).propose(command.clone()).await, Err(RaftError::TooLarge));
+    cluster.commit(command.slice(1..)).await;
+    assert_eq!(cluster.converge(GROUP).await.last().unwrap().len(), MAX_COMMAND_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_leader_is_replaced_within_half_a_second() {
+    let mut cluster = Cluster::of(5).await;
+    cluster.crash(1).await;
+    let killed = Instant::now();
+    cluster.commit("b").await;
+    assert!(killed.elapsed() < Duration::from_millis(500), "{:?}", killed.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_off_leader_is_replaced_within_a_second_and_serves_nothing() {
+    let cluster = Cluster::of(5).await;
+    let old = cluster.group(1);
+    cluster.network.isolate(NodeId(1));
+    let cut = Instant::now();
+    let (read, write, ()) = tokio::join!(old.read_barrier(), old.propose("lost".into()), async {
+        eventually("another leads", || (2..=5).any(|node| cluster.group(node).is_leader())).await;
+        assert!(cut.elapsed() < Duration::from_secs(1), "{:?}", cut.elapsed());
+    });
+    assert_eq!((read, write), (Err(RaftError::NoQuorum), Err(RaftError::Uncertain)));
+    assert!(cut.elapsed() < Duration::from_millis(1500), "{:?}", cut.elapsed());
+    cluster.commit("b").await;
+    cluster.network.heal();
+    assert_eq!(cluster.converge(GROUP).await, ["first", "a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_group_notices_a_cut_off_leader_and_the_leader_notices_too() {
+    let cluster = Cluster::of(3).await;
+    seconds(10).await;
+    cluster.network.isolate(NodeId(1));
+    seconds(5).await;
+    assert!(!cluster.group(1).is_leader());
+    assert!(cluster.group(2).is_leader() || cluster.group(3).is_leader());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_can_only_answer_steps_down() {
+    let cluster = Cluster::of(3).await;
+    (2..=3).for_each(|node| cluster.network.cut_one_way(NodeId(1), NodeId(node)));
+    assert!(cluster.group(1).propose("lost".into()).await.is_err());
+    assert_ne!(cluster.leader(GROUP).await.id(), founder(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_cannot_reach_the_leader_does_not_depose_it() {
+    for voters in [3, 5] {
+        let cluster = Cluster::of(voters).await;
+        let before = cluster.group(1).status();
+        cluster.cut(2, &[1]);
+        seconds(20).await;
+        cluster.network.heal();
+        seconds(5).await;
+        assert_eq!(cluster.group(1).status(), before);
+        assert_eq!(cluster.group(2).status().leader, Some(founder(1)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clean_stop_hands_leadership_over() {
+    let mut cluster = Cluster::of(5).await;
+    let began = Instant::now();
+    cluster.stop(1).await;
+    assert!(cluster.find_leader(GROUP).is_some());
+    assert!(began.elapsed() < Duration::from_millis(100), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn leadership_moves_on_request_but_not_to_a_dead_voter() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.group(1).transfer_leadership(NodeId(2)).await.unwrap();
+    cluster.crash(3).await;
+    assert_eq!(cluster.group(2).transfer_leadership(NodeId(3)).await, Err(RaftError::Busy));
+    cluster.group(2).propose("b".into()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_5_a_gated_voter_neither_votes_nor_campaigns() {
+    let open = Arc::new(AtomicBool::new(false));
+    let (mut cluster, gate) = (Cluster::new(0), open.clone());
+    cluster.vote_gates.insert(3, Arc::new(move |_| gate.load(Ordering::SeqCst)));
+    let mut cluster = cluster.found(3).await;
+    cluster.crash(1).await;
+    seconds(10).await;
+    assert!(cluster.find_leader(GROUP).is_none());
+    open.store(true, Ordering::SeqCst);
+    cluster.commit("b").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_with_another_role_is_not_heard() {
+    let cluster = Cluster::of(1).await;
+    let directory = cluster.directory(2);
+    let net = cluster.network.join(NodeId(2), Role::Key);
+    let config = HostConfig::new(directory.clone(), Incarnation::FIRST, Role::Key);
+    let other = Host::open(net, config, Journals::new(&directory)).await.unwrap();
+    cluster.group(1).add_learner(NodeId(2), Incarnation::FIRST).await.unwrap();
+    seconds(5).await;
+    assert!(other.groups().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_idle_groups_keep_their_leaders() {
+    let cluster = Cluster::of(5).await;
+    let groups = (2..40).map(GroupKey);
+    for group in groups.clone() {
+        cluster.found_group(group, 5).await;
+    }
+    let leaders = join_all(groups.map(|group| cluster.leader(group))).await;
+    let before: Vec<_> = leaders.iter().map(|leader| leader.status()).collect();
+    seconds(60).await;
+    for (leader, before) in leaders.iter().zip(before) {
+        assert_eq!(leader.status(), before);
+        leader.propose("after a rest".into()).await.unwrap();
+    }
+}

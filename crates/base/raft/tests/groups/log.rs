@@ -1,0 +1,103 @@
+//! The shared log's files: damage, and size.
+
+use std::path::PathBuf;
+
+use keyfall_raft::{GroupKey, OpenError};
+
+use crate::cluster::{Cluster, GROUP, files, seconds};
+
+fn log_files(cluster: &Cluster) -> Vec<PathBuf> {
+    let is_log = |path: &PathBuf| path.extension().is_some_and(|extension| extension == "log");
+    files(&cluster.directory(1)).filter(is_log).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_anywhere_is_reported_or_loses_nothing() {
+    let mut cluster = Cluster::of(1).await;
+    cluster.commit("b").await;
+    cluster.stop(1).await;
+    let (disk, path) = (cluster.copy_disk(1).await, log_files(&cluster).remove(0));
+    let mut unreported = 0;
+    for offset in 0..disk[&path].len() {
+        let mut damaged = disk.clone();
+        damaged.get_mut(&path).unwrap()[offset] ^= 1 << (offset % 8);
+        cluster.replace_disk(1, &damaged);
+        if let Err(error) = cluster.open(1, true).await {
+            assert!(matches!(error, OpenError::Corrupt(_)), "byte {offset}: {error}");
+            continue;
+        }
+        unreported += 1;
+        assert_eq!(cluster.converge(GROUP).await, ["first", "a", "b"], "byte {offset}");
+        cluster.crash(1).await;
+    }
+    assert!(unreported < 20, "only the mark of the stop can pass for a torn write");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_torn_last_write_is_dropped() {
+    let mut cluster = Cluster::of(1).await;
+    let path = log_files(&cluster).remove(0);
+    let synced_bytes = cluster.copy_disk(1).await[&path].len();
+    cluster.commit("torn").await;
+    cluster.crash(1).await;
+    let disk = cluster.copy_disk(1).await;
+    for kept_bytes in synced_bytes..disk[&path].len() {
+        for zero_bytes in [0, 100] {
+            let mut torn = disk.clone();
+            let file = torn.get_mut(&path).unwrap();
+            file.truncate(kept_bytes);
+            file.resize(kept_bytes + zero_bytes, 0);
+            cluster.replace_disk(1, &torn);
+            cluster.start(1).await;
+            cluster.commit("b").await;
+            cluster.crash(1).await;
+            cluster.start(1).await;
+            assert_eq!(cluster.converge(GROUP).await, ["first", "a", "b"]);
+            cluster.crash(1).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_group_pins_no_files_and_loses_nothing() {
+    let idle = GroupKey(7);
+    let mut cluster = Cluster::new(0);
+    cluster.checkpoint_entries = 20;
+    let mut cluster = cluster.found(1).await;
+    cluster.found_group(idle, 1).await;
+    cluster.found_group(GroupKey(8), 1).await;
+    cluster.leader(idle).await.propose("kept".into()).await.unwrap();
+    cluster.host(1).destroy(GroupKey(8)).await.unwrap();
+    for _ in 0..10 {
+        for _ in 0..30 {
+            cluster.commit(vec![1; 200_000]).await;
+        }
+        seconds(1).await;
+    }
+    let sizes = log_files(&cluster).into_iter().map(|path| path.metadata().unwrap().len());
+    assert!(sizes.sum::<u64>() < 45_000_000, "60 MB were written");
+    assert!(!log_files(&cluster).iter().any(|path| path.ends_with("000000000001.log")));
+    cluster.commit("last").await;
+    cluster.crash(1).await;
+    cluster.start(1).await;
+    assert_eq!(cluster.converge(idle).await, ["first", "kept"]);
+    assert_eq!(cluster.converge(GROUP).await.len(), 303);
+    cluster.found_group(GroupKey(8), 1).await;
+    assert!(cluster.host(1).group(GroupKey(8)).is_none(), "its destruction is remembered");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_write_stops_the_host_and_acknowledges_nothing_more() {
+    let cluster = Cluster::of(1).await;
+    // The next file is written under this name first, so it lands on a full device.
+    std::os::unix::fs::symlink("/dev/full", cluster.directory(1).join("next.tmp")).unwrap();
+    let group = cluster.group(1);
+    for _ in 0..1000 {
+        if group.propose(vec![1; 100_000].into()).await.is_err() {
+            break;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    assert!(group.propose("more".into()).await.is_err());
+    assert!(cluster.host(1).failed().await.contains("No space left"));
+}

@@ -1,0 +1,9 @@
+//! Whole hosts, with real files, over the in-memory network and a paused clock.
+
+mod chaos;
+mod cluster;
+mod journal;
+mod leadership;
+mod log;
+mod membership;
+mod restart;
