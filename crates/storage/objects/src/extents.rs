@@ -49,6 +49,10 @@ pub fn find(rows: &dyn Rows, owner: &Owner) -> Option<Vec<ChunkRef>> {
     chunks_of(rows, &owner.object.position(), owner.write)
 }
 
+pub fn is_live(rows: &dyn Rows, owner: &Owner) -> bool {
+    rows.get(Table::Extents, &key(&owner.object.position(), owner.write)).is_some()
+}
+
 pub(crate) fn chunks_of(rows: &dyn Rows, at: &Position, write: WriteId) -> Option<Vec<ChunkRef>> {
     let key = key(at, write);
     load(rows, Table::Extents, &key)

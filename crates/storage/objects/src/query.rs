@@ -77,6 +77,11 @@ pub enum Listed {
 }
 
 impl Query {
+    /// Whether answering may read many rows.
+    pub fn is_listing(&self) -> bool {
+        matches!(self, Self::Buckets { .. } | Self::List(_) | Self::Upload { .. })
+    }
+
     pub fn position(&self) -> Position {
         match self {
             Self::Home(bucket) => bucket.home(),

@@ -1,0 +1,188 @@
+//! The client's cache of where ranges are.
+//!
+//! Ranges never merge, so a range keeps its start for ever, and the nearest known start at or before
+//! a position is always a safe guess: that range either holds the position or names its neighbours
+//! to the right. Control only shortens the walk, and requests go on while it is down.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_proto::catalog::{Position, RangeDescriptor};
+use keyfall_proto::control::FindRanges;
+use keyfall_types::NodeId;
+use parking_lot::{Mutex, RwLock};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout};
+
+use super::Client;
+use super::batches::Queues;
+use crate::wire::{Hint, Target};
+
+const MAX_ROUTES: usize = 16_384;
+const RANGES_PER_LOOKUP: u32 = 64;
+/// How long a request waits for control before it walks the ranges instead.
+const LOOKUP_PATIENCE: Duration = Duration::from_millis(30);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a leader's request to spread reads is obeyed.
+const SPREAD_FOR: Duration = Duration::from_secs(3);
+
+/// All that this client keeps for one range.
+pub struct Route {
+    known: Mutex<Known>,
+    /// Founding ranges are never evicted, so every walk has a place to begin.
+    founding: bool,
+    pub queues: Queues,
+}
+
+struct Known {
+    descriptor: RangeDescriptor,
+    leader: Option<NodeId>,
+    spread_until: Option<Instant>,
+    looked_up: Option<Instant>,
+    used: Instant,
+    trouble: String,
+}
+
+impl Route {
+    fn new(descriptor: RangeDescriptor, founding: bool) -> Arc<Self> {
+        let known = Known {
+            descriptor,
+            leader: None,
+            spread_until: None,
+            looked_up: None,
+            used: Instant::now(),
+            trouble: "no replica replied".into(),
+        };
+        Arc::new(Self { known: Mutex::new(known), founding, queues: Queues::default() })
+    }
+
+    pub fn descriptor(&self) -> RangeDescriptor {
+        self.known.lock().descriptor.clone()
+    }
+
+    pub fn target(&self) -> Target {
+        let known = self.known.lock();
+        Target { range: known.descriptor.id, generation: known.descriptor.generation }
+    }
+
+    pub fn voters(&self) -> Vec<NodeId> {
+        self.known.lock().descriptor.voters.clone()
+    }
+
+    /// A new range's first voter is its first leader.
+    pub fn likely_leader(&self) -> Option<NodeId> {
+        let known = self.known.lock();
+        known.leader.or(known.descriptor.voters.first().copied())
+    }
+
+    pub fn spreads_reads(&self) -> bool {
+        self.known.lock().spread_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    pub fn note_trouble(&self, node: NodeId, cause: impl std::fmt::Display) {
+        self.known.lock().trouble = format!("node {node}: {cause}");
+    }
+
+    pub fn trouble(&self) -> String {
+        let known = self.known.lock();
+        format!("range {}, {}", known.descriptor.id, known.trouble)
+    }
+}
+
+pub struct Directory {
+    by_start: RwLock<BTreeMap<Position, Arc<Route>>>,
+}
+
+impl Directory {
+    pub fn new(first_ranges: &[RangeDescriptor]) -> Self {
+        let entry =
+            |range: &RangeDescriptor| (range.span.start.clone(), Route::new(range.clone(), true));
+        Self { by_start: RwLock::new(first_ranges.iter().map(entry).collect()) }
+    }
+
+    pub fn nearest(&self, position: &Position) -> Arc<Route> {
+        let routes = self.by_start.read();
+        let nearest = routes.range(..=position).next_back();
+        nearest.expect("the founding ranges cover the key space").1.clone()
+    }
+
+    pub fn take_hint(&self, route: &Route, hint: Hint) {
+        let mut known = route.known.lock();
+        known.used = Instant::now();
+        known.leader = hint.leader.or(known.leader);
+        if hint.spread {
+            known.spread_until = Some(known.used + SPREAD_FOR);
+        }
+        // `route` may have been evicted while the call was under way.
+        if let Some(own) = hint.ranges.iter().find(|range| range.id == known.descriptor.id) {
+            known.update(own);
+        }
+        drop(known);
+        self.learn(hint.ranges);
+    }
+
+    fn learn(&self, ranges: Vec<RangeDescriptor>) {
+        for range in ranges {
+            let mut routes = self.by_start.write();
+            if let Some(route) = routes.get(&range.span.start) {
+                route.known.lock().update(&range);
+                continue;
+            }
+            if routes.len() >= MAX_ROUTES {
+                evict_oldest_quarter(&mut routes);
+            }
+            routes.insert(range.span.start.clone(), Route::new(range, false));
+        }
+    }
+}
+
+impl Known {
+    fn update(&mut self, range: &RangeDescriptor) {
+        if range.generation > self.descriptor.generation {
+            self.leader = self.leader.filter(|leader| range.voters.contains(leader));
+            self.descriptor = range.clone();
+        }
+    }
+}
+
+fn evict_oldest_quarter(routes: &mut BTreeMap<Position, Arc<Route>>) {
+    let mut uses: Vec<_> = routes.values().map(|route| route.known.lock().used).collect();
+    let cutoff = *uses.select_nth_unstable(routes.len() / 4).1;
+    routes.retain(|_, route| route.founding || route.known.lock().used > cutoff);
+}
+
+impl Client {
+    /// The best guess at the range that holds `position`.
+    pub(super) async fn route(self: &Arc<Self>, position: &Position) -> Arc<Route> {
+        let route = self.directory.nearest(position);
+        if route.known.lock().descriptor.span.contains(position) {
+            return route;
+        }
+        if let Some(lookup) = self.look_up(&route, position.clone()) {
+            let _ = timeout(LOOKUP_PATIENCE, lookup).await;
+        }
+        self.directory.nearest(position)
+    }
+
+    /// Asks control in the background, unless it was just asked on `route`'s behalf.
+    pub(super) fn look_up(
+        self: &Arc<Self>,
+        route: &Route,
+        from: Position,
+    ) -> Option<JoinHandle<()>> {
+        let mut known = route.known.lock();
+        if known.looked_up.is_some_and(|at| at.elapsed() < LOOKUP_INTERVAL) {
+            return None;
+        }
+        known.looked_up = Some(Instant::now());
+        let client = self.clone();
+        Some(tokio::spawn(async move {
+            let call = client.member.call_control(FindRanges { from, limit: RANGES_PER_LOOKUP });
+            if let Ok(Ok(ranges)) = timeout(LOOKUP_TIMEOUT, call).await {
+                client.directory.learn(ranges);
+            }
+        }))
+    }
+}

@@ -1,0 +1,181 @@
+//! The catalog's client.
+//!
+//! A request looks up its range in the `directory`, joins that range's next shared call in
+//! `batches`, and `reach` takes the call to a replica that can answer it.
+
+mod batches;
+mod directory;
+mod reach;
+mod tickets;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyfall_member::Member;
+use keyfall_net::Net;
+use keyfall_objects::{Command, Query, Reply};
+use keyfall_proto::catalog::Position;
+use keyfall_proto::chunk::Owner;
+use keyfall_types::ChunkId;
+use tokio::time::{sleep, timeout};
+
+use self::batches::Item;
+use self::directory::Directory;
+use self::tickets::Sequences;
+pub use self::tickets::WriteTicket;
+use crate::wire::{AskProgress, Commit, Judge, Outcome, encode};
+
+/// Long enough for any failover. Only a range without a majority takes longer.
+const DEADLINE: Duration = Duration::from_secs(10);
+const MAX_COMMAND_BYTES: usize = 3 << 20;
+const CHUNKS_PER_JUDGEMENT: usize = 1024;
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CatalogError {
+    /// A write may still apply.
+    #[error("the catalog did not answer ({0}); see which nodes are down with `keyfall node list`")]
+    Unavailable(String),
+    #[error("too many requests are waiting for one range of the catalog; send fewer")]
+    Overloaded,
+    #[error("the change is too large for the catalog; upload the object in smaller parts")]
+    TooLarge,
+    #[error("the upload was given up before it committed; send it again")]
+    WriteClosed,
+    #[error("the catalog's messages do not match ({0}); run the same release on every node")]
+    Malformed(String),
+}
+
+/// Make one for each start of a node, and clone it: it numbers that start's writes and commits.
+#[derive(Clone)]
+pub struct Catalog(Arc<Client>);
+
+struct Client {
+    net: Net,
+    member: Member,
+    directory: Directory,
+    sequences: Arc<Sequences>,
+}
+
+impl Catalog {
+    pub fn new(net: Net, member: Member) -> Self {
+        let sequences = Arc::new(Sequences::new(member.me(), member.start()));
+        let asked = sequences.clone();
+        net.handle(move |_, AskProgress| std::future::ready(asked.progress()));
+        let directory = Directory::new(&member.view().first_ranges);
+        Self(Arc::new(Client { net, member, directory, sequences }))
+    }
+
+    /// Sees every write that finished before this call.
+    pub async fn read(&self, query: Query) -> Result<Reply, CatalogError> {
+        let item = if query.is_listing() { Item::Listing } else { Item::Lookup };
+        self.0.submit(&query.position(), item(encode(&query))).await
+    }
+
+    /// Applies `command` at most once, however often it has to be sent (rule 9).
+    pub async fn write(&self, command: Command) -> Result<Reply, CatalogError> {
+        let encoded = encode(&command);
+        if encoded.len() > MAX_COMMAND_BYTES {
+            return Err(CatalogError::TooLarge);
+        }
+        let open = self.0.sequences.begin_commit();
+        let commit = Commit { sequence: open.sequence(), command: encoded };
+        self.0.submit(&command.position(), Item::Commit(commit)).await
+    }
+
+    /// Keep the ticket until the write has committed or is given up.
+    pub fn begin_write(&self) -> WriteTicket {
+        self.0.sequences.begin_write()
+    }
+
+    /// For each chunk, whether its range has decided that nothing refers to it or ever can (rule 7).
+    pub async fn condemned(
+        &self,
+        chunks: Vec<(ChunkId, Owner)>,
+    ) -> Result<Vec<bool>, CatalogError> {
+        let mut waiting: BTreeMap<_, _> = (chunks.iter().enumerate())
+            .map(|(index, (_, owner))| ((owner.object.position(), index), &chunks[index]))
+            .collect();
+        let mut verdicts = vec![false; chunks.len()];
+        while !waiting.is_empty() {
+            let judged = timeout(DEADLINE, self.0.judge_first(&waiting)).await;
+            for (key, verdict) in judged.map_err(|_| self.0.unavailable(first(&waiting)))? {
+                waiting.remove(&key);
+                verdicts[key.1] = verdict;
+            }
+        }
+        Ok(verdicts)
+    }
+}
+
+/// Chunks by position, then by their index in the caller's list.
+type Docket<'a> = BTreeMap<(Position, usize), &'a (ChunkId, Owner)>;
+
+fn first<'a>(docket: &'a Docket<'_>) -> &'a Position {
+    &docket.first_key_value().expect("the docket is not empty").0.0
+}
+
+impl Client {
+    async fn submit(
+        self: &Arc<Self>,
+        position: &Position,
+        item: Item,
+    ) -> Result<Reply, CatalogError> {
+        let answered = timeout(DEADLINE, self.follow_redirects(position, item)).await;
+        let reply = answered.map_err(|_| self.unavailable(position))??;
+        postcard::from_bytes(&reply).map_err(|error| CatalogError::Malformed(error.to_string()))
+    }
+
+    async fn follow_redirects(
+        self: &Arc<Self>,
+        position: &Position,
+        item: Item,
+    ) -> Result<Bytes, CatalogError> {
+        let mut attempts = 0;
+        loop {
+            let route = self.route(position).await;
+            match self.send(&route, item.clone()).await? {
+                Outcome::Done(reply) => return Ok(reply),
+                Outcome::Closed => return Err(CatalogError::WriteClosed),
+                Outcome::Malformed => return Err(CatalogError::Malformed("the request".into())),
+                Outcome::Elsewhere | Outcome::Again => pause(&mut attempts).await,
+            }
+        }
+    }
+
+    /// Has some chunks judged by the range that holds the first of them.
+    async fn judge_first(self: &Arc<Self>, docket: &Docket<'_>) -> Vec<((Position, usize), bool)> {
+        let mut attempts = 0;
+        loop {
+            let route = self.route(first(docket)).await;
+            let span = route.descriptor().span;
+            let (keys, chunks): (Vec<_>, Vec<_>) = (docket.iter().enumerate())
+                .take_while(|(nth, (key, _))| *nth == 0 || span.contains(&key.0))
+                .take(CHUNKS_PER_JUDGEMENT)
+                .map(|(_, (key, chunk))| (key.clone(), (*chunk).clone()))
+                .unzip();
+            let request = Judge { target: route.target(), chunks };
+            let verdicts = self.reach(&route, request).await.unwrap_or_default();
+            let judged: Vec<_> =
+                keys.into_iter().zip(verdicts).filter_map(|(key, v)| Some((key, v?))).collect();
+            if !judged.is_empty() {
+                return judged;
+            }
+            pause(&mut attempts).await;
+        }
+    }
+
+    fn unavailable(&self, position: &Position) -> CatalogError {
+        CatalogError::Unavailable(self.directory.nearest(position).trouble())
+    }
+}
+
+/// The first few redirects are followed at once, since each has taught the directory something.
+async fn pause(attempts: &mut u32) {
+    *attempts += 1;
+    if *attempts > 3 {
+        sleep((Duration::from_millis(2) * *attempts).min(LONGEST_PAUSE)).await;
+    }
+}

@@ -1,0 +1,143 @@
+//! Getting one call answered while leaders change, die or freeze.
+//!
+//! A slow replica is never waited out. The call stays open there while another replica is asked,
+//! which either answers, names a new leader, or starts to check on the old one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use keyfall_net::Request;
+use keyfall_types::NodeId;
+use tokio::time::{Instant, sleep_until};
+
+use super::Client;
+use super::directory::Route;
+use crate::wire::{Judge, Outcome, RangeReply, Read, Write};
+
+/// After this long a call gives up, so that requests whose callers have left are dropped from it.
+const ROUND: Duration = Duration::from_secs(4);
+/// When every replica has declined, as during an election or just after a split.
+const FIRST_RETRY: Duration = Duration::from_millis(2);
+const LONGEST_RETRY: Duration = Duration::from_millis(50);
+/// After this long, the range may have moved to nodes that this client has not heard of.
+const ASK_CONTROL_AFTER: Duration = Duration::from_millis(100);
+
+pub trait RangeCall: Request<Reply = RangeReply<Self::Answer>> + Clone + Sync {
+    type Answer: Send;
+    /// How long one replica has before the next is asked too.
+    const PATIENCE: Duration;
+
+    fn goes_to_any_voter(&self) -> bool {
+        false
+    }
+}
+
+impl RangeCall for Read {
+    type Answer = Vec<Outcome>;
+    const PATIENCE: Duration = Duration::from_millis(40);
+
+    fn goes_to_any_voter(&self) -> bool {
+        self.spread
+    }
+}
+
+impl RangeCall for Write {
+    type Answer = Vec<Outcome>;
+    const PATIENCE: Duration = Duration::from_millis(60);
+}
+
+impl RangeCall for Judge {
+    type Answer = Vec<Option<bool>>;
+    const PATIENCE: Duration = Duration::from_millis(500);
+}
+
+/// Which replica to ask next.
+struct Search<'a> {
+    client: &'a Client,
+    route: &'a Route,
+    asking: BTreeSet<NodeId>,
+    /// Those that declined or failed since the last pause.
+    declined: BTreeSet<NodeId>,
+    turn: usize,
+}
+
+impl Search<'_> {
+    fn is_free(&self, node: NodeId) -> bool {
+        !self.asking.contains(&node) && !self.declined.contains(&node)
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        self.route.likely_leader().filter(|leader| self.is_free(*leader))
+    }
+
+    fn any_voter(&mut self) -> Option<NodeId> {
+        let mut voters = self.route.voters();
+        voters.retain(|node| self.is_free(*node));
+        self.turn = self.turn.wrapping_add(1);
+        let turn = self.turn.checked_rem(voters.len())?;
+        voters.rotate_left(turn);
+        voters.into_iter().min_by_key(|node| self.client.net.is_suspect(*node))
+    }
+
+    fn best(&mut self) -> Option<NodeId> {
+        let leader = self.leader().filter(|leader| !self.client.net.is_suspect(*leader));
+        leader.or_else(|| self.any_voter())
+    }
+}
+
+impl Client {
+    /// `None` if no replica answered within a round.
+    pub(super) async fn reach<R: RangeCall>(
+        self: &Arc<Self>,
+        route: &Route,
+        request: R,
+    ) -> Option<R::Answer> {
+        let began = Instant::now();
+        let (asking, declined, turn) = (BTreeSet::new(), BTreeSet::new(), rand::random::<u8>());
+        let mut search = Search { client: self, route, asking, declined, turn: turn.into() };
+        let mut next = if request.goes_to_any_voter() { search.any_voter() } else { search.best() };
+        let mut calls = FuturesUnordered::new();
+        let (mut wake, mut retry) = (began + R::PATIENCE, FIRST_RETRY);
+        while began.elapsed() < ROUND {
+            if let Some(node) = next.take() {
+                search.asking.insert(node);
+                let request = request.clone();
+                calls.push(async move { (node, self.net.call(node, request, ROUND).await) });
+                wake = Instant::now() + R::PATIENCE;
+            }
+            let finished = tokio::select! {
+                biased;
+                Some(finished) = calls.next() => Some(finished),
+                () = sleep_until(wake) => None,
+            };
+            let Some((node, reply)) = finished else {
+                if began.elapsed() >= ASK_CONTROL_AFTER {
+                    self.look_up(route, route.descriptor().span.start);
+                }
+                search.declined.clear();
+                (next, wake) = (search.best(), Instant::now() + R::PATIENCE);
+                continue;
+            };
+            match reply {
+                Ok(RangeReply { result, hint }) => {
+                    self.directory.take_hint(route, hint);
+                    match result {
+                        Ok(answer) => return Some(answer),
+                        Err(cause) => route.note_trouble(node, cause),
+                    }
+                }
+                Err(cause) => route.note_trouble(node, cause),
+            }
+            search.asking.remove(&node);
+            search.declined.insert(node);
+            next = search.leader().or_else(|| calls.is_empty().then(|| search.any_voter())?);
+            if next.is_none() && calls.is_empty() {
+                (wake, retry) = (Instant::now() + retry, (retry * 2).min(LONGEST_RETRY));
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,209 @@
+//! All the replicas in a node's database: how they are loaded, born and cleared away.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use keyfall_disk::Format;
+use keyfall_objects::Table;
+use keyfall_proto::catalog::RangeDescriptor;
+use keyfall_raft::{Applied, ReplicaId};
+use keyfall_types::{Incarnation, RangeId};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SetOnce, mpsc};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::database::Batch;
+use super::keys::{self, Litter, Shelf};
+use super::replica::{Birth, Header};
+use super::{Database, Replica, damage};
+use crate::machine::ledger::Ledger;
+use crate::machine::{Child, Range};
+
+const DELETES_PER_BATCH: usize = 1024;
+
+pub struct Replicas {
+    pub(super) database: Database,
+    all: Mutex<BTreeMap<RangeId, Replica>>,
+    /// Held while a replica comes to be, so that a split and a leader's call cannot both make it.
+    births: Mutex<()>,
+    /// Each replica is announced once, so this holds no more than the node has.
+    arrivals: mpsc::UnboundedSender<Replica>,
+    failure: SetOnce<io::Error>,
+    clearing: Semaphore,
+    tasks: TaskTracker,
+    closed: CancellationToken,
+}
+
+impl Replicas {
+    /// Every replica, stored or later born, is announced on the returned channel.
+    pub fn load(database: Database) -> io::Result<(Arc<Self>, mpsc::UnboundedReceiver<Replica>)> {
+        let view = database.view();
+        let mut stored = Vec::new();
+        for (_, row) in view.under(keys::HEADERS)? {
+            let header = Header::decode(&row)?;
+            let ledger = Ledger::from_rows(view.under(&keys::ledger(header.id(), &[]))?);
+            stored.push((header, ledger.ok_or_else(|| damage("a range's ledger"))?));
+        }
+        let litter = view.under(keys::LITTER)?;
+        let litter: Result<Vec<_>, _> = litter.iter().map(|(_, row)| Litter::decode(row)).collect();
+        let litter = litter?;
+        let (arrivals, announced) = mpsc::unbounded_channel();
+        let home = Arc::new(Self {
+            database,
+            all: Mutex::default(),
+            births: Mutex::default(),
+            arrivals,
+            failure: SetOnce::new(),
+            clearing: Semaphore::new(1),
+            tasks: TaskTracker::new(),
+            closed: CancellationToken::new(),
+        });
+        stored.into_iter().for_each(|state| _ = home.add(state.0.id(), Some(state)));
+        litter.into_iter().for_each(|litter| home.clear_away(litter));
+        Ok((home, announced))
+    }
+
+    /// Creates the cluster's founding ranges that live here, once in the database's life.
+    pub fn found(self: &Arc<Self>, ranges: Vec<RangeDescriptor>) -> io::Result<()> {
+        if self.database.view().get(keys::FOUNDED)?.is_some() {
+            return Ok(());
+        }
+        let mut batch = self.database.batch();
+        batch.put(keys::FOUNDED, &[]);
+        let born: Vec<_> = (ranges.into_iter())
+            .map(|descriptor| {
+                let founder = |node: &_| ReplicaId::founder(*node, Incarnation::FIRST);
+                let founders = descriptor.voters.iter().map(founder).collect();
+                let birth = Birth { founders, parent: None };
+                newborn(&mut batch, Range::new(descriptor), Shelf::fresh(), birth)
+            })
+            .collect();
+        batch.commit()?;
+        self.announce_durably(born)
+    }
+
+    /// The replica of `id`, made empty if there is none.
+    pub async fn open(self: &Arc<Self>, id: RangeId) -> io::Result<Replica> {
+        let home = self.clone();
+        self.blocking(move || {
+            let _births = home.births.lock();
+            let existing = home.all.lock().get(&id).cloned();
+            Ok(existing.unwrap_or_else(|| home.add(id, None)))
+        })
+        .await
+    }
+
+    /// Adds the children of a split to the parent's `batch`, and has `commit` write it.
+    pub(super) fn bear(
+        self: &Arc<Self>,
+        (parent, shelf): (RangeId, Shelf),
+        children: Vec<Child>,
+        mut batch: Batch,
+        commit: impl FnOnce(Batch) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let _births = self.births.lock();
+        let (mut born, mut unwanted) = (Vec::new(), Vec::new());
+        for Child { range, founders, split_index } in children {
+            // The child's leader got here before this replica caught up with the split.
+            if self.all.lock().contains_key(&range.shape.descriptor.id) {
+                let litter = Litter { shelf, span: range.shape.descriptor.span };
+                batch.put(&litter.key(), &litter.encode());
+                unwanted.push(litter);
+            } else {
+                let birth = Birth { founders, parent: Some((parent, split_index)) };
+                born.push(newborn(&mut batch, range, shelf, birth));
+            }
+        }
+        commit(batch)?;
+        unwanted.into_iter().for_each(|litter| self.clear_away(litter));
+        self.announce_durably(born)
+    }
+
+    fn announce_durably(self: &Arc<Self>, born: Vec<(Header, Ledger)>) -> io::Result<()> {
+        self.database.sync()?;
+        born.into_iter().for_each(|state| _ = self.add(state.0.id(), Some(state)));
+        Ok(())
+    }
+
+    fn add(self: &Arc<Self>, id: RangeId, state: Option<(Header, Ledger)>) -> Replica {
+        let replica = Replica::new(self.clone(), id, state);
+        self.all.lock().insert(id, replica.clone());
+        let _ = self.arrivals.send(replica.clone());
+        replica
+    }
+
+    pub(super) fn forget(&self, erased: &Replica) {
+        self.all.lock().retain(|_, replica| !replica.is(erased));
+    }
+
+    /// Deletes `litter`'s rows a batch at a time, then the row that lists it.
+    pub(super) fn clear_away(self: &Arc<Self>, litter: Litter) {
+        let home = self.clone();
+        self.tasks.spawn(self.closed.clone().run_until_cancelled_owned(async move {
+            let _turn = home.clearing.acquire().await;
+            for table in Table::ALL {
+                let mut keys = Some(litter.shelf.rows_in(table, &litter.span));
+                while let Some(left) = keys {
+                    let worker = home.clone();
+                    keys = home.blocking(move || worker.delete_some(left)).await?;
+                }
+            }
+            let mut batch = home.database.batch();
+            batch.delete(&litter.key());
+            home.blocking(|| batch.commit()).await
+        }));
+    }
+
+    /// Returns the keys that are left.
+    fn delete_some(&self, keys: KeyRange) -> io::Result<Option<KeyRange>> {
+        let (mut batch, mut last) = (self.database.batch(), None);
+        for row in self.database.view().scan(keys.clone()).take(DELETES_PER_BATCH) {
+            batch.delete(last.insert(row?.0));
+        }
+        batch.commit()?;
+        Ok(last.map(|last| last.to_vec()..keys.end))
+    }
+
+    /// Runs disk work off the async threads. If it fails, so does the node.
+    pub(super) async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let result = self.tasks.spawn_blocking(work).await.map_err(io::Error::other)?;
+        self.watch_over(result)
+    }
+
+    pub(super) fn watch_over<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.inspect_err(|error| {
+            let _ = self.failure.set(io::Error::new(error.kind(), error.to_string()));
+        })
+    }
+
+    pub async fn failed(&self) -> &io::Error {
+        self.failure.wait().await
+    }
+
+    pub fn failure(&self) -> Option<&io::Error> {
+        self.failure.get()
+    }
+
+    /// Waits for disk work under way, and lets go of the replicas so that the database can close.
+    pub async fn close(&self) {
+        self.closed.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+        self.all.lock().clear();
+    }
+}
+
+type KeyRange = std::ops::Range<Vec<u8>>;
+
+fn newborn(batch: &mut Batch, range: Range, shelf: Shelf, birth: Birth) -> (Header, Ledger) {
+    let Range { shape, mut ledger } = range;
+    let applied = Applied::founded(&birth.founders);
+    let header = Header { shape, applied, shelf, birth: Some(birth) };
+    header.write_to(batch, &mut ledger);
+    (header, ledger)
+}

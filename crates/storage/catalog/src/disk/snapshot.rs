@@ -1,0 +1,104 @@
+//! A replica's state as a stream of pieces: its shape, its ledger, then each table's rows.
+
+use std::io;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_disk::Format;
+use keyfall_objects::Table;
+use keyfall_raft::{Applied, SnapshotStream};
+use serde::{Deserialize, Serialize};
+
+use super::keys::{self, ROW_PREFIX_BYTES, Shelf};
+use super::replica::Header;
+use super::{Reader, Replica, damage};
+use crate::machine::Shape;
+use crate::machine::ledger::Ledger;
+
+/// Small, since installing a piece holds up the writes of the node's other ranges.
+const PIECE_BYTES: usize = 128 << 10;
+
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    Shape(Shape),
+    Ledger(Vec<(Bytes, Bytes)>),
+    Rows(Table, Vec<(Bytes, Bytes)>),
+}
+
+impl Format for Piece {
+    const MAGIC: [u8; 4] = *b"KFCS";
+    const VERSION: u16 = 1;
+}
+
+pub fn send(reader: Reader) -> SnapshotStream {
+    let shape = Piece::Shape(reader.shape().clone());
+    let prefix = keys::ledger(reader.header.id(), &[]);
+    let ledger_keys = prefix.clone()..keys::ledger(reader.header.id(), &[0xFF; 13]);
+    let ledger = in_pieces(reader.clone(), ledger_keys, prefix.len()).map_ok(Piece::Ledger);
+    let rows = stream::iter(Table::ALL).flat_map(move |table| {
+        let keys = reader.header.shelf.rows_in(table, reader.span());
+        in_pieces(reader.clone(), keys, ROW_PREFIX_BYTES).map_ok(move |r| Piece::Rows(table, r))
+    });
+    let pieces = stream::iter([Ok(shape)]).chain(ledger).chain(rows);
+    pieces.map_ok(|piece| piece.encode().into()).boxed()
+}
+
+fn in_pieces(
+    reader: Reader,
+    keys: std::ops::Range<Vec<u8>>,
+    prefix_bytes: usize,
+) -> impl futures::Stream<Item = io::Result<Vec<(Bytes, Bytes)>>> {
+    stream::try_unfold(keys, move |keys| {
+        let (home, view) = (reader.home.clone(), reader.view.clone());
+        let next_piece = move || {
+            let (mut rows, mut bytes, mut last) = (Vec::new(), 0, None);
+            for row in view.scan(keys.clone()) {
+                let (key, value) = row?;
+                bytes += key.len() + value.len();
+                if bytes > PIECE_BYTES && last.is_some() {
+                    break;
+                }
+                rows.push((key.slice(prefix_bytes..), value));
+                last = Some(key);
+            }
+            Ok(last.map(|last| (rows, [&last[..], &[0]].concat()..keys.end)))
+        };
+        async move { home.blocking(next_piece).await }
+    })
+}
+
+/// Fills a new shelf, which counts as litter until the last step makes it the replica's.
+pub async fn install(
+    replica: &Replica,
+    applied: Applied,
+    pieces: SnapshotStream,
+) -> io::Result<()> {
+    let home = replica.home();
+    let mut pieces = pieces.map(|piece| io::Result::Ok(Piece::decode(&piece?)?));
+    let Some(Piece::Shape(shape)) = pieces.try_next().await? else {
+        return Err(damage("a snapshot does not begin with its range"));
+    };
+    let header = Header { shape, applied, shelf: Shelf::fresh(), birth: None };
+    let mut batch = home.database.batch();
+    batch.put(&header.litter().key(), &header.litter().encode());
+    home.blocking(|| batch.commit()).await?;
+
+    let mut ledger_rows = Vec::new();
+    while let Some(piece) = pieces.try_next().await? {
+        match piece {
+            Piece::Shape(_) => return Err(damage("a snapshot holds two ranges")),
+            Piece::Ledger(rows) => ledger_rows.extend(rows),
+            Piece::Rows(table, rows) => {
+                let (mut batch, shelf) = (home.database.batch(), header.shelf);
+                let write = move || {
+                    rows.iter().for_each(|(key, value)| batch.put(&shelf.row(table, key), value));
+                    batch.commit()
+                };
+                home.blocking(write).await?;
+            }
+        }
+    }
+    let ledger = Ledger::from_rows(ledger_rows).ok_or_else(|| damage("a snapshot's ledger"))?;
+    let replica = replica.clone();
+    home.blocking(move || replica.replace(Some((header, ledger)))).await
+}

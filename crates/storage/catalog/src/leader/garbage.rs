@@ -1,0 +1,213 @@
+//! Condemning chunks (rule 7): those of deleted versions once their grace has passed, and any that
+//! repair or the scrub asks about.
+//!
+//! A chunk is condemned when no row lists it and its write is below the range's committed floor.
+//! Both only ever go one way, so the verdict is final.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keyfall_objects::Table;
+use keyfall_objects::extents::{self, Extent};
+use keyfall_proto::catalog::{Position, Span};
+use keyfall_proto::chunk::{Owner, WriteId};
+use keyfall_proto::store::DropCopies;
+use keyfall_proto::view::Membership;
+use keyfall_raft::{Machine, RaftError};
+use keyfall_types::{ChunkId, GroupId, NodeId, Timestamp};
+use tokio::time::sleep;
+
+use super::jittered;
+use crate::disk::Reader;
+use crate::machine::Order;
+use crate::server::{Hosted, Server};
+use crate::wire::{AskProgress, Declined, Outcome, Progress};
+
+/// Keeps an order under Raft's limit even with the longest names.
+const ROWS_PER_ROUND: usize = 1024;
+const SHORTEST_PERIOD: Duration = Duration::from_millis(250);
+const LONGEST_PERIOD: Duration = Duration::from_mins(1);
+const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+const DROP_TIMEOUT: Duration = Duration::from_secs(10);
+const CHUNKS_PER_DROP: usize = 16_384;
+
+pub async fn collect(server: &Server, hosted: &Hosted) -> Infallible {
+    let mut empty_as_of = None;
+    loop {
+        let grace = server.member.view().settings.delete_grace;
+        sleep(jittered((grace / 2).clamp(SHORTEST_PERIOD, LONGEST_PERIOD))).await;
+        let applied = Some(hosted.replica.applied());
+        if applied == empty_as_of {
+            continue;
+        }
+        match collect_once(server, hosted, grace).await {
+            Ok(found) => empty_as_of = applied.filter(|_| !found),
+            Err(error) => {
+                tracing::debug!(range = %hosted.replica.id(), %error, "garbage must wait")
+            }
+        }
+    }
+}
+
+/// False if the range held no released extents at all.
+async fn collect_once(server: &Server, hosted: &Hosted, grace: Duration) -> Result<bool, Declined> {
+    let now = server.member.retention_clock();
+    let before = Timestamp(now.0.saturating_sub(grace.as_millis() as u64));
+    let (mut from, mut found) = (Some(Position::default()), false);
+    while let Some(start) = from {
+        let reader = hosted.replica.reader().ok_or(Declined::NoReplica)?;
+        let Some(span) = reader.span().intersect(&Span { start, end: None }) else { break };
+        let turn = server.office.long_scans.acquire().await;
+        let scan = reader.scan(move |rows| {
+            let end = span.end.as_ref().map(|end| &end.0[..]);
+            let any = rows.scan(Table::Garbage, &span.start.0, end).next().is_some();
+            (any, extents::expired(rows, &span, before, ROWS_PER_ROUND))
+        });
+        let (any, expired) = scan.await?;
+        drop(turn);
+        (from, found) = (expired.resume, found || any);
+        forget(server, hosted, &reader, expired.extents).await?;
+    }
+    Ok(found)
+}
+
+async fn forget(
+    server: &Server,
+    hosted: &Hosted,
+    reader: &Reader,
+    mut expired: Vec<Extent>,
+) -> Result<(), Declined> {
+    let open = open_writes(reader, expired.iter().map(|extent| extent.owner.write))?;
+    let floors = higher_floors(server, &open).await;
+    expired.retain(|Extent { owner, .. }| {
+        !open.contains(&owner.write) || closes(&floors, owner.write)
+    });
+    if expired.is_empty() {
+        return Ok(());
+    }
+    let released = expired.iter().map(|extent| extent.owner.clone()).collect();
+    let order = Order::Condemn { floors: floors.into_iter().collect(), released };
+    let outcomes = hosted.commit(&order).await?;
+    let condemned =
+        expired.into_iter().zip(outcomes).filter(|(_, o)| matches!(o, Outcome::Done(_)));
+    let chunks = condemned.flat_map(|(extent, _)| extent.chunks);
+    // The rows are gone, so this must go on even if the leadership does not.
+    let dropping = drop_copies(server, chunks.map(|chunk| (chunk.group, chunk.id)));
+    let _ = tokio::spawn(dropping).await;
+    Ok(())
+}
+
+/// A node that misses this learns of it when its group compares copies, or from the scrub.
+fn drop_copies<I: Iterator<Item = (GroupId, ChunkId)>>(
+    server: &Server,
+    chunks: I,
+) -> impl Future<Output = ()> + use<I> {
+    let (view, net) = (server.member.view(), server.net.clone());
+    let mut by_node: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+    for chunk in chunks {
+        let Some(group) = view.groups.get(&chunk.0) else { continue };
+        let keepers = group.nodes().chain(group.moving.map(|step| step.to));
+        for node in keepers.filter(|id| view.nodes.get(id).is_some_and(|node| node.up)) {
+            by_node.entry(node).or_default().push(chunk);
+        }
+    }
+    async move {
+        let tell = async |(node, chunks): (NodeId, Vec<_>)| {
+            for some in chunks.chunks(CHUNKS_PER_DROP) {
+                let _ = net.call(node, DropCopies { chunks: some.to_vec() }, DROP_TIMEOUT).await;
+            }
+        };
+        join_all(by_node.into_iter().map(tell)).await;
+    }
+}
+
+/// For each chunk, whether it is condemned; `None` if it is another range's to judge.
+pub async fn judge(
+    server: &Server,
+    hosted: &Hosted,
+    chunks: Vec<(ChunkId, Owner)>,
+) -> Result<Vec<Option<bool>>, Declined> {
+    if !hosted.group.is_leader() {
+        return Err(RaftError::NotLeader { leader: None }.into());
+    }
+    let chunks = Arc::new(chunks);
+    let (verdicts, open) = verdicts_of(hosted.current().await?, chunks.clone()).await?;
+    let floors = higher_floors(server, &open).await;
+    if floors.is_empty() {
+        return Ok(verdicts);
+    }
+    let order = Order::Condemn { floors: floors.into_iter().collect(), released: Vec::new() };
+    hosted.commit(&order).await?;
+    // A write may have committed just before its floor rose, so the rows are read again.
+    Ok(verdicts_of(hosted.current().await?, chunks).await?.0)
+}
+
+/// The verdicts, and the writes that a higher floor would condemn.
+async fn verdicts_of(
+    reader: Reader,
+    chunks: Arc<Vec<(ChunkId, Owner)>>,
+) -> Result<(Vec<Option<bool>>, BTreeSet<WriteId>), Declined> {
+    let (span, asked) = (reader.span().clone(), chunks.clone());
+    let scan = reader.scan(move |rows| {
+        let mut listed = (None, BTreeSet::new());
+        let unlisted = |(chunk, owner): &(ChunkId, Owner)| {
+            span.contains(&owner.object.position()).then(|| {
+                // The chunks of one large write come together, and its row is long.
+                if listed.0.as_ref() != Some(owner) {
+                    let row = extents::find(rows, owner).unwrap_or_default();
+                    listed = (Some(owner.clone()), row.iter().map(|chunk| chunk.id).collect());
+                }
+                !listed.1.contains(chunk)
+            })
+        };
+        asked.iter().map(unlisted).collect::<Vec<_>>()
+    });
+    let unlisted = scan.await?;
+    let writes = || unlisted.iter().zip(chunks.iter().map(|(_, owner)| owner.write));
+    let doubtful = writes().filter(|(unlisted, _)| **unlisted == Some(true));
+    let open = open_writes(&reader, doubtful.map(|(_, write)| write))?;
+    let verdicts =
+        writes().map(|(unlisted, write)| unlisted.map(|no| no && !open.contains(&write)));
+    Ok((verdicts.collect(), open))
+}
+
+/// Those of `writes` that could still commit in this range.
+fn open_writes(
+    reader: &Reader,
+    writes: impl Iterator<Item = WriteId>,
+) -> std::io::Result<BTreeSet<WriteId>> {
+    let mut writes: BTreeSet<WriteId> = writes.collect();
+    let nodes: BTreeSet<NodeId> = writes.iter().map(|write| write.node).collect();
+    for node in nodes {
+        let first_open = reader.progress_of(node)?.first_open_write(node);
+        writes.retain(|write| write.node != node || *write >= first_open);
+    }
+    Ok(writes)
+}
+
+fn closes(floors: &BTreeMap<NodeId, Progress>, write: WriteId) -> bool {
+    floors.get(&write.node).is_some_and(|floor| write < floor.first_open_write(write.node))
+}
+
+/// Floors that close some of `open`, and that no running upload is below.
+async fn higher_floors(server: &Server, open: &BTreeSet<WriteId>) -> BTreeMap<NodeId, Progress> {
+    let view = server.member.view();
+    let lowest: BTreeMap<NodeId, WriteId> = open.iter().rev().map(|w| (w.node, *w)).collect();
+    let floor_of = async |(id, write): (NodeId, WriteId)| {
+        let node = view.nodes.get(&id)?;
+        let restarted = Progress { start: node.start, ..Progress::default() };
+        let floor = if !node.up && node.membership == Membership::Evicted {
+            // It starts again before it serves again.
+            Progress { write_floor: u64::MAX, ..restarted }
+        } else if node.up {
+            server.net.call(id, AskProgress, ASK_TIMEOUT).await.unwrap_or(restarted)
+        } else {
+            restarted
+        };
+        (write < floor.first_open_write(id)).then_some((id, floor))
+    };
+    join_all(lowest.into_iter().map(floor_of)).await.into_iter().flatten().collect()
+}

@@ -1,0 +1,80 @@
+//! What a range's leader does unasked. Each duty is dropped when leadership is lost, and the next
+//! leader starts it afresh, so every step is safe to repeat.
+
+mod balance;
+mod cuts;
+mod garbage;
+mod reports;
+mod shaping;
+mod survey;
+mod voters;
+mod witnesses;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_proto::catalog::RangeDescriptor;
+use keyfall_proto::control::{ReportRanges, ReportSurveys, SurveyFinding};
+use keyfall_types::{RangeId, SurveyId};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+pub use self::balance::burden;
+pub use self::garbage::judge;
+use self::reports::Outbox;
+use crate::server::{Hosted, Server};
+
+/// What the leaders on one node share.
+pub struct Office {
+    descriptors: Outbox<RangeId, RangeDescriptor>,
+    findings: Outbox<(SurveyId, RangeId), SurveyFinding>,
+    /// Ranges that are splitting or changing voters, whose leadership is best left alone.
+    reshaping: Mutex<BTreeSet<RangeId>>,
+    members: voters::MemberCount,
+    moves: Semaphore,
+    /// Long scans take turns, so that they leave a core to the foreground (rule 12).
+    long_scans: Semaphore,
+    /// A survey's first batch is small and has its own queue, so no small tenant waits for a large one.
+    small_batches: Semaphore,
+    large_batches: Semaphore,
+}
+
+impl Default for Office {
+    fn default() -> Self {
+        Self {
+            descriptors: Outbox::default(),
+            findings: Outbox::default(),
+            reshaping: Mutex::default(),
+            members: voters::MemberCount::default(),
+            moves: Semaphore::new(4),
+            long_scans: Semaphore::new(1),
+            small_batches: Semaphore::new(16),
+            large_batches: Semaphore::new(4),
+        }
+    }
+}
+
+pub async fn run_office(server: Arc<Server>) {
+    let (office, member) = (&server.office, &server.member);
+    tokio::join!(
+        office.descriptors.deliver(member, |ranges| ReportRanges { ranges }),
+        office.findings.deliver(member, |findings| ReportSurveys { findings }),
+        balance::keep_leaders_even(&server),
+    );
+}
+
+pub async fn lead(server: &Server, hosted: &Hosted) -> Infallible {
+    hosted.meter.reset();
+    tokio::select! {
+        never = shaping::keep_in_shape(server, hosted) => never,
+        never = garbage::collect(server, hosted) => never,
+        never = survey::answer_surveys(server, hosted) => never,
+    }
+}
+
+/// Between three and five quarters of `period`, so that ranges do not act in step.
+pub fn jittered(period: Duration) -> Duration {
+    period.mul_f64(rand::random_range(0.75..1.25))
+}

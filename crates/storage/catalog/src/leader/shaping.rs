@@ -1,0 +1,179 @@
+//! Keeps a range the right size and on the right nodes, one change at a time, and tells control.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use keyfall_proto::catalog::{Position, RangeDescriptor};
+use keyfall_raft::ReplicaId;
+use keyfall_types::{NodeId, RangeId};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::cuts::{History, Weights};
+use super::voters::Placer;
+use super::{Office, balance};
+use crate::disk::Reader;
+use crate::machine::{Order, Split};
+use crate::server::{Hosted, Server};
+use crate::wire::Declined;
+
+const WINDOW: Duration = Duration::from_secs(1);
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// A node that leads this many busy ranges gains nothing by cutting them: leaders can already be
+/// spread finely enough, and smaller ranges make smaller batches.
+const BUSY_RANGES_PER_NODE: u32 = 3;
+/// Reads through a follower cost a further call, so only a range this hot spreads them.
+const SPREAD_READS_PER_S: u64 = 1500;
+
+pub async fn keep_in_shape(server: &Server, hosted: &Hosted) -> Infallible {
+    let history = Mutex::new(History::default());
+    tokio::select! {
+        never = measure(server, hosted, &history) => never,
+        never = reshape(server, hosted, &history) => never,
+    }
+}
+
+async fn measure(server: &Server, hosted: &Hosted, history: &Mutex<History>) -> Infallible {
+    loop {
+        let began = Instant::now();
+        sleep(WINDOW).await;
+        let window = hosted.meter.close_window(began.elapsed());
+        // In a small cluster the followers are as busy with ranges of their own.
+        let has_idle_followers = || {
+            let voters = hosted.group.status().voters.len();
+            server.member.view().nodes.len() > 3 * voters
+        };
+        hosted.meter.set_spread(window.reads >= SPREAD_READS_PER_S && has_idle_followers());
+        history.lock().push(window);
+    }
+}
+
+async fn reshape(server: &Server, hosted: &Hosted, history: &Mutex<History>) -> Infallible {
+    let mut shaper = Shaper {
+        server,
+        hosted,
+        history,
+        placer: Placer::default(),
+        reported: None,
+        uncuttable: 0,
+    };
+    loop {
+        if let Err(error) = shaper.step().await {
+            tracing::debug!(range = %hosted.replica.id(), %error, "cannot reshape the range yet");
+        }
+        shaper.report();
+        sleep(CHECK_EVERY).await;
+    }
+}
+
+struct Shaper<'a> {
+    server: &'a Server,
+    hosted: &'a Hosted,
+    history: &'a Mutex<History>,
+    placer: Placer,
+    reported: Option<RangeDescriptor>,
+    /// The size at which the range was last found to be a single object.
+    uncuttable: u64,
+}
+
+impl Shaper<'_> {
+    async fn step(&mut self) -> Result<(), Declined> {
+        self.report();
+        let _reshaping = Reshaping::begin(&self.server.office, self.hosted.replica.id());
+        if self.placer.is_due(self.server, self.hosted) {
+            self.placer.place(self.server, self.hosted).await?;
+        }
+        let Some(reader) = self.hosted.replica.reader() else { return Ok(()) };
+        let limit = self.server.member.view().settings.range_split_bytes;
+        let (cut, tail) = {
+            let history = self.history.lock();
+            (history.load_cut(), history.tail())
+        };
+        // An appended range is cut early, so that what it leaves behind has room to change.
+        let size_limit = if tail.is_some() { limit / 4 * 3 } else { limit };
+        if reader.shape().bytes > size_limit.max(self.uncuttable * 2) {
+            return self.split_by_size(&reader, tail, size_limit).await;
+        }
+        match cut.filter(|_| balance::burden(self.server).busy_ranges < BUSY_RANGES_PER_NODE) {
+            Some(at) => self.split(at, (0, 0), true).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn split_by_size(
+        &mut self,
+        reader: &Reader,
+        tail: Option<Position>,
+        limit: u64,
+    ) -> Result<(), Declined> {
+        let (span, estimate) = (reader.span().clone(), reader.shape().bytes);
+        let turn = self.server.office.long_scans.acquire().await;
+        let weights = reader.scan(move |rows| Weights::of(rows, &span, limit)).await?;
+        drop(turn);
+        let excess_bytes = estimate.saturating_sub(weights.bytes);
+        if excess_bytes > 0 {
+            self.hosted.commit(&Order::Weighed { excess_bytes }).await?;
+        }
+        // Short of the limit, or the next scan would come too soon.
+        if weights.bytes < limit / 4 * 3 {
+            return Ok(());
+        }
+        let tail = tail.filter(|tail| weights.bytes_before(tail) > weights.bytes / 2);
+        let Some(at) = tail.or_else(|| weights.middle()) else {
+            self.uncuttable = weights.bytes;
+            return Ok(());
+        };
+        let left = weights.bytes_before(&at);
+        self.split(at, (left, weights.bytes - left), false).await
+    }
+
+    async fn split(
+        &mut self,
+        at: Position,
+        (left_bytes, right_bytes): (u64, u64),
+        scatter: bool,
+    ) -> Result<(), Declined> {
+        let Some(founders) = self.founders() else { return Ok(()) };
+        let child = RangeId(rand::random_range(1 << 32..u64::MAX));
+        let split = Split { at, child, founders, left_bytes, right_bytes, scatter };
+        self.hosted.commit(&Order::Split(split)).await?;
+        tracing::info!(range = %self.hosted.replica.id(), %child, by_load = scatter, "split a range");
+        *self.history.lock() = History::default();
+        self.placer.ask_soon();
+        Ok(())
+    }
+
+    /// The voters, this node first. `None` while a node has two, as in the middle of a change.
+    fn founders(&self) -> Option<Vec<ReplicaId>> {
+        let voters = self.hosted.group.status().voters;
+        let mut founders: Vec<_> =
+            voters.iter().map(|voter| ReplicaId::founder(voter.node, voter.incarnation)).collect();
+        let distinct = founders.windows(2).all(|pair| pair[0].node != pair[1].node);
+        let me: NodeId = self.server.net.me();
+        founders.sort_by_key(|founder| founder.node != me);
+        distinct.then_some(founders)
+    }
+
+    fn report(&mut self) {
+        let now = self.hosted.descriptor();
+        if let Some(range) = now.as_ref().filter(|_| now != self.reported) {
+            self.server.office.descriptors.post(range.id, range.clone());
+        }
+        self.reported = now;
+    }
+}
+
+struct Reshaping<'a>(&'a Office, RangeId);
+
+impl<'a> Reshaping<'a> {
+    fn begin(office: &'a Office, range: RangeId) -> Self {
+        office.reshaping.lock().insert(range);
+        Self(office, range)
+    }
+}
+
+impl Drop for Reshaping<'_> {
+    fn drop(&mut self) {
+        self.0.reshaping.lock().remove(&self.1);
+    }
+}

@@ -1,0 +1,145 @@
+//! Moves a range's voters to the nodes that control names. A newcomer is a learner first, and takes
+//! a voter's place only once it has caught up, so a move never weakens the range.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keyfall_proto::control::PlaceRange;
+use keyfall_proto::view::{ClusterView, Membership, NodeKind};
+use keyfall_raft::{Group, RaftError, ReplicaId};
+use keyfall_types::NodeId;
+use tokio::time::{Instant, timeout};
+
+use super::jittered;
+use crate::server::{Hosted, Server};
+
+const ASK_EVERY: Duration = Duration::from_secs(30);
+/// Spreads the questions of all ranges when nodes come or go.
+const ASK_AFTER_CHANGE: Duration = Duration::from_secs(3);
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_secs(2);
+/// A learner that needs longer stays one, and the next attempt waits for it again.
+const CATCH_UP: Duration = Duration::from_secs(10);
+
+/// When one leader asks control about its range.
+#[derive(Default)]
+pub struct Placer {
+    /// `None`: as soon as possible.
+    ask_at: Option<Instant>,
+    asked_at: Option<Instant>,
+    members: usize,
+    scattered: bool,
+}
+
+impl Placer {
+    pub fn ask_soon(&mut self) {
+        self.ask_at = None;
+    }
+
+    pub fn is_due(&mut self, server: &Server, hosted: &Hosted) -> bool {
+        let (view, status) = (server.member.view(), hosted.group.status());
+        let members = server.office.members.count(&view);
+        if std::mem::replace(&mut self.members, members) != members {
+            let soon = Instant::now() + ASK_AFTER_CHANGE.mul_f64(rand::random());
+            self.ask_at = self.ask_at.map(|planned| planned.min(soon));
+        }
+        let unsettled = !status.learners.is_empty()
+            || status.voters.iter().any(|voter| !is_sound(&view, *voter));
+        self.ask_at.is_none_or(|planned| planned <= Instant::now())
+            || (unsettled && self.asked_at.is_none_or(|at| at.elapsed() >= RETRY))
+    }
+
+    pub async fn place(&mut self, server: &Server, hosted: &Hosted) -> Result<(), RaftError> {
+        let _turn = server.office.moves.acquire().await;
+        self.asked_at = Some(Instant::now());
+        self.ask_at = Some(Instant::now() + RETRY);
+        let Some(header) = hosted.replica.header() else { return Ok(()) };
+        let mut range = header.shape.descriptor.clone();
+        if header.shape.scatter && !self.scattered {
+            range.voters.clear();
+        }
+        let asked = timeout(ASK_TIMEOUT, server.member.call_control(PlaceRange { range })).await;
+        let Ok(Ok(nodes)) = asked else { return Ok(()) };
+        self.scattered = true;
+        if move_to(&hosted.group, &server.member.view(), &nodes).await? {
+            self.ask_at = Some(Instant::now() + jittered(ASK_EVERY));
+        }
+        Ok(())
+    }
+}
+
+/// Counts the storage members once for each change of the nodes, not once for each range.
+#[derive(Default)]
+pub struct MemberCount(parking_lot::Mutex<(ClusterView, usize)>);
+
+impl MemberCount {
+    pub fn count(&self, view: &ClusterView) -> usize {
+        let mut counted = self.0.lock();
+        if !counted.0.nodes.ptr_eq(&view.nodes) {
+            let nodes = view.nodes.values();
+            let members = nodes.filter(|node| {
+                node.kind == NodeKind::Storage && node.membership == Membership::Member
+            });
+            counted.1 = members.count();
+            counted.0.nodes = view.nodes.clone();
+        }
+        counted.1
+    }
+}
+
+/// Whether the replica's disk still exists, on a node that is staying.
+pub fn is_sound(view: &ClusterView, replica: ReplicaId) -> bool {
+    let node = view.nodes.get(&replica.node);
+    exists(view, replica) && node.is_some_and(|node| node.membership == Membership::Member)
+}
+
+/// A view that lags behind the range may not know the node, or its latest incarnation.
+fn exists(view: &ClusterView, replica: ReplicaId) -> bool {
+    view.nodes.get(&replica.node).is_none_or(|node| {
+        node.incarnation <= replica.incarnation && node.membership != Membership::Evicted
+    })
+}
+
+/// True if the range is now on exactly `nodes`.
+async fn move_to(group: &Group, view: &ClusterView, nodes: &[NodeId]) -> Result<bool, RaftError> {
+    let status = group.status();
+    let is_wanted = |replica: &ReplicaId| nodes.contains(&replica.node) && exists(view, *replica);
+    for learner in status.learners.iter().filter(|learner| !is_wanted(learner)) {
+        group.remove(*learner).await?;
+    }
+    let mut ready: BTreeSet<_> = status.voters.iter().copied().filter(is_wanted).collect();
+    let mut learners = Vec::new();
+    for id in nodes.iter().filter(|id| ready.iter().all(|voter| voter.node != **id)) {
+        if let Some(node) = view.nodes.get(id).filter(|node| node.up) {
+            learners.push(group.add_learner(*id, node.incarnation).await?);
+        }
+    }
+    let waits = learners.iter().map(|learner| group.wait_caught_up(*learner, CATCH_UP));
+    let caught_up = learners.iter().zip(join_all(waits).await).filter(|(_, wait)| wait.is_ok());
+    ready.extend(caught_up.map(|(learner, _)| *learner));
+
+    let complete = ready.len() == nodes.len();
+    let voters = next_voters(view, &status.voters, ready, nodes.len());
+    if voters != status.voters {
+        tracing::info!(range = group.key().0, ?nodes, complete, "changing a range's voters");
+        group.change_voters(voters).await?;
+    }
+    Ok(complete)
+}
+
+/// The `ready` replicas, and as many of the present voters as it takes to have `count`.
+fn next_voters(
+    view: &ClusterView,
+    present: &BTreeSet<ReplicaId>,
+    mut ready: BTreeSet<ReplicaId>,
+    count: usize,
+) -> BTreeSet<ReplicaId> {
+    let replaced = |voter: &&ReplicaId| ready.iter().any(|other| other.node == voter.node);
+    let mut spare: Vec<_> = present.iter().filter(|voter| !replaced(voter)).copied().collect();
+    let is_up = |voter: &ReplicaId| view.nodes.get(&voter.node).is_some_and(|node| node.up);
+    spare.sort_by_key(|voter| (!exists(view, *voter), !is_up(voter), !is_sound(view, *voter)));
+    spare.truncate(count.saturating_sub(ready.len()));
+    ready.extend(spare);
+    ready
+}

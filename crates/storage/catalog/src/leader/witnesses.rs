@@ -1,0 +1,167 @@
+//! Asks the members of placement groups which chunks they hold, and has those that lack one fetch it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keyfall_net::Request;
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::store::{ConfirmCopies, MendCopies};
+use keyfall_proto::view::{COPIES, ClusterView, Survey};
+use keyfall_types::NodeId;
+use tokio::time::sleep;
+
+use crate::server::Server;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+const CHECK_PEER_EVERY: Duration = Duration::from_millis(150);
+
+/// What is known about one chunk. Bit `n` stands for member `n` of its group.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    asked: u8,
+    confirmed: u8,
+}
+
+impl Tally {
+    fn good_copies(self) -> u8 {
+        self.confirmed.count_ones() as u8
+    }
+}
+
+/// For each node, the chunks to ask it about: their indexes, and its bit in their tallies.
+type Questions = BTreeMap<NodeId, Vec<(usize, u8)>>;
+
+/// The indexes of the chunks that have too few good copies even after mending, and how many they have.
+pub async fn find_lacking(
+    server: &Server,
+    survey: &Survey,
+    chunks: &[ChunkRef],
+) -> Vec<(usize, u8)> {
+    // One view throughout, so that a chunk's confirmations all come from one set of members.
+    let view = server.member.view();
+    let tallies = vec![Tally::default(); chunks.len()];
+    let mut poll = Poll { server, view: &view, survey, chunks, tallies };
+    poll.confirm().await;
+    if poll.mend().await {
+        poll.confirm().await;
+    }
+    poll.short().map(|index| (index, poll.tallies[index].good_copies())).collect()
+}
+
+struct Poll<'a> {
+    server: &'a Server,
+    view: &'a ClusterView,
+    survey: &'a Survey,
+    chunks: &'a [ChunkRef],
+    tallies: Vec<Tally>,
+}
+
+impl Poll<'_> {
+    fn short(&self) -> impl Iterator<Item = usize> + '_ {
+        let needed = self.survey.copies_needed;
+        (0..self.chunks.len()).filter(move |index| self.tallies[*index].good_copies() < needed)
+    }
+
+    /// Asks only as many witnesses as are needed, and the rest only about what those lack.
+    async fn confirm(&mut self) {
+        loop {
+            let questions = self.next_questions();
+            if questions.is_empty() {
+                return;
+            }
+            let (accepts_revoked, revision) = (self.survey.accepts_revoked, self.view.revision);
+            let answers = self
+                .ask(&questions, |chunks| ConfirmCopies { chunks, accepts_revoked, revision })
+                .await;
+            for (asked, answer) in questions.values().zip(answers) {
+                let held = answer.and_then(Result::ok).unwrap_or_default();
+                for (nth, (index, bit)) in asked.iter().enumerate() {
+                    self.tallies[*index].asked |= bit;
+                    if held.get(nth) == Some(&true) {
+                        self.tallies[*index].confirmed |= bit;
+                    }
+                }
+            }
+        }
+    }
+
+    fn next_questions(&self) -> Questions {
+        let mut questions = Questions::new();
+        let mut order_of_groups = BTreeMap::new();
+        for index in self.short() {
+            let (group, tally) = (self.chunks[index].group, self.tallies[index]);
+            let order = order_of_groups.entry(group).or_insert_with(|| self.witnesses_of(index));
+            let unasked = order.iter().filter(|(_, bit)| tally.asked & bit == 0);
+            let missing = self.survey.copies_needed - tally.good_copies();
+            for (node, bit) in unasked.take(missing.into()) {
+                questions.entry(*node).or_default().push((index, *bit));
+            }
+        }
+        questions
+    }
+
+    /// The witnesses of a chunk's group that are up, likeliest to answer first.
+    fn witnesses_of(&self, index: usize) -> Vec<(NodeId, u8)> {
+        let Some(group) = self.view.groups.get(&self.chunks[index].group) else {
+            return Vec::new();
+        };
+        let is_up = |node| self.view.nodes.get(node).is_some_and(|node| node.up);
+        let members = (0..COPIES).map(|nth| (&group.members[nth], 1 << nth));
+        let witnesses = members.filter(|(member, _)| member.filled && is_up(&member.node));
+        let mut order: Vec<_> = witnesses.map(|(member, bit)| (member.node, bit)).collect();
+        let net = &self.server.net;
+        order.sort_by_cached_key(|(node, _)| (net.is_suspect(*node), *node != net.me()));
+        order
+    }
+
+    /// True if any witness fetched something, and so is worth asking again.
+    async fn mend(&mut self) -> bool {
+        let mut lacking = Questions::new();
+        for index in self.short() {
+            for (node, bit) in self.witnesses_of(index) {
+                if self.tallies[index].confirmed & bit == 0 {
+                    lacking.entry(node).or_default().push((index, bit));
+                }
+            }
+        }
+        let answers = self.ask(&lacking, |chunks| MendCopies { chunks }).await;
+        let answered = lacking.values().zip(answers).filter(|(_, answer)| answer.is_some());
+        let mended: Vec<_> = answered.flat_map(|(asked, _)| asked).collect();
+        mended.iter().for_each(|(index, bit)| self.tallies[*index].asked &= !bit);
+        !mended.is_empty()
+    }
+
+    async fn ask<R: Request>(
+        &self,
+        questions: &Questions,
+        request: impl Fn(Vec<ChunkRef>) -> R,
+    ) -> Vec<Option<R::Reply>> {
+        let mut calls = Vec::new();
+        for (node, asked) in questions {
+            let chunks = asked.iter().map(|(index, _)| self.chunks[*index]).collect();
+            calls.push(call_while_alive(self.server, *node, request(chunks)));
+        }
+        join_all(calls).await
+    }
+}
+
+/// A busy node gets a long time, a frozen one does not.
+async fn call_while_alive<R: Request>(
+    server: &Server,
+    node: NodeId,
+    request: R,
+) -> Option<R::Reply> {
+    let silent = async {
+        loop {
+            sleep(CHECK_PEER_EVERY).await;
+            if server.net.is_suspect(node) {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        reply = server.net.call(node, request, CALL_TIMEOUT) => reply.ok(),
+        () = silent => None,
+    }
+}

@@ -1,0 +1,22 @@
+//! The catalog: object metadata, cut into ranges that are each a Raft group.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `client` | [`Catalog`]: finds ranges and their leaders, shares calls, retries |
+//! | `wire` | The calls between the two sides |
+//! | `server` | [`Ranges`]: hosts this node's replicas and answers those calls |
+//! | `machine` | What a log entry does to a range. Pure: no disk, socket or clock |
+//! | `disk` | The machine's rows in the node's database, and snapshots of them |
+//! | `leader` | What a leader does unasked: splits, moves, garbage, surveys |
+//!
+//! The catalog knows nothing of S3: `keyfall_objects` gives commands and queries their meaning.
+
+mod client;
+mod disk;
+mod leader;
+mod machine;
+mod server;
+mod wire;
+
+pub use client::{Catalog, CatalogError, WriteTicket};
+pub use server::Ranges;

@@ -1,0 +1,126 @@
+//! What a range remembers about each gateway: the replies to commits that may still be retried
+//! (rule 9), and the floor below which no write may commit (rule 7).
+//!
+//! It lives in memory, and notes each change as a row for the disk:
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `node (4)` | [`Progress`] |
+//! | `node (4), sequence (8)` | The reply to that commit of the node's latest start |
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use keyfall_proto::chunk::WriteId;
+use keyfall_types::NodeId;
+
+use crate::wire::{Progress, encode};
+
+/// Rows to put, or to delete where the value is `None`.
+pub type Changes = BTreeMap<Vec<u8>, Option<Bytes>>;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Account {
+    progress: Progress,
+    replies: BTreeMap<u64, Bytes>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Ledger {
+    accounts: BTreeMap<NodeId, Account>,
+    changes: Changes,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Seen {
+    Never,
+    Replied(Bytes),
+    /// Its sender has finished with it, so it may or may not have been applied.
+    Forgotten,
+}
+
+pub fn progress_key(node: NodeId) -> Vec<u8> {
+    node.0.to_be_bytes().to_vec()
+}
+
+fn reply_key(node: NodeId, sequence: u64) -> Vec<u8> {
+    [&node.0.to_be_bytes()[..], &sequence.to_be_bytes()].concat()
+}
+
+impl Ledger {
+    /// `None` if a row is malformed.
+    pub fn from_rows(rows: impl IntoIterator<Item = (Bytes, Bytes)>) -> Option<Self> {
+        let mut ledger = Self::default();
+        for (key, value) in rows {
+            let (node, rest) = key.split_first_chunk()?;
+            let account = ledger.accounts.entry(NodeId(u32::from_be_bytes(*node))).or_default();
+            if rest.is_empty() {
+                account.progress = postcard::from_bytes(&value).ok()?;
+            } else {
+                account.replies.insert(u64::from_be_bytes(rest.try_into().ok()?), value);
+            }
+        }
+        Some(ledger)
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = (Vec<u8>, Bytes)> + '_ {
+        self.accounts.iter().flat_map(|(&node, account)| {
+            let replies = account.replies.iter();
+            std::iter::once((progress_key(node), encode(&account.progress)))
+                .chain(replies.map(move |(&at, reply)| (reply_key(node, at), reply.clone())))
+        })
+    }
+
+    /// A copy for the other half of a split, with every row still to be written.
+    #[must_use]
+    pub fn duplicate(&self) -> Self {
+        let changes = self.rows().map(|(key, value)| (key, Some(value))).collect();
+        Self { accounts: self.accounts.clone(), changes }
+    }
+
+    pub fn take_changes(&mut self) -> Changes {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Raises `node`'s floors, which never fall, and forgets the replies below them.
+    pub fn advance(&mut self, node: NodeId, told: Progress) {
+        let account = self.accounts.entry(node).or_default();
+        let known = account.progress;
+        let (progress, kept) = match told.start.cmp(&known.start) {
+            std::cmp::Ordering::Less => return,
+            std::cmp::Ordering::Greater => (told, BTreeMap::new()),
+            std::cmp::Ordering::Equal => {
+                let commit_floor = told.commit_floor.max(known.commit_floor);
+                let write_floor = told.write_floor.max(known.write_floor);
+                let kept = account.replies.split_off(&commit_floor);
+                (Progress { start: told.start, commit_floor, write_floor }, kept)
+            }
+        };
+        for sequence in std::mem::replace(&mut account.replies, kept).into_keys() {
+            self.changes.insert(reply_key(node, sequence), None);
+        }
+        account.progress = progress;
+        self.changes.insert(progress_key(node), Some(encode(&progress)));
+    }
+
+    /// Call [`Self::advance`] with `sender` first.
+    pub fn seen(&self, node: NodeId, sender: Progress, sequence: u64) -> Seen {
+        let Some(Account { progress, replies }) = self.accounts.get(&node) else {
+            return Seen::Never;
+        };
+        if (sender.start, sequence) < (progress.start, progress.commit_floor) {
+            return Seen::Forgotten;
+        }
+        replies.get(&sequence).cloned().map_or(Seen::Never, Seen::Replied)
+    }
+
+    pub fn remember(&mut self, node: NodeId, sequence: u64, reply: Bytes) {
+        self.accounts.entry(node).or_default().replies.insert(sequence, reply.clone());
+        self.changes.insert(reply_key(node, sequence), Some(reply));
+    }
+
+    pub fn is_below_floor(&self, write: WriteId) -> bool {
+        let account = self.accounts.get(&write.node);
+        account.is_some_and(|account| write < account.progress.first_open_write(write.node))
+    }
+}

@@ -1,0 +1,216 @@
+//! What a log entry does to a range. Every replica computes the same from the same entries.
+
+pub mod ledger;
+#[cfg(test)]
+mod tests;
+
+use keyfall_disk::Format;
+use keyfall_objects::{Clock, Command, RowsMut, extents};
+use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
+use keyfall_proto::chunk::Owner;
+use keyfall_raft::ReplicaId;
+use keyfall_types::{NodeId, RangeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use self::ledger::{Ledger, Seen};
+use crate::wire::{Commit, Outcome, Progress, encode};
+
+const NEIGHBOURS_KEPT: usize = 8;
+
+/// A log entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// One outcome for each commit.
+    Commit {
+        from: NodeId,
+        progress: Progress,
+        stamp: Stamp,
+        commits: Vec<Commit>,
+    },
+    /// Raises the floors, then forgets the released extents that are below them (rule 7). Each
+    /// owner's outcome is `Done` if its chunks are now condemned.
+    Condemn {
+        floors: Vec<(NodeId, Progress)>,
+        released: Vec<Owner>,
+    },
+    Split(Split),
+    /// The leader weighed the rows, and found that `Shape::bytes` was this much too high.
+    Weighed {
+        excess_bytes: u64,
+    },
+}
+
+impl Format for Order {
+    const MAGIC: [u8; 4] = *b"KFCO";
+    const VERSION: u16 = 1;
+}
+
+/// The leader's clocks, so that all replicas use the same.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stamp {
+    pub now: Timestamp,
+    pub retention_now: Timestamp,
+}
+
+/// Gives everything from `at` onward to a new range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Split {
+    pub at: Position,
+    pub child: RangeId,
+    /// The first is to lead.
+    pub founders: Vec<ReplicaId>,
+    /// How much of `Shape::bytes` surely belongs to the one half, and so not to the other.
+    pub left_bytes: u64,
+    pub right_bytes: u64,
+    /// The split is to shed load, so the child should move to other nodes.
+    pub scatter: bool,
+}
+
+/// A range, apart from its rows and its ledger.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shape {
+    pub descriptor: RangeDescriptor,
+    /// The nearest ranges to the right, as they were at birth, for callers that missed a split.
+    pub neighbours: Vec<RangeDescriptor>,
+    /// At least the size of the rows: deletes and overwrites are not subtracted.
+    pub bytes: u64,
+    /// The range is still on the nodes of its overloaded parent.
+    pub scatter: bool,
+    /// The generation is this plus the log index of the latest change, which all replicas agree on.
+    first_generation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Range {
+    pub shape: Shape,
+    pub ledger: Ledger,
+}
+
+/// The right half of a split.
+pub struct Child {
+    pub range: Range,
+    pub founders: Vec<ReplicaId>,
+    pub split_index: u64,
+}
+
+impl Range {
+    pub fn new(descriptor: RangeDescriptor) -> Self {
+        let first_generation = descriptor.generation;
+        let shape = Shape {
+            descriptor,
+            neighbours: Vec::new(),
+            bytes: 0,
+            scatter: false,
+            first_generation,
+        };
+        Self { shape, ledger: Ledger::default() }
+    }
+
+    fn span(&self) -> &Span {
+        &self.shape.descriptor.span
+    }
+
+    pub fn apply(
+        &mut self,
+        rows: &mut dyn RowsMut,
+        index: u64,
+        order: Order,
+    ) -> (Vec<Outcome>, Option<Child>) {
+        let outcomes = match order {
+            Order::Commit { from, progress, stamp, commits } => {
+                self.ledger.advance(from, progress);
+                commits.iter().map(|one| self.commit(rows, from, progress, stamp, one)).collect()
+            }
+            Order::Condemn { floors, released } => {
+                floors.into_iter().for_each(|(node, progress)| self.ledger.advance(node, progress));
+                released.iter().map(|owner| self.forget(rows, owner)).collect()
+            }
+            Order::Split(split) => return (Vec::new(), self.split(rows, index, split)),
+            Order::Weighed { excess_bytes } => {
+                self.shape.bytes = self.shape.bytes.saturating_sub(excess_bytes);
+                Vec::new()
+            }
+        };
+        (outcomes, None)
+    }
+
+    /// Notes who the voters are as of `index`.
+    pub fn set_voters(&mut self, index: u64, voters: &[ReplicaId]) {
+        let mut nodes: Vec<NodeId> = voters.iter().map(|voter| voter.node).collect();
+        nodes.dedup();
+        let descriptor = &mut self.shape.descriptor;
+        let same = nodes.len() == descriptor.voters.len()
+            && nodes.iter().all(|node| descriptor.voters.contains(node));
+        if !same {
+            descriptor.voters = nodes;
+            descriptor.generation = self.shape.first_generation + index;
+            self.shape.scatter = false;
+        }
+    }
+
+    fn commit(
+        &mut self,
+        rows: &mut dyn RowsMut,
+        from: NodeId,
+        progress: Progress,
+        stamp: Stamp,
+        commit: &Commit,
+    ) -> Outcome {
+        match self.ledger.seen(from, progress, commit.sequence) {
+            Seen::Replied(reply) => return Outcome::Done(reply),
+            Seen::Forgotten => return Outcome::Closed,
+            Seen::Never => {}
+        }
+        let Ok(command) = postcard::from_bytes::<Command>(&commit.command) else {
+            return Outcome::Malformed;
+        };
+        if !self.span().contains(&command.position()) {
+            return Outcome::Elsewhere;
+        }
+        if command.write_id().is_some_and(|write| self.ledger.is_below_floor(write)) {
+            return Outcome::Closed;
+        }
+        let clock = Clock { now: stamp.now, retention_now: stamp.retention_now };
+        let reply = encode(&keyfall_objects::apply(rows, self.span(), clock, command));
+        self.ledger.remember(from, commit.sequence, reply.clone());
+        Outcome::Done(reply)
+    }
+
+    fn forget(&self, rows: &mut dyn RowsMut, owner: &Owner) -> Outcome {
+        if !self.span().contains(&owner.object.position()) {
+            return Outcome::Elsewhere;
+        }
+        if !self.ledger.is_below_floor(owner.write) {
+            return Outcome::Again;
+        }
+        extents::forget(rows, owner);
+        match extents::find(rows, owner) {
+            None => Outcome::Done(bytes::Bytes::new()),
+            Some(_still_live) => Outcome::Again,
+        }
+    }
+
+    fn split(&mut self, rows: &mut dyn RowsMut, index: u64, split: Split) -> Option<Child> {
+        if !self.span().contains(&split.at) || split.at == self.span().start {
+            return None;
+        }
+        keyfall_objects::prepare_split(rows, self.span(), &split.at);
+        let shape = &mut self.shape;
+        shape.descriptor.generation = shape.first_generation + index;
+        let end = shape.descriptor.span.end.replace(split.at.clone());
+        let mut range = Self::new(RangeDescriptor {
+            id: split.child,
+            span: Span { start: split.at, end },
+            generation: shape.descriptor.generation + 1,
+            voters: split.founders.iter().map(|founder| founder.node).collect(),
+        });
+        range.ledger = self.ledger.duplicate();
+        range.shape.neighbours.clone_from(&shape.neighbours);
+        range.shape.bytes = shape.bytes.saturating_sub(split.left_bytes);
+        range.shape.scatter = split.scatter;
+        shape.bytes = shape.bytes.saturating_sub(split.right_bytes);
+        shape.neighbours.insert(0, range.shape.descriptor.clone());
+        shape.neighbours.truncate(NEIGHBOURS_KEPT);
+        Some(Child { range, founders: split.founders, split_index: index })
+    }
+}

@@ -1,0 +1,151 @@
+//! Answers calls for the ranges on this node.
+
+use std::sync::{Arc, Weak};
+
+use keyfall_net::{Peer, Request};
+use keyfall_objects::{Command, Query, Rows};
+use keyfall_proto::catalog::Span;
+use keyfall_proto::operator::SkipRecovery;
+use keyfall_types::Timestamp;
+
+use super::{Hosted, Server};
+use crate::leader;
+use crate::machine::{Order, Stamp};
+use crate::wire::{
+    AskBurden, AskMembership, Declined, Hint, Judge, Outcome, RangeReply, Read, Target, Write,
+    encode,
+};
+
+/// Once a reply has grown to this, its other queries are asked again.
+const FULL_REPLY_BYTES: usize = 1 << 20;
+
+pub fn serve(server: &Arc<Server>) {
+    handle(server, |server, _, call: Read| async move {
+        let moved = |outcomes: &Vec<_>| outcomes.contains(&Outcome::Elsewhere);
+        server.in_range(call.target, moved, async |hosted| read(hosted, call).await).await
+    });
+    handle(server, |server, peer, call: Write| async move {
+        let moved = |outcomes: &Vec<_>| outcomes.contains(&Outcome::Elsewhere);
+        let target = call.target;
+        server
+            .in_range(target, moved, async |hosted| write(&server, hosted, peer, call).await)
+            .await
+    });
+    handle(server, |server, _, Judge { target, chunks }| async move {
+        let moved = |verdicts: &Vec<_>| verdicts.contains(&None);
+        let judge = async |hosted: &Hosted| leader::judge(&server, hosted, chunks).await;
+        server.in_range(target, moved, judge).await
+    });
+    handle(server, |server, _, call: AskMembership| async move {
+        let hosted = server.hosted(call.range).filter(|hosted| hosted.group.is_leader())?;
+        let includes = || {
+            let status = hosted.group.status();
+            status.voters.contains(&call.replica) || status.learners.contains(&call.replica)
+        };
+        if includes() {
+            return Some(true);
+        }
+        // A removal counts only once it is committed, and only from a leader that still is one.
+        let applied = hosted.current().await.ok()?.applied().clone();
+        let mut committed = applied.voters().into_iter().chain(applied.learners());
+        Some(includes() || committed.any(|replica| replica == call.replica))
+    });
+    handle(server, |server, _, AskBurden| async move { leader::burden(&server) });
+    handle(
+        server,
+        |server, _, _: SkipRecovery| async move { server.host.skip_recovery().len() as u32 },
+    );
+}
+
+/// The network outlives the server, so its handlers must not keep the database open.
+fn handle<R, Fut>(
+    server: &Arc<Server>,
+    handler: impl Fn(Arc<Server>, Peer, R) -> Fut + Send + Sync + 'static,
+) where
+    R: Request<Reply: Default>,
+    Fut: Future<Output = R::Reply> + Send + 'static,
+{
+    let weak: Weak<Server> = Arc::downgrade(server);
+    server.net.handle(move |peer, call: R| {
+        let answer = weak.upgrade().map(|server| handler(server, peer, call));
+        async move {
+            match answer {
+                Some(answer) => answer.await,
+                None => R::Reply::default(),
+            }
+        }
+    });
+}
+
+impl Server {
+    /// Runs `answer` on the target's replica, and adds what the caller should know. `moved` tells
+    /// whether part of the call was outside the range.
+    async fn in_range<T>(
+        &self,
+        target: Target,
+        moved: impl FnOnce(&T) -> bool,
+        answer: impl AsyncFnOnce(&Hosted) -> Result<T, Declined>,
+    ) -> RangeReply<T> {
+        let Some(hosted) = self.hosted(target.range) else { return RangeReply::default() };
+        let result = answer(&hosted).await;
+        let leads = hosted.group.is_leader();
+        let leader =
+            if leads { Some(self.net.me()) } else { hosted.group.status().leader.map(|l| l.node) };
+        let mut hint = Hint { leader, spread: leads && hosted.meter.spreads(), ranges: Vec::new() };
+        if let Some(header) = hosted.replica.header()
+            && (header.shape.descriptor.generation > target.generation
+                || result.as_ref().is_ok_and(moved))
+        {
+            hint.ranges.push(header.shape.descriptor.clone());
+            hint.ranges.extend(header.shape.neighbours.iter().cloned());
+        }
+        RangeReply { result, hint }
+    }
+}
+
+async fn read(hosted: &Hosted, call: Read) -> Result<Vec<Outcome>, Declined> {
+    let queries: Vec<Option<Query>> =
+        call.queries.iter().map(|query| postcard::from_bytes(query).ok()).collect();
+    let reader = hosted.current().await?;
+    if let Some(Some(first)) = queries.first() {
+        let share = if call.spread { reader.shape().descriptor.voters.len() } else { 1 };
+        hosted.meter.note_reads(queries.len() * share, || Some(first.position()));
+    }
+    // A lookup reads a row or two, nearly always from memory: less than handing it to a thread costs.
+    if queries.iter().flatten().any(Query::is_listing) {
+        let bounds = reader.span().clone();
+        Ok(reader.scan(move |rows| answer_all(rows, &bounds, queries)).await?)
+    } else {
+        Ok(reader.read(|rows| answer_all(rows, reader.span(), queries))?)
+    }
+}
+
+fn answer_all(rows: &dyn Rows, bounds: &Span, queries: Vec<Option<Query>>) -> Vec<Outcome> {
+    let mut bytes = 0;
+    let answer = |query: Option<Query>| match query {
+        None => Outcome::Malformed,
+        Some(query) if !bounds.contains(&query.position()) => Outcome::Elsewhere,
+        Some(_) if bytes >= FULL_REPLY_BYTES => Outcome::Again,
+        Some(query) => {
+            let reply = encode(&keyfall_objects::query(rows, bounds, query));
+            bytes += reply.len();
+            Outcome::Done(reply)
+        }
+    };
+    queries.into_iter().map(answer).collect()
+}
+
+async fn write(
+    server: &Server,
+    hosted: &Hosted,
+    gateway: Peer,
+    call: Write,
+) -> Result<Vec<Outcome>, Declined> {
+    let Write { progress, retention_now, commits, .. } = call;
+    hosted.meter.note_writes(commits.len(), || {
+        postcard::from_bytes::<Command>(&commits.first()?.command).ok().map(|one| one.position())
+    });
+    let retention_now = retention_now.min(server.member.retention_clock());
+    let stamp = Stamp { now: Timestamp::now(), retention_now };
+    hosted.commit(&Order::Commit { from: gateway.node, progress, stamp, commits }).await
+}

@@ -1,0 +1,125 @@
+//! One task for each replica: it starts the replica's group, takes up the leader's duties when it
+//! leads, and destroys it once the range has moved on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_proto::control::FindRanges;
+use keyfall_raft::{Group, GroupKey, Machine};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::{Hosted, Meter, Server};
+use crate::disk::Replica;
+use crate::leader::{self, jittered};
+use crate::wire::AskMembership;
+
+/// A replica that was removed while its node was away is never told, so a quiet one asks.
+const FIRST_MEMBERSHIP_CHECK: Duration = Duration::from_secs(5);
+const LATER_MEMBERSHIP_CHECKS: Duration = Duration::from_mins(2);
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub async fn tend_all(server: Arc<Server>, mut arrivals: mpsc::UnboundedReceiver<Replica>) {
+    while let Some(replica) = arrivals.recv().await {
+        server.spawn(tend(server.clone(), replica));
+    }
+}
+
+async fn tend(server: Arc<Server>, replica: Replica) {
+    let group = tokio::select! {
+        Some(group) = group_of(&server, &replica) => group,
+        () = replica.erased() => return,
+    };
+    let hosted = Arc::new(Hosted { replica, group, meter: Meter::default() });
+    server.hosted.write().insert(hosted.replica.id(), hosted.clone());
+    let removed = tokio::select! {
+        biased;
+        () = hosted.replica.erased() => false,
+        () = lead_when_elected(&server, &hosted) => true,
+        () = until_left_behind(&server, &hosted) => true,
+    };
+    server.hosted.write().retain(|_, other| !Arc::ptr_eq(other, &hosted));
+    let key = hosted.group.key();
+    if removed && server.host.group(key).is_some_and(|group| group.id() == hosted.group.id()) {
+        tracing::info!(range = key.0, "erasing a replica that its range has removed");
+        if let Err(error) = server.host.destroy(key).await {
+            tracing::warn!(range = key.0, %error, "cannot erase the replica");
+        }
+    }
+}
+
+async fn group_of(server: &Server, replica: &Replica) -> Option<Group> {
+    if let Some(founding) = replica.founding() {
+        let group = server.host.create(founding, Arc::new(replica.clone())).await.ok()?;
+        if group.is_none() {
+            replica.erase().await.ok()?;
+        }
+        return group;
+    }
+    // The host asked for this replica, and is about to start its group.
+    let mut wait = Duration::from_millis(1);
+    loop {
+        if let Some(group) = server.host.group(GroupKey(replica.id().0)) {
+            return Some(group);
+        }
+        sleep(wait).await;
+        wait = (wait * 2).min(Duration::from_secs(1));
+    }
+}
+
+/// Returns once the replica is removed from its group.
+async fn lead_when_elected(server: &Arc<Server>, hosted: &Arc<Hosted>) {
+    let mut status = hosted.group.watch();
+    loop {
+        let turn = status.wait_for(|now| now.is_leader || now.removed).await;
+        let term = match turn.map(|now| (now.removed, now.term)) {
+            Ok((false, term)) => term,
+            Ok((true, _)) => return,
+            Err(_stopped) => break,
+        };
+        let deposed = status.wait_for(|now| !now.is_leader || now.term != term || now.removed);
+        let deposed = async { deposed.await.is_ok() };
+        let running = tokio::select! {
+            running = deposed => running,
+            never = leader::lead(server, hosted) => match never {},
+        };
+        if !running {
+            break;
+        }
+    }
+    std::future::pending().await
+}
+
+async fn until_left_behind(server: &Server, hosted: &Hosted) {
+    let mut wait = FIRST_MEMBERSHIP_CHECK;
+    loop {
+        let before = hosted.replica.applied();
+        sleep(jittered(wait)).await;
+        let quiet = !hosted.group.is_leader() && hosted.replica.applied() == before;
+        let member = if quiet { is_member(server, hosted).await } else { Some(true) };
+        wait = match member {
+            Some(false) => return,
+            Some(true) => LATER_MEMBERSHIP_CHECKS,
+            None => (wait * 2).min(LATER_MEMBERSHIP_CHECKS),
+        };
+    }
+}
+
+/// What the range's leader says, if it can be found.
+async fn is_member(server: &Server, hosted: &Hosted) -> Option<bool> {
+    let question = AskMembership { range: hosted.replica.id(), replica: hosted.group.id() };
+    let ask = |node| server.net.call(node, question.clone(), ASK_TIMEOUT);
+    if let Some(leader) = hosted.group.status().leader
+        && let Ok(Some(answer)) = ask(leader.node).await
+    {
+        return Some(answer);
+    }
+    let from = hosted.descriptor()?.span.start;
+    let found = server.member.call_control(FindRanges { from, limit: 1 }).await.ok()?;
+    for node in found.into_iter().next()?.voters {
+        if let Ok(Some(answer)) = ask(node).await {
+            return Some(answer);
+        }
+    }
+    None
+}
