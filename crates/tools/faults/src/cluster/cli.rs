@@ -1,0 +1,92 @@
+//! Running `keyfall` and other programs.
+
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use tokio::process::Command;
+
+/// A command that takes longer is ended. Those that wait for a job are safe to repeat.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(150);
+pub const EXIT_NOT_SAFE_YET: i32 = 3;
+
+/// The `keyfall` binary, aimed at one dev cluster.
+#[derive(Clone)]
+pub struct Cli {
+    pub binary: PathBuf,
+    pub dir: PathBuf,
+}
+
+pub struct Outcome {
+    pub code: Option<i32>,
+    pub stdout: Vec<u8>,
+    description: String,
+}
+
+impl Cli {
+    /// `line` is split at spaces, so paths go in through `Command::arg`.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(line.split_whitespace()).env("KEYFALL_CONFIG", self.dir.join("admin.toml"));
+        if line.starts_with("dev ") {
+            command.arg("--dir").arg(&self.dir);
+        }
+        command
+    }
+
+    pub async fn run(&self, line: &str) -> Result<Vec<u8>> {
+        execute(&mut self.command(line)).await?.success()
+    }
+
+    pub async fn json<T: DeserializeOwned>(&self, line: &str) -> Result<T> {
+        execute(self.command(line).arg("--json")).await?.json()
+    }
+
+    pub async fn inspect(&self, data_dir: &Path) -> Result<Vec<Holding>> {
+        execute(self.command("inspect --json").arg(data_dir)).await?.json()
+    }
+}
+
+#[derive(Debug, serde::Deserialize)]
+pub struct Holding {
+    pub tenant: String,
+    pub key_version: u32,
+    pub copies: u64,
+}
+
+impl Outcome {
+    pub fn success(self) -> Result<Vec<u8>> {
+        ensure!(self.code == Some(0), self.description);
+        Ok(self.stdout)
+    }
+
+    fn json<T: DeserializeOwned>(self) -> Result<T> {
+        let description = self.description.clone();
+        serde_json::from_slice(&self.success()?).context(description)
+    }
+}
+
+pub async fn execute(command: &mut Command) -> Result<Outcome> {
+    let words: Vec<_> = command.as_std().get_args().map(OsStr::to_string_lossy).collect();
+    let line = format!(
+        "`{} {}`",
+        Path::new(command.as_std().get_program()).file_name().unwrap_or_default().display(),
+        words.join(" ")
+    );
+    let output = tokio::time::timeout(
+        COMMAND_TIMEOUT,
+        command.stdin(Stdio::null()).kill_on_drop(true).output(),
+    )
+    .await;
+    let output = output
+        .with_context(|| format!("{line} hangs"))?
+        .with_context(|| format!("cannot run {line}"))?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    let last_lines: Vec<&str> = stderr.lines().rev().take(4).collect();
+    let said = last_lines.into_iter().rev().collect::<Vec<_>>().join(" | ");
+    let description = format!("{line} ended with {}: {said}", output.status);
+    Ok(Outcome { code: output.status.code(), stdout: output.stdout, description })
+}

@@ -1,0 +1,174 @@
+//! One dev cluster's nodes: starting, finding and signalling them.
+
+mod cli;
+pub mod disk;
+pub mod network;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use tokio::process::Command;
+
+pub use cli::{Cli, EXIT_NOT_SAFE_YET, Holding, execute};
+
+/// Every node runs in a group of its own, by which the packet filter knows its sockets.
+const FIRST_GROUP_ID: u32 = 41_000;
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub pid: Option<i32>,
+    pub data_dir: PathBuf,
+    pub s3_url: Option<String>,
+    pub log: PathBuf,
+    /// From 1, in order of joining.
+    #[serde(skip)]
+    pub number: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Storage,
+    Key,
+}
+
+/// A line of `keyfall node list`.
+#[derive(Debug, Deserialize)]
+pub struct Membership {
+    pub name: String,
+    pub state: String,
+    pub up: bool,
+    /// Whether the node holds all that it should, so that another may lose its disk.
+    pub settled: bool,
+}
+
+pub struct Cluster {
+    pub cli: Cli,
+    /// Whether this process has namespaces of its own, and so may mount and filter.
+    isolated: bool,
+    nodes: Mutex<Vec<Node>>,
+}
+
+impl Cluster {
+    pub fn new(cli: Cli, isolated: bool) -> Self {
+        Self { cli, isolated, nodes: Mutex::default() }
+    }
+
+    pub async fn up(&self, options: &str) -> Result<()> {
+        if self.isolated {
+            network::set_up().await?;
+        }
+        self.cli.run(&format!("dev up {options}")).await?;
+        self.adopt_new_nodes().await.map(drop)
+    }
+
+    /// Takes over the nodes that `dev` has made. When isolated, each starts again on its own disk and group.
+    pub async fn adopt_new_nodes(&self) -> Result<Vec<Node>> {
+        let (known, mut new) = (self.nodes(), self.processes().await?);
+        new.retain(|node| known.iter().all(|known| known.name != node.name));
+        new.iter_mut()
+            .zip(known.len() as u32 + 1..)
+            .for_each(|(node, number)| node.number = number);
+        if self.isolated {
+            for role in [Role::Storage, Role::Key] {
+                try_join_all(
+                    new.iter().filter(|node| node.role == role).map(|node| self.stop(node)),
+                )
+                .await?;
+            }
+            for node in &new {
+                disk::move_to_memory(&node.data_dir).await?;
+                network::watch_group(FIRST_GROUP_ID + node.number, node.number).await?;
+            }
+            try_join_all(new.iter().map(|node| self.start(node))).await?;
+        }
+        self.nodes.lock().extend(new.clone());
+        Ok(new)
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        self.nodes.lock().clone()
+    }
+
+    pub fn nodes_of(&self, role: Role) -> Vec<Node> {
+        self.nodes.lock().iter().filter(|node| node.role == role).cloned().collect()
+    }
+
+    /// The nodes with their present pids.
+    pub async fn processes(&self) -> Result<Vec<Node>> {
+        self.cli.json("dev nodes").await
+    }
+
+    pub async fn pid(&self, node: &Node) -> Result<Option<Pid>> {
+        let process = self.processes().await?.into_iter().find(|process| process.name == node.name);
+        Ok(process.and_then(|process| process.pid).and_then(Pid::from_raw))
+    }
+
+    pub async fn membership(&self, node: &Node) -> Result<Membership> {
+        let members: Vec<Membership> = self.cli.json("node list").await?;
+        members.into_iter().find(|member| member.name == node.name).context("`node list` lacks it")
+    }
+
+    /// Does nothing if the node is running.
+    pub async fn start(&self, node: &Node) -> Result<()> {
+        execute(&mut self.start_command(node)).await?.success().map(drop)
+    }
+
+    /// Starts a node whose wall clock is off by what the file says. Its steady clock is left alone.
+    pub async fn start_with_false_clock(
+        &self,
+        node: &Node,
+        library: &Path,
+        offset_file: &Path,
+    ) -> Result<()> {
+        let mut command = self.start_command(node);
+        command.env("LD_PRELOAD", library).env("FAKETIME_TIMESTAMP_FILE", offset_file);
+        command.envs(
+            ["FAKETIME_CACHE_DURATION", "FAKETIME_DONT_FAKE_MONOTONIC", "FAKETIME_DISABLE_SHM"]
+                .map(|name| (name, "1")),
+        );
+        execute(&mut command).await?.success().map(drop)
+    }
+
+    fn start_command(&self, node: &Node) -> Command {
+        let mut command = self.cli.command(&format!("dev start {} --no-wait", node.name));
+        if self.isolated {
+            command.gid(FIRST_GROUP_ID + node.number);
+        }
+        command
+    }
+
+    /// Returns whether the node was running.
+    pub async fn signal(&self, node: &Node, signal: Signal) -> Result<bool> {
+        Ok(self.pid(node).await?.is_some_and(|pid| kill_process(pid, signal).is_ok()))
+    }
+
+    /// Returns once the process is gone.
+    pub async fn kill(&self, node: &Node) -> Result<()> {
+        while self.signal(node, Signal::KILL).await? {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Ok(())
+    }
+
+    pub async fn stop(&self, node: &Node) -> Result<()> {
+        self.cli.run(&format!("dev stop {}", node.name)).await.map(drop)
+    }
+
+    /// Kills every node at nearly the same moment.
+    pub async fn kill_all(&self) -> Result<()> {
+        let processes = self.processes().await?;
+        for pid in processes.iter().filter_map(|process| Pid::from_raw(process.pid?)) {
+            // It may have just ended by itself.
+            let _ = kill_process(pid, Signal::KILL);
+        }
+        try_join_all(processes.iter().map(|node| self.kill(node))).await.map(drop)
+    }
+}

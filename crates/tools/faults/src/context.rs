@@ -1,0 +1,79 @@
+//! What the tasks of one round share.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::cluster::{Cluster, Node};
+use crate::fault_log::{Fault, time_of_day};
+use crate::history::now_us;
+use crate::nemesis::Kind;
+use crate::record::Recorder;
+use crate::report::{Finding, Problem, Report};
+use crate::round::Round;
+
+pub const TENANTS: [&str; 2] = ["alpha", "beta"];
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub struct Context<'a> {
+    pub round: &'a Round,
+    pub cluster: &'a Cluster,
+    pub recorder: Arc<Recorder>,
+    /// Once cancelled, no further fault or job begins.
+    pub winding_down: CancellationToken,
+    pub report: Mutex<Report>,
+    pub faults: Mutex<Vec<(Kind, Fault)>>,
+    /// Each (tenant, key version) whose revocation has been ordered.
+    pub revoked: Mutex<BTreeSet<(String, u32)>>,
+    pub timeline: File,
+}
+
+impl Context<'_> {
+    /// Adds a line to the round's timeline.
+    pub fn note(&self, line: impl AsRef<str>) {
+        // The timeline only helps to explain a finding, so a failure to write it changes no verdict.
+        let _ = (&self.timeline)
+            .write_all(format!("{} {}\n", time_of_day(now_us()), line.as_ref()).as_bytes());
+    }
+
+    pub fn find(&self, problem: Problem, detail: impl AsRef<str>) {
+        self.note(format!("FINDING {problem:?}: {}", detail.as_ref()));
+        self.report.lock().add(Finding {
+            problem,
+            detail: format!("at {}, {}", time_of_day(now_us()), detail.as_ref()),
+        });
+    }
+
+    /// Whether a fault of a kind that `matters` has been in force on the node at any time since.
+    pub fn was_hit(&self, node: &Node, since_us: u64, matters: impl Fn(Kind) -> bool) -> bool {
+        let faults = self.faults.lock();
+        faults.iter().any(|(kind, fault)| {
+            fault.until_us >= since_us && fault.nodes.contains(&node.name) && matters(*kind)
+        })
+    }
+
+    /// Repeats an attempt until it succeeds, or the round's patience ends.
+    pub async fn eventually<T>(
+        &self,
+        goal: &str,
+        attempt: impl AsyncFn() -> Result<T>,
+    ) -> Result<T> {
+        let patience = self.round.options.patience;
+        let deadline = Instant::now() + patience;
+        loop {
+            match attempt().await {
+                Err(_) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
+                outcome => {
+                    return outcome.with_context(|| format!("waited {patience:?} for {goal}"));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! One job, by the main command or step by step.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+
+use super::evidence::{self, Destroyed};
+use super::search;
+use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, Node, Role, execute};
+use crate::context::Context;
+use crate::history::now_us;
+use crate::report::Problem;
+
+/// The default lease, and a second.
+const MAX_REVOKE_TIME: Duration = Duration::from_secs(6);
+
+#[derive(Debug, Deserialize)]
+struct KeyVersion {
+    version: u32,
+    state: String,
+}
+
+pub struct Job<'a> {
+    context: &'a Context<'a>,
+    tenant: &'a str,
+    versions: Vec<u32>,
+}
+
+impl<'a> Job<'a> {
+    pub async fn run(
+        context: &'a Context<'a>,
+        tenant: &'a str,
+        rng: &mut SmallRng,
+    ) -> Result<Destroyed> {
+        let mut job = Self { context, tenant, versions: Vec::new() };
+        if rng.random_bool(0.2) {
+            job.order(&format!("key rotate {tenant}")).await?;
+            sleep(Duration::from_millis(500)).await;
+        }
+        job.cover_every_version().await?;
+        let mut samples = Vec::new();
+        for node in context.cluster.nodes_of(Role::Storage) {
+            let (cli, scratch) = (&context.cluster.cli, context.round.scratch_dir());
+            samples.extend(
+                search::take_samples(cli, &node.data_dir, &scratch, |holding| job.covers(holding))
+                    .await?,
+            );
+        }
+
+        let (started, in_steps) = (Instant::now(), rng.random_bool(0.6));
+        context.note(format!(
+            "begin job for {tenant} {:?}{}",
+            job.versions,
+            if in_steps { ", in steps" } else { "" }
+        ));
+        if in_steps { job.in_steps(rng).await } else { job.reprotect().await }?;
+        let elapsed_ms = started.elapsed().as_millis() as u64;
+        context.note(format!("destroyed {tenant} {:?}", job.versions));
+
+        let destroyed = Destroyed::new(tenant, &job.versions, samples);
+        destroyed.check_disks(context).await?;
+        evidence::check_certificate(context, tenant, &job.versions).await;
+        let mut report = context.report.lock();
+        report.jobs += 1;
+        report.ciphertext_samples += destroyed.samples() as u64;
+        report.longest_job_ms = report.longest_job_ms.max(elapsed_ms);
+        Ok(destroyed)
+    }
+
+    async fn reprotect(&self) -> Result<()> {
+        let attempt = async || {
+            let again =
+                if self.any_version_is(&["active", "retired"]).await? { "--again" } else { "" };
+            self.context.cluster.cli.run(&format!("reprotect {} --yes {again}", self.tenant)).await
+        };
+        self.context.eventually("`reprotect`", attempt).await?;
+        self.confirm_destroyed().await
+    }
+
+    async fn in_steps(&mut self, rng: &mut SmallRng) -> Result<()> {
+        let tenant = self.tenant;
+        self.order(&format!("sweep pause {tenant}")).await?;
+        self.revoke().await?;
+        let since_us = now_us();
+        let before = self.copies_by_node().await;
+        self.check_refusal(&before).await?;
+        sleep(Duration::from_millis(rng.random_range(300..2000))).await;
+        for ((node, before), (_, after)) in before.iter().zip(self.copies_by_node().await) {
+            // A frozen node may still finish a write that it began earlier, and other faults change its files.
+            if after.zip(*before).is_some_and(|(after, before)| after > before)
+                && !self.context.was_hit(node, since_us, |kind| !kind.is_network())
+            {
+                let detail = format!(
+                    "{} went from {before:?} to {after:?} copies under {tenant} {:?}",
+                    node.name, self.versions
+                );
+                self.context.find(Problem::WrittenAfterRevoke, detail);
+            }
+        }
+        self.order(&format!("sweep resume {tenant}")).await?;
+        if rng.random_bool(0.3) {
+            // A second leak, while the first is being swept.
+            self.cover_every_version().await?;
+            self.revoke().await?;
+        }
+        self.order(&format!("key destroy {tenant} {} --wait --yes", self.version_options()))
+            .await?;
+        self.confirm_destroyed().await
+    }
+
+    async fn revoke(&self) -> Result<()> {
+        let started = Instant::now();
+        self.order(&format!("key revoke {} {} --yes", self.tenant, self.version_options())).await?;
+        let (elapsed, context) = (started.elapsed(), self.context);
+        context.note(format!("revoked {} {:?} in {elapsed:.2?}", self.tenant, self.versions));
+        if context.round.options.single && elapsed > MAX_REVOKE_TIME {
+            context
+                .find(Problem::Disruption, format!("revoking {} took {elapsed:.2?}", self.tenant));
+        }
+        let mut report = context.report.lock();
+        report.longest_revoke_ms = report.longest_revoke_ms.max(elapsed.as_millis() as u64);
+        Ok(())
+    }
+
+    /// With the sweep paused and copies left, `destroy` must refuse.
+    async fn check_refusal(&self, copies: &[(Node, Option<u64>)]) -> Result<()> {
+        if copies.iter().filter(|(_, copies)| *copies > Some(0)).count() < 3 {
+            return Ok(());
+        }
+        let line = format!("key destroy {} {} --yes", self.tenant, self.version_options());
+        let code = execute(&mut self.context.cluster.cli.command(&line)).await?.code;
+        // It may also just fail, while control has no leader.
+        if !matches!(code, Some(EXIT_NOT_SAFE_YET | 1)) {
+            self.context.find(
+                Problem::DestroyedTooEarly,
+                format!("`{line}` exited with {code:?} while the sweep was paused"),
+            );
+        }
+        Ok(())
+    }
+
+    async fn copies_by_node(&self) -> Vec<(Node, Option<u64>)> {
+        let count = async |node: Node| {
+            let holdings = self.context.cluster.cli.inspect(&node.data_dir).await.ok();
+            (
+                node,
+                holdings.map(|holdings| {
+                    holdings
+                        .iter()
+                        .filter(|holding| self.covers(holding))
+                        .map(|holding| holding.copies)
+                        .sum()
+                }),
+            )
+        };
+        futures::future::join_all(
+            self.context.cluster.nodes_of(Role::Storage).into_iter().map(count),
+        )
+        .await
+    }
+
+    async fn cover_every_version(&mut self) -> Result<()> {
+        let keys = self.keys().await?;
+        self.versions =
+            keys.iter().filter(|key| key.state != "destroyed").map(|key| key.version).collect();
+        self.context
+            .revoked
+            .lock()
+            .extend(self.versions.iter().map(|version| (self.tenant.to_owned(), *version)));
+        Ok(())
+    }
+
+    async fn confirm_destroyed(&self) -> Result<()> {
+        let is_left = self.any_version_is(&["active", "retired", "revoked"]).await?;
+        ensure!(!is_left, "the command succeeded, but the keys are {:?}", self.keys().await?);
+        Ok(())
+    }
+
+    async fn any_version_is(&self, states: &[&str]) -> Result<bool> {
+        Ok(self.keys().await?.iter().any(|key| {
+            self.versions.contains(&key.version) && states.contains(&key.state.as_str())
+        }))
+    }
+
+    async fn keys(&self) -> Result<Vec<KeyVersion>> {
+        self.context
+            .eventually("`key list`", async || {
+                self.context.cluster.cli.json(&format!("key list {}", self.tenant)).await
+            })
+            .await
+    }
+
+    /// Runs a command that is safe to repeat, until it succeeds.
+    async fn order(&self, line: &str) -> Result<()> {
+        self.context
+            .eventually("a command", async || self.context.cluster.cli.run(line).await)
+            .await
+            .map(drop)
+    }
+
+    fn covers(&self, holding: &Holding) -> bool {
+        holding.tenant == self.tenant && self.versions.contains(&holding.key_version)
+    }
+
+    fn version_options(&self) -> String {
+        self.versions.iter().map(|version| format!("--version {version} ")).collect()
+    }
+}

@@ -1,0 +1,54 @@
+//! Jobs for each tenant in turn, and the checks of the disks and the evidence after each.
+
+mod evidence;
+mod job;
+mod search;
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+use crate::context::{Context, TENANTS};
+use crate::report::Problem;
+pub use evidence::Destroyed;
+use job::Job;
+
+/// Runs jobs until the round winds down. Returns what they destroyed.
+pub async fn run(context: &Context<'_>) -> Destroyed {
+    let mut rng = SmallRng::seed_from_u64(!context.round.seed);
+    let mut destroyed = Destroyed::default();
+    for tenant in TENANTS.iter().cycle() {
+        let pause = sleep(Duration::from_millis(rng.random_range(500..4000)));
+        if context.winding_down.run_until_cancelled(pause).await.is_none() {
+            break;
+        }
+        match Job::run(context, tenant, &mut rng).await {
+            Ok(more) => destroyed.extend(more),
+            Err(error) => {
+                let status = context
+                    .cluster
+                    .cli
+                    .json::<serde_json::Value>(&format!("status {tenant}"))
+                    .await;
+                let status =
+                    status.map(|status| format!("{} {}", status["phase"], status["blockers"]));
+                context.find(
+                    Problem::Stuck,
+                    format!("the job for {tenant}: {error:#}; status {status:?}"),
+                );
+                context.winding_down.cancel();
+            }
+        }
+    }
+    destroyed
+}
+
+/// Returns once every tenant has had a whole job since the call, or the round winds down.
+pub async fn await_sweep_of_every_tenant(context: &Context<'_>) {
+    let goal = context.report.lock().jobs + 1 + TENANTS.len() as u64;
+    while context.report.lock().jobs < goal && !context.winding_down.is_cancelled() {
+        sleep(Duration::from_millis(100)).await;
+    }
+}

@@ -1,0 +1,184 @@
+//! Each fault, from its start until its cause is gone.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use super::Kind;
+use crate::cluster::network::{self, Cut};
+use crate::cluster::{Node, disk};
+use crate::context::Context;
+
+const CLOCK_OFFSETS: [&str; 8] = ["+90", "-90", "+14m", "-14m", "+3h", "-3h", "+400d", "-400d"];
+
+/// Returns the nodes that it added. A node that it leaves stopped is started by the wait for recovery.
+pub async fn inject(
+    context: &Context<'_>,
+    kind: Kind,
+    node: &Node,
+    rng: &mut SmallRng,
+) -> Result<Vec<Node>> {
+    let (cluster, outage) = (context.cluster, draw_outage(rng));
+    match kind {
+        Kind::Kill => cluster.kill(node).await?,
+        Kind::Stop => cluster.stop(node).await?,
+        Kind::RestartAll => cluster.kill_all().await?,
+        Kind::EmptyDisk => {
+            cluster.kill(node).await?;
+            disk::empty(&node.data_dir)?;
+        }
+        Kind::OldDisk => roll_back(context, node, rng).await?,
+        Kind::FlipBits => flip_bits(context, node, rng).await?,
+        Kind::Freeze => {
+            cluster.signal(node, Signal::STOP).await?;
+            sleep(outage).await;
+            cluster.signal(node, Signal::CONT).await?;
+        }
+        Kind::Partition | Kind::OneWay => {
+            network::partition(&node.number.to_string(), &draw_cuts(context, kind, node, rng))
+                .await?;
+            sleep(outage).await;
+            network::heal(&node.number.to_string()).await?;
+        }
+        Kind::FullDisk => {
+            disk::fill(&node.data_dir, rng.random_range(0..200_000)).await?;
+            sleep(outage + Duration::from_secs(2)).await;
+            disk::make_room(&node.data_dir).await?;
+        }
+        Kind::ClockJump => jump_clock(context, node, rng).await?,
+        Kind::Drain => {
+            change_membership(context, node, "drain", "drained").await?;
+            context
+                .eventually("the node to resume", async || {
+                    cluster.cli.run(&format!("node resume {}", node.name)).await
+                })
+                .await?;
+        }
+        Kind::Evict => {
+            cluster.kill(node).await?;
+            change_membership(context, node, "evict", "evicted").await?;
+        }
+        Kind::Grow => {
+            cluster.cli.run("dev add").await?;
+            return cluster.adopt_new_nodes().await;
+        }
+    }
+    if matches!(kind, Kind::Kill | Kind::Stop | Kind::RestartAll | Kind::EmptyDisk | Kind::Evict) {
+        sleep(outage).await;
+    }
+    Ok(Vec::new())
+}
+
+/// Too short to be noticed, about an election, or longer than a lease.
+fn draw_outage(rng: &mut SmallRng) -> Duration {
+    let range = [0..500, 500..3000, 3000..9000][rng.random_range(0..3)].clone();
+    Duration::from_millis(rng.random_range(range))
+}
+
+fn draw_cuts(context: &Context<'_>, kind: Kind, node: &Node, rng: &mut SmallRng) -> Vec<Cut> {
+    let mut others: Vec<Node> =
+        context.cluster.nodes().into_iter().filter(|other| other.name != node.name).collect();
+    if rng.random_bool(0.4) {
+        let count = rng.random_range(1..others.len());
+        others = others.into_iter().choose_multiple(rng, count);
+    }
+    // Whether these are lost: its calls, the replies to it, the calls to it, its replies.
+    let one_way = [
+        ("what it sends", [true, false, false, true]),
+        ("what it receives", [false, true, true, false]),
+        ("the connections that it opens", [true, true, false, false]),
+        ("the connections to it", [false, false, true, true]),
+    ];
+    let (what, lost) = if kind == Kind::OneWay {
+        one_way[rng.random_range(0..4)]
+    } else {
+        ("everything", [true; 4])
+    };
+    let names: Vec<&str> = others.iter().map(|other| other.name.as_str()).collect();
+    context.note(format!("{} loses {what}, towards {}", node.name, names.join(" ")));
+    let cuts = |other: &Node| {
+        let outgoing =
+            Cut { caller: node.number, callee: other.number, calls: lost[0], replies: lost[1] };
+        [
+            outgoing,
+            Cut { caller: other.number, callee: node.number, calls: lost[2], replies: lost[3] },
+        ]
+    };
+    others.iter().flat_map(cuts).collect()
+}
+
+/// The image is taken now, of a crashed or a cleanly stopped node, or was taken for an earlier rollback.
+async fn roll_back(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
+    let (cluster, image) = (context.cluster, context.round.scratch_dir().join(&node.name));
+    if !image.exists() || rng.random() {
+        let cleanly = rng.random();
+        if cleanly { cluster.stop(node).await } else { cluster.kill(node).await }?;
+        disk::copy(&node.data_dir, &image).await?;
+        context.note(format!(
+            "took an image of {}, which had {}",
+            node.name,
+            if cleanly { "stopped" } else { "crashed" }
+        ));
+        super::recover(context, node, Kind::Kill).await?;
+        sleep(draw_outage(rng)).await;
+    }
+    if rng.random_bool(0.3) { cluster.stop(node).await } else { cluster.kill(node).await }?;
+    disk::copy(&image, &node.data_dir).await
+}
+
+/// The restart makes the node read what it had only in memory, so that the damage does not lie in
+/// wait for another node's.
+async fn flip_bits(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
+    for _ in 0..rng.random_range(1..=6) {
+        if let Some((path, offset)) = disk::flip_bit(&node.data_dir, rng)? {
+            context.note(format!("flipped a bit of {} at {offset}", path.display()));
+        }
+    }
+    sleep(draw_outage(rng)).await;
+    context.cluster.kill(node).await?;
+    super::recover(context, node, Kind::Kill).await?;
+    // Only a sweep is sure to read every copy, and to mend the damaged ones.
+    crate::jobs::await_sweep_of_every_tenant(context).await;
+    Ok(())
+}
+
+async fn jump_clock(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
+    let file = context.round.scratch_dir().join(format!("{}.clock", node.name));
+    let set_offset = |offset: &str| {
+        context.note(format!("the clock of {} is off by {offset}", node.name));
+        fs::write(file.with_extension("next"), offset)
+            .and_then(|()| fs::rename(file.with_extension("next"), &file))
+    };
+    set_offset("+0")?;
+    context.cluster.kill(node).await?;
+    context.cluster.start_with_false_clock(node, &context.round.options.faketime, &file).await?;
+    super::recover(context, node, Kind::Kill).await?;
+    for _ in 0..2 {
+        set_offset(CLOCK_OFFSETS.choose(rng).context("there are offsets")?)?;
+        sleep(Duration::from_millis(rng.random_range(1500..4000))).await;
+    }
+    set_offset("+0")?;
+    sleep(Duration::from_secs(2)).await;
+    Ok(())
+}
+
+async fn change_membership(
+    context: &Context<'_>,
+    node: &Node,
+    command: &str,
+    goal: &str,
+) -> Result<()> {
+    let attempt = async || {
+        context.cluster.cli.run(&format!("node {command} {} --yes", node.name)).await?;
+        let member = context.cluster.membership(node).await?;
+        ensure!(member.state == goal, "it is {member:?}");
+        Ok(())
+    };
+    context.eventually(&format!("the node to be {goal}"), attempt).await
+}

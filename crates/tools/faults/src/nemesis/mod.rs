@@ -1,0 +1,205 @@
+//! Which fault comes when.
+//!
+//! A lane causes one fault at a time, and waits until its node has recovered. The lanes together never
+//! touch more than a minority of the storage nodes or of the key nodes, nor destroy more than one disk
+//! of each kind before the cluster has made up for it.
+
+mod inject;
+mod kind;
+
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use clap::ValueEnum;
+use futures::future::{join_all, try_join_all};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tokio::sync::RwLock;
+use tokio::time::sleep;
+
+pub use kind::Kind;
+
+use crate::cluster::{Node, Role};
+use crate::context::Context;
+use crate::fault_log::Fault;
+use crate::history::now_us;
+use crate::report::Problem;
+
+const MAX_ADDED_NODES: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Overlap {
+    /// One fault at a time
+    None,
+    /// A storage node and a key node at a time
+    Roles,
+    /// Also a second storage node, which keeps its disk
+    Minority,
+}
+
+struct Lane<'a> {
+    context: &'a Context<'a>,
+    roles: &'static [Role],
+    kinds: Vec<Kind>,
+    rng: SmallRng,
+}
+
+/// Causes faults until the round winds down, and returns with all of them healed.
+pub async fn run(context: &Context<'_>, overlap: Overlap, kinds: &[Kind]) {
+    let lane = |number: u64, roles, allows: fn(Kind) -> bool| {
+        let kinds = kinds.iter().copied().filter(|kind| allows(*kind)).collect();
+        Lane {
+            context,
+            roles,
+            kinds,
+            rng: SmallRng::seed_from_u64(context.round.seed.wrapping_mul(8).wrapping_add(number)),
+        }
+    };
+    let mut lanes = match overlap {
+        Overlap::None => vec![lane(0, &[Role::Storage, Role::Key], |_| true)],
+        _ => vec![
+            lane(0, &[Role::Storage], |_| true),
+            lane(1, &[Role::Key], |kind| kind != Kind::RestartAll),
+        ],
+    };
+    lanes.extend(
+        (overlap == Overlap::Minority).then(|| lane(2, &[Role::Storage], Kind::is_passing)),
+    );
+    let whole_cluster = RwLock::new(());
+    join_all(lanes.into_iter().map(|lane| lane.run(&whole_cluster))).await;
+}
+
+impl Lane<'_> {
+    async fn run(mut self, whole_cluster: &RwLock<()>) {
+        let context = self.context;
+        loop {
+            let calm = sleep(Duration::from_millis(self.rng.random_range(200..3000)));
+            if context.winding_down.run_until_cancelled(calm).await.is_none() {
+                return;
+            }
+            let role = *self.roles.choose(&mut self.rng).unwrap_or(&Role::Storage);
+            let Some(kind) = self.draw_kind(role) else { continue };
+            let _turn = match kind {
+                Kind::RestartAll => (Some(whole_cluster.write().await), None),
+                _ => (None, Some(whole_cluster.read().await)),
+            };
+            if context.winding_down.is_cancelled() {
+                return;
+            }
+            if let Err(error) = self.cause(kind, role).await {
+                context.find(Problem::Stuck, format!("{error:#}"));
+                context.winding_down.cancel();
+            }
+        }
+    }
+
+    fn draw_kind(&mut self, role: Role) -> Option<Kind> {
+        let has_room = self.context.cluster.nodes_of(Role::Storage).len()
+            < usize::from(self.context.round.options.nodes) + MAX_ADDED_NODES;
+        let weight = |kind: &Kind| {
+            kind.weight() * u32::from(kind.applies_to(role) && (has_room || *kind != Kind::Grow))
+        };
+        self.kinds.choose_weighted(&mut self.rng, weight).ok().copied()
+    }
+
+    async fn cause(&mut self, kind: Kind, role: Role) -> Result<()> {
+        let (context, from_us) = (self.context, now_us());
+        let mut free = context.cluster.nodes_of(role);
+        free.retain(|node| !context.was_hit(node, from_us, |_| true));
+        let node = free.choose(&mut self.rng).context("every node has a fault")?.clone();
+        let (label, mut nodes) = match kind {
+            Kind::RestartAll => (kind.to_string(), context.cluster.nodes()),
+            Kind::Grow => (kind.to_string(), Vec::new()),
+            _ => (format!("{kind} {role:?}").to_lowercase(), vec![node.clone()]),
+        };
+        let names: Vec<String> = nodes.iter().map(|node| node.name.clone()).collect();
+        // A drained node serves on, so its clients count as those of a healthy node.
+        let endpoints = nodes
+            .iter()
+            .filter(|_| kind != Kind::Drain)
+            .filter_map(|node| node.s3_url.clone())
+            .collect();
+        let title = format!("{kind} of {}", names.join(" "));
+        context.note(format!("begin {title}"));
+        let index = {
+            let mut faults = context.faults.lock();
+            faults.push((
+                kind,
+                Fault { kind: label, nodes: names, endpoints, from_us, until_us: u64::MAX },
+            ));
+            faults.len() - 1
+        };
+
+        let mut rng = SmallRng::from_rng(&mut self.rng);
+        nodes.extend(
+            inject::inject(context, kind, &node, &mut rng).await.with_context(|| title.clone())?,
+        );
+        context.note(format!("healed {title}"));
+        try_join_all(nodes.iter().map(|node| recover(context, node, kind)))
+            .await
+            .with_context(|| format!("after {title}"))?;
+        context.note(format!("recovered from {title}"));
+        context.faults.lock()[index].1.until_us = now_us();
+        *context.report.lock().faults.entry(kind.to_string()).or_default() += 1;
+        Ok(())
+    }
+}
+
+/// Starts the node as a service manager would, and waits until it has caught up.
+async fn recover(context: &Context<'_>, node: &Node, kind: Kind) -> Result<()> {
+    let (cluster, revoked) = (context.cluster, context.revoked.lock().clone());
+    let must_settle = kind.loses_data() || matches!(kind, Kind::Drain | Kind::FullDisk);
+    let attempt = async || {
+        cluster.start(node).await?;
+        if let Some(url) = &node.s3_url {
+            ensure!(context.recorder.is_served_by(url).await, "it does not serve S3");
+        }
+        let member = cluster.membership(node).await?;
+        ensure!(
+            member.up && member.state == "member" && (member.settled || !must_settle),
+            "it is {member:?}"
+        );
+        Ok(())
+    };
+    context.eventually(&format!("{} to recover", node.name), attempt).await?;
+    if kind.brings_back_data() && node.role == Role::Storage {
+        let is_purged = async || {
+            let mut holdings = cluster.cli.inspect(&node.data_dir).await?;
+            holdings
+                .retain(|holding| revoked.contains(&(holding.tenant.clone(), holding.key_version)));
+            ensure!(holdings.is_empty(), "it holds {holdings:?}");
+            Ok(())
+        };
+        context.eventually(&format!("{} to purge its old disk", node.name), is_purged).await?;
+    }
+    Ok(())
+}
+
+/// Starts any node that has ended with no fault in force on it, as a service manager would.
+pub async fn supervise(context: &Context<'_>) {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let since_us = now_us();
+        for process in context
+            .cluster
+            .processes()
+            .await
+            .into_iter()
+            .flatten()
+            .filter(|process| process.pid.is_none())
+        {
+            let node = context.cluster.nodes().into_iter().find(|node| node.name == process.name);
+            if let Some(node) =
+                node.filter(|node| !context.was_hit(node, since_us, |kind| kind != Kind::Drain))
+            {
+                context.report.lock().restarts += 1;
+                context.note(format!(
+                    "{} ended by itself; starting it: {:?}",
+                    node.name,
+                    context.cluster.start(&node).await
+                ));
+            }
+        }
+    }
+}

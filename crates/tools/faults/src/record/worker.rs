@@ -1,0 +1,139 @@
+//! One client's choice of keys and requests.
+//!
+//! Half of the requests race on a few hot keys, a quarter spread over many that are written once or
+//! twice, and a quarter go back to old keys. Every two seconds, all recorders move on to new keys.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::body;
+use super::calls::Session;
+use super::writes::Guard;
+use crate::history::{Answer, Key, now_us};
+
+const SLOT_US: u64 = 2_000_000;
+/// In each bucket. Their names share all but the last digit, which no other key's does.
+const HOT_KEYS: u32 = 3;
+const SPREAD_KEYS: std::ops::Range<u32> = 16..80;
+const FIRST_COPY_SOURCE: u32 = 1 << 16;
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+
+pub struct Worker {
+    session: Session,
+    rng: SmallRng,
+}
+
+impl Worker {
+    pub fn new(session: Session, seed: u64) -> Self {
+        Self { session, rng: SmallRng::seed_from_u64(seed) }
+    }
+
+    pub async fn run(mut self, gap: Duration, stop: CancellationToken) {
+        let mut turns = interval(gap.max(Duration::from_micros(1)));
+        turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while stop.run_until_cancelled(turns.tick()).await.is_some() {
+            if !self.take_turn().await {
+                sleep(PAUSE_AFTER_ERROR).await;
+            }
+        }
+    }
+
+    /// Returns false after an error.
+    async fn take_turn(&mut self) -> bool {
+        let tenant = self.rng.random_range(0..self.session.recorder.tenants.len()) as u16;
+        let fresh = Key {
+            tenant,
+            versioned: self.rng.random(),
+            slot: (now_us() / SLOT_US) as u32,
+            index: 0,
+        };
+        let (key, change_share) = match self.rng.random_range(0..4) {
+            0 | 1 => (Key { index: self.rng.random_range(0..HOT_KEYS), ..fresh }, 0.45),
+            2 => (Key { index: self.rng.random_range(SPREAD_KEYS), ..fresh }, 0.45),
+            _ => (self.session.recorder.memory.lock().any_key(&mut self.rng).unwrap_or(fresh), 0.1),
+        };
+        // The source of a copy whose answer was lost must stay as it is.
+        if key.index < FIRST_COPY_SOURCE && self.rng.random_bool(change_share) {
+            !matches!(self.change(key).await, Some(Answer::Failed { .. }))
+        } else {
+            self.read(key).await
+        }
+    }
+
+    async fn read(&mut self, key: Key) -> bool {
+        let (session, rng) = (&self.session, &mut self.rng);
+        let version = session
+            .recorder
+            .memory
+            .lock()
+            .any_version(key, rng)
+            .filter(|version| !version.is_marker);
+        let versions = key.versioned && rng.random_bool(0.7);
+        match (rng.random_range(0..100), version) {
+            (0..20, Some(version)) => session.get(key, Some(&version.id)).await,
+            (20..30, Some(version)) => session.get_hold(key, &version.id).await,
+            (30..40, _) => session.head(key).await,
+            (40..50, _) => session.list(&[key], &key.name(), versions).await.is_some(),
+            (50, _) => {
+                let hot: Vec<Key> = (0..HOT_KEYS).map(|index| Key { index, ..key }).collect();
+                let name = hot[0].name();
+                session.list(&hot, &name[..name.len() - 1], versions).await.is_some()
+            }
+            _ => session.get(key, None).await,
+        }
+    }
+
+    async fn change(&mut self, key: Key) -> Option<Answer> {
+        let (session, rng) = (&self.session, &mut self.rng);
+        let version = session.recorder.memory.lock().any_version(key, rng);
+        match (rng.random_range(0..100), version) {
+            (0..35, Some(version)) => {
+                let answer = session.delete_version(key, &version.id, rng.random_bool(0.2)).await;
+                // Some deleted versions stay in mind, so that clients also ask for what must be gone.
+                if answer == Some(Answer::Done(None)) && rng.random_bool(0.8) {
+                    session.recorder.memory.lock().forget(key, &version.id);
+                }
+                answer
+            }
+            (35..50, Some(version)) if !version.is_marker => {
+                session.set_hold(key, &version.id, rng.random_bool(0.4)).await
+            }
+            (50..58, _) => session.delete(key).await,
+            _ => self.write(key).await,
+        }
+    }
+
+    async fn write(&mut self, key: Key) -> Option<Answer> {
+        let (session, rng) = (&self.session, &mut self.rng);
+        let (body, held) =
+            (body::fresh(body::draw_size(rng)), key.versioned && rng.random_bool(0.2));
+        let etag = session.recorder.memory.lock().etag(key);
+        match (rng.random_range(0..100), etag) {
+            (0..10, _) => session.put(key, body, held, Guard::IfAbsent).await,
+            (10..25, Some(etag)) => session.put(key, body, held, Guard::IfMatch(etag)).await,
+            (25..28, _) => {
+                let source = Key {
+                    versioned: false,
+                    index: rand::random_range(FIRST_COPY_SOURCE..u32::MAX),
+                    ..key
+                };
+                session.copy(source, key, body).await
+            }
+            (28..31, _) => {
+                let body = if rng.random_ratio(1, 500) {
+                    body::fresh(body::PART_BYTES + body.len())
+                } else {
+                    body
+                };
+                let upload = session.open_upload(key, body).await?;
+                let older = session.recorder.memory.lock().swap_upload(upload, rng)?;
+                session.complete(older).await
+            }
+            _ => session.put(key, body, held, Guard::None).await,
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! What a run did, and what it found.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+
+use serde::{Deserialize, Serialize};
+
+use crate::check::{Quality, Service};
+
+const MAX_FINDINGS_PER_PROBLEM: u64 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Problem {
+    /// P1, P2: wrong bytes, a changed id, ETag or date, or a refusal with no cause.
+    WrongAnswer,
+    /// P1, P2, P5, P6: a lost, stale, reordered or wrongly deleted version.
+    NotLinearizable,
+    /// P1: still an error with every node healthy.
+    Unreadable,
+    /// P3.
+    WrittenAfterRevoke,
+    /// P4.
+    RevokedDataOnDisk,
+    /// P4.
+    DestroyedTooEarly,
+    PlaintextOnDisk,
+    /// A certificate or the audit is missing or does not verify.
+    BadEvidence,
+    /// A job or a node's return did not finish.
+    Stuck,
+    Panic,
+    /// An error or a long wait that a single fault does not excuse.
+    Disruption,
+    /// The run itself could not go on, or could not decide. Not a pass.
+    Undecided,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    pub problem: Problem,
+    pub detail: String,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// Requests that got an answer, each of which was checked.
+    pub operations: u64,
+    pub failed_operations: u64,
+    pub keys: u64,
+    pub faults: BTreeMap<String, u64>,
+    pub jobs: u64,
+    /// Pieces of ciphertext that were taken before a job and searched for after it.
+    pub ciphertext_samples: u64,
+    pub longest_revoke_ms: u64,
+    pub longest_job_ms: u64,
+    /// Processes that ended by themselves, and were started again.
+    pub restarts: u64,
+    pub service: Service,
+    pub problems: BTreeMap<Problem, u64>,
+    /// The first few of each problem.
+    pub findings: Vec<Finding>,
+}
+
+impl Report {
+    pub fn passed(&self) -> bool {
+        self.problems.is_empty()
+    }
+
+    pub fn add(&mut self, finding: Finding) {
+        let count = self.problems.entry(finding.problem).or_default();
+        *count += 1;
+        if *count <= MAX_FINDINGS_PER_PROBLEM {
+            self.findings.push(finding);
+        }
+    }
+
+    /// With one node at a time killed or frozen, clients of the others must get no error and no long wait.
+    pub fn demand_flawless_service(&mut self) {
+        let flawed = self.service.0.iter().filter(|(_, quality)| !quality.is_flawless());
+        let details: Vec<_> = flawed
+            .map(|(faults, quality)| format!("{faults}: {quality}; first {}", quality.examples[0]))
+            .collect();
+        details
+            .into_iter()
+            .for_each(|detail| self.add(Finding { problem: Problem::Disruption, detail }));
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.operations += other.operations;
+        self.failed_operations += other.failed_operations;
+        self.keys += other.keys;
+        self.jobs += other.jobs;
+        self.ciphertext_samples += other.ciphertext_samples;
+        self.restarts += other.restarts;
+        self.longest_revoke_ms = self.longest_revoke_ms.max(other.longest_revoke_ms);
+        self.longest_job_ms = self.longest_job_ms.max(other.longest_job_ms);
+        self.service.merge(other.service);
+        other
+            .faults
+            .into_iter()
+            .for_each(|(kind, count)| *self.faults.entry(kind).or_default() += count);
+        other
+            .problems
+            .into_iter()
+            .for_each(|(problem, count)| *self.problems.entry(problem).or_default() += count);
+        self.findings.extend(other.findings);
+    }
+
+    pub fn headline(&self) -> String {
+        let verdict =
+            if self.passed() { "passed".into() } else { format!("FAILED {:?}", self.problems) };
+        let faults: u64 = self.faults.values().sum();
+        format!(
+            "{faults} faults, {} jobs, {} checked operations: {verdict}",
+            self.jobs, self.operations
+        )
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let faults: Vec<_> =
+            self.faults.iter().map(|(kind, count)| format!("{kind} {count}")).collect();
+        writeln!(out, "faults: {}", faults.join(", "))?;
+        writeln!(
+            out,
+            "{} keys; {} requests failed; {} nodes ended by themselves",
+            self.keys, self.failed_operations, self.restarts
+        )?;
+        if self.jobs > 0 {
+            write!(
+                out,
+                "longest revoke {} ms, longest job {} ms; ",
+                self.longest_revoke_ms, self.longest_job_ms
+            )?;
+            writeln!(out, "{} ciphertext samples searched for", self.ciphertext_samples)?;
+        }
+        writeln!(out, "clients of healthy nodes:")?;
+        let mut overlapping = Quality::default();
+        for (faults, quality) in &self.service.0 {
+            if faults.contains(" + ") {
+                overlapping.merge(quality.clone());
+            } else {
+                writeln!(out, "  {faults:24}{quality}")?;
+            }
+        }
+        if overlapping.requests > 0 {
+            writeln!(out, "  {:24}{overlapping}", "several at once")?;
+        }
+        for Finding { problem, detail } in &self.findings {
+            writeln!(out, "{problem:?}: {detail}")?;
+        }
+        writeln!(out, "{}", self.headline())
+    }
+}
+
+impl Display for Quality {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { requests, errors, waits_over_2_s, longest_wait_ms, .. } = self;
+        write!(
+            out,
+            "{requests} requests, longest wait {longest_wait_ms} ms, {waits_over_2_s} over 2 s, errors {errors:?}"
+        )
+    }
+}

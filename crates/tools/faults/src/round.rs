@@ -1,0 +1,230 @@
+//! One cluster's life: load, jobs and faults; then healing, read-back and the verdict.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use clap::{ValueEnum, value_parser};
+use humantime::parse_duration;
+use keyfall_bench::Tenant;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+pub use crate::nemesis::{Kind, Overlap};
+
+use crate::check::Check;
+use crate::cluster::{Cli, Cluster, disk};
+use crate::context::{Context, TENANTS};
+use crate::fault_log::Fault;
+use crate::record::{Load, Recorder};
+use crate::report::{Finding, Problem, Report};
+use crate::{jobs, nemesis};
+
+/// So that splits, scrubs and the collection of garbage all happen within a round.
+const QUICK_SETTINGS: &str = "--set delete_grace=30s --set compare_every=5s --set scrub_every=40s --set range_split_bytes=1000000";
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// How long each round starts new faults and jobs
+    #[arg(long, default_value = "3m", value_parser = parse_duration)]
+    pub duration: Duration,
+    /// The faults to draw from, separated by commas [default: all]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub faults: Vec<Kind>,
+    /// How many faults may be in force at once
+    #[arg(long, value_enum, default_value_t = Overlap::Roles)]
+    pub overlap: Overlap,
+    /// One fault at a time (by default kill and freeze), and clients of other nodes must not suffer
+    #[arg(long, conflicts_with = "overlap")]
+    pub single: bool,
+    /// Storage nodes at the start
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u16).range(5..=100))]
+    pub nodes: u16,
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(3..=5))]
+    pub key_nodes: u16,
+    /// A job's step or a node's recovery that takes longer counts as stuck
+    #[arg(long, default_value = "2m", value_parser = parse_duration)]
+    pub patience: Duration,
+    /// Keep the data directories of a round that fails
+    #[arg(long)]
+    pub keep_disks: bool,
+    /// The library that falsifies a node's clock
+    #[arg(
+        long,
+        value_name = "FILE",
+        default_value = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1"
+    )]
+    pub faketime: PathBuf,
+    #[command(flatten)]
+    pub load: Load,
+}
+
+impl Options {
+    pub fn kinds(&self) -> &[Kind] {
+        match self.faults.as_slice() {
+            [] if self.single => &[Kind::Kill, Kind::Freeze],
+            [] => Kind::value_variants(),
+            kinds => kinds,
+        }
+    }
+
+    pub fn needs_root(&self) -> bool {
+        self.kinds().iter().any(|kind| kind.needs_root())
+    }
+}
+
+pub struct Round {
+    pub options: Options,
+    /// The binary under test.
+    pub keyfall: PathBuf,
+    /// Must not exist yet. Gets the cluster, the timeline, the history and any evidence.
+    pub dir: PathBuf,
+    /// Decides the faults and the kinds of request. Their timing is the machine's.
+    pub seed: u64,
+    pub port: u16,
+    /// Whether this process has its own network and mount namespaces.
+    pub isolated: bool,
+}
+
+impl Round {
+    /// Leaves no process running. Cancelling `interrupt` ends the round early, but still checks it.
+    pub async fn run(&self, interrupt: &CancellationToken) -> Result<Report> {
+        ensure!(
+            self.isolated || !self.options.needs_root(),
+            "these faults need namespaces; use `keyfall-faults run`"
+        );
+        fs::create_dir(&self.dir).with_context(|| {
+            format!("cannot create {}; choose another --dir", self.dir.display())
+        })?;
+        fs::create_dir(self.scratch_dir())?;
+        let cluster = Cluster::new(
+            Cli { binary: self.keyfall.clone(), dir: self.dir.join("cluster") },
+            self.isolated,
+        );
+        let outcome = self.exercise(&cluster, interrupt).await;
+        let stopped = cluster.kill_all().await;
+        let (mut report, faults) = outcome?;
+        stopped?;
+
+        find_panics(&cluster, &mut report)?;
+        Fault::save_all(&faults, &self.dir.join("faults.jsonl"))?;
+        let (histories, evidence_dir) = (&[self.history_path()], &self.dir.join("evidence"));
+        Check { histories, faults: &faults, clock_error: Duration::ZERO, evidence_dir }
+            .run(&mut report)?;
+        if self.options.single {
+            report.demand_flawless_service();
+        }
+        self.tidy(&cluster, &report).await?;
+        Ok(report)
+    }
+
+    pub(crate) fn scratch_dir(&self) -> PathBuf {
+        self.dir.join("scratch")
+    }
+
+    fn history_path(&self) -> PathBuf {
+        self.dir.join("history.bin")
+    }
+
+    async fn exercise(
+        &self,
+        cluster: &Cluster,
+        interrupt: &CancellationToken,
+    ) -> Result<(Report, Vec<Fault>)> {
+        let Options { nodes, key_nodes, .. } = self.options;
+        cluster
+            .up(&format!(
+                "--nodes {nodes} --key-nodes {key_nodes} --port {} {QUICK_SETTINGS}",
+                self.port
+            ))
+            .await?;
+        cluster.cli.run("dev up").await?;
+        let mut tenants: Vec<Tenant> = Vec::new();
+        for name in TENANTS {
+            tenants.push(cluster.cli.json(&format!("tenant create {name}")).await?);
+        }
+        let urls: Vec<String> =
+            cluster.nodes().into_iter().filter_map(|node| node.s3_url).collect();
+        let context = Context {
+            round: self,
+            cluster,
+            recorder: Recorder::new(&urls, None, &tenants, "faults", &self.history_path()).await?,
+            winding_down: interrupt.child_token(),
+            report: Mutex::default(),
+            faults: Mutex::default(),
+            revoked: Mutex::default(),
+            timeline: File::create(self.dir.join("timeline.txt"))?,
+        };
+        tokio::select! {
+            outcome = self.torment_and_verify(&context) => outcome?,
+            () = nemesis::supervise(&context) => {}
+        }
+        context.recorder.finish()?;
+        Ok((
+            context.report.into_inner(),
+            context.faults.into_inner().into_iter().map(|(_, fault)| fault).collect(),
+        ))
+    }
+
+    async fn torment_and_verify(&self, context: &Context<'_>) -> Result<()> {
+        let (options, stop_load) = (&self.options, CancellationToken::new());
+        let overlap = if options.single { Overlap::None } else { options.overlap };
+        let wind_down = async {
+            let _ = timeout(options.duration, context.winding_down.cancelled()).await;
+            context.winding_down.cancel();
+        };
+        let torment = async {
+            let (destroyed, (), ()) = tokio::join!(
+                jobs::run(context),
+                nemesis::run(context, overlap, options.kinds()),
+                wind_down
+            );
+            stop_load.cancel();
+            destroyed
+        };
+        let (destroyed, ()) =
+            tokio::join!(torment, context.recorder.send_load(&options.load, self.seed, &stop_load));
+
+        context.note("reading everything back");
+        for key in context.recorder.read_back().await {
+            context.find(Problem::Unreadable, format!("{key} gives only errors"));
+        }
+        if !context.report.lock().problems.contains_key(&Problem::Stuck) {
+            destroyed.check_disks(context).await?;
+            destroyed.check_audit(context).await;
+        }
+        context.note("done");
+        Ok(())
+    }
+
+    /// A round that passed keeps only its timeline and logs.
+    async fn tidy(&self, cluster: &Cluster, report: &Report) -> Result<()> {
+        fs::remove_dir_all(self.scratch_dir())?;
+        for node in cluster.nodes() {
+            if self.options.keep_disks && !report.passed() {
+                disk::copy(&node.data_dir, &self.dir.join("disks").join(&node.name)).await?;
+            }
+            disk::empty(&node.data_dir)?;
+        }
+        if report.passed() {
+            fs::remove_file(self.history_path())?;
+        }
+        Ok(())
+    }
+}
+
+fn find_panics(cluster: &Cluster, report: &mut Report) -> Result<()> {
+    for node in cluster.nodes() {
+        let log = String::from_utf8_lossy(&fs::read(&node.log)?).into_owned();
+        if let Some(start) = log.find("panicked at") {
+            let message: Vec<&str> = log[start..].lines().take(2).collect();
+            report.add(Finding {
+                problem: Problem::Panic,
+                detail: format!("{} {}", node.name, message.join(" ")),
+            });
+        }
+    }
+    Ok(())
+}
