@@ -30,6 +30,8 @@ pub enum StoreError {
     Key(String),
     #[error("disk error: {0}")]
     Io(String),
+    #[error("the record was refused: {0}")]
+    Invalid(String),
 }
 
 /// A client's write. Answered once the record is synced.

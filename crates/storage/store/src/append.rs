@@ -1,0 +1,282 @@
+//! Appends admitted records to their key's open segment, with one sync for all that have queued up.
+//!
+//! Each key has a queue, and at most one disk job that works it. Keys sync in parallel.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keyfall_disk::{Access, File, Queue};
+use keyfall_proto::store::StoreError;
+use tokio::sync::oneshot;
+
+use crate::door::Pass;
+use crate::format::footer::{self, Listed};
+use crate::format::record::{Head, head_len};
+use crate::format::{Place, SegmentKey, SegmentName, frame};
+use crate::ledger::Phase;
+use crate::space::MAX_SEGMENT_COPIES;
+use crate::store::{Shared, store_error};
+
+const MAX_BATCH_BYTES: usize = 4 << 20;
+/// A start after a crash scans every open segment, so their total is bounded.
+const MAX_UNSEALED_BYTES: usize = 1 << 30;
+/// What a record counts for at least in that total, which then bounds the footers in memory too.
+const MIN_RECORD_WEIGHT: usize = 4096;
+/// A sync is cheaper if the file need not grow, so a busy segment of small records is zeroed ahead.
+static ZEROES: [u8; 512 << 10] = [0; _];
+const SMALL_BATCH_BYTES: usize = 64 << 10;
+const BUSY_SEGMENT_RECORDS: usize = 64;
+
+pub struct Append {
+    pub head: Head,
+    pub body: Bytes,
+    /// False for a repair, which should not push clients' data out of the page cache (rule 12).
+    pub keep_cached: bool,
+    pub pass: Pass,
+    pub done: oneshot::Sender<Result<(), StoreError>>,
+}
+
+#[derive(Default)]
+pub struct Appenders {
+    by_key: BTreeMap<SegmentKey, Appender>,
+    unsealed_bytes: usize,
+}
+
+#[derive(Default)]
+struct Appender {
+    queue: VecDeque<Append>,
+    /// Taken by the job while it writes.
+    segment: Option<OpenSegment>,
+    has_job: bool,
+    should_seal: bool,
+    /// Its share of `unsealed_bytes`.
+    weight: usize,
+}
+
+struct OpenSegment {
+    name: SegmentName,
+    /// All of this is synced.
+    len: usize,
+    zeroed_len: usize,
+    records: Vec<Listed>,
+}
+
+impl Appender {
+    fn take_batch(&mut self, max_bytes: usize) -> Vec<Append> {
+        let mut bytes = 0;
+        let fitting = self.queue.iter().take_while(|append| {
+            let has_room = bytes < max_bytes;
+            bytes += append.head.record_len().max(MIN_RECORD_WEIGHT);
+            has_room
+        });
+        let count = fitting.count();
+        self.queue.drain(..count).collect()
+    }
+}
+
+impl Appenders {
+    fn set_weight(&mut self, key: SegmentKey, weight: usize) -> &mut Appender {
+        let appender = self.by_key.get_mut(&key).expect("only its job removes an appender");
+        self.unsealed_bytes = self.unsealed_bytes - appender.weight + weight;
+        appender.weight = weight;
+        appender
+    }
+
+    fn heaviest_if_too_many(&self) -> Option<SegmentKey> {
+        let appenders = (self.unsealed_bytes > MAX_UNSEALED_BYTES).then_some(&self.by_key)?;
+        appenders.iter().max_by_key(|(_, appender)| appender.weight).map(|(key, _)| *key)
+    }
+}
+
+impl Shared {
+    pub(crate) fn append(self: &Arc<Self>, append: Append) {
+        let key = SegmentKey::of(&append.head.header);
+        self.tell_appender(key, |appender| appender.queue.push_back(append));
+    }
+
+    /// Starts to seal the open segments of the keys that `picks` picks.
+    pub(crate) fn seal_where(self: &Arc<Self>, picks: impl Fn(SegmentKey) -> bool) {
+        let keys: Vec<_> = self.appenders.lock().by_key.keys().copied().collect();
+        keys.into_iter().filter(|key| picks(*key)).for_each(|key| self.seal_soon(key));
+    }
+
+    pub(crate) fn seal_soon(self: &Arc<Self>, key: SegmentKey) {
+        self.tell_appender(key, |appender| appender.should_seal = true);
+    }
+
+    fn tell_appender(self: &Arc<Self>, key: SegmentKey, tell: impl FnOnce(&mut Appender)) {
+        let mut appenders = self.appenders.lock();
+        let appender = appenders.by_key.entry(key).or_default();
+        tell(appender);
+        if !std::mem::replace(&mut appender.has_job, true) {
+            drop(appenders);
+            self.spawn_appender(key);
+        }
+    }
+
+    fn spawn_appender(self: &Arc<Self>, key: SegmentKey) {
+        let shared = self.clone();
+        self.disk.spawn(Queue::Writes, Box::new(move || shared.work_queue(key)));
+    }
+
+    /// A few batches, then back to the end of the line, so that a busy key cannot keep a thread.
+    fn work_queue(self: &Arc<Self>, key: SegmentKey) {
+        const TURN_BATCHES: usize = 8;
+        for _ in 0..TURN_BATCHES {
+            if !self.work_batch(key) {
+                return;
+            }
+        }
+        self.spawn_appender(key);
+    }
+
+    /// Returns whether the job has more to do.
+    fn work_batch(self: &Arc<Self>, key: SegmentKey) -> bool {
+        let segment_bytes = self.space.segment_bytes() as usize;
+        let (batch, mut segment, should_seal) = {
+            let mut appenders = self.appenders.lock();
+            let appender = appenders.by_key.get_mut(&key).expect("only its job removes it");
+            let batch = appender.take_batch(MAX_BATCH_BYTES.min(segment_bytes / 16).max(1));
+            (batch, appender.segment.take(), std::mem::take(&mut appender.should_seal))
+        };
+        if !batch.is_empty() {
+            let outcome = self.commit(key, &mut segment, &batch).map_err(store_error);
+            for Append { pass, done, .. } in batch {
+                drop(pass);
+                done.send(outcome.clone()).ok();
+            }
+        }
+        let is_full = |s: &OpenSegment| {
+            s.len >= segment_bytes
+                || s.records.len() + MAX_BATCH_BYTES / MIN_RECORD_WEIGHT > MAX_SEGMENT_COPIES
+        };
+        if let Some(ended) = segment.take_if(|s| should_seal || is_full(s)) {
+            self.seal(&ended);
+        }
+        self.end_batch(key, segment)
+    }
+
+    fn end_batch(self: &Arc<Self>, key: SegmentKey, segment: Option<OpenSegment>) -> bool {
+        let weight = segment.as_ref().map_or(0, |s| s.len.max(s.records.len() * MIN_RECORD_WEIGHT));
+        let mut appenders = self.appenders.lock();
+        let appender = appenders.set_weight(key, weight);
+        appender.segment = segment;
+        appender.has_job = appender.should_seal || !appender.queue.is_empty();
+        let has_more = appender.has_job;
+        if !has_more && appender.segment.is_none() {
+            appenders.by_key.remove(&key);
+        }
+        let heaviest = appenders.heaviest_if_too_many();
+        drop(appenders);
+        if let Some(heaviest) = heaviest {
+            self.seal_soon(heaviest);
+        }
+        has_more
+    }
+
+    /// Writes, syncs, and only then lets the index see the records.
+    fn commit(
+        &self,
+        key: SegmentKey,
+        open: &mut Option<OpenSegment>,
+        batch: &[Append],
+    ) -> io::Result<()> {
+        let bytes: usize = batch.iter().map(|append| append.head.record_len()).sum();
+        self.space.check_room_for_records(bytes as u64)?;
+        let segment = open.get_or_insert_with(|| {
+            let name = self.new_segment(key, Phase::Open);
+            OpenSegment { name, len: 0, zeroed_len: 0, records: Vec::new() }
+        });
+        let records = match self.write_batch(segment, batch, bytes) {
+            Ok(records) => records,
+            Err(error) => {
+                tracing::error!(file = segment.name.file_name(), %error, "cannot store records");
+                // Nothing says what the file's tail holds now, so later records get a new file.
+                self.seal(segment);
+                *open = None;
+                return Err(error);
+            }
+        };
+        segment.len = records.last().expect("a batch is not empty").entry.end();
+        let mut ledger = self.ledger.lock();
+        ledger.set_file_bytes(segment.name.id, segment.len as u64);
+        records.iter().for_each(|record| ledger.install(record.group, record.entry));
+        drop(ledger);
+        segment.records.extend(records);
+        Ok(())
+    }
+
+    fn write_batch(
+        &self,
+        segment: &mut OpenSegment,
+        batch: &[Append],
+        bytes: usize,
+    ) -> io::Result<Vec<Listed>> {
+        let is_new = segment.len == 0;
+        let mut file_header = Vec::new();
+        if is_new {
+            self.disk.create(&segment.name.file_name(), Access::Cached)?;
+            file_header = frame(&self.header_of(segment.name));
+        }
+        let file = self.cached_file(segment.name)?;
+        let start = segment.len + file_header.len();
+        let (heads, records) = lay_out(segment, start, batch);
+        let mut parts = vec![IoSlice::new(&file_header)];
+        for (head, append) in heads.iter().zip(batch) {
+            parts.extend([IoSlice::new(head), IoSlice::new(&append.body)]);
+        }
+        let end = start + bytes;
+        let is_busy = segment.records.len() >= BUSY_SEGMENT_RECORDS;
+        if is_busy && bytes <= SMALL_BATCH_BYTES && end > segment.zeroed_len {
+            let zeroes = &ZEROES[..ZEROES.len().min(end / 2)];
+            parts.push(IoSlice::new(zeroes));
+            segment.zeroed_len = end + zeroes.len();
+        }
+        file.write_parts_at(&mut parts, segment.len as u64)?;
+        file.sync()?;
+        if is_new {
+            self.disk.sync_dir()?;
+        }
+        if !batch.iter().any(|append| append.keep_cached) {
+            file.uncache(start as u64, bytes as u64);
+        }
+        Ok(records)
+    }
+
+    /// A segment without its footer is only slower to load, so a failure here stops nothing.
+    fn seal(&self, segment: &OpenSegment) {
+        let written = self.cached_file(segment.name).and_then(|file| {
+            file.truncate(segment.len as u64)?;
+            append_footer(&*file, segment.name, &segment.records)
+        });
+        let mut ledger = self.ledger.lock();
+        match written {
+            Ok(size) => ledger.set_file_bytes(segment.name.id, size),
+            Err(error) => tracing::warn!(file = segment.name.file_name(), %error, "no footer"),
+        }
+        ledger.release(segment.name.id, Phase::Sealed);
+    }
+}
+
+/// Returns the file's new size. The records must be synced.
+pub fn append_footer(file: &dyn File, name: SegmentName, records: &[Listed]) -> io::Result<u64> {
+    let (size, footer) = (file.size()?, footer::encode(name.id, records));
+    file.write_at(&footer, size)?;
+    Ok(size + footer.len() as u64)
+}
+
+/// Each record's encoded head, and where it goes.
+fn lay_out(segment: &OpenSegment, start: usize, batch: &[Append]) -> (Vec<Vec<u8>>, Vec<Listed>) {
+    let mut offset = start;
+    let place_next = |append: &Append| {
+        let place = Place { segment: segment.name.id, offset: offset as u32 };
+        let head = Head { synced_len: segment.len as u32, ..append.head.clone() };
+        let mut encoded = vec![0; head_len(&head.header)];
+        head.write(place, &mut encoded);
+        offset += head.record_len();
+        (encoded, Listed::new(&head.header, place, head.record_len()))
+    };
+    batch.iter().map(place_next).unzip()
+}

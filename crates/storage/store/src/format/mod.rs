@@ -1,0 +1,123 @@
+//! The segment file: `header | records | footer`, with zeroes allowed between any two parts.
+//!
+//! A file holds one (tenant, key version), so a purge is an unlink. It is never changed once it is
+//! sealed, and never appended to after a restart. `docs/formats.md` has the bytes.
+
+pub mod footer;
+pub mod record;
+pub mod scan;
+
+use std::io;
+
+use keyfall_disk::{AlignedBuffer, BLOCK_BYTES, File, Format, FormatError};
+use keyfall_proto::chunk::RecordHeader;
+use keyfall_types::{KeyVersion, TenantId};
+use serde::{Deserialize, Serialize};
+
+/// Numbers a node's segment files in order of creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId(pub u64);
+
+/// What all the records of a segment are sealed under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentKey {
+    pub tenant: TenantId,
+    pub version: KeyVersion,
+}
+
+impl SegmentKey {
+    pub fn of(header: &RecordHeader) -> Self {
+        Self { tenant: header.owner.object.tenant, version: header.key_version }
+    }
+}
+
+/// Where a record starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    pub segment: SegmentId,
+    pub offset: u32,
+}
+
+/// The name repeats the key, so that even a file that cannot be read shows what it is under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentName {
+    pub id: SegmentId,
+    pub key: SegmentKey,
+}
+
+impl SegmentName {
+    pub fn file_name(&self) -> String {
+        format!("{:016x}-v{}-{:012}.seg", self.key.tenant.0, self.key.version, self.id.0)
+    }
+
+    pub fn parse(file_name: &str) -> Option<Self> {
+        let (tenant, rest) = file_name.strip_suffix(".seg")?.split_once("-v")?;
+        let (version, id) = rest.split_once('-')?;
+        let tenant = TenantId(u64::from_str_radix(tenant, 16).ok()?);
+        let key = SegmentKey { tenant, version: KeyVersion(version.parse().ok()?) };
+        Some(Self { id: SegmentId(id.parse().ok()?), key })
+            .filter(|name| name.file_name() == file_name)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentHeader {
+    pub name: SegmentName,
+    pub tenant_name: String,
+}
+
+impl Format for SegmentHeader {
+    const MAGIC: [u8; 4] = *b"KFSG";
+    const VERSION: u16 = 1;
+}
+
+impl SegmentHeader {
+    /// `None` if it is damaged, or if the file is no segment.
+    pub fn read(file: &dyn File) -> io::Result<Option<Self>> {
+        let mut block = AlignedBuffer::new(BLOCK_BYTES);
+        let len = file.read_at(&mut block, 0)?;
+        match unframe(&mut &block[..len]) {
+            Ok(header) => Ok(Some(header)),
+            Err(FormatError::Damaged) => Ok(None),
+            Err(later) => Err(later.into()),
+        }
+    }
+}
+
+/// A value with its length in front, so that other bytes may follow.
+pub fn frame(value: &impl Format) -> Vec<u8> {
+    let bytes = value.encode();
+    [&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat()
+}
+
+pub fn unframe<T: Format>(bytes: &mut &[u8]) -> Result<T, FormatError> {
+    let (len, rest) = bytes.split_first_chunk().ok_or(FormatError::Damaged)?;
+    let len = u32::from_le_bytes(*len) as usize;
+    let (value, rest) = rest.split_at_checked(len).ok_or(FormatError::Damaged)?;
+    *bytes = rest;
+    T::decode(value)
+}
+
+/// Reads the blocks around `len` bytes at `offset`. Returns those bytes, or fewer at the file's end.
+pub fn read_aligned<'a>(
+    file: &dyn File,
+    buffer: &'a mut [u8],
+    offset: u64,
+    len: usize,
+) -> io::Result<&'a [u8]> {
+    let skip = offset as usize % BLOCK_BYTES;
+    let blocks = &mut buffer[..(skip + len).next_multiple_of(BLOCK_BYTES)];
+    let read = file.read_at(blocks, offset - skip as u64)?;
+    Ok(&blocks[skip.min(read)..read.min(skip + len)])
+}
+
+/// A buffer in which `read_aligned` can read `len` bytes from any offset.
+pub fn buffer_for(len: usize) -> AlignedBuffer {
+    AlignedBuffer::new(len + BLOCK_BYTES)
+}
+
+fn checksum(parts: &[&[u8]]) -> u32 {
+    let mut crc = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    parts.iter().for_each(|part| crc.update(part));
+    crc.finalize() as u32
+}

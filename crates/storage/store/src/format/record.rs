@@ -1,0 +1,137 @@
+//! One record: a head that describes it, then its ciphertext.
+
+use bytes::{Buf, BufMut};
+use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES, Owner, RecordHeader, WriteId};
+use keyfall_proto::keys::WrappedKey;
+use keyfall_types::{ChunkId, Digest, GroupId, KeyVersion, NodeId, Start, TenantId};
+
+use super::{Place, checksum};
+
+/// No UTF-8 holds 0xFF, so an object's name cannot pose as a record.
+pub const MAGIC: [u8; 4] = *b"\xFFKR1";
+const FIXED_BYTES: usize = 160;
+/// For bucket and key together.
+const MAX_NAME_BYTES: usize = 2048;
+const MAX_BODY_BYTES: usize = MAX_CHUNK_BYTES + 16;
+pub const MAX_HEAD_BYTES: usize = FIXED_BYTES + MAX_NAME_BYTES;
+pub const MAX_RECORD_BYTES: usize = MAX_HEAD_BYTES + MAX_BODY_BYTES;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Head {
+    pub header: RecordHeader,
+    pub body_len: u32,
+    pub body_crc: u32,
+    /// How much of the file was synced before this record was written. Tells damage from a tear.
+    pub synced_len: u32,
+}
+
+/// The same under any key, so a rewrite can lay out its output before it reads.
+pub fn head_len(header: &RecordHeader) -> usize {
+    FIXED_BYTES + header.owner.object.bucket.len() + header.owner.object.key.len()
+}
+
+impl Head {
+    pub fn new(header: RecordHeader, body: &[u8]) -> Self {
+        Self { header, body_len: body.len() as u32, body_crc: checksum(&[body]), synced_len: 0 }
+    }
+
+    pub fn is_within_limits(&self) -> bool {
+        head_len(&self.header) <= MAX_HEAD_BYTES
+            && self.body_len as usize <= MAX_BODY_BYTES
+            && self.header.chunk.len as usize <= MAX_CHUNK_BYTES
+    }
+
+    pub fn record_len(&self) -> usize {
+        head_len(&self.header) + self.body_len as usize
+    }
+
+    /// The ciphertext, unchecked, from bytes that start with this head.
+    pub fn body<'a>(&self, record: &'a [u8]) -> Option<&'a [u8]> {
+        record.get(head_len(&self.header)..self.record_len())
+    }
+
+    /// The ciphertext, if it matches its checksum.
+    pub fn sound_body<'a>(&self, record: &'a [u8]) -> Option<&'a [u8]> {
+        self.body(record).filter(|body| checksum(&[body]) == self.body_crc)
+    }
+
+    /// Fills the first `head_len` bytes of `out`.
+    pub fn write(&self, place: Place, out: &mut [u8]) {
+        let RecordHeader { chunk, owner: Owner { object, write }, key_version, wrapped_key } =
+            &self.header;
+        let (start, fields) = out[..head_len(&self.header)].split_at_mut(8);
+        let mut to = &mut *fields;
+        to.put_u16_le(object.bucket.len() as u16);
+        to.put_u16_le(object.key.len() as u16);
+        to.put_u32_le(self.body_len);
+        to.put_u32_le(self.body_crc);
+        to.put_u32_le(self.synced_len);
+        to.put_u64_le(object.tenant.0);
+        to.put_u32_le(key_version.0);
+        to.put_slice(&chunk.id.0);
+        to.put_u32_le(chunk.group.0);
+        to.put_slice(&chunk.digest.0);
+        to.put_u32_le(chunk.len);
+        put_wrapped(&mut to, wrapped_key);
+        to.put_u32_le(write.node.0);
+        to.put_u64_le(write.start.0);
+        to.put_u64_le(write.sequence);
+        to.put_slice(object.bucket.as_bytes());
+        to.put_slice(object.key.as_bytes());
+        start[..4].copy_from_slice(&MAGIC);
+        start[4..].copy_from_slice(&head_crc(place, fields).to_le_bytes());
+    }
+
+    /// `None` unless `bytes` start with a sound head that was written for this very place.
+    pub fn parse(bytes: &[u8], place: Place) -> Option<Self> {
+        let mut from = bytes.get(..FIXED_BYTES)?.strip_prefix(&MAGIC)?;
+        let crc = from.get_u32_le();
+        let (bucket_len, key_len) = (from.get_u16_le() as usize, from.get_u16_le() as usize);
+        let head = bytes.get(..FIXED_BYTES + bucket_len + key_len)?;
+        if head_crc(place, &head[8..]) != crc {
+            return None;
+        }
+        let (body_len, body_crc, synced_len) =
+            (from.get_u32_le(), from.get_u32_le(), from.get_u32_le());
+        let (tenant, key_version) = (TenantId(from.get_u64_le()), KeyVersion(from.get_u32_le()));
+        let chunk = ChunkRef {
+            id: ChunkId(get_array(&mut from)),
+            group: GroupId(from.get_u32_le()),
+            digest: Digest(get_array(&mut from)),
+            len: from.get_u32_le(),
+        };
+        let wrapped_key = get_wrapped(&mut from);
+        let write = WriteId {
+            node: NodeId(from.get_u32_le()),
+            start: Start(from.get_u64_le()),
+            sequence: from.get_u64_le(),
+        };
+        let (bucket, key) = head[FIXED_BYTES..].split_at(bucket_len);
+        let text = |bytes| str::from_utf8(bytes).ok().map(str::to_owned);
+        let object = ObjectName { tenant, bucket: text(bucket)?, key: text(key)? };
+        let header =
+            RecordHeader { chunk, owner: Owner { object, write }, key_version, wrapped_key };
+        Some(Self { header, body_len, body_crc, synced_len }).filter(Self::is_within_limits)
+    }
+}
+
+/// Covers the place too, so that a stale or misdirected block is not taken for a record.
+fn head_crc(place: Place, fields: &[u8]) -> u32 {
+    checksum(&[&place.segment.0.to_le_bytes(), &place.offset.to_le_bytes(), fields])
+}
+
+pub(super) fn get_array<const N: usize>(from: &mut &[u8]) -> [u8; N] {
+    let mut array = [0; N];
+    from.copy_to_slice(&mut array);
+    array
+}
+
+pub(super) fn get_wrapped(from: &mut &[u8]) -> WrappedKey {
+    WrappedKey { sealed: get_array(from), tag: get_array(from) }
+}
+
+pub(super) fn put_wrapped(to: &mut impl BufMut, key: &WrappedKey) {
+    to.put_slice(&key.sealed);
+    to.put_slice(&key.tag);
+}

@@ -1,0 +1,31 @@
+//! A storage node's copies: segment files, the index derived from them, and the one fenced door.
+//!
+//! A write goes `serve` → `door` → `append` → `ledger`, and a read `ledger` → `read`. The custodian
+//! rewrites segments through `bulk` and `rewrite`, at the speed that `pace` allows.
+
+mod append;
+mod bulk;
+mod door;
+mod drops;
+mod fence;
+pub mod format;
+mod index;
+mod inspect;
+mod ledger;
+mod load;
+pub mod pace;
+mod read;
+mod rewrite;
+mod serve;
+mod space;
+mod store;
+
+pub use bulk::{Block, Listing, MAX_BLOCK_BYTES};
+pub use door::Admission;
+pub use format::{Place, SegmentId, SegmentKey, SegmentName};
+pub use inspect::{Holding, all_records, inspect, segments_dir};
+pub use ledger::{Phase, SegmentInfo};
+pub use read::Reader;
+pub use rewrite::{Claim, Output, Rewritten};
+pub use space::MAX_SEGMENT_COPIES;
+pub use store::Store;

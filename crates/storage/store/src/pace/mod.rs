@@ -1,0 +1,119 @@
+//! One budget for all background I/O on a node: sweeps, compaction, scrubs and repair (rule 12).
+
+mod controller;
+
+use std::time::Duration;
+
+pub use controller::floor_for;
+use controller::{Controller, Observation};
+use keyfall_member::{ForegroundLatency, Member};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::bulk::MAX_BLOCK_BYTES;
+
+const OBSERVE_EVERY: Duration = Duration::from_millis(100);
+/// After this long without background work, what was learnt about the load no longer holds.
+const FORGET_AFTER: Duration = Duration::from_secs(10);
+/// Timers are coarse, so a taker that woke late may catch up by this much.
+const BURST: Duration = Duration::from_millis(10);
+/// A client's I/O may queue behind a few blocks, so each is worth about this long at the rate.
+const BLOCK_TAKES: Duration = Duration::from_millis(4);
+const MIN_BLOCK_BYTES: usize = 256 << 10;
+
+/// Spaces out takers to a rate, first come first served.
+#[derive(Debug, Default)]
+pub struct Throttle {
+    free_at: Option<Instant>,
+}
+
+impl Throttle {
+    /// When the taker may start.
+    pub fn book(&mut self, now: Instant, bytes: usize, bytes_per_s: f64) -> Instant {
+        let earliest = now.checked_sub(BURST).unwrap_or(now);
+        let start = self.free_at.map_or(earliest, |free_at| free_at.max(earliest));
+        self.free_at = Some(start + Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1.0)));
+        start
+    }
+}
+
+pub struct Pacer {
+    member: Member,
+    disk_waits: ForegroundLatency,
+    budget: Mutex<Budget>,
+}
+
+struct Budget {
+    controller: Controller,
+    throttle: Throttle,
+    floor_bytes_per_s: f64,
+    observed_at: Instant,
+    bytes_since: u64,
+}
+
+impl Pacer {
+    pub(crate) fn new(member: Member) -> Self {
+        let budget = Budget {
+            controller: Controller::default(),
+            throttle: Throttle::default(),
+            floor_bytes_per_s: 0.0,
+            observed_at: Instant::now(),
+            bytes_since: 0,
+        };
+        Self { member, disk_waits: ForegroundLatency::default(), budget: Mutex::new(budget) }
+    }
+
+    pub(crate) fn record_disk_wait(&self, wait: Duration) {
+        self.disk_waits.record(wait);
+    }
+
+    /// Waits for the turn of `bytes` of background work.
+    pub async fn take(&self, bytes: usize) {
+        let now = Instant::now();
+        let start = {
+            let mut budget = self.budget.lock();
+            self.observe(&mut budget, now);
+            budget.bytes_since += bytes as u64;
+            let bytes_per_s = budget.controller.bytes_per_s();
+            budget.throttle.book(now, bytes, bytes_per_s)
+        };
+        if start > now {
+            sleep_until(start).await;
+        }
+    }
+
+    /// Driven by takers, so that an idle node runs no timer.
+    fn observe(&self, budget: &mut Budget, now: Instant) {
+        let elapsed = now.saturating_duration_since(budget.observed_at);
+        if elapsed < OBSERVE_EVERY {
+            return;
+        }
+        let background_bytes = std::mem::take(&mut budget.bytes_since);
+        if elapsed > FORGET_AFTER {
+            budget.controller = Controller::default();
+        }
+        let disk_waits = self.disk_waits.recent(OBSERVE_EVERY);
+        let requests = self.member.foreground().recent(OBSERVE_EVERY);
+        let seen = Observation { elapsed, background_bytes, disk_waits, requests };
+        budget.controller.set_floor(budget.floor_bytes_per_s);
+        budget.controller.observe(seen);
+        budget.observed_at = now;
+        tracing::debug!(bytes_per_s = budget.controller.bytes_per_s(), ?seen, "paced");
+    }
+
+    /// See [`floor_for`].
+    pub fn set_floor(&self, bytes_per_s: f64) {
+        self.budget.lock().floor_bytes_per_s = bytes_per_s;
+    }
+
+    /// What the background may use now.
+    pub fn bytes_per_s(&self) -> f64 {
+        self.budget.lock().controller.bytes_per_s()
+    }
+
+    /// How much to read or write at once.
+    pub fn block_bytes(&self) -> usize {
+        let bytes = self.bytes_per_s() * BLOCK_TAKES.as_secs_f64();
+        (bytes as usize).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES)
+    }
+}

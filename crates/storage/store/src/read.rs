@@ -1,0 +1,167 @@
+//! Reads single copies.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes, BytesMut};
+use keyfall_disk::{Access, File, Queue};
+use keyfall_proto::chunk::{Record, RecordHeader};
+use keyfall_proto::store::StoreError;
+use keyfall_types::{ChunkId, GroupId};
+use tokio::time::Instant;
+
+use crate::format::footer::Entry;
+use crate::format::record::{Head, MAX_HEAD_BYTES, head_len};
+use crate::format::{Place, SegmentName, buffer_for, read_aligned};
+use crate::store::{Shared, Store, store_error};
+
+/// Who waits for a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reader {
+    Client,
+    /// Paced, and past the page cache (rule 12).
+    Repair,
+}
+
+/// Whether an error says that the bytes are lost, rather than that the node is short of something.
+pub fn is_damage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotFound
+        || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+}
+
+fn parse(mut bytes: BytesMut, entry: &Entry) -> Option<Record> {
+    let head = Head::parse(&bytes, entry.place()).filter(|h| h.header.chunk.id == entry.chunk)?;
+    head.sound_body(&bytes)?;
+    bytes.advance(head_len(&head.header));
+    Some(Record { header: head.header, ciphertext: Bytes::from(bytes) })
+}
+
+impl Shared {
+    /// From a bounded cache of descriptors. May block.
+    pub(crate) fn cached_file(&self, name: SegmentName) -> io::Result<Arc<dyn File>> {
+        if let Some(file) = self.files.get(&name.id) {
+            return Ok(file);
+        }
+        let file = self.disk.open(&name.file_name(), Access::Cached)?;
+        self.files.insert(name.id, file.clone());
+        // An unlink may have come between, and a descriptor would keep its bytes on the disk.
+        if self.ledger.lock().segment(name.id).is_none() {
+            self.files.remove(&name.id);
+        }
+        Ok(file)
+    }
+
+    fn locate(
+        &self,
+        group: GroupId,
+        chunk: ChunkId,
+        reader: Reader,
+    ) -> Option<(Entry, SegmentName)> {
+        let mut ledger = self.ledger.lock();
+        let entry = ledger.index().get(group, chunk)?;
+        if reader == Reader::Client {
+            ledger.count_read(entry.segment);
+        }
+        Some((entry, ledger.segment(entry.segment)?.name))
+    }
+
+    async fn read_cached(
+        self: &Arc<Self>,
+        name: SegmentName,
+        entry: Entry,
+    ) -> io::Result<BytesMut> {
+        let (mut bytes, offset) = (BytesMut::zeroed(entry.bytes()), entry.offset.into());
+        if self.files.get(&name.id).is_some_and(|file| file.read_if_cached(&mut bytes, offset)) {
+            return Ok(bytes);
+        }
+        let began = Instant::now();
+        let read = self.run(Queue::Reads, move |shared| {
+            let len = shared.cached_file(name)?.read_at(&mut bytes, offset)?;
+            bytes.truncate(len);
+            Ok(bytes)
+        });
+        let read = read.await;
+        self.pacer.record_disk_wait(began.elapsed());
+        read
+    }
+
+    async fn read_direct(
+        self: &Arc<Self>,
+        name: SegmentName,
+        offset: u32,
+        len: usize,
+    ) -> io::Result<BytesMut> {
+        self.pacer.take(len).await;
+        self.run(Queue::Background, move |shared| {
+            let file = shared.disk.open(&name.file_name(), Access::Direct)?;
+            Ok(read_aligned(&*file, &mut buffer_for(len), offset.into(), len)?.into())
+        })
+        .await
+    }
+}
+
+impl Store {
+    /// The checksum is verified. A copy that fails it is marked damaged, and counts as absent.
+    pub async fn read(&self, group: GroupId, chunk: ChunkId) -> Result<Record, StoreError> {
+        Ok(self.read_placed(group, chunk, Reader::Client).await?.0)
+    }
+
+    /// Also says where the record was, for `mark_damaged`.
+    pub async fn read_placed(
+        &self,
+        group: GroupId,
+        chunk: ChunkId,
+        reader: Reader,
+    ) -> Result<(Record, Place), StoreError> {
+        loop {
+            let (entry, name) = self.0.locate(group, chunk, reader).ok_or(StoreError::NotHere)?;
+            if entry.is_damaged() {
+                return Err(StoreError::Damaged);
+            }
+            let read = match reader {
+                Reader::Client => self.0.read_cached(name, entry).await,
+                Reader::Repair => self.0.read_direct(name, entry.offset, entry.bytes()).await,
+            };
+            match read.map(|bytes| parse(bytes, &entry)) {
+                Ok(Some(record)) => return Ok((record, entry.place())),
+                Err(error) if !is_damage(&error) => return Err(store_error(error)),
+                // If the index has moved on, the read only lost a race, and starts again (rule 6).
+                _ => _ = self.mark_damaged(group, chunk, entry.place()),
+            }
+        }
+    }
+
+    /// Those that can be read, of damaged copies too.
+    pub async fn headers(&self, group: GroupId, chunks: &[ChunkId]) -> Vec<RecordHeader> {
+        use futures::{StreamExt, stream};
+        const READS_AT_ONCE: usize = 4;
+        let reads = stream::iter(chunks.to_vec()).map(|chunk| self.header(group, chunk));
+        reads.buffered(READS_AT_ONCE).filter_map(std::future::ready).collect().await
+    }
+
+    async fn header(&self, group: GroupId, chunk: ChunkId) -> Option<RecordHeader> {
+        loop {
+            let (entry, name) = self.0.locate(group, chunk, Reader::Repair)?;
+            let read = self.0.read_direct(name, entry.offset, entry.bytes().min(MAX_HEAD_BYTES));
+            let head = read.await.ok().and_then(|bytes| Head::parse(&bytes, entry.place()));
+            if head.is_some() || self.is_at(group, chunk, entry.place()) {
+                return head.map(|head| head.header);
+            }
+        }
+    }
+
+    /// Whether the chunk's copy is still the record at `place`.
+    pub fn is_at(&self, group: GroupId, chunk: ChunkId, place: Place) -> bool {
+        self.0.ledger.lock().entry_at(group, chunk, place).is_some()
+    }
+
+    /// For a record that is unsound, or does not open. False if it is no longer the chunk's copy.
+    pub fn mark_damaged(&self, group: GroupId, chunk: ChunkId, place: Place) -> bool {
+        let marked = self.0.ledger.lock().mark_damaged(group, chunk, place);
+        if marked {
+            tracing::warn!(%chunk, %group, ?place, "a copy is damaged; asking peers for it");
+            self.0.damage.notify_one();
+        }
+        marked
+    }
+}

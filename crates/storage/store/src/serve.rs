@@ -1,0 +1,50 @@
+//! The calls that other nodes make of the store. The custodian serves reads.
+
+use keyfall_net::Net;
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::store::{ConfirmCopies, DropCopies, PutCopy, StoreError};
+
+use crate::bulk::ENTRIES_PER_LOCK;
+use crate::door::Admission;
+use crate::store::Store;
+
+impl Store {
+    pub fn serve(&self, net: &Net) {
+        let store = self.clone();
+        net.handle(move |_, call: PutCopy| store.clone().put(call));
+        let store = self.clone();
+        net.handle(move |_, call: ConfirmCopies| store.clone().witness(call));
+        let store = self.clone();
+        net.handle(move |_, call: DropCopies| {
+            let store = store.clone();
+            async move {
+                store.drop_copies(&call.chunks).await;
+                Ok(())
+            }
+        });
+    }
+
+    async fn put(self, PutCopy { record, epoch, revision }: PutCopy) -> Result<(), StoreError> {
+        self.0.member.catch_up(revision).await;
+        self.admit(record, Admission::Write { epoch }).await
+    }
+
+    async fn witness(self, call: ConfirmCopies) -> Result<Vec<bool>, StoreError> {
+        let member = &self.0.member;
+        let view = member.catch_up(call.revision).await;
+        // A node that is behind might not know that a key is revoked.
+        if view.revision < call.revision {
+            return Err(StoreError::GroupChanged(view.revision));
+        }
+        let is_witness = |chunk: &ChunkRef| {
+            view.groups.get(&chunk.group).is_some_and(|g| g.witnesses().any(|n| n == member.me()))
+        };
+        let mut answers = Vec::with_capacity(call.chunks.len());
+        for slice in call.chunks.chunks(ENTRIES_PER_LOCK) {
+            let held = self.confirm(slice, call.accepts_revoked);
+            answers.extend(slice.iter().zip(held).map(|(chunk, held)| held && is_witness(chunk)));
+            tokio::task::yield_now().await;
+        }
+        Ok(answers)
+    }
+}
