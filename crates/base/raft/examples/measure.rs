@@ -182,6 +182,8 @@ fn failover(freeze: bool) -> Result<Duration> {
 }
 
 fn main() -> Result<()> {
+    let filter = tracing_subscriber::EnvFilter::from_default_env();
+    tracing_subscriber::fmt().with_env_filter(filter).init();
     let nodes = cluster(5, 1)?;
     for write in [true, false] {
         for callers in [1, 16, 256] {

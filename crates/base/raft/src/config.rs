@@ -24,6 +24,10 @@ pub struct HostConfig {
     pub vote_gate: Option<VoteGate>,
     /// A machine is made durable, and its log purged, after this many entries at most.
     pub checkpoint_entries: u64,
+    /// Whether a leader tells its followers of each commit at once. Otherwise they learn of it with
+    /// the next append, probe or read barrier, which halves the calls for a lone write.
+    /// On by default for key nodes, whose followers serve from their own state.
+    pub announce_commits: bool,
     pub timing: Timing,
 }
 
@@ -36,6 +40,7 @@ impl HostConfig {
             clean_stop: false,
             vote_gate: None,
             checkpoint_entries: 20_000,
+            announce_commits: role == Role::Key,
             timing: Timing::default(),
         }
     }

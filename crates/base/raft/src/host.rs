@@ -113,9 +113,11 @@ impl Host {
             return Err(RaftError::Invalid(format!("{id} is not a founder of group {group}")));
         }
         // After a rollback, a split that is applied again founds a replica that has lived before.
-        let is_first_life = parent.is_some_and(|(parent, index)| {
-            self.replica(parent).is_some_and(|parent| parent.standing().is_new(index))
-        });
+        let parent = parent.and_then(|(parent, index)| Some((self.replica(parent)?, index)));
+        let is_first_life =
+            parent.as_ref().is_some_and(|(parent, at)| parent.standing().is_new(*at));
+        // The other founders must hear of the split's commit now.
+        parent.inspect(|(parent, _)| parent.heartbeat());
         let past = match is_first_life {
             true => Past::Intact { shunned: BTreeSet::new() },
             false => Past::Unknown { inviter: None },

@@ -64,6 +64,11 @@ impl Follower {
         self.trusts_leader() && self.silent_ticks < BUSY_PROBE_TICKS
     }
 
+    /// An election that has only just begun is not given up for another.
+    pub fn is_in_young_election(&self) -> bool {
+        matches!(self.leader, Leader::Missing { ticks: ..3, terms_tried: 1.., .. })
+    }
+
     pub fn handle_use(&mut self) {
         self.unused_ticks = 0;
     }

@@ -1,6 +1,6 @@
 //! A replica's [`Link`], as openraft's network.
 
-use std::time::Duration;
+use std::future::ready;
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -30,6 +30,7 @@ type Rpc<T> = Result<T, RPCError<Types>>;
 pub struct Network {
     pub link: Link,
     pub timing: Timing,
+    pub announce_commits: bool,
     /// Has a subscriber for each snapshot that is being sent.
     pub snapshot_senders: tokio::sync::watch::Sender<()>,
 }
@@ -49,7 +50,7 @@ impl RaftNetworkFactory<Types> for Network {
 
 impl Client {
     async fn send(&self, message: Message, timeout_ticks: u32) -> Rpc<Reply> {
-        let timeout: Duration = self.network.timing.ticks(timeout_ticks);
+        let timeout = self.network.timing.ticks(timeout_ticks);
         self.network.link.send(self.to, message, timeout).await.map_err(unreachable)
     }
 
@@ -103,8 +104,12 @@ impl RaftNetworkV2<Types> for Client {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let client = &*self;
-        let appends = requests.enumerate().map(|(nth, request)| client.append(request, nth > 0));
-        Box::pin(std::future::ready(Ok(appends.buffered(APPENDS_IN_FLIGHT).boxed())))
+        // After the first of a stream, an empty append only announces a commit.
+        let wanted = requests.enumerate().filter(|(nth, request)| {
+            ready(*nth == 0 || !request.entries.is_empty() || client.network.announce_commits)
+        });
+        let appends = wanted.map(|(nth, request)| client.append(request, nth > 0));
+        Box::pin(ready(Ok(appends.buffered(APPENDS_IN_FLIGHT).boxed())))
     }
 
     async fn vote(&mut self, ask: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {

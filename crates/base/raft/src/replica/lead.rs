@@ -117,10 +117,10 @@ impl Replica {
         self.term_as_leader()?;
         let _only = self.membership_change.try_lock().map_err(|_| RaftError::Busy)?;
         let (_, committed, members) = self.commit_as_leader().await?;
-        if members.since.is_some_and(|since| since.index > committed) {
+        if members.since.is_some_and(|since| since.index > committed.index) {
             return Err(RaftError::Busy);
         }
-        let (change, outcome) = plan(&members, committed)?;
+        let (change, outcome) = plan(&members, committed.index)?;
         if let Some(change) = change {
             self.write(|| self.raft.change_membership(change.clone(), false)).await?;
             // Callers look at the status next.

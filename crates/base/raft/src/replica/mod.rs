@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use self::timers::{Role, Timers};
-use crate::core::liveness::PROBE_TIMEOUT_TICKS;
+
 use crate::core::recovery::{Shunned, Standing};
 use crate::engine::{self, MachineAdapter, Network, Progress, Raft, Vote};
 use crate::error::Failure;
@@ -91,7 +91,9 @@ impl Replica {
             Past::Unknown { inviter: leader } => inviter = leader,
         }
         let link = Link { outbox: context.outbox.clone(), group: key, me: id };
-        let network = Network { link, timing, snapshot_senders: watch::Sender::default() };
+        let announce_commits = context.config.announce_commits;
+        let network =
+            Network { link, timing, announce_commits, snapshot_senders: watch::Sender::default() };
         let progress = Arc::new(Progress::default());
         let adapter = MachineAdapter::new(machine.clone(), &applied, progress.clone());
         let config = engine::config(timing).map_err(io::Error::other)?;
@@ -115,7 +117,7 @@ impl Replica {
             inviter: Mutex::new(inviter),
             surveying: AtomicBool::new(false),
             skip_recovery: AtomicBool::new(false),
-            timers: Mutex::new(Timers::new(term, members, PROBE_TIMEOUT_TICKS)),
+            timers: Mutex::new(Timers::new(term, members)),
             reads: Mutex::default(),
             proposal_kib: Semaphore::new(lead::MAX_PROPOSED_KIB),
             membership_change: tokio::sync::Mutex::default(),

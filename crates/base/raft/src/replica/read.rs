@@ -15,15 +15,15 @@ use tokio::time::{sleep, timeout};
 
 use super::Replica;
 use crate::core::liveness::{Leading, QUORUM_TIMEOUT_TICKS};
-use crate::engine;
+use crate::engine::{self, LogId};
 use crate::machine::Members;
-use crate::wire::{Message, Refusal, Reply};
+use crate::wire::{Commit, Message, Refusal, Reply};
 use crate::{RaftError, ReplicaId};
 
 /// How long the chosen followers have before the others are asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(8);
 
-type Outcome = Option<Result<u64, RaftError>>;
+type Outcome = Option<Result<Commit, RaftError>>;
 
 #[derive(Default)]
 pub struct Rounds {
@@ -36,7 +36,7 @@ pub struct Rounds {
 impl Replica {
     pub async fn read_barrier(self: &Arc<Self>) -> Result<(), RaftError> {
         let barrier = async {
-            let index = self.read_index().await?;
+            let index = self.read_index().await?.upto.map_or(0, |id| id.index);
             let mut applied = self.progress.applied_index.subscribe();
             let reached = applied.wait_for(|applied| *applied >= index).await;
             reached.map(|_| ()).map_err(|_| RaftError::Stopped)
@@ -45,14 +45,14 @@ impl Replica {
         timeout(limit, barrier).await.unwrap_or(Err(RaftError::NoQuorum))
     }
 
-    pub(super) async fn read_index_as_leader(self: &Arc<Self>) -> Result<u64, RaftError> {
+    pub(super) async fn read_index_as_leader(self: &Arc<Self>) -> Result<Commit, RaftError> {
         if !self.status.borrow().is_leader {
             return Err(self.not_leader());
         }
         self.read_index().await
     }
 
-    async fn read_index(self: &Arc<Self>) -> Result<u64, RaftError> {
+    async fn read_index(self: &Arc<Self>) -> Result<Commit, RaftError> {
         let mut outcome = {
             let mut rounds = self.reads.lock();
             if !std::mem::replace(&mut rounds.running, true) {
@@ -78,7 +78,7 @@ impl Replica {
         }
     }
 
-    async fn round(self: &Arc<Self>) -> Result<u64, RaftError> {
+    async fn round(self: &Arc<Self>) -> Result<Commit, RaftError> {
         self.handle_use();
         let mut status = self.status.subscribe();
         let leader = status.borrow_and_update().leader;
@@ -98,24 +98,27 @@ impl Replica {
         }
     }
 
-    async fn ask_leader(&self, leader: ReplicaId) -> Result<u64, RaftError> {
+    async fn ask_leader(self: &Arc<Self>, leader: ReplicaId) -> Result<Commit, RaftError> {
         match self.send(leader, Message::ReadIndex, QUORUM_TIMEOUT_TICKS).await {
-            Ok(Reply::ReadIndex(index)) => index,
+            Ok(Reply::ReadIndex(commit)) => commit.inspect(|commit| {
+                self.handle_leader_heard(leader, commit.term, true);
+                self.learn(leader, *commit);
+            }),
             _ => Err(RaftError::NoQuorum),
         }
     }
 
-    async fn lead_round(&self) -> Result<u64, RaftError> {
-        let (term, index, members) = self.commit_as_leader().await?;
+    async fn lead_round(&self) -> Result<Commit, RaftError> {
+        let (term, committed, members) = self.commit_as_leader().await?;
         self.timers.lock().leading().map(Leading::handle_quorum_needed);
         self.confirm(term, &members).await?;
         self.timers.lock().leading().map(Leading::handle_quorum_acknowledged);
-        Ok(index)
+        Ok(Commit { term, upto: Some(committed) })
     }
 
     /// The term, commit index and members, once this leader has committed an entry of its own.
     /// Until then it does not know how far its predecessors got.
-    pub(super) async fn commit_as_leader(&self) -> Result<(u64, u64, Members), RaftError> {
+    pub(super) async fn commit_as_leader(&self) -> Result<(u64, LogId, Members), RaftError> {
         loop {
             let state = self.raft.with_raft_state(|state| {
                 let members = engine::members(state.membership_state.effective());
@@ -125,7 +128,7 @@ impl Replica {
             let state = state.await.map_err(|_| RaftError::Stopped)?;
             let (term, committed, members) = state.ok_or_else(|| self.not_leader())?;
             if let Some(committed) = committed.filter(|id| id.leader_id.term == term) {
-                return Ok((term, committed.index, members));
+                return Ok((term, committed, members));
             }
             let mut commits = self.raft.watch_commit_progress();
             _ = timeout(self.ticks(1), commits.wait_until(|now| *now > committed)).await;

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
 
 use super::Replica;
 use crate::ReplicaId;
 use crate::core::liveness::BUSY_PROBE_TICKS;
 use crate::core::recovery::Standing;
-use crate::engine::{self, Types};
-use crate::wire::{Answer, Message, Refusal, Reply};
+use crate::engine::{self, LogId, Types};
+use crate::wire::{Answer, Commit, Message, Refusal, Reply};
 
 impl Replica {
     pub async fn serve(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
@@ -23,9 +24,7 @@ impl Replica {
                 }
                 Err(Refusal::Recovering)
             }
-            Message::Probe { term, needs_heartbeat } => {
-                self.answer_probe(from, term, needs_heartbeat).await
-            }
+            Message::Probe { term, last } => self.answer_probe(from, term, last).await,
             Message::ReadIndex => Ok(Reply::ReadIndex(self.read_index_as_leader().await)),
             message => {
                 self.seek_pardon(from).await;
@@ -121,11 +120,12 @@ impl Replica {
             }
             Some(leader) if leader != from => {
                 self.handle_use();
-                self.probe(leader, false, BUSY_PROBE_TICKS).await
+                self.probe(leader, BUSY_PROBE_TICKS).await
             }
             _ => false,
         };
-        yes_if(!leader_lives)?;
+        let electing = self.current_timers().follower().is_some_and(|f| f.is_in_young_election());
+        yes_if(!leader_lives && !electing)?;
         self.raft.pre_vote(request).await.map(Reply::Voted).map_err(Refusal::failed)
     }
 
@@ -135,7 +135,12 @@ impl Replica {
         yes_if(result.is_ok())
     }
 
-    async fn answer_probe(self: &Arc<Self>, from: ReplicaId, term: u64, heartbeat: bool) -> Answer {
+    async fn answer_probe(
+        self: &Arc<Self>,
+        from: ReplicaId,
+        term: u64,
+        last: Option<LogId>,
+    ) -> Answer {
         let (own_term, is_member) = {
             let mut timers = self.timers.lock();
             yes_if(timers.leading().is_some() && timers.renounced_term.is_none())?;
@@ -150,11 +155,13 @@ impl Replica {
         if !is_member {
             return yes_if(self.has_removed(from, term).await).map(|_| Reply::Removed);
         }
-        if heartbeat || term != own_term {
+        let upto = self.raft.data_metrics().borrow_watched().local_committed;
+        // A heartbeat finds out a later term, or a log that has gone back.
+        if last < upto || term != own_term {
             _ = self.raft.trigger().reset_backoff([from]).await;
             self.heartbeat();
         }
-        Ok(Reply::Leading { term: own_term })
+        Ok(Reply::Leading(Commit { term: own_term, upto }))
     }
 
     /// `replica` was added in `term` or earlier. If a leader of that term or a later one has

@@ -5,10 +5,12 @@
 
 use std::io;
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_net::RpcError;
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt, BufReader};
 use tokio::time::Instant;
@@ -23,8 +25,8 @@ use crate::{Applied, ReplicaId, SnapshotStream};
 /// Pieces are gathered into calls of about this size.
 const CALL_BYTES: usize = 1 << 20;
 const MAX_PIECE_BYTES: usize = 4 << 20;
-const PIECES_TIMEOUT: Duration = Duration::from_secs(10);
-const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 
 /// Returns the follower's vote.
 pub async fn send(
@@ -33,7 +35,7 @@ pub async fn send(
     vote: Vote,
     snapshot: Snapshot,
 ) -> Result<Vote, Refusal> {
-    let Network { link, timing, snapshot_senders } = network;
+    let Network { link, timing, snapshot_senders, .. } = network;
     let offer = || link.send(to, Message::SnapshotOffer, timing.ticks(PROBE_TIMEOUT_TICKS));
     if let Err(refusal) = offer().await {
         // openraft takes a new snapshot for each try, so let it try only when the peer is back.
@@ -56,13 +58,17 @@ pub async fn send(
         }
         let first = sent;
         sent += pieces.len() as u64;
-        link.send(to, Message::SnapshotPieces { transfer, first, pieces }, PIECES_TIMEOUT).await?;
+        link.send(to, Message::SnapshotPieces { transfer, first, pieces }, CALL_TIMEOUT).await?;
     }
     let applied = Applied::new(snapshot.meta.last_log_id, &snapshot.meta.last_membership);
-    let end = Message::SnapshotEnd { transfer, pieces: sent, vote, applied };
-    match link.send(to, end, INSTALL_TIMEOUT).await? {
-        Reply::Installed(vote) => Ok(vote),
-        _ => Err(Refusal::No),
+    // An install can take long, and a lost call must not: so ask again until it is answered.
+    loop {
+        let end = Message::SnapshotEnd { transfer, pieces: sent, vote, applied: applied.clone() };
+        match link.send(to, end, CALL_TIMEOUT).await {
+            Ok(Reply::Installed(vote)) => return Ok(vote),
+            Err(Refusal::Network(RpcError::Timeout)) => {}
+            answer => return Err(answer.err().unwrap_or(Refusal::No)),
+        }
     }
 }
 
@@ -138,6 +144,9 @@ impl Replica {
     ) -> Answer {
         let mut incoming = self.incoming_snapshot.lock().await;
         let spool = incoming.take_if(|spool| (spool.transfer, spool.pieces) == (transfer, pieces));
+        if spool.is_none() && self.progress.durable_index.load(Ordering::SeqCst) >= at.index() {
+            return Ok(Reply::Installed(self.vote()));
+        }
         let snapshot = spool.ok_or(Refusal::No)?.into_stream().await.map_err(Refusal::failed)?;
         let meta =
             openraft::SnapshotMeta { last_log_id: at.log_id(), last_membership: at.membership() };
@@ -147,7 +156,7 @@ impl Replica {
 
     pub(super) fn drop_abandoned_snapshot(&self) {
         if let Ok(mut incoming) = self.incoming_snapshot.try_lock() {
-            incoming.take_if(|spool| spool.touched.elapsed() > INSTALL_TIMEOUT);
+            incoming.take_if(|spool| spool.touched.elapsed() > ABANDONED_AFTER);
         }
     }
 }

@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::metrics::RaftServerMetrics;
+use openraft::raft::AppendEntriesRequest;
+use parking_lot::MutexGuard;
 
 use super::Replica;
 use crate::ReplicaId;
@@ -14,13 +16,19 @@ use crate::core::liveness::{
     Follower, FollowerTick, IDLE_PROBE_TICKS, LeaderAction, Leading, PROBE_TIMEOUT_TICKS,
 };
 use crate::core::recovery::Standing;
-use crate::engine::{self, Types};
+use crate::engine::{self, Types, Vote};
 use crate::machine::Members;
-use crate::wire::{Message, Reply};
+use crate::wire::{Commit, Message, Reply};
 
 pub enum Role {
     Following(Follower),
     Leading(Leading),
+}
+
+impl Role {
+    fn leaderless() -> Self {
+        Self::Following(Follower::new(PROBE_TIMEOUT_TICKS))
+    }
 }
 
 pub struct Timers {
@@ -38,10 +46,10 @@ pub struct Timers {
 }
 
 impl Timers {
-    pub fn new(term: u64, members: Members, patience_ticks: u32) -> Self {
+    pub fn new(term: u64, members: Members) -> Self {
         Self {
             term,
-            role: Role::Following(Follower::new(patience_ticks)),
+            role: Role::leaderless(),
             leader: None,
             members: Arc::new(members),
             renounced_term: None,
@@ -59,6 +67,19 @@ impl Timers {
     pub fn leading(&mut self) -> Option<&mut Leading> {
         let Role::Leading(leading) = &mut self.role else { return None };
         Some(leading)
+    }
+
+    /// Returns whether the term is new.
+    fn enter_term(&mut self, term: u64) -> bool {
+        if term <= self.term {
+            return false;
+        }
+        (self.term, self.leader) = (term, None);
+        match self.follower() {
+            Some(follower) => follower.handle_new_term(rand::random()),
+            None => self.role = Role::leaderless(),
+        }
+        true
     }
 
     pub fn handle_probe(&mut self, me: ReplicaId, prober: ReplicaId) {
@@ -81,27 +102,35 @@ impl Timers {
 impl Replica {
     pub(super) fn handle_engine_change(&self, metrics: &RaftServerMetrics<Types>) {
         let mut timers = self.timers.lock();
-        let term = metrics.vote.leader_id.term;
+        let vote = metrics.vote.leader_id;
+        let mut changed = timers.enter_term(vote.term);
         // The metrics' vote is the synced one, and can be behind their state.
-        let leads = metrics.state.is_leader() && metrics.vote.leader_id.voted_for == self.id;
+        let leads =
+            metrics.state.is_leader() && (vote.term, vote.voted_for) == (timers.term, self.id);
+        if leads != timers.leading().is_some() {
+            changed = true;
+            timers.role =
+                if leads { Role::Leading(Leading::default()) } else { Role::leaderless() };
+        }
         let since = metrics.membership_config.log_id().map(engine::position);
-        let new_term = term > timers.term;
-        let new_role = leads != timers.leading().is_some();
-        if since != timers.members.since && since.is_some() {
+        if since != timers.members.since {
+            changed = true;
             timers.members = Arc::new(engine::members(&metrics.membership_config));
-        } else if !new_term && !new_role {
-            return self.check_removal(metrics);
         }
-        if new_term {
-            (timers.term, timers.leader) = (term, None);
+        if changed {
+            self.publish(&timers);
         }
-        match (leads, timers.follower()) {
-            (true, _) if new_role || new_term => timers.role = Role::Leading(Leading::default()),
-            (false, None) => timers.role = Role::Following(Follower::new(PROBE_TIMEOUT_TICKS)),
-            (false, Some(follower)) if new_term => follower.handle_new_term(rand::random()),
-            _ => {}
+        self.check_removal(metrics);
+    }
+
+    /// The timers, knowing of a vote that is still being synced. Without that, a replica could
+    /// campaign against the candidate that it has just voted for.
+    pub(super) fn current_timers(&self) -> MutexGuard<'_, Timers> {
+        let mut timers = self.timers.lock();
+        if timers.enter_term(self.vote().leader_id.term) {
+            self.publish(&timers);
         }
-        self.publish(&timers);
+        timers
     }
 
     /// A leader that removed itself has no one to ask, but has seen the commit.
@@ -154,7 +183,7 @@ impl Replica {
         };
         timers.probing = true;
         self.spawn(|replica| async move {
-            let alive = replica.probe(leader, false, PROBE_TIMEOUT_TICKS).await;
+            let alive = replica.probe(leader, PROBE_TIMEOUT_TICKS).await;
             let mut timers = replica.timers.lock();
             timers.probing = false;
             if !alive && timers.term == term {
@@ -165,11 +194,12 @@ impl Replica {
     }
 
     /// Whether `voter` leads, in this replica's term or a later one.
-    pub(super) async fn probe(&self, voter: ReplicaId, needs_heartbeat: bool, ticks: u32) -> bool {
-        let own_term = self.vote().leader_id.term;
-        match self.send(voter, Message::Probe { term: own_term, needs_heartbeat }, ticks).await {
-            Ok(Reply::Leading { term }) if term >= own_term => {
-                self.handle_leader_heard(voter, term, false);
+    pub(super) async fn probe(self: &Arc<Self>, voter: ReplicaId, ticks: u32) -> bool {
+        let (term, last) = (self.vote().leader_id.term, self.log.read().last());
+        match self.send(voter, Message::Probe { term, last }, ticks).await {
+            Ok(Reply::Leading(commit)) if commit.term >= term => {
+                self.handle_leader_heard(voter, commit.term, false);
+                self.learn(voter, commit);
                 return true;
             }
             Ok(Reply::Removed) => self.mark_removed(),
@@ -178,14 +208,27 @@ impl Replica {
         false
     }
 
-    /// Asks every voter whether it leads. The one that does sends a heartbeat.
+    /// Gives openraft the empty append that the leader would have sent to announce the commit.
+    pub(super) fn learn(self: &Arc<Self>, leader: ReplicaId, Commit { term, upto }: Commit) {
+        let vote = Vote::new_committed(term, leader);
+        let is_news = upto.is_some_and(|id| id.index > *self.progress.applied_index.borrow());
+        if (is_news || self.vote() != vote) && self.log.read().contains(upto) {
+            let request = AppendEntriesRequest {
+                vote,
+                prev_log_id: upto,
+                entries: vec![],
+                leader_commit: upto,
+            };
+            self.spawn(|replica| async move { replica.raft.append_entries(request).await });
+        }
+    }
+
+    /// Asks every voter whether it leads.
     pub(super) fn search(self: &Arc<Self>, members: &Members) {
         let mut voters = members.voters();
         voters.extend(*self.inviter.lock());
         for voter in voters.into_iter().filter(|voter| *voter != self.id) {
-            self.spawn(
-                |replica| async move { replica.probe(voter, true, PROBE_TIMEOUT_TICKS).await },
-            );
+            self.spawn(|replica| async move { replica.probe(voter, PROBE_TIMEOUT_TICKS).await });
         }
     }
 
@@ -203,7 +246,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn heartbeat(self: &Arc<Self>) {
+    pub fn heartbeat(self: &Arc<Self>) {
         self.spawn(|replica| async move { replica.raft.trigger().heartbeat().await });
     }
 
@@ -212,7 +255,7 @@ impl Replica {
             return;
         }
         let is_due = |phase: u64| tick.wrapping_add(phase).is_multiple_of(IDLE_PROBE_TICKS.into());
-        let mut timers = self.timers.lock();
+        let mut timers = self.current_timers();
         if timers.leading().is_some() {
             self.tick_as_leader(&mut timers);
         } else {

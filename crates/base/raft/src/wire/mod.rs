@@ -47,10 +47,10 @@ pub enum Message {
     /// Would you campaign, if told to?
     CanLead,
     TransferLeader(TransferLeaderRequest<Types>),
-    /// Do you lead? `needs_heartbeat`: the sender is not following anyone.
+    /// Do you lead? `last` is the end of the sender's log.
     Probe {
         term: u64,
-        needs_heartbeat: bool,
+        last: Option<LogId>,
     },
     /// Have you voted in no term above this one?
     Confirm {
@@ -91,6 +91,13 @@ impl Message {
     }
 }
 
+/// How far the leader of `term` has committed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Commit {
+    pub term: u64,
+    pub upto: Option<LogId>,
+}
+
 pub type Answer = Result<Reply, Refusal>;
 
 #[derive(Serialize, Deserialize)]
@@ -103,12 +110,10 @@ pub enum Reply {
     },
     HigherVote(Vote),
     Voted(VoteResponse<Types>),
-    Leading {
-        term: u64,
-    },
+    Leading(Commit),
     /// The sender is no member, and never will be again.
     Removed,
-    ReadIndex(Result<u64, RaftError>),
+    ReadIndex(Result<Commit, RaftError>),
     Testimony(Testimony),
     Installed(Vote),
 }

@@ -1,4 +1,4 @@
-//! Random faults under writes and reads. `RAFT_SEEDS=1000` runs more of them.
+//! Random faults under writes and reads. `RAFT_SEEDS=0..1000` runs more of them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,8 +19,9 @@ type Acknowledged = Arc<Mutex<BTreeMap<usize, Bytes>>>;
 
 #[tokio::test(start_paused = true)]
 async fn acknowledged_writes_survive_and_reads_are_never_stale() {
-    let seeds = std::env::var("RAFT_SEEDS").map_or(6, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    let seeds = std::env::var("RAFT_SEEDS").unwrap_or("0..6".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         run(seed, if seed % 2 == 0 { 5 } else { 3 }).await;
     }
