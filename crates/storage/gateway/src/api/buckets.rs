@@ -1,0 +1,140 @@
+//! Buckets and their versioning.
+
+use keyfall_objects::{HomeChange, Refusal, Versioning};
+use s3s::dto::*;
+use s3s::{S3Request, S3Response, s3_error};
+
+use super::list::{parse_token, token_after};
+use super::{Caller, Reply, convert};
+use crate::data::Failure;
+use crate::error::{lacking, refused};
+
+/// Where S3 reports no location, and lets an owner create a bucket again.
+const CLASSIC_REGION: &str = "us-east-1";
+const MAX_BUCKETS_PER_PAGE: i32 = 10_000;
+
+impl Caller {
+    pub(super) async fn list_buckets(
+        self,
+        request: S3Request<ListBucketsInput>,
+    ) -> Reply<ListBucketsOutput> {
+        let input = request.input;
+        let page_size = input.max_buckets.unwrap_or(MAX_BUCKETS_PER_PAGE);
+        if !(1..=MAX_BUCKETS_PER_PAGE).contains(&page_size) {
+            return Err(s3_error!(
+                InvalidArgument,
+                "max-buckets runs from 1 to {MAX_BUCKETS_PER_PAGE}."
+            ));
+        }
+        let prefix = input.prefix.as_deref().unwrap_or_default();
+        let after = parse_token(input.continuation_token.as_deref())?.map(|name| name + "\0");
+        let from = self.bucket(prefix.max(after.as_deref().unwrap_or_default())).home();
+        let mut homes = self.backend.homes(self.tenant, from, page_size as u32 + 1).await?;
+        let in_region = input.bucket_region.is_none_or(|region| region == self.backend.region);
+        homes.retain(|(name, _)| in_region && name.starts_with(prefix));
+        let truncated = homes.len() > page_size as usize;
+        homes.truncate(page_size as usize);
+        let continuation_token =
+            homes.last().filter(|_| truncated).map(|(name, _)| token_after(name));
+        let buckets = homes.into_iter().filter_map(|(name, home)| {
+            let bucket_region = Some(self.backend.region.clone());
+            Some(Bucket {
+                creation_date: convert::date(home?.created),
+                name: Some(name),
+                bucket_region,
+            })
+        });
+        Ok(S3Response::new(ListBucketsOutput {
+            buckets: Some(buckets.collect()),
+            continuation_token,
+            owner: self.owner(),
+            prefix: input.prefix,
+        }))
+    }
+
+    pub(super) async fn create_bucket(
+        self,
+        request: S3Request<CreateBucketInput>,
+    ) -> Reply<CreateBucketOutput> {
+        let input = request.input;
+        if input.create_bucket_configuration.is_some_and(|asked| asked.bucket.is_some()) {
+            return Err(lacking("directory buckets"));
+        }
+        let bucket = self.bucket(&input.bucket);
+        let object_lock = input.object_lock_enabled_for_bucket == Some(true);
+        match self.backend.change_bucket(&bucket, HomeChange::Create { object_lock }).await {
+            Err(Failure::Refused(Refusal::BucketExists))
+                if self.backend.region == CLASSIC_REGION =>
+            {
+                if object_lock && !self.backend.home(&bucket).await?.state.config.object_lock {
+                    return Err(refused(Refusal::BucketExists));
+                }
+            }
+            outcome => drop(outcome?),
+        }
+        Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{}", input.bucket)) }))
+    }
+
+    pub(super) async fn head_bucket(
+        self,
+        request: S3Request<HeadBucketInput>,
+    ) -> Reply<HeadBucketOutput> {
+        self.backend.home(&self.bucket(&request.input.bucket)).await?;
+        let bucket_region = Some(self.backend.region.clone());
+        Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
+    }
+
+    pub(super) async fn delete_bucket(
+        self,
+        request: S3Request<DeleteBucketInput>,
+    ) -> Reply<DeleteBucketOutput> {
+        let bucket = self.bucket(&request.input.bucket);
+        match self.backend.change_bucket(&bucket, HomeChange::Delete).await? {
+            None => Ok(S3Response::new(DeleteBucketOutput::default())),
+            Some(_) => {
+                Err(s3_error!(BucketNotEmpty, "Delete every version and delete marker first."))
+            }
+        }
+    }
+
+    pub(super) async fn get_bucket_location(
+        self,
+        request: S3Request<GetBucketLocationInput>,
+    ) -> Reply<GetBucketLocationOutput> {
+        self.backend.home(&self.bucket(&request.input.bucket)).await?;
+        let region = Some(self.backend.region.clone()).filter(|region| region != CLASSIC_REGION);
+        Ok(S3Response::new(GetBucketLocationOutput { location_constraint: region.map(Into::into) }))
+    }
+
+    pub(super) async fn get_bucket_versioning(
+        self,
+        request: S3Request<GetBucketVersioningInput>,
+    ) -> Reply<GetBucketVersioningOutput> {
+        let home = self.backend.home(&self.bucket(&request.input.bucket)).await?;
+        let status = match home.state.config.versioning {
+            Versioning::Never => None,
+            Versioning::Enabled => Some(BucketVersioningStatus::ENABLED),
+            Versioning::Suspended => Some(BucketVersioningStatus::SUSPENDED),
+        };
+        let status = status.map(BucketVersioningStatus::from_static);
+        Ok(S3Response::new(GetBucketVersioningOutput { status, ..Default::default() }))
+    }
+
+    pub(super) async fn put_bucket_versioning(
+        self,
+        request: S3Request<PutBucketVersioningInput>,
+    ) -> Reply<PutBucketVersioningOutput> {
+        let VersioningConfiguration { status, mfa_delete } = request.input.versioning_configuration;
+        if mfa_delete.is_some_and(|asked| asked.as_str() != MFADelete::DISABLED) {
+            return Err(lacking("MFA delete"));
+        }
+        let enabled = match status.as_ref().map(BucketVersioningStatus::as_str) {
+            Some(BucketVersioningStatus::ENABLED) => true,
+            Some(BucketVersioningStatus::SUSPENDED) => false,
+            _ => return Err(s3_error!(MalformedXML, "The status must be Enabled or Suspended.")),
+        };
+        let bucket = self.bucket(&request.input.bucket);
+        self.backend.change_bucket(&bucket, HomeChange::SetVersioning { enabled }).await?;
+        Ok(S3Response::new(PutBucketVersioningOutput::default()))
+    }
+}

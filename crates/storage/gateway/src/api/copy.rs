@@ -1,0 +1,172 @@
+//! `CopyObject` and `UploadPartCopy`. A chunk has one owner, so a copy copies bytes (rule 7).
+
+use http::HeaderMap;
+use keyfall_objects::{Algorithm, Object, ObjectChange, Refusal, Selected, Selection, Wanted};
+use keyfall_proto::catalog::ObjectName;
+use s3s::dto::{
+    CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
+    UploadPartCopyInput, UploadPartCopyOutput,
+};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+use super::conditions::{self, ReadConditions, Verdict};
+use super::convert::{self, text_header, with_checksum};
+use super::put::check_body_size;
+use super::{Caller, Reply, attributes};
+use crate::checksum;
+use crate::data::{self, Staged};
+use crate::error::{lacking, refused};
+
+struct Source {
+    name: ObjectName,
+    named_version: bool,
+    shown_version: Option<String>,
+    object: Object,
+    selected: Selected,
+}
+
+macro_rules! source_conditions {
+    ($input:expr) => {
+        ReadConditions {
+            if_match: $input.copy_source_if_match,
+            if_none_match: $input.copy_source_if_none_match,
+            if_modified_since: $input.copy_source_if_modified_since,
+            if_unmodified_since: $input.copy_source_if_unmodified_since,
+        }
+    };
+}
+
+impl Caller {
+    pub(super) async fn copy_object(
+        self,
+        request: S3Request<CopyObjectInput>,
+    ) -> Reply<CopyObjectOutput> {
+        let S3Request { input, headers, .. } = request;
+        let mut attributes = attributes::from_headers(&headers)?;
+        let replaces_metadata = replaces(&headers, "x-amz-metadata-directive")?;
+        let name = self.object(&input.bucket, &input.key);
+        let source = self.source(input.copy_source, source_conditions!(input), None).await?;
+        let changes_something = replaces_metadata
+            || source.named_version
+            || input.storage_class.is_some()
+            || input.server_side_encryption.is_some();
+        if source.name == name && !changes_something {
+            return Err(s3_error!(InvalidRequest, "A copy onto itself must replace the metadata."));
+        }
+        let copied = &source.object.attributes;
+        if !replaces_metadata {
+            attributes.headers.retain(|(name, _)| attributes::is_encryption(name));
+            let described =
+                copied.headers.iter().filter(|(name, _)| !attributes::is_encryption(name));
+            attributes.headers.extend(described.cloned());
+        }
+        if !replaces(&headers, "x-amz-tagging-directive")? {
+            attributes.tags.clone_from(&copied.tags);
+        }
+        if source.name.bucket != name.bucket {
+            self.backend.home(&self.bucket(&name.bucket)).await?;
+        }
+        let asked =
+            input.checksum_algorithm.map(|name| checksum::parse(name.as_str())).transpose()?;
+        let algorithm = asked.or(source.object.checksum.as_ref().map(|sum| sum.kind.algorithm));
+        let copy_source_version_id = source.shown_version.clone();
+        let staged = self.copy(source, name, algorithm).await?;
+
+        let answer = attributes::encryption_headers(&attributes);
+        let result = CopyObjectResult {
+            e_tag: convert::body_etag(staged.md5),
+            checksum_type: Some(convert::checksum_type(staged.checksum.kind)),
+            ..Default::default()
+        };
+        let mut result = with_checksum!(result, Some(&staged.checksum), 0);
+        let commit = conditions::conditional_commit(&headers);
+        let changed = staged.commit(|body| ObjectChange::Put { body, attributes, commit }).await?;
+        result.last_modified = convert::date(changed.modified);
+        let output = CopyObjectOutput {
+            copy_object_result: Some(result),
+            copy_source_version_id,
+            version_id: changed.version.map(convert::version_text),
+            ..Default::default()
+        };
+        Ok(S3Response::with_headers(output, answer))
+    }
+
+    pub(super) async fn upload_part_copy(
+        self,
+        request: S3Request<UploadPartCopyInput>,
+    ) -> Reply<UploadPartCopyOutput> {
+        let input = request.input;
+        let number = convert::parse_part_number(input.part_number)?;
+        let upload = convert::parse_upload(&input.upload_id)?;
+        let range = input.copy_source_range.as_deref().map(parse_range).transpose()?;
+        let name = self.object(&input.bucket, &input.key);
+        let started = self.read_upload(&name, upload, 0, 0).await?.upload;
+        let source = self.source(input.copy_source, source_conditions!(input), range).await?;
+        let copy_source_version_id = source.shown_version.clone();
+        let staged = self.copy(source, name, started.checksum.map(|kind| kind.algorithm)).await?;
+
+        let result = CopyPartResult { e_tag: convert::body_etag(staged.md5), ..Default::default() };
+        let mut result = with_checksum!(result, started.checksum.map(|_| &staged.checksum), 0);
+        let changed = staged.commit(|body| ObjectChange::PutPart { upload, number, body }).await?;
+        result.last_modified = convert::date(changed.modified);
+        let output = UploadPartCopyOutput {
+            copy_part_result: Some(result),
+            copy_source_version_id,
+            ..Default::default()
+        };
+        Ok(S3Response::with_headers(output, attributes::encryption_headers(&started.attributes)))
+    }
+
+    /// `range` is the first and the last byte.
+    async fn source(
+        &self,
+        source: CopySource,
+        conditions: ReadConditions,
+        range: Option<(u64, u64)>,
+    ) -> S3Result<Source> {
+        let CopySource::Bucket { bucket, key, version_id } = source else {
+            return Err(lacking("access points"));
+        };
+        let name = self.object(&bucket, &key);
+        let selection = range
+            .map_or(Selection::All, |(first, last)| Selection::Range { first, last: Some(last) });
+        let (object, found) =
+            self.find(name.clone(), version_id.as_deref(), Wanted::Chunks(selection)).await?;
+        if conditions.judge(object.etag, found.version.modified) != Verdict::Proceed {
+            return Err(refused(Refusal::PreconditionFailed));
+        }
+        let shown_version = convert::shown_version(&found);
+        let selected =
+            (found.selected.filter(|_| range.is_none_or(|(_, last)| last < object.size)))
+                .ok_or_else(|| s3_error!(InvalidRange, "The range lies outside the source."))?;
+        Ok(Source { name, named_version: version_id.is_some(), shown_version, object, selected })
+    }
+
+    async fn copy(
+        &self,
+        source: Source,
+        to: ObjectName,
+        algorithm: Option<Algorithm>,
+    ) -> S3Result<Staged> {
+        let size = source.selected.bytes.end - source.selected.bytes.start;
+        check_body_size(size)?;
+        let _buffers = self.buffers(2 * data::window_bytes(size)).await?;
+        let bytes = data::download(&self.backend, source.name, source.selected).await?;
+        data::stage(&self.backend, to, size, algorithm.unwrap_or(checksum::DEFAULT), bytes).await
+    }
+}
+
+fn replaces(headers: &HeaderMap, directive: &str) -> S3Result<bool> {
+    match text_header(headers, directive) {
+        None | Some("COPY") => Ok(false),
+        Some("REPLACE") => Ok(true),
+        Some(_) => Err(s3_error!(InvalidArgument, "{directive} must be COPY or REPLACE.")),
+    }
+}
+
+fn parse_range(text: &str) -> S3Result<(u64, u64)> {
+    match s3s::dto::Range::parse(text) {
+        Ok(s3s::dto::Range::Int { first, last: Some(last) }) => Ok((first, last)),
+        _ => Err(s3_error!(InvalidArgument, "The source's range must be bytes=FIRST-LAST.")),
+    }
+}

@@ -1,0 +1,101 @@
+//! `DeleteObject` and `DeleteObjects`. The catalog checks holds, not this code (rule 8).
+
+use futures::{StreamExt, stream};
+use keyfall_objects::{Changed, Condition, ObjectChange};
+use s3s::dto::{
+    self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
+    DeletedObject, ETagCondition, ObjectIdentifier,
+};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+use super::{Caller, Reply, conditions, convert};
+use crate::config::{MAX_KEY_BYTES, MAX_PAGE};
+
+/// Enough for a range to commit them in large batches.
+const DELETES_IN_FLIGHT: usize = 128;
+
+impl Caller {
+    pub(super) async fn delete_object(
+        self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> Reply<DeleteObjectOutput> {
+        let input = request.input;
+        let any = || dto::ETag::Strong("*".into());
+        let target = ObjectIdentifier {
+            key: input.key,
+            version_id: input.version_id,
+            e_tag: input.if_match.map(|etag| etag.into_etag().unwrap_or_else(any)),
+            last_modified_time: input.if_match_last_modified_time,
+            size: input.if_match_size,
+        };
+        let changed =
+            self.delete(&input.bucket, &target, input.bypass_governance_retention).await?;
+        Ok(S3Response::new(DeleteObjectOutput {
+            delete_marker: changed.delete_marker.then_some(true),
+            version_id: changed.version.map(convert::version_text),
+            ..Default::default()
+        }))
+    }
+
+    pub(super) async fn delete_objects(
+        self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> Reply<DeleteObjectsOutput> {
+        let DeleteObjectsInput { bucket, bypass_governance_retention, delete, .. } = request.input;
+        if delete.objects.len() > MAX_PAGE as usize {
+            return Err(s3_error!(MalformedXML, "One request deletes at most {MAX_PAGE} keys."));
+        }
+        self.backend.home(&self.bucket(&bucket)).await?;
+        let mut outcomes = stream::iter(delete.objects)
+            .map(|target| async {
+                let outcome = self.delete(&bucket, &target, bypass_governance_retention).await;
+                (target, outcome)
+            })
+            .buffered(DELETES_IN_FLIGHT);
+        let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+        while let Some((ObjectIdentifier { key, version_id, .. }, outcome)) = outcomes.next().await
+        {
+            match outcome {
+                Ok(_) if delete.quiet == Some(true) => {}
+                Ok(Changed { version, delete_marker, .. }) => deleted.push(DeletedObject {
+                    key: Some(key),
+                    version_id,
+                    delete_marker: delete_marker.then_some(true),
+                    delete_marker_version_id: version
+                        .filter(|_| delete_marker)
+                        .map(convert::version_text),
+                }),
+                Err(error) => errors.push(dto::Error {
+                    key: Some(key),
+                    version_id,
+                    code: Some(error.code().as_str().to_owned()),
+                    message: error.message().map(str::to_owned),
+                }),
+            }
+        }
+        let (deleted, errors) = (Some(deleted), Some(errors));
+        Ok(S3Response::new(DeleteObjectsOutput { deleted, errors, ..Default::default() }))
+    }
+
+    async fn delete(
+        &self,
+        bucket: &str,
+        target: &ObjectIdentifier,
+        bypass: Option<bool>,
+    ) -> S3Result<Changed> {
+        if !(1..=MAX_KEY_BYTES).contains(&target.key.len()) {
+            return Err(s3_error!(InvalidArgument, "A key has 1 to {MAX_KEY_BYTES} bytes."));
+        }
+        let conditions = [
+            target.e_tag.clone().map(ETagCondition::ETag).map(conditions::must_match),
+            target.last_modified_time.clone().map(convert::timestamp).map(Condition::Modified),
+            target.size.map(|size| Condition::Size(size as u64)),
+        ];
+        let change = ObjectChange::Delete {
+            version: convert::parse_version(target.version_id.as_deref())?,
+            bypass_governance: self.bypasses_governance(bypass),
+            commit: conditions::commit(conditions.into_iter().flatten().collect()),
+        };
+        Ok(self.backend.change(self.object(bucket, &target.key), change).await?)
+    }
+}

@@ -1,0 +1,285 @@
+//! `GetObject`, `HeadObject` and `GetObjectAttributes`.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use http::{HeaderMap, HeaderValue};
+use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
+use keyfall_proto::catalog::ObjectName;
+use parking_lot::Mutex;
+use s3s::dto::{
+    self, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectInput, GetObjectOutput,
+    HeadObjectInput, HeadObjectOutput, StreamingBlob,
+};
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
+
+use super::conditions::{ReadConditions, Verdict};
+use super::convert::{self, set, text_header, with_checksum};
+use super::{Caller, Reply, attributes, lock};
+use crate::budget::Share;
+use crate::error::refused;
+use crate::{checksum, data};
+
+/// What a GET and a HEAD have in common, which s3s gives a type each.
+struct Read {
+    name: ObjectName,
+    version: Option<String>,
+    selection: Selection,
+    conditions: ReadConditions,
+    with_checksum: bool,
+    overrides: [(&'static str, Option<String>); 6],
+}
+
+macro_rules! read_of {
+    ($caller:expr, $input:expr) => {
+        Read {
+            name: $caller.object(&$input.bucket, &$input.key),
+            version: $input.version_id,
+            selection: selection($input.range, $input.part_number)?,
+            conditions: ReadConditions {
+                if_match: $input.if_match,
+                if_none_match: $input.if_none_match,
+                if_modified_since: $input.if_modified_since,
+                if_unmodified_since: $input.if_unmodified_since,
+            },
+            with_checksum: $input.checksum_mode.is_some(),
+            overrides: [
+                ("cache-control", $input.response_cache_control),
+                ("content-disposition", $input.response_content_disposition),
+                ("content-encoding", $input.response_content_encoding),
+                ("content-language", $input.response_content_language),
+                ("content-type", $input.response_content_type),
+                (
+                    "expires",
+                    $input.response_expires.map(convert::timestamp).map(convert::http_date),
+                ),
+            ],
+        }
+    };
+}
+
+impl Caller {
+    pub(super) async fn get_object(
+        self,
+        request: S3Request<GetObjectInput>,
+    ) -> Reply<GetObjectOutput> {
+        let read = read_of!(self, request.input);
+        let name = read.name.clone();
+        let (mut headers, selected) = self.describe(read, &request.headers, Wanted::Chunks).await?;
+        let size = selected.bytes.end - selected.bytes.start;
+        // A slice keeps its whole chunk in memory.
+        let whole_chunks =
+            selected.first.slices.iter().map(|(chunk, _)| u64::from(chunk.len)).sum();
+        let buffers = Arc::new(self.buffers(data::window_bytes(size.max(whole_chunks))).await?);
+        let bytes = data::download(&self.backend, name, selected).await?;
+        let output = GetObjectOutput {
+            // s3s chooses the status by this.
+            content_range: headers
+                .remove("content-range")
+                .and_then(|text| Some(text.to_str().ok()?.into())),
+            body: Some(StreamingBlob::wrap(ResponseBody { bytes: Mutex::new(bytes), buffers })),
+            ..Default::default()
+        };
+        Ok(S3Response::with_headers(output, headers))
+    }
+
+    pub(super) async fn head_object(
+        self,
+        request: S3Request<HeadObjectInput>,
+    ) -> Reply<HeadObjectOutput> {
+        let read = read_of!(self, request.input);
+        let (headers, _) = self.describe(read, &request.headers, Wanted::Offsets).await?;
+        Ok(S3Response::with_headers(HeadObjectOutput::default(), headers))
+    }
+
+    /// The headers of the answer, and the bytes that belong in its body.
+    async fn describe(
+        &self,
+        mut read: Read,
+        request: &HeaderMap,
+        wanted: fn(Selection) -> Wanted,
+    ) -> S3Result<(HeaderMap, Selected)> {
+        let version = read.version.as_deref();
+        let (mut object, mut found) =
+            self.find(read.name.clone(), version, wanted(read.selection)).await?;
+        if text_header(request, "if-range").is_some_and(|copy| !is_same(copy, &object, &found)) {
+            // The client has part of another version, so it gets all of this one.
+            read.selection = Selection::All;
+            (object, found) = self.find(read.name, version, wanted(Selection::All)).await?;
+        }
+        let mut headers = object_headers(&object, &found);
+        match read.conditions.judge(object.etag, found.version.modified) {
+            Verdict::Proceed => {}
+            Verdict::Failed => return Err(refused(Refusal::PreconditionFailed)),
+            Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
+        }
+        let selected = found.selected.ok_or_else(|| unsatisfiable(read.selection, object.size))?;
+        describe_selection(&mut headers, &object, read.selection, &selected, read.with_checksum);
+        for (name, value) in read.overrides {
+            if let Some(value) = value {
+                let invalid = |_| s3_error!(InvalidArgument, "response-{name} is no valid header.");
+                headers.insert(name, HeaderValue::try_from(value).map_err(invalid)?);
+            }
+        }
+        Ok((headers, selected))
+    }
+
+    pub(super) async fn get_object_attributes(
+        self,
+        request: S3Request<GetObjectAttributesInput>,
+    ) -> Reply<GetObjectAttributesOutput> {
+        let input = request.input;
+        let asks = |name: &str| {
+            let lists = input.object_attributes.iter();
+            lists.flat_map(|list| list.as_str().split(',')).any(|asked| asked.trim() == name)
+        };
+        let wanted = if asks("ObjectParts") { Wanted::Manifest } else { Wanted::Nothing };
+        let name = self.object(&input.bucket, &input.key);
+        let (object, found) = self.find(name, input.version_id.as_deref(), wanted).await?;
+        let checksum = object.checksum.as_ref().filter(|_| asks("Checksum")).map(|sum| {
+            let checksum_type = Some(convert::checksum_type(sum.kind));
+            with_checksum!(
+                dto::Checksum { checksum_type, ..Default::default() },
+                Some(sum),
+                object.etag.parts
+            )
+        });
+        let page_size = convert::page_size(input.max_parts)?;
+        let parts = || parts_page(&object, &found.manifest, input.part_number_marker, page_size);
+        Ok(S3Response::new(GetObjectAttributesOutput {
+            checksum,
+            e_tag: convert::etag(object.etag).filter(|_| asks("ETag")),
+            last_modified: convert::date(found.version.modified),
+            object_parts: (!found.manifest.is_empty()).then(parts),
+            object_size: asks("ObjectSize").then_some(object.size as i64),
+            storage_class: asks("StorageClass").then(|| dto::StorageClass::from_static("STANDARD")),
+            version_id: convert::shown_version(&found),
+            ..Default::default()
+        }))
+    }
+}
+
+fn selection(range: Option<dto::Range>, part_number: Option<i32>) -> S3Result<Selection> {
+    Ok(match (range, part_number) {
+        (None, None) => Selection::All,
+        (None, Some(number)) => Selection::Part(convert::parse_part_number(number)?),
+        (Some(dto::Range::Int { first, last }), None) => Selection::Range { first, last },
+        (Some(dto::Range::Suffix { length }), None) => Selection::Suffix(length),
+        _ => return Err(s3_error!(InvalidRequest, "Ask for a range or a part, not both.")),
+    })
+}
+
+fn is_same(validator: &str, object: &Object, found: &Found) -> bool {
+    validator.trim_matches('"') == object.etag.to_string()
+        || validator == convert::http_date(found.version.modified)
+}
+
+fn with_headers(mut error: S3Error, headers: HeaderMap) -> S3Error {
+    error.set_headers(headers);
+    error
+}
+
+fn unsatisfiable(selection: Selection, size: u64) -> S3Error {
+    if let Selection::Part(number) = selection {
+        return s3_error!(InvalidPart, "The object has fewer than {number} parts.");
+    }
+    let mut headers = HeaderMap::new();
+    set(&mut headers, "content-range", format!("bytes */{size}"));
+    with_headers(s3_error!(InvalidRange, "The range lies outside the object."), headers)
+}
+
+fn object_headers(object: &Object, found: &Found) -> HeaderMap {
+    let mut headers = attributes::to_headers(&object.attributes.headers);
+    headers.entry("content-type").or_insert(HeaderValue::from_static("binary/octet-stream"));
+    headers.insert("accept-ranges", HeaderValue::from_static("bytes"));
+    set(&mut headers, "etag", format!("\"{}\"", object.etag));
+    set(&mut headers, "last-modified", convert::http_date(found.version.modified));
+    if let Some(version) = convert::shown_version(found) {
+        set(&mut headers, "x-amz-version-id", version);
+    }
+    if !object.attributes.tags.is_empty() {
+        headers.insert("x-amz-tagging-count", object.attributes.tags.len().into());
+    }
+    lock::add_headers(&mut headers, object.attributes.lock);
+    headers
+}
+
+fn describe_selection(
+    headers: &mut HeaderMap,
+    object: &Object,
+    selection: Selection,
+    selected: &Selected,
+    with_checksum: bool,
+) {
+    let std::ops::Range { start, end } = selected.bytes;
+    headers.insert("content-length", (end - start).into());
+    if selection != Selection::All && start < end {
+        set(headers, "content-range", format!("bytes {start}-{}/{}", end - 1, object.size));
+    }
+    // A client checks a checksum against the body that it gets, so a range has none.
+    let sum = match selection {
+        Selection::All => object.checksum.as_ref().filter(|_| with_checksum),
+        Selection::Part(_) => selected.part_checksum.as_ref().filter(|_| with_checksum),
+        Selection::Range { .. } | Selection::Suffix(_) => None,
+    };
+    if let Some((sum, whole)) = sum.zip(object.checksum.as_ref()) {
+        convert::set_checksum(headers, sum, object.etag.parts);
+        set(headers, "x-amz-checksum-type", checksum::type_name(whole.kind));
+    }
+    if matches!(selection, Selection::Part(_)) && object.etag.parts > 0 {
+        headers.insert("x-amz-mp-parts-count", object.etag.parts.into());
+    }
+}
+
+fn parts_page(
+    object: &Object,
+    manifest: &[Part],
+    marker: Option<i32>,
+    page_size: u16,
+) -> dto::GetObjectAttributesParts {
+    let rest = &manifest[manifest.partition_point(|part| Some(part.number.into()) <= marker)..];
+    let page = &rest[..rest.len().min(page_size.into())];
+    let describe = |part: &Part| {
+        let (part_number, size) = (Some(part.number.into()), Some(part.size as i64));
+        let sum = part.checksum.as_ref().filter(|_| object.checksum.is_some());
+        with_checksum!(dto::ObjectPart { part_number, size, ..Default::default() }, sum, 0)
+    };
+    dto::GetObjectAttributesParts {
+        is_truncated: Some(page.len() < rest.len()),
+        max_parts: Some(page_size.into()),
+        next_part_number_marker: page.last().map(|part| part.number.into()),
+        part_number_marker: Some(marker.unwrap_or(0)),
+        parts: Some(page.iter().map(describe).collect()),
+        total_parts_count: Some(manifest.len() as i32),
+    }
+}
+
+struct ResponseBody<S> {
+    /// Never locked: s3s wants a body to be `Sync`.
+    bytes: Mutex<S>,
+    buffers: Arc<Share>,
+}
+
+/// Keeps its memory counted until the last byte has gone to the client.
+struct Frame {
+    bytes: Bytes,
+    _buffers: Arc<Share>,
+}
+
+impl AsRef<[u8]> for Frame {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl<S: Stream<Item = S3Result<Bytes>> + Unpin> Stream for ResponseBody<S> {
+    type Item = S3Result<Bytes>;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let next = self.bytes.get_mut().poll_next_unpin(cx);
+        next.map_ok(|bytes| Bytes::from_owner(Frame { bytes, _buffers: self.buffers.clone() }))
+    }
+}

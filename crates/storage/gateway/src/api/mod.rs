@@ -1,0 +1,190 @@
+//! S3's operations. Each runs as a [`Caller`], who can name only its own tenant's things.
+
+mod attributes;
+mod buckets;
+mod conditions;
+mod convert;
+mod copy;
+mod delete;
+mod get;
+mod list;
+mod lock;
+mod multipart;
+mod private;
+mod put;
+mod tags;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use keyfall_objects::{BucketName, Found, Query, Wanted};
+use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::view::Rights;
+use keyfall_types::TenantId;
+use s3s::dto::*;
+use s3s::{S3, S3Request, S3Response, S3Result};
+
+pub(crate) use self::convert::number_header;
+
+use crate::budget::Share;
+use crate::data::Backend;
+
+type Reply<T> = S3Result<S3Response<T>>;
+
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub backend: Arc<Backend>,
+    pub tenant: TenantId,
+    pub rights: Rights,
+}
+
+impl Caller {
+    pub fn owner_id(&self) -> String {
+        format!("{:016x}", self.tenant.0)
+    }
+
+    fn owner(&self) -> Option<Owner> {
+        Some(Owner { id: Some(self.owner_id()), display_name: Some(self.owner_id()) })
+    }
+
+    fn initiator(&self) -> Option<Initiator> {
+        self.owner().map(|Owner { id, display_name }| Initiator { id, display_name })
+    }
+
+    fn bucket(&self, name: &str) -> BucketName {
+        BucketName { tenant: self.tenant, name: name.to_owned() }
+    }
+
+    fn object(&self, bucket: &str, key: &str) -> ObjectName {
+        ObjectName { tenant: self.tenant, bucket: bucket.to_owned(), key: key.to_owned() }
+    }
+
+    /// The header alone does nothing: the access key must have the right too.
+    fn bypasses_governance(&self, asked: Option<bool>) -> bool {
+        asked == Some(true) && self.rights.release_locks
+    }
+
+    async fn buffers(&self, bytes: u64) -> S3Result<Share> {
+        self.backend.buffers.take(self.tenant, bytes).await
+    }
+
+    /// A version that is an object. A delete marker is an error.
+    async fn find(
+        &self,
+        name: ObjectName,
+        version: Option<&str>,
+        bytes: Wanted,
+    ) -> S3Result<(keyfall_objects::Object, Found)> {
+        let version = convert::parse_version(version)?;
+        let mut found: Found = self.backend.read(Query::Version { name, version, bytes }).await?;
+        match found.version.object.take() {
+            Some(object) => Ok((object, found)),
+            None => Err(convert::delete_marker_error(&found.version, version.is_some())),
+        }
+    }
+}
+
+/// Hands each operation that Keyfall has to its caller's method of the same name.
+pub(crate) struct Operations;
+
+macro_rules! operations {
+    ($($name:ident $method:ident($input:ty) -> $output:ty, $parameters:literal;)*) => {
+        #[async_trait]
+        impl S3 for Operations {$(
+            async fn $method(&self, mut request: S3Request<$input>) -> Reply<$output> {
+                let caller: Caller = request.extensions.remove().expect("admission adds it");
+                caller.$method(request).await
+            }
+        )*}
+
+        /// The query parameters that an operation takes. `None` if Keyfall lacks the operation.
+        pub(crate) fn parameters_of(operation: &str) -> Option<&'static str> {
+            match operation {
+                $(stringify!($name) => Some($parameters),)*
+                _ => None,
+            }
+        }
+    };
+}
+
+operations! {
+    GetObject get_object(GetObjectInput) -> GetObjectOutput, "versionId partNumber \
+        response-cache-control response-content-disposition response-content-encoding \
+        response-content-language response-content-type response-expires";
+    HeadObject head_object(HeadObjectInput) -> HeadObjectOutput, "versionId partNumber";
+    GetObjectAttributes get_object_attributes(GetObjectAttributesInput)
+        -> GetObjectAttributesOutput, "attributes versionId";
+    PutObject put_object(PutObjectInput) -> PutObjectOutput, "";
+    CopyObject copy_object(CopyObjectInput) -> CopyObjectOutput, "";
+    DeleteObject delete_object(DeleteObjectInput) -> DeleteObjectOutput, "versionId";
+    DeleteObjects delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput, "delete";
+
+    CreateMultipartUpload create_multipart_upload(CreateMultipartUploadInput)
+        -> CreateMultipartUploadOutput, "uploads";
+    UploadPart upload_part(UploadPartInput) -> UploadPartOutput, "uploadId partNumber";
+    UploadPartCopy upload_part_copy(UploadPartCopyInput)
+        -> UploadPartCopyOutput, "uploadId partNumber";
+    CompleteMultipartUpload complete_multipart_upload(CompleteMultipartUploadInput)
+        -> CompleteMultipartUploadOutput, "uploadId";
+    AbortMultipartUpload abort_multipart_upload(AbortMultipartUploadInput)
+        -> AbortMultipartUploadOutput, "uploadId";
+    ListParts list_parts(ListPartsInput)
+        -> ListPartsOutput, "uploadId max-parts part-number-marker";
+
+    ListObjects list_objects(ListObjectsInput)
+        -> ListObjectsOutput, "prefix delimiter encoding-type marker max-keys";
+    ListObjectsV2 list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output, "list-type prefix \
+        delimiter encoding-type continuation-token start-after max-keys fetch-owner";
+    ListObjectVersions list_object_versions(ListObjectVersionsInput) -> ListObjectVersionsOutput,
+        "versions prefix delimiter encoding-type key-marker version-id-marker max-keys";
+    ListMultipartUploads list_multipart_uploads(ListMultipartUploadsInput)
+        -> ListMultipartUploadsOutput,
+        "uploads prefix delimiter encoding-type key-marker upload-id-marker max-uploads";
+
+    ListBuckets list_buckets(ListBucketsInput)
+        -> ListBucketsOutput, "prefix continuation-token max-buckets bucket-region";
+    CreateBucket create_bucket(CreateBucketInput) -> CreateBucketOutput, "";
+    HeadBucket head_bucket(HeadBucketInput) -> HeadBucketOutput, "";
+    DeleteBucket delete_bucket(DeleteBucketInput) -> DeleteBucketOutput, "";
+    GetBucketLocation get_bucket_location(GetBucketLocationInput)
+        -> GetBucketLocationOutput, "location";
+    GetBucketVersioning get_bucket_versioning(GetBucketVersioningInput)
+        -> GetBucketVersioningOutput, "versioning";
+    PutBucketVersioning put_bucket_versioning(PutBucketVersioningInput)
+        -> PutBucketVersioningOutput, "versioning";
+
+    GetObjectLockConfiguration get_object_lock_configuration(GetObjectLockConfigurationInput)
+        -> GetObjectLockConfigurationOutput, "object-lock";
+    PutObjectLockConfiguration put_object_lock_configuration(PutObjectLockConfigurationInput)
+        -> PutObjectLockConfigurationOutput, "object-lock";
+    GetObjectRetention get_object_retention(GetObjectRetentionInput)
+        -> GetObjectRetentionOutput, "retention versionId";
+    PutObjectRetention put_object_retention(PutObjectRetentionInput)
+        -> PutObjectRetentionOutput, "retention versionId";
+    GetObjectLegalHold get_object_legal_hold(GetObjectLegalHoldInput)
+        -> GetObjectLegalHoldOutput, "legal-hold versionId";
+    PutObjectLegalHold put_object_legal_hold(PutObjectLegalHoldInput)
+        -> PutObjectLegalHoldOutput, "legal-hold versionId";
+
+    GetObjectTagging get_object_tagging(GetObjectTaggingInput)
+        -> GetObjectTaggingOutput, "tagging versionId";
+    PutObjectTagging put_object_tagging(PutObjectTaggingInput)
+        -> PutObjectTaggingOutput, "tagging versionId";
+    DeleteObjectTagging delete_object_tagging(DeleteObjectTaggingInput)
+        -> DeleteObjectTaggingOutput, "tagging versionId";
+    GetBucketTagging get_bucket_tagging(GetBucketTaggingInput) -> GetBucketTaggingOutput, "tagging";
+    PutBucketTagging put_bucket_tagging(PutBucketTaggingInput) -> PutBucketTaggingOutput, "tagging";
+    DeleteBucketTagging delete_bucket_tagging(DeleteBucketTaggingInput)
+        -> DeleteBucketTaggingOutput, "tagging";
+
+    GetBucketAcl get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput, "acl";
+    PutBucketAcl put_bucket_acl(PutBucketAclInput) -> PutBucketAclOutput, "acl";
+    GetObjectAcl get_object_acl(GetObjectAclInput) -> GetObjectAclOutput, "acl versionId";
+    PutObjectAcl put_object_acl(PutObjectAclInput) -> PutObjectAclOutput, "acl versionId";
+    GetBucketEncryption get_bucket_encryption(GetBucketEncryptionInput)
+        -> GetBucketEncryptionOutput, "encryption";
+    PutBucketEncryption put_bucket_encryption(PutBucketEncryptionInput)
+        -> PutBucketEncryptionOutput, "encryption";
+    DeleteBucketEncryption delete_bucket_encryption(DeleteBucketEncryptionInput)
+        -> DeleteBucketEncryptionOutput, "encryption";
+}

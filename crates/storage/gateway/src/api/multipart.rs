@@ -1,0 +1,257 @@
+//! Starting, completing, aborting and inspecting multipart uploads.
+
+use http::HeaderMap;
+use keyfall_objects::{
+    Algorithm, Assembly, Checksum, ChecksumKind, Etag, Layout, ObjectChange, Part, Refusal,
+    UploadPage, Wanted,
+};
+use keyfall_proto::catalog::ObjectName;
+use keyfall_types::{Timestamp, UploadId};
+use md5::{Digest, Md5};
+use s3s::dto::{
+    self, AbortMultipartUploadInput, AbortMultipartUploadOutput, CompleteMultipartUploadInput,
+    CompleteMultipartUploadOutput, CompletedPart, CreateMultipartUploadInput,
+    CreateMultipartUploadOutput, ListPartsInput, ListPartsOutput,
+};
+use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+
+use super::convert::{self, checksum_field, number_header, text_header, with_checksum};
+use super::{Caller, Reply, attributes, conditions};
+use crate::checksum::{self, Claims};
+use crate::config::{MAX_OBJECT_BYTES, MAX_PARTS, MIN_PART_BYTES};
+use crate::error::{lacking, refused};
+
+/// What the answer to a completion says.
+struct Completed {
+    etag: Etag,
+    checksum: Option<Checksum>,
+    version_id: Option<String>,
+    headers: HeaderMap,
+}
+
+impl Caller {
+    pub(super) async fn create_multipart_upload(
+        self,
+        request: S3Request<CreateMultipartUploadInput>,
+    ) -> Reply<CreateMultipartUploadOutput> {
+        let S3Request { input, headers, .. } = request;
+        let attributes = attributes::from_headers(&headers)?;
+        let checksum = checksum_kind(&headers)?;
+        let answer = attributes::encryption_headers(&attributes);
+        // Starts with the time, so that a key's uploads are listed in the order they began.
+        let upload = u128::from(Timestamp::now().0) << 80 | rand::random::<u128>() >> 48;
+        let upload = UploadId(upload.to_be_bytes());
+        let change = ObjectChange::StartUpload { upload, checksum, attributes };
+        self.backend.change(self.object(&input.bucket, &input.key), change).await?;
+        let output = CreateMultipartUploadOutput {
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            upload_id: Some(upload.to_string()),
+            checksum_algorithm: checksum.map(convert::checksum_algorithm),
+            checksum_type: checksum.map(convert::checksum_type),
+            ..Default::default()
+        };
+        Ok(S3Response::with_headers(output, answer))
+    }
+
+    pub(super) async fn complete_multipart_upload(
+        self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> Reply<CompleteMultipartUploadOutput> {
+        let S3Request { input, headers, .. } = request;
+        let upload = convert::parse_upload(&input.upload_id)?;
+        let name = self.object(&input.bucket, &input.key);
+        let listed = input.multipart_upload.and_then(|list| list.parts).unwrap_or_default();
+        let completed = match self.complete(&name, upload, listed, &headers).await {
+            Err(error) if *error.code() == S3ErrorCode::NoSuchUpload => {
+                self.completed_earlier(name, upload).await?.ok_or(error)?
+            }
+            outcome => outcome?,
+        };
+        let output = CompleteMultipartUploadOutput {
+            location: Some(request.uri.path().to_owned()),
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            e_tag: convert::etag(completed.etag),
+            version_id: completed.version_id,
+            checksum_type: completed.checksum.as_ref().map(|sum| convert::checksum_type(sum.kind)),
+            ..Default::default()
+        };
+        let output = with_checksum!(output, &completed.checksum, completed.etag.parts);
+        Ok(S3Response::with_headers(output, completed.headers))
+    }
+
+    async fn complete(
+        &self,
+        name: &ObjectName,
+        id: UploadId,
+        listed: Vec<CompletedPart>,
+        headers: &HeaderMap,
+    ) -> S3Result<Completed> {
+        let UploadPage { upload, parts } = self.read_upload(name, id, 0, MAX_PARTS).await?;
+        let chosen = choose(&parts, listed)?;
+        check_sizes(&chosen, number_header(headers, "x-amz-mp-object-size"))?;
+        let md5 = chosen.iter().fold(Md5::new(), |md5, part| md5.chain_update(part.md5));
+        let etag = Etag { md5: md5.finalize().into(), parts: chosen.len() as u16 };
+        let checksum = object_checksum(upload.checksum, &chosen, headers)?;
+        let parts = chosen.iter().map(|part| (part.number, part.write)).collect();
+        let assembly = Assembly { parts, md5: etag.md5, checksum: checksum.clone() };
+        let commit = conditions::conditional_commit(headers);
+        let change = ObjectChange::CompleteUpload { upload: id, assembly, commit };
+        let version_id =
+            self.backend.change(name.clone(), change).await?.version.map(convert::version_text);
+        let headers = attributes::encryption_headers(&upload.attributes);
+        Ok(Completed { etag, checksum, version_id, headers })
+    }
+
+    /// A client that missed the first answer gets it again, while the object is the latest.
+    async fn completed_earlier(
+        &self,
+        name: ObjectName,
+        id: UploadId,
+    ) -> S3Result<Option<Completed>> {
+        let (object, found) = match self.find(name, None, Wanted::Nothing).await {
+            Err(error) if *error.code() == S3ErrorCode::NoSuchKey => return Ok(None),
+            outcome => outcome?,
+        };
+        Ok((object.layout == Layout::Parts(id)).then(|| Completed {
+            etag: object.etag,
+            version_id: convert::shown_version(&found),
+            headers: attributes::encryption_headers(&object.attributes),
+            checksum: object.checksum,
+        }))
+    }
+
+    pub(super) async fn abort_multipart_upload(
+        self,
+        request: S3Request<AbortMultipartUploadInput>,
+    ) -> Reply<AbortMultipartUploadOutput> {
+        let input = request.input;
+        if input.if_match_initiated_time.is_some() {
+            return Err(lacking("conditional aborts"));
+        }
+        let change = ObjectChange::AbortUpload(convert::parse_upload(&input.upload_id)?);
+        self.backend.change(self.object(&input.bucket, &input.key), change).await?;
+        Ok(S3Response::new(AbortMultipartUploadOutput::default()))
+    }
+
+    pub(super) async fn list_parts(
+        self,
+        request: S3Request<ListPartsInput>,
+    ) -> Reply<ListPartsOutput> {
+        let input = request.input;
+        let id = convert::parse_upload(&input.upload_id)?;
+        let page_size = convert::page_size(input.max_parts)?;
+        let marker = input.part_number_marker.unwrap_or(0).clamp(0, MAX_PARTS.into());
+        let name = self.object(&input.bucket, &input.key);
+        let UploadPage { upload, mut parts } =
+            self.read_upload(&name, id, marker as u16, page_size + 1).await?;
+        let is_truncated = parts.len() > page_size.into();
+        parts.truncate(page_size.into());
+        let describe = |part: &Part| {
+            let described = dto::Part {
+                part_number: Some(part.number.into()),
+                size: Some(part.size as i64),
+                e_tag: convert::body_etag(part.md5),
+                last_modified: convert::date(part.modified),
+                ..Default::default()
+            };
+            with_checksum!(described, upload.checksum.and(part.checksum.as_ref()), 0)
+        };
+        Ok(S3Response::new(ListPartsOutput {
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            upload_id: Some(input.upload_id),
+            checksum_algorithm: upload.checksum.map(convert::checksum_algorithm),
+            checksum_type: upload.checksum.map(convert::checksum_type),
+            initiator: self.initiator(),
+            owner: self.owner(),
+            storage_class: Some(dto::StorageClass::from_static("STANDARD")),
+            is_truncated: Some(is_truncated),
+            max_parts: Some(page_size.into()),
+            part_number_marker: Some(marker),
+            next_part_number_marker: parts.last().map(|part| part.number.into()),
+            parts: Some(parts.iter().map(describe).collect()),
+            ..Default::default()
+        }))
+    }
+}
+
+fn checksum_kind(headers: &HeaderMap) -> S3Result<Option<ChecksumKind>> {
+    let algorithm =
+        text_header(headers, "x-amz-checksum-algorithm").map(checksum::parse).transpose()?;
+    let composite = match (algorithm, text_header(headers, "x-amz-checksum-type")) {
+        (None, None) => return Ok(None),
+        (Some(Algorithm::Crc64Nvme), None | Some("FULL_OBJECT"))
+        | (Some(Algorithm::Crc32 | Algorithm::Crc32c), Some("FULL_OBJECT")) => false,
+        (Some(algorithm), None | Some("COMPOSITE")) if algorithm != Algorithm::Crc64Nvme => true,
+        _ => {
+            return Err(s3_error!(
+                InvalidRequest,
+                "The checksum's type does not fit its algorithm."
+            ));
+        }
+    };
+    Ok(algorithm.map(|algorithm| ChecksumKind { algorithm, composite }))
+}
+
+/// The uploaded parts that the client lists.
+fn choose(uploaded: &[Part], listed: Vec<CompletedPart>) -> S3Result<Vec<&Part>> {
+    if listed.is_empty() {
+        return Err(s3_error!(MalformedXML, "List at least one part."));
+    }
+    if !listed.is_sorted_by(|a, b| a.part_number < b.part_number) {
+        return Err(s3_error!(InvalidPartOrder, "List the parts in ascending order."));
+    }
+    let find = |mut listed: CompletedPart| {
+        let index = uploaded.binary_search_by_key(&listed.part_number?, |part| part.number.into());
+        let part = &uploaded[index.ok()?];
+        let same_checksum = part.checksum.as_ref().is_none_or(|sum| {
+            let claimed = checksum_field!(listed, sum.kind.algorithm).take();
+            claimed.is_none_or(|claimed| claimed == checksum::text(sum, 0))
+        });
+        (same_checksum && listed.e_tag?.value() == hex::encode(part.md5)).then_some(part)
+    };
+    listed
+        .into_iter()
+        .map(|listed| find(listed).ok_or_else(|| refused(Refusal::InvalidPart)))
+        .collect()
+}
+
+fn check_sizes(parts: &[&Part], announced: Option<u64>) -> S3Result {
+    let size: u64 = parts.iter().map(|part| part.size).sum();
+    if parts.iter().rev().skip(1).any(|part| part.size < MIN_PART_BYTES) {
+        Err(s3_error!(EntityTooSmall, "Every part but the last must have at least 5 MiB."))
+    } else if size > MAX_OBJECT_BYTES {
+        Err(s3_error!(EntityTooLarge, "An object has at most 5 TiB."))
+    } else if announced.is_some_and(|announced| announced != size) {
+        Err(s3_error!(InvalidRequest, "The parts add up to {size} bytes, not the announced size."))
+    } else {
+        Ok(())
+    }
+}
+
+/// The whole object's checksum, which must equal the one that the client sends, if it sends one.
+fn object_checksum(
+    chosen_at_start: Option<ChecksumKind>,
+    parts: &[&Part],
+    headers: &HeaderMap,
+) -> S3Result<Option<Checksum>> {
+    let claimed = Claims::from_headers(headers)?.checksum;
+    let kind = chosen_at_start.unwrap_or_else(|| match &claimed {
+        Some((algorithm, value)) => {
+            let composite = value.as_ref().is_some_and(|value| value.contains('-'));
+            ChecksumKind { algorithm: *algorithm, composite }
+        }
+        None => ChecksumKind { algorithm: checksum::DEFAULT, composite: false },
+    });
+    let computed = checksum::combine(kind, parts);
+    let Some((algorithm, value)) = claimed else { return Ok(computed) };
+    let text = computed.as_ref().map(|sum| checksum::text(sum, parts.len() as u16));
+    let matches =
+        |(text, value): (String, String)| text == value || text.split('-').next() == Some(&value);
+    if algorithm != kind.algorithm || !text.zip(value).is_some_and(matches) {
+        return Err(s3_error!(BadDigest, "The parts do not match the object's checksum."));
+    }
+    Ok(computed)
+}

@@ -1,0 +1,167 @@
+//! Shares out something scarce, so that one tenant cannot starve the rest.
+//!
+//! A tenant may hold at most four times what stays free. Alone it gets four fifths, and however
+//! many are greedy, something is left for a newcomer. What is freed goes to whoever holds least.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_types::TenantId;
+use parking_lot::Mutex;
+use s3s::S3Result;
+use tokio::sync::oneshot;
+
+use crate::error::slow_down;
+
+const HELD_PER_FREE: u64 = 4;
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(crate) struct Budget(Arc<Mutex<Ledger>>);
+
+/// Given back when it is dropped.
+pub(crate) struct Share {
+    budget: Budget,
+    tenant: TenantId,
+    amount: u64,
+}
+
+#[derive(Default)]
+struct Ledger {
+    free: u64,
+    held: BTreeMap<TenantId, u64>,
+    /// No queue is empty. The limit on connections bounds them.
+    waiting: BTreeMap<TenantId, VecDeque<Waiter>>,
+}
+
+struct Waiter {
+    amount: u64,
+    grant: oneshot::Sender<Share>,
+}
+
+impl Budget {
+    pub fn new(capacity: u64) -> Self {
+        Self(Arc::new(Mutex::new(Ledger { free: capacity, ..Ledger::default() })))
+    }
+
+    /// Waits briefly, then gives `SlowDown`.
+    pub async fn take(&self, tenant: TenantId, amount: u64) -> S3Result<Share> {
+        let granted = {
+            let mut ledger = self.0.lock();
+            if !ledger.waiting.contains_key(&tenant) && ledger.try_take(tenant, amount) {
+                return Ok(Share { budget: self.clone(), tenant, amount });
+            }
+            let (grant, granted) = oneshot::channel();
+            ledger.waiting.entry(tenant).or_default().push_back(Waiter { amount, grant });
+            granted
+        };
+        let share = tokio::time::timeout(PATIENCE, granted).await.ok().and_then(Result::ok);
+        share.ok_or_else(|| {
+            // A smaller request may have been queued behind this one.
+            self.settle(tenant, 0);
+            slow_down()
+        })
+    }
+
+    /// Takes `amount` back from `tenant`, and serves the waiters for whom there is now room.
+    fn settle(&self, tenant: TenantId, amount: u64) {
+        let served = {
+            let mut ledger = self.0.lock();
+            ledger.give_back(tenant, amount);
+            ledger.serve_waiters()
+        };
+        for (tenant, Waiter { amount, grant }) in served {
+            // If the waiter has just left, dropping its share passes it on.
+            drop(grant.send(Share { budget: self.clone(), tenant, amount }));
+        }
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.budget.settle(self.tenant, self.amount);
+    }
+}
+
+impl Ledger {
+    fn held(&self, tenant: TenantId) -> u64 {
+        self.held.get(&tenant).copied().unwrap_or(0)
+    }
+
+    fn try_take(&mut self, tenant: TenantId, amount: u64) -> bool {
+        let held = self.held(tenant);
+        let is_fair = |left: &u64| held == 0 || held + amount <= left.saturating_mul(HELD_PER_FREE);
+        let Some(left) = self.free.checked_sub(amount).filter(is_fair) else { return false };
+        self.free = left;
+        self.held.insert(tenant, held + amount);
+        true
+    }
+
+    fn give_back(&mut self, tenant: TenantId, amount: u64) {
+        self.free += amount;
+        match self.held(tenant) - amount {
+            0 => self.held.remove(&tenant),
+            held => self.held.insert(tenant, held),
+        };
+    }
+
+    fn serve_waiters(&mut self) -> Vec<(TenantId, Waiter)> {
+        let mut served = Vec::new();
+        let mut turns: BTreeSet<_> = self.waiting.keys().map(|&id| (self.held(id), id)).collect();
+        while let Some((_, tenant)) = turns.pop_first() {
+            let mut queue = self.waiting.remove(&tenant).unwrap_or_default();
+            while queue.pop_front_if(|waiter| waiter.grant.is_closed()).is_some() {}
+            if let Some(waiter) = queue.pop_front_if(|waiter| self.try_take(tenant, waiter.amount))
+            {
+                served.push((tenant, waiter));
+                turns.insert((self.held(tenant), tenant));
+            }
+            if !queue.is_empty() {
+                self.waiting.insert(tenant, queue);
+            }
+        }
+        served
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use s3s::S3ErrorCode;
+
+    use super::*;
+
+    const GREEDY: TenantId = TenantId(1);
+    const MODEST: TenantId = TenantId(2);
+
+    fn take_all(budget: &Budget, tenant: TenantId) -> Vec<Share> {
+        std::iter::from_fn(|| budget.take(tenant, 1).now_or_never()?.ok()).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_greedy_tenant_is_slowed_down_while_another_is_served() {
+        let budget = Budget::new(100);
+        let hoard = take_all(&budget, GREEDY);
+        assert_eq!(hoard.len(), 80);
+        let refusal = budget.take(GREEDY, 1).await.err().unwrap();
+        assert_eq!(*refusal.code(), S3ErrorCode::SlowDown);
+        assert_eq!(take_all(&budget, MODEST).len(), 16);
+        drop(hoard);
+        let ledger = budget.0.lock();
+        assert_eq!((ledger.free, ledger.held.len(), ledger.waiting.len()), (100, 0, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_is_freed_goes_to_whoever_holds_least() {
+        let budget = Budget::new(100);
+        let mut hoard = take_all(&budget, GREEDY);
+        let _modest = take_all(&budget, MODEST);
+        let mut greedy = Box::pin(budget.take(GREEDY, 1));
+        let mut modest = Box::pin(budget.take(MODEST, 1));
+        assert!((&mut greedy).now_or_never().is_none() && (&mut modest).now_or_never().is_none());
+        hoard.truncate(78);
+        assert!(modest.await.is_ok());
+        assert!(greedy.await.is_err());
+    }
+}

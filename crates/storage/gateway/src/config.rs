@@ -1,0 +1,84 @@
+//! What an operator can set, and the limits that are fixed.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+/// One PUT, copy or part.
+pub(crate) const MAX_BODY_BYTES: u64 = 5 << 30;
+pub(crate) const MAX_OBJECT_BYTES: u64 = 5 << 40;
+/// Every part but the last.
+pub(crate) const MIN_PART_BYTES: u64 = 5 << 20;
+pub(crate) const MAX_PARTS: u16 = 10_000;
+pub(crate) const MAX_KEY_BYTES: usize = 1024;
+/// The request line and all headers.
+pub(crate) const MAX_HEAD_BYTES: usize = 32 << 10;
+/// Names and values of the headers that are kept with an object.
+pub(crate) const MAX_METADATA_BYTES: usize = 8 << 10;
+pub(crate) const MAX_XML_BYTES: u64 = 4 << 20;
+/// A signed `aws-chunked` chunk is held whole until its signature is checked.
+pub(crate) const MAX_SIGNED_CHUNK_BYTES: u64 = 1 << 20;
+/// Entries in a page of any listing, and keys in one `DeleteObjects`.
+pub(crate) const MAX_PAGE: i32 = 1000;
+
+/// Asked for each connection, so that a renewed certificate is used at once.
+pub type TlsSource = Arc<dyn Fn() -> Arc<rustls::ServerConfig> + Send + Sync>;
+
+#[derive(Clone)]
+pub struct GatewayConfig {
+    pub listen: SocketAddr,
+    /// `None` serves plain HTTP.
+    pub tls: Option<TlsSource>,
+    /// With this set, `BUCKET.DOMAIN` names a bucket. Path-style requests always work.
+    pub domain: Option<String>,
+    /// Reported to clients. A request signed for any region is accepted.
+    pub region: String,
+    pub limits: Limits,
+}
+
+/// For one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// At this many, the oldest connection is closed, between requests, to make room.
+    pub connections: usize,
+    /// Requests being worked on. Further ones wait briefly, then get `SlowDown`.
+    pub requests: u64,
+    /// For bodies in flight, shared out in the same way.
+    pub buffer_memory: ByteSize,
+    /// How long a client may take over a request's head, or over each 64 KiB of a body.
+    #[serde(with = "humantime_serde")]
+    pub client_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 4096,
+            requests: 2048,
+            buffer_memory: ByteSize::mib(192),
+            client_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+impl Limits {
+    pub(crate) fn check(&self) -> io::Result<()> {
+        let complaint = if !(1..=1_000_000).contains(&self.connections) {
+            "connections must be between 1 and 1000000"
+        } else if self.requests == 0 {
+            "requests must be at least 1"
+        } else if self.buffer_memory < ByteSize::mib(32) {
+            "buffer_memory must be at least 32 MiB"
+        } else if self.client_timeout < Duration::from_millis(100) {
+            "client_timeout must be at least 100ms"
+        } else {
+            return Ok(());
+        };
+        Err(io::Error::new(io::ErrorKind::InvalidInput, format!("in the S3 limits, {complaint}")))
+    }
+}

@@ -1,0 +1,122 @@
+//! The gateway's dealings with the catalog and the replicas.
+
+mod buckets;
+mod download;
+mod upload;
+
+use keyfall_catalog::{Catalog, CatalogError};
+use keyfall_objects::{
+    Answer, BucketName, Changed, Command, Entry, Listing, ObjectChange, Page, Query, Refusal, Reply,
+};
+use keyfall_proto::catalog::{ObjectName, Position};
+use keyfall_proto::chunk::MAX_CHUNK_BYTES;
+use keyfall_replicas::Replicas;
+use s3s::{S3Error, S3Result, s3_error};
+
+pub(crate) use self::download::download;
+pub(crate) use self::upload::{Staged, stage};
+
+use crate::budget::Budget;
+use crate::error::{refused, slow_down, unavailable};
+
+/// Chunks of one body that are being written or read at once.
+const CHUNKS_IN_FLIGHT: usize = 3;
+/// How often a request helps another's change of its bucket along, before it gives up.
+const BUCKET_RETRIES: usize = 20;
+
+pub(crate) struct Backend {
+    pub catalog: Catalog,
+    pub replicas: Replicas,
+    /// In bytes.
+    pub buffers: Budget,
+    pub region: String,
+}
+
+/// The memory that streaming a body of this size holds at most.
+pub(crate) fn window_bytes(body_bytes: u64) -> u64 {
+    body_bytes.min(((CHUNKS_IN_FLIGHT + 1) * MAX_CHUNK_BYTES) as u64)
+}
+
+/// A failed call to the catalog.
+#[derive(Debug)]
+pub(crate) enum Failure {
+    /// Nothing was changed.
+    Refused(Refusal),
+    /// A command may or may not have been applied.
+    Unknown(S3Error),
+}
+
+impl From<Failure> for S3Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(refusal) => refused(refusal),
+            Failure::Unknown(error) => error,
+        }
+    }
+}
+
+fn expect<T: TryFrom<Answer>>(reply: Result<Reply, CatalogError>) -> Result<T, Failure> {
+    let reply = reply.map_err(|error| match error {
+        CatalogError::Overloaded => Failure::Unknown(slow_down()),
+        error => Failure::Unknown(unavailable("catalog", error)),
+    })?;
+    T::try_from(reply.map_err(Failure::Refused)?).map_err(|_| {
+        Failure::Unknown(s3_error!(InternalError, "The catalog answered another question."))
+    })
+}
+
+impl Backend {
+    pub async fn read<T: TryFrom<Answer>>(&self, query: Query) -> Result<T, Failure> {
+        expect(self.catalog.read(query).await)
+    }
+
+    async fn write<T: TryFrom<Answer>>(&self, command: Command) -> Result<T, Failure> {
+        expect(self.catalog.write(command).await)
+    }
+
+    /// Writes, first finishing any change of the bucket that is in the way.
+    async fn write_in<T: TryFrom<Answer>>(
+        &self,
+        bucket: &BucketName,
+        command: Command,
+    ) -> Result<T, Failure> {
+        for _ in 0..BUCKET_RETRIES {
+            match self.write(command.clone()).await {
+                Err(Failure::Refused(Refusal::BucketChanging)) => match self.home(bucket).await {
+                    Ok(_) | Err(Failure::Refused(_)) => {}
+                    Err(unknown) => return Err(unknown),
+                },
+                outcome => return outcome,
+            }
+        }
+        Err(Failure::Refused(Refusal::BucketChanging))
+    }
+
+    pub async fn change(&self, name: ObjectName, change: ObjectChange) -> Result<Changed, Failure> {
+        self.write_in(&BucketName::of(&name), Command::Object(name, change)).await
+    }
+
+    /// Up to `listing.limit` entries, from as many ranges as that takes.
+    pub async fn list(&self, listing: Listing) -> S3Result<Vec<Entry>> {
+        self.gather(listing.from.clone(), listing.limit, |from, limit| {
+            let after_id = listing.after_id.filter(|_| from == listing.from);
+            Query::List(Listing { from, after_id, limit, ..listing.clone() })
+        })
+        .await
+    }
+
+    async fn gather(
+        &self,
+        from: Position,
+        limit: u32,
+        query: impl Fn(Position, u32) -> Query,
+    ) -> S3Result<Vec<Entry>> {
+        let (mut entries, mut next) = (Vec::new(), Some(from));
+        while let Some(from) = next {
+            let mut page: Page = self.read(query(from, limit - entries.len() as u32)).await?;
+            entries.append(&mut page.entries);
+            next = page.next;
+        }
+        Ok(entries)
+    }
+}

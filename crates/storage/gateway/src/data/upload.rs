@@ -1,0 +1,150 @@
+//! Cuts a body into chunks and stores them, a few at a time, then commits them.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use futures::{Stream, TryStreamExt};
+use keyfall_catalog::WriteTicket;
+use keyfall_objects::{Algorithm, Body, Changed, Checksum, Command, ObjectChange, Written};
+use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES, Owner};
+use s3s::{S3Result, s3_error};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Backend, CHUNKS_IN_FLIGHT, Failure};
+use crate::checksum::Digests;
+use crate::error::unavailable;
+
+/// MD5 takes about 100 us for this much, which is as long as other requests should have to wait.
+const HASH_STEP_BYTES: usize = 64 << 10;
+
+/// A body whose chunks are stored, but to which nothing refers yet.
+pub(crate) struct Staged {
+    pub md5: [u8; 16],
+    pub checksum: Checksum,
+    chunks: Chunks,
+}
+
+/// If dropped while it still lists chunks, it tells the catalog that they are garbage.
+struct Chunks {
+    backend: Arc<Backend>,
+    owner: Arc<Owner>,
+    stored: Vec<ChunkRef>,
+    storing: VecDeque<AbortOnDropHandle<S3Result<ChunkRef>>>,
+    /// Keeps the floor below this write, so that its chunks cannot be condemned (rule 7).
+    _ticket: WriteTicket,
+}
+
+/// Stores `body`, which must have exactly `size` bytes.
+pub(crate) async fn stage(
+    backend: &Arc<Backend>,
+    object: ObjectName,
+    size: u64,
+    algorithm: Algorithm,
+    body: impl Stream<Item = S3Result<Bytes>>,
+) -> S3Result<Staged> {
+    let ticket = backend.catalog.begin_write();
+    let mut chunks = Chunks {
+        backend: backend.clone(),
+        owner: Arc::new(Owner { object, write: ticket.id() }),
+        stored: Vec::new(),
+        storing: VecDeque::new(),
+        _ticket: ticket,
+    };
+    let mut digests = Digests::new(algorithm);
+    let received = chunks.receive(size, body, &mut digests).await;
+    // Also after a failure, so that every stored chunk can be discarded.
+    let stored = chunks.wait_until_storing(0).await;
+    received.and(stored)?;
+    let (md5, checksum) = digests.finish();
+    Ok(Staged { md5, checksum, chunks })
+}
+
+impl Staged {
+    pub async fn commit(mut self, change: impl FnOnce(Body) -> ObjectChange) -> S3Result<Changed> {
+        let Chunks { backend, owner, stored, .. } = &mut self.chunks;
+        // Once the command is sent, only a refusal shows that the chunks are garbage.
+        let chunks = std::mem::take(stored);
+        let written = Written { write: owner.write, chunks: chunks.clone() };
+        let body = Body { written, md5: self.md5, checksum: Some(self.checksum) };
+        let outcome = backend.change(owner.object.clone(), change(body)).await;
+        if let Err(Failure::Refused(_)) = outcome {
+            *stored = chunks;
+        }
+        Ok(outcome?)
+    }
+}
+
+impl Chunks {
+    async fn receive(
+        &mut self,
+        size: u64,
+        body: impl Stream<Item = S3Result<Bytes>>,
+        digests: &mut Digests,
+    ) -> S3Result {
+        let wrong_size = || s3_error!(IncompleteBody, "The body is not of the announced length.");
+        let mut body = pin!(body);
+        let (mut left, mut unused) = (size, Bytes::new());
+        while left > 0 {
+            let chunk_bytes = left.min(MAX_CHUNK_BYTES as u64) as usize;
+            // Always a copy: a slice would keep the connection's whole buffer alive in a cache.
+            let mut chunk = BytesMut::with_capacity(chunk_bytes);
+            while chunk.len() < chunk_bytes {
+                if unused.is_empty() {
+                    unused = body.try_next().await?.ok_or_else(wrong_size)?;
+                }
+                chunk.extend_from_slice(
+                    &unused.split_to(unused.len().min(chunk_bytes - chunk.len())),
+                );
+            }
+            left -= chunk_bytes as u64;
+            self.store(chunk.freeze(), digests).await?;
+        }
+        // Reading to the end is what checks the last signature, and brings the trailers.
+        while unused.is_empty() {
+            let Some(more) = body.try_next().await? else { return Ok(()) };
+            unused = more;
+        }
+        Err(wrong_size())
+    }
+
+    /// Sends the chunk on its way first, and hashes it while the replicas sync.
+    async fn store(&mut self, chunk: Bytes, digests: &mut Digests) -> S3Result {
+        self.wait_until_storing(CHUNKS_IN_FLIGHT - 1).await?;
+        let (backend, owner, plain) = (self.backend.clone(), self.owner.clone(), chunk.clone());
+        self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+            backend.replicas.write(&owner, plain).await.map_err(|error| unavailable("store", error))
+        })));
+        for step in chunk.chunks(HASH_STEP_BYTES) {
+            if step.len() == HASH_STEP_BYTES {
+                tokio::task::yield_now().await;
+            }
+            digests.update(step);
+        }
+        Ok(())
+    }
+
+    async fn wait_until_storing(&mut self, at_most: usize) -> S3Result {
+        while self.storing.len() > at_most
+            && let Some(oldest) = self.storing.pop_front()
+        {
+            self.stored.push(oldest.await.map_err(|error| unavailable("store", error))??);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Chunks {
+    fn drop(&mut self) {
+        if self.stored.is_empty() {
+            return;
+        }
+        let written = Written { write: self.owner.write, chunks: std::mem::take(&mut self.stored) };
+        let discard = Command::Discard(self.owner.object.clone(), written);
+        let backend = self.backend.clone();
+        // If this is lost, the next scrub finds the chunks.
+        tokio::spawn(async move { backend.catalog.write(discard).await.is_ok() });
+    }
+}

@@ -1,0 +1,51 @@
+//! Turns failures into S3's error codes.
+
+use std::fmt::Display;
+
+use http::StatusCode;
+use keyfall_objects::Refusal;
+use s3s::{S3Error, S3ErrorCode, s3_error};
+
+pub(crate) fn refused(refusal: Refusal) -> S3Error {
+    let code = match refusal {
+        Refusal::NoSuchBucket => S3ErrorCode::NoSuchBucket,
+        Refusal::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
+        Refusal::BucketChanging => S3ErrorCode::OperationAborted,
+        Refusal::LockNeedsVersioning => S3ErrorCode::InvalidBucketState,
+        Refusal::LockNotEnabled => S3ErrorCode::InvalidRequest,
+        Refusal::Locked => S3ErrorCode::AccessDenied,
+        Refusal::NoSuchKey | Refusal::ChunksGone => S3ErrorCode::NoSuchKey,
+        Refusal::NoSuchVersion => S3ErrorCode::NoSuchVersion,
+        Refusal::DeleteMarker(_) => S3ErrorCode::MethodNotAllowed,
+        Refusal::PreconditionFailed => S3ErrorCode::PreconditionFailed,
+        Refusal::NoSuchUpload => S3ErrorCode::NoSuchUpload,
+        Refusal::InvalidPart => S3ErrorCode::InvalidPart,
+    };
+    S3Error::with_message(code, refusal.to_string())
+}
+
+/// The cause goes to the log: it may name nodes, which are no business of a tenant's.
+pub(crate) fn unavailable(part: &'static str, cause: impl Display) -> S3Error {
+    tracing::warn!(part, %cause, "an S3 request failed");
+    s3_error!(ServiceUnavailable, "The {part} did not answer. Try again.")
+}
+
+pub(crate) fn slow_down() -> S3Error {
+    s3_error!(SlowDown, "This node is busy. Send fewer requests at once, or use another node.")
+}
+
+pub(crate) fn lacking(feature: impl Display) -> S3Error {
+    s3_error!(NotImplemented, "Keyfall does not support {feature}.")
+}
+
+/// For a code that s3s does not know.
+pub(crate) fn custom(status: StatusCode, code: &'static str, message: &'static str) -> S3Error {
+    let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
+    error.set_status_code(status);
+    error
+}
+
+pub(crate) fn sha256_mismatch() -> S3Error {
+    let message = "The body does not match x-amz-content-sha256.";
+    custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", message)
+}

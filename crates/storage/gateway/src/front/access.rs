@@ -1,0 +1,143 @@
+//! Who is asking, whether they may, and whether there is room for them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use http::{HeaderMap, Method};
+use keyfall_key_client::KeyClient;
+use keyfall_member::Member;
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::auth::{S3Auth, SecretKey};
+use s3s::{S3Error, S3Result, s3_error};
+
+use super::body::{DocumentCheck, Exchange};
+use super::guards;
+use crate::api::{self, Caller};
+use crate::budget::{Budget, Share};
+use crate::checksum::Claims;
+use crate::config::MAX_XML_BYTES;
+use crate::data::Backend;
+use crate::error::{lacking, unavailable};
+
+/// How long an unknown access key is waited for. It may be newer than this node's view.
+const NEW_KEY_PATIENCE: Duration = Duration::from_secs(1);
+/// An XML body is held as it came, in one piece, and parsed.
+const COPIES_OF_A_DOCUMENT: u64 = 3;
+
+pub(super) struct Secrets {
+    pub member: Member,
+    pub keys: KeyClient,
+}
+
+#[async_trait]
+impl S3Auth for Secrets {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        if !self.member.view().access_keys.contains_key(access_key) {
+            let mut views = self.member.watch();
+            let appears = views.wait_for(|view| view.access_keys.contains_key(access_key));
+            if !matches!(tokio::time::timeout(NEW_KEY_PATIENCE, appears).await, Ok(Ok(_))) {
+                return Err(unknown_key());
+            }
+        }
+        let secret = self.keys.secret(access_key).await;
+        Ok(secret.map_err(|error| unavailable("key service", error))?.0.as_str().into())
+    }
+}
+
+fn unknown_key() -> S3Error {
+    s3_error!(InvalidAccessKeyId, "The access key does not exist, or has been revoked.")
+}
+
+/// Runs once the signature holds, and before any of the body is read.
+pub(super) struct Admission {
+    pub member: Member,
+    pub backend: Arc<Backend>,
+    pub requests: Budget,
+}
+
+#[async_trait]
+impl S3Access for Admission {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
+        let caller = self.caller(request)?;
+        check_operation(request, &caller)?;
+        let slot = self.requests.take(caller.tenant, 1).await?;
+        let operation = request.s3_op().name();
+        let is_timed =
+            matches!(operation, "GetObject" | "HeadObject" | "PutObject" | "DeleteObject");
+        let has_document = matches!(*request.method(), Method::PUT | Method::POST)
+            && !matches!(operation, "PutObject" | "UploadPart");
+        let (document, memory) = match has_document {
+            true => admit_document(request.headers(), operation, &caller).await?.unzip(),
+            false => (None, None),
+        };
+        let extensions = request.extensions_mut();
+        extensions.insert(caller);
+        let mut state = extensions.get::<Exchange>().expect("the front adds it").lock();
+        (state.is_timed, state.document, state.shares) = (is_timed, document, [Some(slot), memory]);
+        Ok(())
+    }
+}
+
+impl Admission {
+    /// Every name that the request goes on to use is looked up under this caller's tenant.
+    fn caller(&self, request: &S3AccessContext<'_>) -> S3Result<Caller> {
+        let credentials = request.credentials();
+        let signer =
+            credentials.ok_or_else(|| s3_error!(AccessDenied, "Requests must be signed."))?;
+        let key =
+            *self.member.view().access_keys.get(&signer.access_key).ok_or_else(unknown_key)?;
+        Ok(Caller { backend: self.backend.clone(), tenant: key.tenant, rights: key.rights })
+    }
+}
+
+fn check_operation(request: &S3AccessContext<'_>, caller: &Caller) -> S3Result {
+    let operation = request.s3_op().name();
+    let known = api::parameters_of(operation).ok_or_else(|| lacking(operation))?;
+    let writes = !matches!(*request.method(), Method::GET | Method::HEAD);
+    if writes && !caller.rights.write {
+        return Err(s3_error!(AccessDenied, "This access key may only read."));
+    }
+    // s3s ignores what it does not know: `DELETE /bucket?versioning` would delete the bucket.
+    for (name, value) in guards::parameters(request.uri()) {
+        let is_common = name == "x-id"
+            || name.get(..6).is_some_and(|start| start.eq_ignore_ascii_case("x-amz-"));
+        if !is_common
+            && !known.split(' ').any(|known| known == name)
+            && (writes || value.is_empty())
+        {
+            return Err(lacking(format_args!("the parameter {name:?} in this request")));
+        }
+    }
+    for header in ["x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner"] {
+        if request.headers().get(header).is_some_and(|owner| *owner != caller.owner_id()) {
+            return Err(s3_error!(AccessDenied, "The bucket's owner is not the expected one."));
+        }
+    }
+    Ok(())
+}
+
+async fn admit_document(
+    headers: &HeaderMap,
+    operation: &str,
+    caller: &Caller,
+) -> S3Result<Option<(DocumentCheck, Share)>> {
+    let bytes = match api::number_header(headers, "content-length") {
+        None if headers.contains_key("transfer-encoding") => {
+            return Err(s3_error!(MissingContentLength, "An XML body needs a Content-Length."));
+        }
+        None | Some(0) => return Ok(None),
+        Some(1..=MAX_XML_BYTES) if headers.contains_key("x-amz-decoded-content-length") => {
+            return Err(lacking("aws-chunked XML bodies"));
+        }
+        Some(bytes @ 1..=MAX_XML_BYTES) => bytes,
+        Some(_) => return Err(s3_error!(MaxMessageLengthExceeded, "The XML body exceeds 4 MiB.")),
+    };
+    let mut claims = Claims::from_headers(headers)?;
+    if operation == "CompleteMultipartUpload" {
+        // That checksum is the object's.
+        claims.checksum = None;
+    }
+    let memory = caller.backend.buffers.take(caller.tenant, bytes * COPIES_OF_A_DOCUMENT).await?;
+    Ok(Some((DocumentCheck::new(claims, headers), memory)))
+}

@@ -1,0 +1,111 @@
+//! Accepts connections, bounds their number, and speaks HTTP/1.1 on them.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use super::Front;
+use super::patience::Impatient;
+use crate::config::{GatewayConfig, TlsSource};
+
+/// hyper's buffer in each direction, for each connection.
+const BUFFER_BYTES: usize = 192 << 10;
+/// How long a connection that was asked to make room has, before the next is asked too.
+const ROOM_PATIENCE: Duration = Duration::from_millis(5);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+const LINGER: Duration = Duration::from_secs(1);
+
+struct Server {
+    front: Front,
+    tls: Option<TlsSource>,
+    stopping: CancellationToken,
+    /// Wakes the oldest connection.
+    make_room: Notify,
+}
+
+/// Returns once `stopping` is cancelled and the last connection has closed.
+pub(crate) async fn serve(
+    listener: TcpListener,
+    config: GatewayConfig,
+    front: Front,
+    stopping: CancellationToken,
+) {
+    let server = Arc::new(Server { front, tls: config.tls, stopping, make_room: Notify::new() });
+    let mut connections = JoinSet::new();
+    let accept = async {
+        loop {
+            let stream = match listener.accept().await {
+                Ok((stream, _)) => stream,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an S3 connection; check `ulimit -n`");
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                    continue;
+                }
+            };
+            while connections.try_join_next().is_some() {}
+            while connections.len() >= config.limits.connections {
+                server.make_room.notify_one();
+                drop(timeout(ROOM_PATIENCE, connections.join_next()).await);
+            }
+            connections.spawn(server.clone().connect(stream));
+        }
+    };
+    server.stopping.run_until_cancelled::<_>(accept).await;
+    drop(listener);
+    while connections.join_next().await.is_some() {}
+}
+
+impl Server {
+    /// A failure is the client's affair, and ends only its connection.
+    async fn connect(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        let stream = Impatient::new(stream, self.front.client_timeout);
+        let Some(tls) = &self.tls else { return self.converse(stream).await };
+        let handshake = timeout(self.front.client_timeout, TlsAcceptor::from(tls()).accept(stream));
+        tokio::select! {
+            stream = handshake => self.converse(stream??).await,
+            () = self.asked_to_close() => Ok(()),
+        }
+    }
+
+    async fn converse(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let respond = |request| async { Ok::<_, Infallible>(self.front.handle(request).await) };
+        {
+            let mut connection = pin!(
+                http1::Builder::new()
+                    .timer(TokioTimer::new())
+                    .header_read_timeout(self.front.client_timeout)
+                    .max_buf_size(BUFFER_BYTES)
+                    .serve_connection(TokioIo::new(&mut stream), service_fn(respond))
+            );
+            let ended = tokio::select! {
+                biased;
+                ended = connection.as_mut() => ended,
+                () = self.asked_to_close() => {
+                    connection.as_mut().graceful_shutdown();
+                    return connection.await.map_err(io::Error::other);
+                }
+            };
+            ended.map_err(io::Error::other)?;
+        }
+        // Closing with bytes unread resets the connection, and the client would lose the answer.
+        timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await?.map(drop)
+    }
+
+    async fn asked_to_close(&self) {
+        self.stopping.run_until_cancelled(self.make_room.notified()).await;
+    }
+}

@@ -1,0 +1,146 @@
+//! Everything that happens to a request before its operation runs, and to the response after.
+
+mod access;
+mod aws_chunked;
+mod body;
+mod connections;
+mod guards;
+mod patience;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE};
+use http::{HeaderValue, Method, Request, StatusCode};
+use hyper::body::Incoming;
+use keyfall_key_client::KeyClient;
+use keyfall_member::Member;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use s3s::config::{S3Config, StaticConfigProvider};
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{Body, HttpResponse, S3Error, S3Result, s3_error};
+use tokio::time::Instant;
+
+pub(crate) use self::connections::serve;
+
+use self::body::{Exchange, RequestBody};
+use crate::api::{self, Operations};
+use crate::budget::Budget;
+use crate::config::{GatewayConfig, MAX_XML_BYTES};
+use crate::data::Backend;
+
+const LEASE_PATIENCE: Duration = Duration::from_secs(3);
+/// Requests up to this size are the foreground whose latency paces the sweep (rule 12).
+const SMALL_BYTES: u64 = 1 << 20;
+
+pub(crate) struct Front {
+    s3: S3Service,
+    member: Member,
+    client_timeout: Duration,
+    metrics: Metrics,
+}
+
+impl Front {
+    pub fn new(
+        config: &GatewayConfig,
+        member: Member,
+        keys: KeyClient,
+        backend: Arc<Backend>,
+    ) -> Self {
+        let mut limits = S3Config::default();
+        limits.xml_max_body_size = MAX_XML_BYTES as usize;
+        let requests = Budget::new(config.limits.requests);
+        let mut s3 = S3ServiceBuilder::new(Operations);
+        s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
+        s3.set_auth(access::Secrets { member: member.clone(), keys });
+        s3.set_access(access::Admission { member: member.clone(), backend, requests });
+        if let Some(domain) = &config.domain {
+            s3.set_host(guards::Domain(domain.to_ascii_lowercase()));
+        }
+        let metrics = Metrics::register(&member);
+        Self { s3: s3.build(), member, client_timeout: config.limits.client_timeout, metrics }
+    }
+
+    async fn handle(&self, request: Request<Incoming>) -> HttpResponse {
+        let started = Instant::now();
+        let is_head = request.method() == Method::HEAD;
+        let exchange = Exchange::new(request.body());
+        let outcome = self.route(request, &exchange).await;
+        let mut state = exchange.lock();
+        let mut response = state.failure.take().map_or(outcome, Err).unwrap_or_else(render);
+        let (status, headers) = (response.status(), response.headers_mut());
+        if status.as_u16() >= 400 {
+            headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+        }
+        if state.body_unread {
+            // What is left of the body would be taken for the next request.
+            headers.insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        let sent_bytes = api::number_header(headers, CONTENT_LENGTH.as_str()).filter(|_| !is_head);
+        if is_head && status == StatusCode::OK && headers.contains_key(CONTENT_RANGE) {
+            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+        }
+        if state.is_timed && sent_bytes.unwrap_or(0).max(state.received_bytes) <= SMALL_BYTES {
+            // A slow client says nothing about this node's load.
+            let latency = started.elapsed().saturating_sub(state.waited_for_client);
+            self.member.foreground().record(latency);
+            self.metrics.latency.observe(latency.as_secs_f64());
+        }
+        self.metrics.requests.inc();
+        self.metrics.failures.inc_by(status.is_server_error().into());
+        response
+    }
+
+    async fn route(
+        &self,
+        request: Request<Incoming>,
+        exchange: &Exchange,
+    ) -> S3Result<HttpResponse> {
+        let (mut head, body) = request.into_parts();
+        guards::check(&mut head)?;
+        if !self.member.has_lease() {
+            tokio::time::timeout(LEASE_PATIENCE, self.member.wait_for_lease()).await.map_err(
+                |_| {
+                    s3_error!(
+                        ServiceUnavailable,
+                        "This node is cut off from its cluster. Use another."
+                    )
+                },
+            )?;
+        }
+        let body = RequestBody::new(body, &head.headers, exchange.clone(), self.client_timeout);
+        head.extensions.insert(exchange.clone());
+        let response = self.s3.call(Request::from_parts(head, Body::http_body(body))).await;
+        response.map_err(|error| {
+            tracing::error!(?error, "an S3 response could not be encoded");
+            s3_error!(InternalError, "The response could not be encoded.")
+        })
+    }
+}
+
+fn render(error: S3Error) -> HttpResponse {
+    error.to_http_response().expect("an error is only text, which can always be written")
+}
+
+struct Metrics {
+    requests: Counter,
+    failures: Counter,
+    latency: Histogram,
+}
+
+impl Metrics {
+    fn register(member: &Member) -> Self {
+        let metrics = Self {
+            requests: Counter::default(),
+            failures: Counter::default(),
+            latency: Histogram::new(exponential_buckets(0.05 / 128.0, 2.0, 15)),
+        };
+        let mut registry = member.metrics().lock();
+        registry.register("s3_requests", "S3 requests answered", metrics.requests.clone());
+        registry.register("s3_failures", "S3 answers with a 5xx status", metrics.failures.clone());
+        let help = "Time to answer an object read or write of up to 1 MiB";
+        registry.register("s3_latency_seconds", help, metrics.latency.clone());
+        metrics
+    }
+}
