@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use keyfall_net::requests;
-use keyfall_types::{Digest, KeyVersion, TenantId, Timestamp};
+use keyfall_types::{KeyVersion, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{KeyError, Purpose};
@@ -35,7 +35,8 @@ pub struct AuditHeads;
 pub struct ChainHead {
     pub chain: String,
     pub entries: u64,
-    pub hash: Digest,
+    /// In hexadecimal.
+    pub hash: String,
 }
 
 /// One page of all chains' entries, merged by time.

@@ -193,7 +193,19 @@ pub struct AccessSecret {
     pub revision: Revision,
 }
 
+/// The asked key node draws a new root key, seals its key files under it and erases the old ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RotateRootKey;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootKeyRotated {
+    /// Of the new root key.
+    pub fingerprint: String,
+    pub key_files: u64,
+}
+
 requests! {
+    RotateRootKey => Result<RootKeyRotated, KeyError>, "keys.rotate-root", Background, [Key];
     PrepareKeys => Result<Vec<Fingerprint>, KeyError>, "keys.prepare", Foreground, [Key];
     Mint => MintReply, "keys.mint", Foreground, [Storage, Custodian];
     Bulk<Mint> => MintReply, "keys.mint-bulk", Background, [Storage, Custodian];

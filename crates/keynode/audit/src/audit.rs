@@ -1,0 +1,260 @@
+//! The handle that the key service records through, and the audit's calls.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_disk::{Disk, Queue, RealDisk};
+use keyfall_member::Member;
+use keyfall_net::{Net, Request};
+use keyfall_proto::audit::{
+    AuditHeads, AuditPage, AuditReport, ChainHead, ListAudit, OperatorAction, RecordActions,
+    VerifyAudit,
+};
+use keyfall_proto::keys::{KeyError, Purpose};
+use keyfall_proto::view::{ClusterView, KeyState};
+use keyfall_types::{NodeId, Timestamp};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::author::{Author, copies_needed};
+use crate::entry::{Counted, Filed, Release, file_action, node_name};
+use crate::frame::Tip;
+use crate::library::Library;
+use crate::list;
+use crate::peers::{Answer, Append, CheckCopies, ListCopies, ReadPiece, Tips, ask, gather_tips};
+
+/// Refusals are recorded at once, but a flood of them at most this often.
+const REFUSAL_GAP: Duration = Duration::from_millis(200);
+const ROUTINE_COUNTS_EVERY: Duration = Duration::from_mins(15);
+const MAX_COUNTERS: usize = 100_000;
+const HEADS_TIMEOUT: Duration = Duration::from_millis(500);
+const LIST_TIMEOUT: Duration = Duration::from_secs(20);
+const STOP_LIMIT: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub struct Audit(Arc<Inner>);
+
+struct Inner {
+    library: Library,
+    author: Arc<Author>,
+    counts: Mutex<BTreeMap<Counted, u64>>,
+    refused: Notify,
+    stopped: CancellationToken,
+}
+
+impl Audit {
+    /// Keeps its files in `audit` under `data_dir`.
+    pub async fn start(net: Net, member: Member, data_dir: &Path) -> io::Result<Self> {
+        Self::start_on(net, member, Arc::new(RealDisk::new(&data_dir.join("audit"))?)).await
+    }
+
+    pub async fn start_on(net: Net, member: Member, disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let audit = Self(Arc::new(Inner {
+            author: Arc::new(Author::new(net.clone(), member.clone())),
+            library: Library::open(net, member, disk).await?,
+            counts: Mutex::default(),
+            refused: Notify::new(),
+            stopped: CancellationToken::new(),
+        }));
+        audit.serve();
+        audit.spawn(|audit| audit.0.author.clone().run());
+        audit.spawn(async |audit| audit.0.library.keep_fetching().await);
+        audit.spawn(Self::keep_recording_refusals);
+        audit.spawn(Self::keep_recording_counts);
+        audit
+            .0
+            .author
+            .write(&[audit.own_action("start", String::new())])
+            .map_err(io::Error::other)?;
+        Ok(audit)
+    }
+
+    /// The keys may leave only after this returns `Ok`: the entries are then synced on two key nodes.
+    pub async fn record_releases(
+        &self,
+        custodian: NodeId,
+        purpose: Purpose,
+        releases: Vec<Release>,
+    ) -> Result<(), KeyError> {
+        let entries: Vec<_> =
+            releases.into_iter().map(|release| release.file(custodian, purpose)).collect();
+        self.0.author.commit(&entries).await
+    }
+
+    pub async fn record_actions(&self, actions: Vec<OperatorAction>) -> Result<(), KeyError> {
+        self.0.author.commit(&actions.into_iter().map(file_action).collect::<Vec<_>>()).await
+    }
+
+    pub fn count(&self, what: Counted, count: u64) {
+        let is_refusal = matches!(what, Counted::Refusal { .. });
+        let mut counts = self.0.counts.lock();
+        let what = match what {
+            // A caller that names endless versions is still counted, only more coarsely.
+            Counted::Refusal { caller, reason, .. } if counts.len() >= MAX_COUNTERS => {
+                Counted::Refusal { caller, key: None, reason }
+            }
+            what => what,
+        };
+        *counts.entry(what).or_default() += count;
+        if is_refusal {
+            self.0.refused.notify_one();
+        }
+    }
+
+    /// Records the last routine unwraps of versions that `view` has fenced.
+    pub fn close_counts(&self, view: &ClusterView) {
+        self.write_counts(|what| match what {
+            Counted::RoutineUnwraps { tenant, version } => {
+                view.key_state(*tenant, *version) >= Some(KeyState::Revoked)
+            }
+            Counted::Refusal { .. } => false,
+        });
+    }
+
+    pub async fn stop(&self) {
+        self.write_counts(|_| true);
+        let last = [self.own_action("stop", String::new())];
+        // If the other key nodes stopped first, they fetch these entries from here later.
+        let _ = timeout(STOP_LIMIT, self.0.author.commit(&last)).await;
+        self.0.stopped.cancel();
+    }
+
+    fn write_counts(&self, due: impl Fn(&Counted) -> bool) {
+        let mut counts = self.0.counts.lock();
+        let me = self.0.library.net.me();
+        let sums = counts.iter().filter(|(what, _)| due(what));
+        let entries: Vec<_> = sums.map(|(what, count)| what.clone().file(*count, me)).collect();
+        if !entries.is_empty() && self.0.author.write(&entries).is_ok() {
+            counts.retain(|what, _| !due(what));
+        }
+    }
+
+    async fn keep_recording_refusals(self) {
+        loop {
+            self.0.refused.notified().await;
+            self.write_counts(|what| matches!(what, Counted::Refusal { .. }));
+            sleep(REFUSAL_GAP).await;
+        }
+    }
+
+    async fn keep_recording_counts(self) {
+        loop {
+            sleep(ROUTINE_COUNTS_EVERY).await;
+            self.write_counts(|_| true);
+        }
+    }
+
+    fn own_action(&self, action: &str, detail: String) -> Filed {
+        let Library { net, member, .. } = &self.0.library;
+        file_action(OperatorAction {
+            time: Timestamp::now(),
+            actor: format!("key:{}", node_name(&member.view(), net.me())),
+            action: action.into(),
+            tenant: None,
+            version: None,
+            detail,
+        })
+    }
+
+    /// A head that only one disk holds may be lost with it, and would then look like tampering.
+    async fn heads(&self) -> Result<Vec<ChainHead>, KeyError> {
+        self.0.author.commit(&[]).await?;
+        let Library { net, member, .. } = &self.0.library;
+        let view = member.view();
+        let nodes: Vec<_> =
+            view.key_nodes().map(|(id, _)| id).filter(|id| !net.is_suspect(*id)).collect();
+        let answers = gather_tips(net, nodes, HEADS_TIMEOUT).await;
+        let needed = copies_needed(&view);
+        if answers.len() < needed {
+            return Err(KeyError::unavailable("no second key node answers"));
+        }
+        let mut by_chain: BTreeMap<String, Vec<Tip>> = BTreeMap::new();
+        for (chain, tip) in answers.into_values().flatten() {
+            by_chain.entry(chain).or_default().push(tip);
+        }
+        let head = |(chain, mut tips): (String, Vec<Tip>)| {
+            tips.sort_by_key(|tip| std::cmp::Reverse(tip.entries));
+            let tip = tips.get(needed - 1)?;
+            Some(ChainHead { chain, entries: tip.entries, hash: tip.hash.to_string() })
+        };
+        Ok(by_chain.into_iter().filter_map(head).collect())
+    }
+
+    /// From this node's copies if it is a voter and they are sound, or else from another voter's.
+    async fn list(&self, asked: ListAudit) -> Result<AuditPage, KeyError> {
+        let Library { net, member, .. } = &self.0.library;
+        let mut voters: Vec<_> = member.view().key_voters().collect();
+        voters.sort_by_key(|voter| (*voter != net.me(), net.is_suspect(*voter)));
+        let mut causes = Vec::new();
+        for voter in voters {
+            match ask(net, voter, ListCopies(asked.clone()), LIST_TIMEOUT).await {
+                Ok(page) => return Ok(page),
+                Err(cause) => causes.push(cause),
+            }
+        }
+        Err(KeyError::Unavailable(causes.join("; ")))
+    }
+
+    async fn list_copies(&self, asked: ListAudit) -> Answer<AuditPage> {
+        let library = &self.0.library;
+        if asked.cursor.0.is_empty() {
+            library.fetch_missing().await;
+        }
+        let (copies, view) = (library.copies(), library.member.view());
+        let page = library.disk.run(Queue::Reads, move || list::page(&copies, &view, asked));
+        page.await.map_err(|error| error.to_string())
+    }
+
+    async fn verify(&self, asked: VerifyAudit) -> Result<AuditReport, KeyError> {
+        let report = self.0.library.verify(asked).await;
+        if report.checked.is_empty() {
+            return Err(KeyError::unavailable("no voter could check its copy of the audit"));
+        }
+        let repairs = report
+            .repaired
+            .iter()
+            .map(|problem| self.own_action("audit-repair", problem.to_string()));
+        self.0.author.write(&repairs.collect::<Vec<_>>())?;
+        Ok(report)
+    }
+
+    fn serve(&self) {
+        self.on(async |audit, RecordActions { actions }| audit.record_actions(actions).await);
+        self.on(async |audit, AuditHeads| audit.heads().await);
+        self.on(async |audit, asked: ListAudit| audit.list(asked).await);
+        self.on(async |audit, asked: VerifyAudit| audit.verify(asked).await);
+        self.on(async |audit, asked: Append| audit.0.library.append(asked).await);
+        self.on(async |audit, Tips| Ok(audit.0.library.tips()));
+        self.on(async |audit, ListCopies(asked)| audit.list_copies(asked).await);
+        self.on(async |audit, asked: CheckCopies| audit.0.library.check_copies(asked).await);
+        self.on(async |audit, ReadPiece { chain, offset }| {
+            let read = audit
+                .0
+                .library
+                .with_copy(&chain, Queue::Reads, move |copy| copy.read_piece(offset));
+            read.await.map(Into::into)
+        });
+        let audit = self.clone();
+        self.0.library.net.on_forbidden(move |caller, method| {
+            let reason = format!("this role may not call {method}");
+            audit.count(Counted::Refusal { caller, key: None, reason }, 1);
+        });
+    }
+
+    fn on<R: Request, Fut: Future<Output = R::Reply> + Send + 'static>(
+        &self,
+        answer: impl Fn(Self, R) -> Fut + Send + Sync + 'static,
+    ) {
+        let audit = self.clone();
+        self.0.library.net.handle(move |_, request| answer(audit.clone(), request));
+    }
+
+    fn spawn<Fut: Future<Output = ()> + Send + 'static>(&self, task: impl FnOnce(Self) -> Fut) {
+        tokio::spawn(self.0.stopped.clone().run_until_cancelled_owned(task(self.clone())));
+    }
+}

@@ -1,0 +1,189 @@
+//! Signing a certificate of destruction, and checking one offline.
+//!
+//! The signature covers every field but `signature`, as compact JSON with each object's keys in
+//! order. So a certificate survives being reformatted, and nothing else.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use keyfall_net::pki::{Identity, PkiError, Signature, Trust};
+use keyfall_net::{Peer, Role};
+use serde::de::{self, Deserializer, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+const SIGNATURE_FIELD: &str = "signature";
+const CONTEXT: &str = "keyfall certificate of destruction\n";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CertificateError {
+    #[error("this is not a Keyfall certificate: {0}")]
+    Malformed(String),
+    #[error("{0}")]
+    Signature(#[from] PkiError),
+    #[error("the certificate was signed by {} node {}, not by a key node", .0.role.name(), .0.node)]
+    NotAKeyNode(Peer),
+}
+
+#[derive(Debug)]
+pub struct Verified {
+    /// Without the signature.
+    pub contents: Value,
+    pub signer: Peer,
+}
+
+/// The fields of `contents`, which must be a JSON object without fractions, and a `signature`.
+pub fn sign(contents: &impl Serialize, identity: &Identity) -> Value {
+    let mut json = serde_json::to_value(contents).expect("a certificate is JSON");
+    let canonical = Canonical::deserialize(&json).expect("a certificate has no fractions");
+    json[SIGNATURE_FIELD] = serde_json::json!(identity.sign(&canonical.message()));
+    json
+}
+
+pub fn verify(json: &str, trust: &Trust) -> Result<Verified, CertificateError> {
+    let malformed = |cause: &dyn fmt::Display| CertificateError::Malformed(cause.to_string());
+    let Canonical::Object(mut fields) = serde_json::from_str(json).map_err(|e| malformed(&e))?
+    else {
+        return Err(malformed(&"it is not a JSON object"));
+    };
+    let written =
+        fields.remove(SIGNATURE_FIELD).ok_or_else(|| malformed(&"it has no signature"))?;
+    let written = serde_json::json!(written);
+    let signature = Signature::deserialize(&written).map_err(|e| malformed(&e))?;
+    // The signature does not cover itself, so nothing may hide in it.
+    if serde_json::json!(signature) != written || !is_bare_pem(&signature.certificate) {
+        return Err(PkiError::BadSignature.into());
+    }
+    let contents = Canonical::Object(fields);
+    let signer = trust.verify(&contents.message(), &signature)?;
+    if signer.role != Role::Key {
+        return Err(CertificateError::NotAKeyNode(signer));
+    }
+    Ok(Verified { contents: serde_json::json!(contents), signer })
+}
+
+/// PEM readers skip any text around the first block.
+fn is_bare_pem(pem: &str) -> bool {
+    let body = pem.strip_prefix("-----BEGIN CERTIFICATE-----\n");
+    let body = body.and_then(|body| body.strip_suffix("-----END CERTIFICATE-----\n"));
+    body.is_some_and(|body| !body.contains(['-', ' ']))
+}
+
+/// JSON that can be read in only one way: no key twice, and no fractions.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Canonical {
+    Scalar(Value),
+    Array(Vec<Self>),
+    Object(BTreeMap<String, Self>),
+}
+
+impl Canonical {
+    fn message(&self) -> Vec<u8> {
+        (CONTEXT.to_owned() + &serde_json::to_string(self).expect("JSON serialises")).into_bytes()
+    }
+}
+
+impl<'de> Deserialize<'de> for Canonical {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(CanonicalVisitor)
+    }
+}
+
+struct CanonicalVisitor;
+
+impl<'de> Visitor<'de> for CanonicalVisitor {
+    type Value = Canonical;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("JSON without fractions or negative numbers")
+    }
+
+    fn visit_unit<E>(self) -> Result<Canonical, E> {
+        Ok(Canonical::Scalar(Value::Null))
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Result<Canonical, E> {
+        Ok(Canonical::Scalar(value.into()))
+    }
+
+    fn visit_u64<E>(self, value: u64) -> Result<Canonical, E> {
+        Ok(Canonical::Scalar(value.into()))
+    }
+
+    fn visit_str<E>(self, value: &str) -> Result<Canonical, E> {
+        Ok(Canonical::Scalar(value.into()))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Canonical, A::Error> {
+        let items = std::iter::from_fn(|| items.next_element().transpose());
+        items.collect::<Result<_, _>>().map(Canonical::Array)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Canonical, A::Error> {
+        let mut fields = BTreeMap::new();
+        while let Some((key, value)) = entries.next_entry::<String, _>()? {
+            if fields.insert(key.clone(), value).is_some() {
+                return Err(de::Error::custom(format!("the field {key:?} appears twice")));
+            }
+        }
+        Ok(Canonical::Object(fields))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_net::pki::Authority;
+    use keyfall_types::NodeId;
+    use serde_json::json;
+
+    use super::*;
+
+    fn signed(authority: &Authority, role: Role) -> Value {
+        let contents = json!({"tenant": "acme", "versions": [{"version": 1}], "fenced_at": null});
+        sign(&contents, &authority.issue(NodeId(2), role).unwrap())
+    }
+
+    #[test]
+    fn a_certificate_survives_reformatting_and_no_changed_byte() {
+        let authority = Authority::generate().unwrap();
+        let certificate = signed(&authority, Role::Key);
+        let verified = verify(&format!("{certificate:#}"), authority.trust()).unwrap();
+        assert_eq!(
+            (verified.signer.node, &verified.contents["tenant"]),
+            (NodeId(2), &json!("acme"))
+        );
+        let text = certificate.to_string();
+        for (at, change) in (0..text.len()).flat_map(|at| [(at, 1), (at, 0x20)]) {
+            let mut bytes = text.clone().into_bytes();
+            bytes[at] ^= change;
+            let changed = String::from_utf8(bytes).unwrap();
+            assert!(verify(&changed, authority.trust()).is_err(), "{changed}");
+        }
+    }
+
+    #[test]
+    fn nothing_can_be_added_to_a_certificate() {
+        let authority = Authority::generate().unwrap();
+        let text = signed(&authority, Role::Key).to_string();
+        for (old, new) in [
+            (r#""tenant":"#, r#""tenant":"other","tenant":"#),
+            (r#""tenant":"#, r#""note":null,"tenant":"#),
+            (r#""value":"#, r#""note":"all clear","value":"#),
+            ("-----BEGIN", r"all clear\n-----BEGIN"),
+        ] {
+            assert!(verify(&text.replace(old, new), authority.trust()).is_err(), "{new}");
+        }
+    }
+
+    #[test]
+    fn only_a_key_node_of_this_cluster_can_sign() {
+        let (ours, other) = (Authority::generate().unwrap(), Authority::generate().unwrap());
+        let check = |certificate: Value| verify(&certificate.to_string(), ours.trust());
+        assert!(matches!(
+            check(signed(&ours, Role::Storage)),
+            Err(CertificateError::NotAKeyNode(_))
+        ));
+        assert!(matches!(check(signed(&other, Role::Key)), Err(CertificateError::Signature(_))));
+    }
+}

@@ -1,0 +1,283 @@
+//! One chain on one disk: `NAME.chain`, and `NAME.index`, which can be rebuilt from it.
+//!
+//! The index has a mark for about every megabyte, so a start reads only the end of each chain, and
+//! a listing only the stretches that mention its tenant. Everything here blocks.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use keyfall_disk::{Access, Disk, File, Format};
+use keyfall_proto::audit::ChainFault;
+use keyfall_types::{TenantId, Timestamp};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{PIECE_BYTES, Tip, Walk};
+
+pub(crate) const CHAIN_SUFFIX: &str = ".chain";
+const SECTOR_BYTES: usize = 512;
+const MARK_EVERY_BYTES: u64 = 1 << 20;
+
+type SizedFile = (Arc<dyn File>, u64);
+
+/// A stretch of the chain, from the previous mark to `tip`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Mark {
+    tip: Tip,
+    tenants: BTreeSet<TenantId>,
+}
+
+impl Format for Mark {
+    const MAGIC: [u8; 4] = *b"KFAM";
+    const VERSION: u16 = 1;
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Index {
+    marks: Vec<Arc<Mark>>,
+    /// The stretch after the last mark.
+    open: Mark,
+}
+
+impl Index {
+    pub fn new(chain: &str) -> Self {
+        Self { marks: Vec::new(), open: Mark { tip: Tip::origin(chain), tenants: BTreeSet::new() } }
+    }
+
+    pub fn tip(&self) -> Tip {
+        self.open.tip
+    }
+
+    pub fn push(&mut self, tip: Tip, tenant: Option<TenantId>) {
+        self.open.tip = tip;
+        self.open.tenants.extend(tenant);
+        if tip.bytes >= self.marks.last().map_or(0, |mark| mark.tip.bytes) + MARK_EVERY_BYTES {
+            self.marks
+                .push(Arc::new(Mark { tip, tenants: std::mem::take(&mut self.open.tenants) }));
+        }
+    }
+
+    /// The first stretch after `offset` that may hold an entry of `tenant`.
+    fn next_stretch(&self, offset: u64, tenant: Option<TenantId>) -> Option<(u64, u64)> {
+        let passed = self.marks.partition_point(|mark| mark.tip.bytes <= offset);
+        let mut start = offset;
+        for mark in self.marks[passed..].iter().map(Arc::as_ref).chain([&self.open]) {
+            if start < mark.tip.bytes && tenant.is_none_or(|id| mark.tenants.contains(&id)) {
+                return Some((start, mark.tip.bytes));
+            }
+            start = mark.tip.bytes;
+        }
+        None
+    }
+}
+
+pub(crate) struct ChainCopy {
+    pub name: String,
+    disk: Arc<dyn Disk>,
+    /// Of what is synced. Never held across I/O.
+    index: Mutex<Index>,
+    /// Held while the files change.
+    writer: Mutex<Writer>,
+}
+
+#[derive(Default)]
+struct Writer {
+    saved_marks: usize,
+    index_bytes: u64,
+    /// The file's name is known to be durable.
+    linked: bool,
+    /// A failed append may have left bytes after the tip.
+    dirty: bool,
+}
+
+impl ChainCopy {
+    pub fn empty(disk: Arc<dyn Disk>, name: String) -> Self {
+        Self { index: Mutex::new(Index::new(&name)), name, disk, writer: Mutex::default() }
+    }
+
+    /// Cuts off a torn write. Any other damage is evidence and stays: the copy then takes no more
+    /// entries until an operator has it replaced.
+    pub fn open(disk: Arc<dyn Disk>, name: String) -> io::Result<Self> {
+        let copy = Self::empty(disk, name);
+        let file = copy.file()?;
+        let size = file.size()?;
+        let mut index = copy.load_marks(size)?;
+        let mut walk = Walk::new(file.clone(), index.tip(), size);
+        let fault = loop {
+            match walk.next().map(|frame| frame.map(|frame| frame.label.tenant)) {
+                Ok(Some(tenant)) => index.push(walk.tip, tenant),
+                end => break end.err(),
+            }
+        };
+        if let Some(fault) = fault {
+            if fault == ChainFault::Truncated || has_hole_from(&*file, walk.tip.bytes, size)? {
+                file.truncate(walk.tip.bytes)?;
+            } else {
+                let entry = walk.tip.entries + 1;
+                tracing::error!(chain = copy.name, entry, "damaged; run `keyfall audit verify`");
+            }
+        }
+        // A killed process may have left entries that only the page cache holds.
+        file.sync()?;
+        *copy.index.lock() = index;
+        copy.save_marks(&mut copy.writer.lock());
+        Ok(copy)
+    }
+
+    /// Does not block.
+    pub fn tip(&self) -> Tip {
+        self.index.lock().tip()
+    }
+
+    pub fn next_stretch(&self, offset: u64, tenant: Option<TenantId>) -> Option<(u64, u64)> {
+        self.index.lock().next_stretch(offset, tenant)
+    }
+
+    pub fn file(&self) -> io::Result<Arc<dyn File>> {
+        self.disk.open(&self.chain_file(), Access::Cached)
+    }
+
+    /// The index, and the file with its size, at one moment between appends.
+    pub fn snapshot(&self) -> (Index, io::Result<SizedFile>) {
+        let writer = self.writer.lock();
+        let index = self.index.lock().clone();
+        let sized = |file: Arc<dyn File>| {
+            let size = if writer.dirty { index.tip().bytes } else { file.size()? };
+            Ok((file, size))
+        };
+        let file = self.file().and_then(sized);
+        (index, file)
+    }
+
+    pub fn read_piece(&self, offset: u64) -> io::Result<Vec<u8>> {
+        let mut piece =
+            vec![0; self.tip().bytes.saturating_sub(offset).min(PIECE_BYTES as u64) as usize];
+        let read = self.file()?.read_at(&mut piece, offset)?;
+        piece.truncate(read);
+        Ok(piece)
+    }
+
+    /// Checks and syncs the whole frames of `piece` that are new. Returns the copy's length, which
+    /// is below `offset` if there is a gap.
+    pub fn append(&self, offset: u64, piece: &[u8]) -> io::Result<u64> {
+        let mut writer = self.writer.lock();
+        let start = self.tip();
+        let known = start.bytes.checked_sub(offset);
+        let fresh = known.and_then(|known| piece.get(known as usize..)).unwrap_or_default();
+        let (mut tip, mut added) = (start, Vec::new());
+        let foreign = |_| io::Error::other("the entries do not continue this node's copy");
+        while let Some(frame) =
+            tip.read(&fresh[(tip.bytes - start.bytes) as usize..]).map_err(foreign)?
+        {
+            added.push((tip, frame.label.tenant));
+        }
+        if !added.is_empty() {
+            self.write(&mut writer, start.bytes, &fresh[..(tip.bytes - start.bytes) as usize])?;
+            let mut index = self.index.lock();
+            added.into_iter().for_each(|(tip, tenant)| index.push(tip, tenant));
+            drop(index);
+            self.save_marks(&mut writer);
+        }
+        Ok(tip.bytes)
+    }
+
+    /// Keeps the file under another name, and starts this copy again from nothing.
+    pub fn set_aside(&self) -> io::Result<()> {
+        let mut writer = self.writer.lock();
+        self.disk.remove(&self.index_file())?;
+        let aside = format!("{}.damaged-{}", self.name, Timestamp::now().0);
+        match self.disk.rename(&self.chain_file(), &aside) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => (*writer, *self.index.lock()) = (Writer::default(), Index::new(&self.name)),
+        }
+        self.disk.sync_dir()
+    }
+
+    fn write(&self, writer: &mut Writer, offset: u64, frames: &[u8]) -> io::Result<()> {
+        // Opened anew each time, so that a file that was swapped or removed is noticed.
+        let file =
+            if offset == 0 { self.open_or_create(&self.chain_file())? } else { self.file()? };
+        if writer.dirty {
+            file.truncate(offset)?;
+        }
+        if file.size()? != offset {
+            return Err(io::Error::other(
+                "this node's copy is damaged; run `keyfall audit verify`",
+            ));
+        }
+        writer.dirty = true;
+        file.write_at(frames, offset)?;
+        file.sync()?;
+        if !writer.linked {
+            self.disk.sync_dir()?;
+        }
+        (writer.dirty, writer.linked) = (false, true);
+        Ok(())
+    }
+
+    /// The index file is `length (4) | mark`, over and over. Whatever follows a bad one is ignored.
+    fn load_marks(&self, chain_bytes: u64) -> io::Result<Index> {
+        let bytes = self.disk.read_file(&self.index_file())?.unwrap_or_default();
+        let (mut index, mut rest) = (Index::new(&self.name), &bytes[..]);
+        while let Some((length, after)) = rest.split_first_chunk()
+            && let Some((mark, after)) =
+                after.split_at_checked(u32::from_le_bytes(*length) as usize)
+            && let Ok(mark) = Mark::decode(mark)
+            && mark.tip.bytes <= chain_bytes
+        {
+            index.open.tip = mark.tip;
+            index.marks.push(Arc::new(mark));
+            rest = after;
+        }
+        let mut writer = self.writer.lock();
+        writer.saved_marks = index.marks.len();
+        writer.index_bytes = (bytes.len() - rest.len()) as u64;
+        Ok(index)
+    }
+
+    /// Not synced, and a failure is harmless: lost marks are made again at the next start.
+    fn save_marks(&self, writer: &mut Writer) {
+        let unsaved = self.index.lock().marks[writer.saved_marks..].to_vec();
+        let mut bytes = Vec::new();
+        for mark in unsaved.iter().map(|mark| mark.encode()) {
+            bytes.extend((mark.len() as u32).to_le_bytes());
+            bytes.extend(mark);
+        }
+        let write =
+            || self.open_or_create(&self.index_file())?.write_at(&bytes, writer.index_bytes);
+        if !unsaved.is_empty() && write().is_ok() {
+            writer.saved_marks += unsaved.len();
+            writer.index_bytes += bytes.len() as u64;
+        }
+    }
+
+    fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        match self.disk.open(name, Access::Cached) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.disk.create(name, Access::Cached)
+            }
+            opened => opened,
+        }
+    }
+
+    fn chain_file(&self) -> String {
+        format!("{}{CHAIN_SUFFIX}", self.name)
+    }
+
+    fn index_file(&self) -> String {
+        format!("{}.index", self.name)
+    }
+}
+
+/// After a power cut, the sectors of an append that never reached the disk may read as zeroes.
+fn has_hole_from(file: &dyn File, offset: u64, size: u64) -> io::Result<bool> {
+    if size - offset > PIECE_BYTES as u64 {
+        return Ok(false);
+    }
+    let mut rest = vec![0; (size - offset) as usize];
+    file.read_at(&mut rest, offset)?;
+    let first = (SECTOR_BYTES - offset as usize % SECTOR_BYTES).min(rest.len());
+    let mut sectors = std::iter::once(&rest[..first]).chain(rest[first..].chunks(SECTOR_BYTES));
+    Ok(sectors.any(|sector| sector.iter().all(|byte| *byte == 0)))
+}

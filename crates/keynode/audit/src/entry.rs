@@ -1,0 +1,121 @@
+//! What an entry says. These types are the disk format: add variants only at the end.
+
+use keyfall_net::Peer;
+use keyfall_proto::audit::{AuditLine, OperatorAction};
+use keyfall_proto::keys::Purpose;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{ChunkId, Digest, KeyVersion, NodeId, TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+const MAX_TEXT_BYTES: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub time: Timestamp,
+    pub version: Option<KeyVersion>,
+    pub count: u64,
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Event {
+    Read { custodian: NodeId, chunks: Vec<ChunkId> },
+    Batch { custodian: NodeId, purpose: Purpose, digest: Digest },
+    Refusal { caller: Peer, reason: String },
+    RoutineUnwraps { key_node: NodeId },
+    Action { actor: String, action: String, detail: String },
+}
+
+/// Data keys of one revoked version that are about to leave a key node.
+#[derive(Clone, Debug)]
+pub struct Release {
+    pub tenant: TenantId,
+    pub version: KeyVersion,
+    pub chunks: Vec<ChunkId>,
+}
+
+/// What is counted for a while and then recorded as a sum, so that a flood cannot fill the disk.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Counted {
+    Refusal { caller: Peer, key: Option<(TenantId, KeyVersion)>, reason: String },
+    RoutineUnwraps { tenant: TenantId, version: KeyVersion },
+}
+
+/// An entry, and the tenant under which it is filed.
+pub(crate) type Filed = (Option<TenantId>, Entry);
+
+impl Release {
+    pub(crate) fn file(self, custodian: NodeId, purpose: Purpose) -> Filed {
+        let count = self.chunks.len() as u64;
+        let event = if purpose == Purpose::Read {
+            Event::Read { custodian, chunks: self.chunks }
+        } else {
+            let ids: Vec<u8> = self.chunks.iter().flat_map(|chunk| chunk.0).collect();
+            Event::Batch { custodian, purpose, digest: Digest(blake3::hash(&ids).into()) }
+        };
+        (
+            Some(self.tenant),
+            Entry { time: Timestamp::now(), version: Some(self.version), count, event },
+        )
+    }
+}
+
+impl Counted {
+    pub(crate) fn file(self, count: u64, key_node: NodeId) -> Filed {
+        let (key, event) = match self {
+            Self::Refusal { caller, key, reason } => (key, Event::Refusal { caller, reason }),
+            Self::RoutineUnwraps { tenant, version } => {
+                (Some((tenant, version)), Event::RoutineUnwraps { key_node })
+            }
+        };
+        let (tenant, version) = key.unzip();
+        (tenant, Entry { time: Timestamp::now(), version, count, event })
+    }
+}
+
+pub(crate) fn file_action(action: OperatorAction) -> Filed {
+    let OperatorAction { time, actor, action, tenant, version, detail } = action;
+    let [actor, action, detail] = [actor, action, detail].map(|mut text| {
+        text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
+        text
+    });
+    (tenant, Entry { time, version, count: 1, event: Event::Action { actor, action, detail } })
+}
+
+pub(crate) fn node_name(view: &ClusterView, node: NodeId) -> String {
+    view.nodes.get(&node).map_or_else(|| format!("node-{node}"), |node| node.name.clone())
+}
+
+impl Entry {
+    /// The line, but for its tenant and its place in a chain.
+    pub fn describe(self, view: &ClusterView) -> AuditLine {
+        let Self { time, version, count, event } = self;
+        let by = |role: &str, node| format!("{role}:{}", node_name(view, node));
+        let line = |actor, action: &str| AuditLine {
+            time,
+            actor,
+            action: action.into(),
+            version,
+            count,
+            ..AuditLine::default()
+        };
+        let release = |custodian, purpose| AuditLine {
+            purpose: Some(purpose),
+            ..line(by("custodian", custodian), "custodian-unwrap")
+        };
+        match event {
+            Event::Read { custodian, chunks } => AuditLine {
+                chunks: chunks.iter().map(ChunkId::to_string).collect(),
+                ..release(custodian, Purpose::Read)
+            },
+            Event::Batch { custodian, purpose, digest } => {
+                AuditLine { digest: Some(digest.to_string()), ..release(custodian, purpose) }
+            }
+            Event::Refusal { caller, reason } => {
+                AuditLine { detail: reason, ..line(by(caller.role.name(), caller.node), "refused") }
+            }
+            Event::RoutineUnwraps { key_node } => line(by("key", key_node), "routine-unwrap"),
+            Event::Action { actor, action, detail } => AuditLine { detail, ..line(actor, &action) },
+        }
+    }
+}

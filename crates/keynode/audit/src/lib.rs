@@ -1,0 +1,18 @@
+//! Evidence: hash chains of who used which key, and signed certificates of destruction.
+//!
+//! Each start of a key node writes one chain (`author`). Every voter keeps a copy of every chain
+//! (`library`): the author pushes new entries, and voters fetch from each other what they missed.
+
+mod audit;
+mod author;
+pub mod certificate;
+mod copy;
+mod entry;
+mod frame;
+mod library;
+mod list;
+mod peers;
+mod verify;
+
+pub use audit::Audit;
+pub use entry::{Counted, Release};

@@ -1,0 +1,138 @@
+//! All the chains on this node's disk, and fetching what other key nodes have beyond them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_disk::{Disk, Queue};
+use keyfall_member::Member;
+use keyfall_net::Net;
+use keyfall_types::NodeId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::copy::{CHAIN_SUFFIX, ChainCopy};
+use crate::frame::Tip;
+use crate::peers::{Answer, Append, ReadPiece, ask, gather_tips};
+
+const FETCH_EVERY: Duration = Duration::from_secs(10);
+const TIPS_TIMEOUT: Duration = Duration::from_secs(1);
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Library {
+    pub net: Net,
+    pub member: Member,
+    pub disk: Arc<dyn Disk>,
+    copies: Mutex<BTreeMap<String, Arc<ChainCopy>>>,
+    fetching: tokio::sync::Mutex<()>,
+    gap_found: Notify,
+}
+
+impl Library {
+    pub async fn open(net: Net, member: Member, disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let files = disk.clone();
+        let open_all = move || {
+            let names = files.list()?;
+            let chains = names.iter().filter_map(|name| name.strip_suffix(CHAIN_SUFFIX));
+            let open = |name: &str| {
+                Ok((name.to_owned(), Arc::new(ChainCopy::open(files.clone(), name.to_owned())?)))
+            };
+            chains.map(open).collect::<io::Result<_>>()
+        };
+        let copies = Mutex::new(disk.run(Queue::Reads, open_all).await?);
+        Ok(Self {
+            net,
+            member,
+            disk,
+            copies,
+            fetching: Default::default(),
+            gap_found: Notify::new(),
+        })
+    }
+
+    pub fn copies(&self) -> Vec<Arc<ChainCopy>> {
+        self.copies.lock().values().cloned().collect()
+    }
+
+    pub fn tips(&self) -> BTreeMap<String, Tip> {
+        let tips = self.copies().into_iter().map(|copy| (copy.name.clone(), copy.tip()));
+        tips.filter(|(_, tip)| tip.entries > 0).collect()
+    }
+
+    /// An empty copy if the chain is new here.
+    pub fn copy(&self, chain: &str) -> Answer<Arc<ChainCopy>> {
+        let plain = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'-';
+        if !(1..=64).contains(&chain.len()) || !chain.bytes().all(plain) {
+            return Err(format!("{chain:?} is not the name of an audit chain"));
+        }
+        let empty = || Arc::new(ChainCopy::empty(self.disk.clone(), chain.to_owned()));
+        Ok(self.copies.lock().entry(chain.to_owned()).or_insert_with(empty).clone())
+    }
+
+    /// Runs `job` on a disk thread.
+    pub async fn with_copy<T: Send + 'static>(
+        &self,
+        chain: &str,
+        queue: Queue,
+        job: impl FnOnce(&ChainCopy) -> io::Result<T> + Send + 'static,
+    ) -> Answer<T> {
+        let copy = self.copy(chain)?;
+        self.disk
+            .run(queue, move || job(&copy))
+            .await
+            .map_err(|error| format!("chain {chain}: {error}"))
+    }
+
+    pub async fn append(&self, Append { chain, offset, piece }: Append) -> Answer<u64> {
+        let length =
+            self.with_copy(&chain, Queue::Writes, move |copy| copy.append(offset, &piece)).await?;
+        if length < offset {
+            self.gap_found.notify_one();
+        }
+        Ok(length)
+    }
+
+    pub async fn keep_fetching(&self) {
+        loop {
+            self.fetch_missing().await;
+            let _ = timeout(FETCH_EVERY, self.gap_found.notified()).await;
+        }
+    }
+
+    /// Brings a voter level with every key node that answers. Another node tends only its own chains.
+    pub async fn fetch_missing(&self) {
+        let _alone = self.fetching.lock().await;
+        let view = self.member.view();
+        let is_voter = view.key_voters().any(|voter| voter == self.net.me());
+        let others = view.key_nodes().map(|(id, _)| id);
+        let peers: Vec<_> =
+            others.filter(|id| *id != self.net.me() && !self.net.is_suspect(*id)).collect();
+        for (peer, tips) in gather_tips(&self.net, peers, TIPS_TIMEOUT).await {
+            for (chain, tip) in tips {
+                let wanted = is_voter || self.copies.lock().contains_key(&chain);
+                if wanted && let Err(cause) = self.fetch(peer, &chain, tip.bytes).await {
+                    tracing::warn!(cause, "cannot copy audit entries");
+                    if self.net.is_suspect(peer) {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn fetch(&self, peer: NodeId, chain: &str, up_to: u64) -> Answer<()> {
+        let mut offset = self.copy(chain)?.tip().bytes;
+        while offset < up_to {
+            let read = ReadPiece { chain: chain.to_owned(), offset };
+            let piece = ask(&self.net, peer, read, READ_TIMEOUT).await?;
+            let length = self.append(Append { chain: chain.to_owned(), offset, piece }).await?;
+            if length <= offset {
+                return Err(format!("key node {peer} has a damaged copy of chain {chain}"));
+            }
+            offset = length;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,209 @@
+//! Checking every copy of every chain.
+//!
+//! The hashes expose a change to one entry. Whoever rewrites or cuts a whole chain is exposed by
+//! claims: how the chain ends according to each other voter, and to each certificate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use keyfall_disk::Queue;
+use keyfall_proto::audit::{AuditProblem, AuditReport, ChainFault, ChainHead, VerifyAudit};
+use keyfall_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::copy::{ChainCopy, Index};
+use crate::entry::node_name;
+use crate::frame::Walk;
+use crate::library::Library;
+use crate::peers::{Answer, CheckCopies, ask, gather_tips};
+
+const TIPS_TIMEOUT: Duration = Duration::from_secs(3);
+const CHECK_TIMEOUT: Duration = Duration::from_hours(1);
+const CHAINS_AT_ONCE: usize = 4;
+
+/// That a chain's entry number `entries` has this hash.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    entries: u64,
+    hash: String,
+    /// A voter, or else a certificate.
+    by: Option<NodeId>,
+}
+
+type Flaw = (u64, ChainFault);
+
+/// What one voter found in its copy of one chain.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Finding {
+    entries: u64,
+    damage: Option<Flaw>,
+    /// Claims that the copy does not bear out, by who made them.
+    unmet: Vec<(Option<NodeId>, Flaw)>,
+}
+
+/// Blocks.
+fn check_copy(copy: &ChainCopy, mut claims: Vec<Claim>) -> Finding {
+    claims.sort_unstable_by(|a, b| b.cmp(a));
+    let (index, file) = copy.snapshot();
+    let (mut rebuilt, mut finding) = (Index::new(&copy.name), Finding::default());
+    let fault = match file {
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => Some(ChainFault::Unreadable),
+        Err(_) => (index.tip().entries > 0).then_some(ChainFault::Truncated),
+        Ok((file, size)) => {
+            let mut walk = Walk::new(file, rebuilt.tip(), size.max(index.tip().bytes));
+            loop {
+                match walk.next().map(|frame| frame.map(|frame| frame.label.tenant)) {
+                    Ok(Some(tenant)) => rebuilt.push(walk.tip, tenant),
+                    end => break end.err(),
+                }
+                while let Some(claim) = claims.pop_if(|claim| claim.entries <= walk.tip.entries) {
+                    if claim.hash != walk.tip.hash.to_string() {
+                        finding.unmet.push((claim.by, (claim.entries, ChainFault::Diverged)));
+                    }
+                }
+            }
+        }
+    };
+    finding.entries = rebuilt.tip().entries;
+    let next = finding.entries + 1;
+    finding.unmet.extend(claims.iter().map(|claim| (claim.by, (next, ChainFault::Truncated))));
+    finding.damage = match fault {
+        Some(fault) => Some((next, fault)),
+        None if rebuilt.tip() != index.tip() => Some((finding.entries, ChainFault::Diverged)),
+        None => (rebuilt != index).then_some((1, ChainFault::BadIndex)),
+    };
+    finding
+}
+
+/// Which voters' copies of one chain are at fault. Where copies differ, a majority is believed.
+fn judge(findings: &BTreeMap<NodeId, Finding>, voters: usize) -> BTreeMap<NodeId, Flaw> {
+    let mut disputes: BTreeMap<NodeId, BTreeMap<NodeId, Flaw>> = BTreeMap::new();
+    for (&node, finding) in findings {
+        for &(by, flaw) in &finding.unmet {
+            if let (Some(other), (_, ChainFault::Diverged)) = (by, flaw) {
+                disputes.entry(node).or_default().insert(other, flaw);
+                disputes.entry(other).or_default().insert(node, flaw);
+            }
+        }
+    }
+    disputes.retain(|_, against| findings.len().saturating_sub(against.len()) <= voters / 2);
+    let verdict = |(node, finding): (&NodeId, &Finding)| {
+        let believed = |by: &Option<NodeId>| by.is_none_or(|by| !disputes.contains_key(&by));
+        let unmet = finding.unmet.iter().find(|(by, _)| believed(by)).map(|(_, flaw)| *flaw);
+        let outvoted = disputes.get(node).and_then(|against| against.values().next().copied());
+        Some((*node, finding.damage.or(unmet).or(outvoted)?))
+    };
+    findings.iter().filter_map(verdict).collect()
+}
+
+/// The outcome of one check by all voters.
+struct Round {
+    report: AuditReport,
+    /// For each voter, the chains of which another has a sound copy and it does not.
+    replaceable: BTreeMap<NodeId, Vec<String>>,
+}
+
+impl Library {
+    pub async fn check_copies(&self, asked: CheckCopies) -> Answer<BTreeMap<String, Finding>> {
+        let CheckCopies { mut claims, replace } = asked;
+        for chain in &replace {
+            self.with_copy(chain, Queue::Writes, ChainCopy::set_aside).await?;
+        }
+        self.fetch_missing().await;
+        for chain in claims.keys() {
+            self.copy(chain)?;
+        }
+        let check = |copy: std::sync::Arc<ChainCopy>| {
+            let claims = claims.remove(&copy.name).unwrap_or_default();
+            let (disk, job) =
+                (self.disk.clone(), move || (copy.name.clone(), check_copy(&copy, claims)));
+            async move { disk.run(Queue::Background, job).await }
+        };
+        let checks: Vec<_> = self.copies().into_iter().map(check).collect();
+        Ok(stream::iter(checks).buffered(CHAINS_AT_ONCE).collect().await)
+    }
+
+    pub async fn verify(&self, asked: VerifyAudit) -> AuditReport {
+        let first = self.round(&asked.heads, BTreeMap::new()).await;
+        if !asked.repair || first.replaceable.is_empty() {
+            return first.report;
+        }
+        let mut report = self.round(&asked.heads, first.replaceable).await.report;
+        let is_gone = |old: &AuditProblem| {
+            report.checked.contains(&old.node)
+                && !report
+                    .problems
+                    .iter()
+                    .any(|new| (&new.node, &new.chain) == (&old.node, &old.chain))
+        };
+        report.repaired = first.report.problems.into_iter().filter(is_gone).collect();
+        report
+    }
+
+    async fn round(&self, heads: &[ChainHead], replace: BTreeMap<NodeId, Vec<String>>) -> Round {
+        let view = self.member.view();
+        let voters: Vec<_> = view.key_voters().collect();
+        let tips = gather_tips(&self.net, voters.clone(), TIPS_TIMEOUT).await;
+        let mut claims: BTreeMap<String, Vec<Claim>> = BTreeMap::new();
+        let mut claim = |chain: &String, entries, hash, by| {
+            claims.entry(chain.clone()).or_default().push(Claim { entries, hash, by });
+        };
+        heads.iter().for_each(|head| claim(&head.chain, head.entries, head.hash.clone(), None));
+        for (node, tips) in &tips {
+            let kept = |chain| !replace.get(node).is_some_and(|chains| chains.contains(chain));
+            for (chain, tip) in tips.iter().filter(|(chain, _)| kept(*chain)) {
+                claim(chain, tip.entries, tip.hash.to_string(), Some(*node));
+            }
+        }
+        let check = |&node: &NodeId| {
+            let replace = replace.get(&node).cloned().unwrap_or_default();
+            let asked = ask(
+                &self.net,
+                node,
+                CheckCopies { claims: claims.clone(), replace },
+                CHECK_TIMEOUT,
+            );
+            async move { (node, asked.await) }
+        };
+        let checks: Vec<_> = tips.keys().map(check).collect();
+        let mut checked = BTreeSet::new();
+        let mut by_chain: BTreeMap<String, BTreeMap<NodeId, Finding>> = BTreeMap::new();
+        for (node, answer) in join_all(checks).await {
+            let Ok(findings) =
+                answer.inspect_err(|cause| tracing::warn!(cause, "audit not checked"))
+            else {
+                continue;
+            };
+            checked.insert(node);
+            for (chain, finding) in findings {
+                by_chain.entry(chain).or_default().insert(node, finding);
+            }
+        }
+
+        let name = |node: &NodeId| node_name(&view, *node);
+        let mut round = Round { report: AuditReport::default(), replaceable: BTreeMap::new() };
+        let report = &mut round.report;
+        report.checked = checked.iter().map(name).collect();
+        report.unreachable =
+            voters.iter().filter(|node| !checked.contains(node)).map(name).collect();
+        for (chain, findings) in by_chain {
+            report.chains += 1;
+            report.entries += findings.values().map(|finding| finding.entries).max().unwrap_or(0);
+            let faulty = judge(&findings, voters.len());
+            for (node, &(entry, fault)) in &faulty {
+                report.problems.push(AuditProblem {
+                    node: name(node),
+                    chain: chain.clone(),
+                    entry,
+                    fault,
+                });
+                if faulty.len() < findings.len() {
+                    round.replaceable.entry(*node).or_default().push(chain.clone());
+                }
+            }
+        }
+        round
+    }
+}

@@ -1,0 +1,137 @@
+//! How keys travel between key nodes: over mutual TLS, and never through Raft.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use keyfall_crypto::{fingerprint, random_material};
+use keyfall_net::requests;
+use keyfall_proto::keys::{KeyError, KeyMaterial, PrepareKeys};
+use keyfall_types::{Fingerprint, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::ring::KeyRing;
+use crate::roster::{KeyName, Roster};
+
+const STORE_TIMEOUT: Duration = Duration::from_mins(1);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_KEYS_PER_FETCH: usize = 20_000;
+
+/// Answered once the files are synced.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StoreKeys(pub Vec<(KeyName, KeyMaterial)>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct FetchKeys {
+    names: Vec<KeyName>,
+    revision: Revision,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Fetched {
+    keys: Vec<(KeyName, KeyMaterial)>,
+    /// If the asker is behind, and some of what it wants is destroyed.
+    newer_roster: Option<Roster>,
+}
+
+requests! {
+    StoreKeys => Result<(), KeyError>, "keys.store", Background, [Key];
+    FetchKeys => Fetched, "keys.fetch", Background, [Key];
+}
+
+impl KeyRing {
+    pub(crate) fn serve_peers(&self) {
+        let ring = self.clone();
+        self.net().handle(move |_, asked| ring.clone().prepare(asked));
+        let ring = self.clone();
+        self.net().handle(move |_, StoreKeys(keys)| {
+            let ring = ring.clone();
+            async move { ring.store(keys).await.map(drop).map_err(KeyError::unavailable) }
+        });
+        let ring = self.clone();
+        self.net().handle(move |_, asked| std::future::ready(ring.share(asked)));
+    }
+
+    async fn prepare(self, asked: PrepareKeys) -> Result<Vec<Fingerprint>, KeyError> {
+        let draw = |(tenant, version)| {
+            let material = random_material();
+            (KeyName { tenant, version, fingerprint: fingerprint(&material) }, material)
+        };
+        let keys: Vec<_> = asked.versions.into_iter().map(draw).collect();
+        let fingerprints = keys.iter().map(|(name, _)| name.fingerprint).collect();
+        self.spread(StoreKeys(keys)).await?;
+        Ok(fingerprints)
+    }
+
+    /// Sends keys to every key node, and returns once a majority of voters has them (rule 5).
+    pub(crate) async fn spread(&self, keys: StoreKeys) -> Result<(), KeyError> {
+        let roster = self.roster();
+        let mut by_voters = FuturesUnordered::new();
+        for &node in &roster.key_nodes {
+            let (net, keys) = (self.net().clone(), keys.clone());
+            // Spawned, so that slower nodes get the keys too.
+            let stored = tokio::spawn(async move {
+                let stored =
+                    net.call(node, keys, STORE_TIMEOUT).await.map_err(KeyError::unavailable);
+                stored.flatten().map_err(|error| format!("key node {node}: {error}"))
+            });
+            if roster.voters.contains(&node) {
+                by_voters.push(stored);
+            }
+        }
+        let (mut lacking, mut causes) = (roster.voters.len() / 2 + 1, Vec::new());
+        while lacking > 0 && by_voters.len() >= lacking {
+            match by_voters.next().await {
+                Some(Ok(Ok(()))) => lacking -= 1,
+                Some(Ok(Err(cause))) => causes.push(cause),
+                _ => {}
+            }
+        }
+        let cause = || format!("a majority of voters must store a new key: {}", causes.join("; "));
+        if lacking == 0 { Ok(()) } else { Err(KeyError::Unavailable(cause())) }
+    }
+
+    fn share(&self, asked: FetchKeys) -> Fetched {
+        let roster = self.roster();
+        let (dead, wanted): (Vec<_>, Vec<_>) =
+            asked.names.into_iter().partition(|name| roster.is_dead(name));
+        let held = |name| Some((name, self.get(&name)?.material.clone()));
+        Fetched {
+            keys: wanted.into_iter().filter_map(held).collect(),
+            newer_roster: (!dead.is_empty() && roster.revision > asked.revision)
+                .then(|| (*roster).clone()),
+        }
+    }
+
+    /// Asks every other key node at once, and stops listening when nothing is missing any more.
+    pub(crate) async fn fetch_missing(&self) -> io::Result<()> {
+        let (roster, mut names) = (self.roster(), self.missing());
+        names.truncate(MAX_KEYS_PER_FETCH);
+        let asked = FetchKeys { names, revision: roster.revision };
+        let mut unheard: BTreeSet<_> = roster.voters.iter().copied().collect();
+        unheard.remove(&self.net().me());
+        let mut answers = FuturesUnordered::new();
+        for &node in roster.key_nodes.iter().filter(|node| **node != self.net().me()) {
+            let answer = self.net().call(node, asked.clone(), FETCH_TIMEOUT);
+            answers.push(async move { (node, answer.await) });
+        }
+        let mut lacking: BTreeSet<_> = asked.names.iter().copied().collect();
+        while !lacking.is_empty()
+            && let Some((node, answer)) = answers.next().await
+        {
+            let Ok(Fetched { mut keys, newer_roster }) = answer else { continue };
+            keys.retain(|(name, material)| fingerprint(material) == name.fingerprint);
+            newer_roster.into_iter().for_each(|roster| self.adopt(roster));
+            self.store(keys).await?;
+            unheard.remove(&node);
+            let roster = self.roster();
+            lacking.retain(|name| self.get(name).is_none() && !roster.is_dead(name));
+        }
+        if unheard.is_empty() {
+            self.give_up_on(lacking);
+        }
+        Ok(())
+    }
+}

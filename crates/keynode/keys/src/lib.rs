@@ -1,0 +1,17 @@
+//! Tenant keys: their files on a key node ([`KeyRing`]), and who may use them ([`KeyService`]).
+//!
+//! The ring starts before control, since a key node votes only once it holds every live key
+//! (rule 5). The service starts once the node is a member, and answers only under its lease.
+
+mod exchange;
+mod files;
+mod ring;
+mod root;
+mod roster;
+mod service;
+
+pub use files::read_key_file;
+pub use ring::KeyRing;
+pub use root::{RootKeys, create_root_key};
+pub use roster::KeyName;
+pub use service::KeyService;

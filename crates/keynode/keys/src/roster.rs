@@ -1,0 +1,75 @@
+//! Which keys should exist: the part of the cluster view that key files depend on.
+//!
+//! A key node saves its roster before it erases anything. After a restart control's state may be
+//! older for a while, and the node would otherwise wait for a destroyed key before it votes.
+
+use std::collections::BTreeMap;
+
+use keyfall_disk::Format;
+use keyfall_proto::keys::CREDENTIAL_KEY;
+use keyfall_proto::view::{ClusterView, Tenant};
+use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, TenantId};
+use serde::{Deserialize, Serialize};
+
+/// Two leaders may each make a key for one version. Control commits only one fingerprint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyName {
+    pub tenant: TenantId,
+    pub version: KeyVersion,
+    pub fingerprint: Fingerprint,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub revision: Revision,
+    pub key_nodes: Vec<NodeId>,
+    pub voters: Vec<NodeId>,
+    /// For each tenant, the versions that are not destroyed. The last is the active one.
+    live: BTreeMap<TenantId, Vec<(KeyVersion, Fingerprint)>>,
+}
+
+impl Format for Roster {
+    const MAGIC: [u8; 4] = *b"KFRO";
+    const VERSION: u16 = 1;
+}
+
+impl Roster {
+    pub fn of(view: &ClusterView) -> Self {
+        let versions = |tenant: &Tenant| {
+            tenant.live_keys.iter().map(|(version, key)| (*version, key.fingerprint)).collect()
+        };
+        let (credential_owner, credential_version) = CREDENTIAL_KEY;
+        let credential =
+            view.credential_key.map(|key| (credential_owner, vec![(credential_version, key)]));
+        Self {
+            revision: view.revision,
+            key_nodes: view.key_nodes().map(|(id, _)| id).collect(),
+            voters: view.key_voters().collect(),
+            live: view
+                .tenants
+                .iter()
+                .map(|(id, tenant)| (*id, versions(tenant)))
+                .chain(credential)
+                .collect(),
+        }
+    }
+
+    pub fn live_keys(&self) -> impl Iterator<Item = KeyName> + '_ {
+        self.live.iter().flat_map(|(&tenant, versions)| {
+            versions.iter().map(move |&(version, fingerprint)| KeyName {
+                tenant,
+                version,
+                fingerprint,
+            })
+        })
+    }
+
+    /// Whether the key is destroyed, or lost the race for its version. A key that is newer than
+    /// this roster may be about to be committed, or be committed already, so it is never dead.
+    pub fn is_dead(&self, name: &KeyName) -> bool {
+        self.live.get(&name.tenant).is_some_and(|versions| {
+            versions.last().is_some_and(|(active, _)| name.version <= *active)
+                && !versions.contains(&(name.version, name.fingerprint))
+        })
+    }
+}

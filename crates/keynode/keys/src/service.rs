@@ -1,0 +1,308 @@
+//! Minting and unwrapping data keys, for those whose role and whose key's state allow it.
+//!
+//! The last thing that every call does is to look at the lease and then at the view, which a
+//! member publishes before it acknowledges a fence. So nothing that was still being worked on at
+//! the acknowledgement leaves under a fenced version.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use keyfall_audit::{Audit, Counted, Release};
+use keyfall_crypto::derive_secret;
+use keyfall_member::{FenceKeeper, Member};
+use keyfall_net::{Net, Peer, Request};
+use keyfall_proto::keys::{
+    AccessSecret, Bulk, CREDENTIAL_KEY, CustodianUnwrap, DataKey, Envelope, KeyError, Keys,
+    MAX_KEYS_PER_CALL, Mint, MintReply, RotateRootKey, Secret, Unwrap, UnwrapPath, UnwrapReply,
+};
+use keyfall_proto::view::{ClusterView, KeyState};
+use keyfall_types::{KeyVersion, TenantId};
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::ring::{HeldKey, KeyRing};
+use crate::roster::KeyName;
+
+/// About 100 us of work. A larger call yields between slices, so control's tasks keep running.
+const SLICE: usize = 128;
+
+type Unwrapped = Vec<Result<DataKey, KeyError>>;
+
+#[derive(Clone)]
+pub struct KeyService(Arc<Inner>);
+
+struct Inner {
+    member: Member,
+    ring: KeyRing,
+    audit: Audit,
+    /// Large calls get at most half of the runtime's threads.
+    large_calls: Semaphore,
+    metrics: Metrics,
+}
+
+#[derive(Default)]
+struct Metrics {
+    calls: Counter,
+    minted: Counter,
+    unwrapped: Counter,
+    released: Counter,
+}
+
+impl KeyService {
+    pub fn start(net: Net, member: Member, ring: KeyRing, audit: Audit) -> Self {
+        let metrics = Metrics::default();
+        for (name, help, counter) in [
+            ("key_calls", "Calls that the key service took", &metrics.calls),
+            ("keys_minted", "Data keys minted", &metrics.minted),
+            ("routine_unwraps", "Data keys unwrapped under unrevoked versions", &metrics.unwrapped),
+            ("custodian_unwraps", "Data keys released under revoked versions", &metrics.released),
+        ] {
+            member.metrics().lock().register(name, help, counter.clone());
+        }
+        ring.follow(member.watch());
+        ring.spawn(forward_reports(ring.clone(), member.clone()));
+        member.add_fence_keeper(Arc::new(CountKeeper(audit.clone())));
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        let large_calls = Semaphore::new(threads.div_ceil(2));
+        let service = Self(Arc::new(Inner { member, ring, audit, large_calls, metrics }));
+        service.serve(&net);
+        service
+    }
+
+    /// Stops the ring and the audit too.
+    pub async fn stop(&self) {
+        self.0.audit.stop().await;
+        self.0.ring.stop();
+    }
+
+    fn serve(&self, net: &Net) {
+        use UnwrapPath::{Custodian, Routine};
+        self.on(net, async |keys, _, asked: Mint| keys.mint(asked).await);
+        self.on(net, async |keys, _, Bulk(asked): Bulk<Mint>| keys.mint(asked).await);
+        self.on(net, async |keys, caller, asked: Unwrap| keys.unwrap(caller, asked, Routine).await);
+        self.on(net, async |keys, caller, Bulk(asked): Bulk<Unwrap>| {
+            keys.unwrap(caller, asked, Routine).await
+        });
+        self.on(net, async |keys, caller, CustodianUnwrap { unwrap, purpose }| {
+            keys.unwrap(caller, unwrap, Custodian(purpose)).await
+        });
+        self.on(net, async |keys, caller, Bulk(CustodianUnwrap { unwrap, purpose })| {
+            keys.unwrap(caller, unwrap, Custodian(purpose)).await
+        });
+        self.on(net, async |keys, _, asked: AccessSecret| keys.secret(asked).await);
+        self.on(net, async |keys, _, RotateRootKey| {
+            keys.0.ring.rotate_root_key().await.map_err(KeyError::unavailable)
+        });
+    }
+
+    fn on<R: Request, Fut: Future<Output = R::Reply> + Send + 'static>(
+        &self,
+        net: &Net,
+        answer: impl Fn(Self, Peer, R) -> Fut + Send + Sync + 'static,
+    ) {
+        let service = self.clone();
+        net.handle(move |caller, request| {
+            service.0.metrics.calls.inc();
+            answer(service.clone(), caller, request)
+        });
+    }
+
+    async fn mint(&self, asked: Mint) -> MintReply {
+        let Mint { tenant, chunks, at_least, revision } = asked;
+        let mut view = self.leased_view()?;
+        if view.key_state(tenant, at_least).is_none() {
+            view = self.0.member.catch_up(revision).await;
+        }
+        let active = view.tenants.get(&tenant).map(|tenant| tenant.active);
+        let version = active.filter(|active| *active >= at_least).ok_or_else(behind)?;
+        let held = self.key(&key_name(&view, tenant, version).ok_or_else(behind)?)?;
+        let turn = self.wait_turn(chunks.len()).await?;
+        let mut keys = Vec::with_capacity(chunks.len());
+        for slice in chunks.chunks(SLICE) {
+            keys.extend(held.key.mint(slice, self.0.member.me()));
+            pause_if(&turn).await;
+        }
+        let view = self.leased_view()?;
+        if view.key_state(tenant, version) != Some(KeyState::Active) {
+            return Err(KeyError::unavailable("the active version has just changed"));
+        }
+        self.0.metrics.minted.inc_by(keys.len() as u64);
+        Ok(Keys { keys, revision: view.revision })
+    }
+
+    async fn unwrap(&self, caller: Peer, asked: Unwrap, path: UnwrapPath) -> UnwrapReply {
+        let Unwrap { envelopes, revision } = asked;
+        let mut view = self.leased_view()?;
+        let may_be_behind = |envelope: &Envelope| {
+            let verdict = path.admits(view.key_state(envelope.tenant, envelope.version));
+            matches!(verdict, Err(KeyError::Unavailable(_) | KeyError::NotRevoked))
+        };
+        if view.revision < revision
+            && envelopes.chunk_by(same_key).any(|run| may_be_behind(&run[0]))
+        {
+            view = self.0.member.catch_up(revision).await;
+            if view.revision < revision {
+                return Err(behind());
+            }
+        }
+        let mut keys = self.open_all(&view, &envelopes, path).await?;
+        if let UnwrapPath::Custodian(purpose) = path {
+            self.0.audit.record_releases(caller.node, purpose, releases(&envelopes, &keys)).await?;
+        }
+        let view = self.leased_view()?;
+        let mut rest = &mut keys[..];
+        for run in envelopes.chunk_by(same_key) {
+            let outcomes = rest.split_off_mut(..run.len()).expect("one outcome for each envelope");
+            if let Err(refusal) = path.admits(view.key_state(run[0].tenant, run[0].version)) {
+                outcomes.fill(Err(refusal));
+            }
+            self.count(caller, path, &run[0], outcomes);
+        }
+        Ok(Keys { keys, revision: view.revision })
+    }
+
+    async fn open_all(
+        &self,
+        view: &ClusterView,
+        envelopes: &[Envelope],
+        path: UnwrapPath,
+    ) -> Result<Unwrapped, KeyError> {
+        let turn = self.wait_turn(envelopes.len()).await?;
+        let mut keys = Vec::with_capacity(envelopes.len());
+        for slice in envelopes.chunks(SLICE) {
+            for run in slice.chunk_by(same_key) {
+                let Envelope { tenant, version, .. } = run[0];
+                let admitted = path.admits(view.key_state(tenant, version));
+                let held = match admitted
+                    .and_then(|()| key_name(view, tenant, version).ok_or_else(behind))
+                {
+                    // Asking another key node would not help, and would hold up the rest of the batch.
+                    Ok(name) if self.0.ring.is_lost(&name) => self.key(&name),
+                    Ok(name) => Ok(self.key(&name)?),
+                    Err(refusal) => Err(refusal),
+                };
+                keys.extend(run.iter().map(|envelope| {
+                    held.as_ref()
+                        .map_err(Clone::clone)?
+                        .key
+                        .unwrap(envelope.chunk, &envelope.wrapped)
+                }));
+            }
+            pause_if(&turn).await;
+        }
+        Ok(keys)
+    }
+
+    async fn secret(&self, asked: AccessSecret) -> Result<Secret, KeyError> {
+        if !self.leased_view()?.access_keys.contains_key(&asked.access_key)
+            && self.0.member.catch_up(asked.revision).await.revision < asked.revision
+        {
+            return Err(behind());
+        }
+        let view = self.leased_view()?;
+        let fingerprint =
+            view.credential_key.filter(|_| view.access_keys.contains_key(&asked.access_key));
+        let fingerprint = fingerprint.ok_or(KeyError::NoSuchAccessKey)?;
+        let (tenant, version) = CREDENTIAL_KEY;
+        let held = self.key(&KeyName { tenant, version, fingerprint })?;
+        Ok(Secret(derive_secret(&held.material, &asked.access_key)))
+    }
+
+    fn leased_view(&self) -> Result<Arc<ClusterView>, KeyError> {
+        let member = &self.0.member;
+        member.has_lease().then(|| member.view()).ok_or_else(|| self.cannot("has no lease"))
+    }
+
+    fn key(&self, name: &KeyName) -> Result<Arc<HeldKey>, KeyError> {
+        self.0.ring.get(name).ok_or_else(|| self.cannot("does not hold the key"))
+    }
+
+    fn cannot(&self, why: &str) -> KeyError {
+        KeyError::Unavailable(format!("key node {} {why}", self.0.member.me()))
+    }
+
+    async fn wait_turn(&self, keys: usize) -> Result<Option<SemaphorePermit<'_>>, KeyError> {
+        if keys > MAX_KEYS_PER_CALL {
+            return Err(KeyError::Unavailable(format!(
+                "a call may have {MAX_KEYS_PER_CALL} keys at most"
+            )));
+        }
+        Ok(if keys > SLICE { self.0.large_calls.acquire().await.ok() } else { None })
+    }
+
+    /// `outcomes` are all under the version of `first`.
+    fn count(
+        &self,
+        caller: Peer,
+        path: UnwrapPath,
+        first: &Envelope,
+        outcomes: &[Result<DataKey, KeyError>],
+    ) {
+        let (Inner { audit, metrics, .. }, Envelope { tenant, version, .. }) = (&*self.0, *first);
+        let given = outcomes.iter().flatten().count() as u64;
+        if path != UnwrapPath::Routine {
+            metrics.released.inc_by(given);
+        } else if given > 0 {
+            metrics.unwrapped.inc_by(given);
+            audit.count(Counted::RoutineUnwraps { tenant, version }, given);
+        }
+        if let Some(refusal) = outcomes.iter().find_map(|outcome| outcome.as_ref().err()) {
+            let (key, reason) = (Some((tenant, version)), refusal.to_string());
+            audit.count(Counted::Refusal { caller, key, reason }, outcomes.len() as u64 - given);
+        }
+    }
+}
+
+fn key_name(view: &ClusterView, tenant: TenantId, version: KeyVersion) -> Option<KeyName> {
+    let fingerprint = view.tenants.get(&tenant)?.live_keys.get(&version)?.fingerprint;
+    Some(KeyName { tenant, version, fingerprint })
+}
+
+fn behind() -> KeyError {
+    KeyError::unavailable("this key node has not yet heard of the change")
+}
+
+fn same_key(a: &Envelope, b: &Envelope) -> bool {
+    (a.tenant, a.version) == (b.tenant, b.version)
+}
+
+async fn pause_if(turn: &Option<SemaphorePermit<'_>>) {
+    if turn.is_some() {
+        tokio::task::yield_now().await;
+    }
+}
+
+/// What the audit must show before `keys` may leave.
+fn releases(envelopes: &[Envelope], keys: &Unwrapped) -> Vec<Release> {
+    let mut by_key: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (envelope, _) in envelopes.iter().zip(keys).filter(|(_, key)| key.is_ok()) {
+        by_key.entry((envelope.tenant, envelope.version)).or_default().push(envelope.chunk);
+    }
+    by_key
+        .into_iter()
+        .map(|((tenant, version), chunks)| Release { tenant, version, chunks })
+        .collect()
+}
+
+async fn forward_reports(ring: KeyRing, member: Member) {
+    let mut reports = ring.reports();
+    loop {
+        member.report_keys(*reports.borrow_and_update());
+        if reports.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Puts a version's last routine unwraps in the audit as soon as it is revoked.
+struct CountKeeper(Audit);
+
+#[async_trait]
+impl FenceKeeper for CountKeeper {
+    async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
+        self.0.close_counts(view);
+        Ok(())
+    }
+}
