@@ -116,7 +116,9 @@ impl Directory {
             known.spread_until = Some(known.used + SPREAD_FOR);
         }
         // `route` may have been evicted while the call was under way.
-        if let Some(own) = hint.ranges.iter().find(|range| range.id == known.descriptor.id) {
+        if let Some(own) =
+            hint.ranges.iter().find(|range| range.span.start == known.descriptor.span.start)
+        {
             known.update(own);
         }
         drop(known);

@@ -140,8 +140,10 @@ impl Client {
                 Outcome::Done(reply) => return Ok(reply),
                 Outcome::Closed => return Err(CatalogError::WriteClosed),
                 Outcome::Malformed => return Err(CatalogError::Malformed("the request".into())),
-                Outcome::Elsewhere | Outcome::Again => pause(&mut attempts).await,
+                Outcome::Elsewhere if attempts > 0 => _ = self.look_up(&route, position.clone()),
+                Outcome::Elsewhere | Outcome::Again => {}
             }
+            pause(&mut attempts).await;
         }
     }
 
@@ -163,6 +165,7 @@ impl Client {
             if !judged.is_empty() {
                 return judged;
             }
+            self.look_up(&route, first(docket).clone());
             pause(&mut attempts).await;
         }
     }

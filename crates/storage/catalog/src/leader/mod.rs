@@ -15,6 +15,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::select_all;
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::{ReportRanges, ReportSurveys, SurveyFinding};
 use keyfall_types::{RangeId, SurveyId};
@@ -65,13 +67,15 @@ pub async fn run_office(server: Arc<Server>) {
     );
 }
 
+/// Boxed, so that a follower does not carry the duties' state.
 pub async fn lead(server: &Server, hosted: &Hosted) -> Infallible {
     hosted.meter.reset();
-    tokio::select! {
-        never = shaping::keep_in_shape(server, hosted) => never,
-        never = garbage::collect(server, hosted) => never,
-        never = survey::answer_surveys(server, hosted) => never,
-    }
+    let duties = [
+        shaping::keep_in_shape(server, hosted).boxed(),
+        garbage::collect(server, hosted).boxed(),
+        survey::answer_surveys(server, hosted).boxed(),
+    ];
+    select_all(duties).await.0
 }
 
 /// Between three and five quarters of `period`, so that ranges do not act in step.

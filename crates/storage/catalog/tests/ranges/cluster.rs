@@ -1,0 +1,167 @@
+//! Starts, stops and watches a few nodes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_catalog::{Catalog, Ranges};
+use keyfall_member::{FakeHandle, Member};
+use keyfall_net::Role;
+use keyfall_net::memory::Network;
+use keyfall_proto::catalog::{RangeDescriptor, Span};
+use keyfall_proto::settings::Settings;
+use keyfall_proto::view::{ClusterView, Group, GroupMember, Membership, Node, NodeKind};
+use keyfall_types::{GroupEpoch, GroupId, Incarnation, NodeId, RangeId, Start};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::stand_ins::{self, World};
+use crate::traffic;
+
+pub const CONTROL: NodeId = NodeId(100);
+/// Has a gateway and no replicas, so that it outlives every fault.
+const GATEWAY: NodeId = NodeId(50);
+
+struct Running {
+    handle: FakeHandle,
+    ranges: Ranges,
+}
+
+pub struct Cluster {
+    pub network: Network,
+    pub world: Arc<Mutex<World>>,
+    pub catalog: Catalog,
+    gateway: FakeHandle,
+    view: ClusterView,
+    running: BTreeMap<NodeId, Running>,
+    dir: tempfile::TempDir,
+}
+
+pub fn nodes(ids: impl IntoIterator<Item = u32>) -> Vec<NodeId> {
+    ids.into_iter().map(NodeId).collect()
+}
+
+/// Fails only after far longer than any machine needs.
+pub async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_mins(1);
+    while !holds() {
+        assert!(Instant::now() < deadline, "never happened: {what}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+fn first_view(count: u32, voters: u32, settings: Settings) -> ClusterView {
+    let range = RangeDescriptor {
+        id: RangeId(1),
+        span: Span::everything(),
+        generation: 1,
+        voters: nodes(1..=voters),
+    };
+    let mut view = ClusterView { settings, first_ranges: Arc::new(vec![range]), ..Default::default() };
+    for id in nodes(1..=count).into_iter().chain([GATEWAY]) {
+        let node = Node {
+            name: format!("node-{id}"),
+            kind: NodeKind::Storage,
+            address: String::new(),
+            zone: id.to_string(),
+            incarnation: Incarnation::FIRST,
+            start: Start(0),
+            membership: Membership::Member,
+            up: true,
+        };
+        view.nodes.insert(id, node);
+    }
+    let members = [1, 2, 3].map(|id| GroupMember { node: NodeId(id), filled: true });
+    view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
+    view
+}
+
+impl Cluster {
+    /// Nodes 1 to `count`, the first `voters` of which hold the one founding range.
+    pub async fn start(count: u32, voters: u32, settings: Settings) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
+        let (network, view) = (Network::new(1), first_view(count, voters, settings));
+        let world = Arc::new(Mutex::new(World { placement: nodes(1..=voters), ..World::default() }));
+        stand_ins::serve_control(&network.join(CONTROL, Role::Key), &world);
+        let (catalog, gateway) = start_gateway(&network, &view);
+        let (running, dir) = (BTreeMap::new(), tempfile::tempdir().unwrap());
+        let mut cluster = Self { network, world, catalog, gateway, view, running, dir };
+        for node in nodes(1..=count) {
+            cluster.start_node(node).await.unwrap();
+        }
+        cluster.catalog.write(traffic::open_bucket()).await.unwrap().unwrap();
+        cluster
+    }
+
+    pub fn data_dir(&self, node: NodeId) -> PathBuf {
+        self.dir.path().join(node.to_string())
+    }
+
+    pub fn change_view(&mut self, change: impl FnOnce(&mut ClusterView)) {
+        change(&mut self.view);
+        self.view.revision = self.view.revision.next();
+        let handles = self.running.values().map(|node| &node.handle);
+        handles.chain([&self.gateway]).for_each(|handle| handle.publish(self.view.clone()));
+    }
+
+    pub async fn start_node(&mut self, node: NodeId) -> io::Result<()> {
+        self.change_view(|view| view.nodes[&node].start.0 += 1);
+        let net = self.network.join(node, Role::Storage);
+        stand_ins::serve_store(&net, &self.world);
+        let (member, handle) = Member::fake_calling(net.clone(), CONTROL, self.view.clone());
+        let ranges = Ranges::start(net, member, self.data_dir(node)).await?;
+        self.running.insert(node, Running { handle, ranges });
+        Ok(())
+    }
+
+    /// The node falls silent with no handover, and its next start counts as unclean.
+    pub async fn kill(&mut self, node: NodeId) {
+        self.network.crash(node);
+        self.running.remove(&node).unwrap().ranges.stop().await;
+    }
+
+    /// A new client with nothing cached, as a new start of the gateway.
+    pub fn restart_gateway(&mut self) {
+        self.network.crash(GATEWAY);
+        self.change_view(|view| view.nodes[&GATEWAY].start.0 += 1);
+        (self.catalog, self.gateway) = start_gateway(&self.network, &self.view);
+    }
+
+    pub fn ranges_on(&self, node: NodeId) -> Vec<RangeDescriptor> {
+        self.running[&node].ranges.hosted().into_iter().map(|(range, _)| range).collect()
+    }
+
+    /// Each led range, and its leader.
+    pub fn leaders(&self) -> Vec<(RangeDescriptor, NodeId)> {
+        let led = |(id, node): (&NodeId, &Running)| {
+            let led = node.ranges.hosted().into_iter().filter(|(_, leads)| *leads);
+            led.map(|(range, _)| (range, *id)).collect::<Vec<_>>()
+        };
+        self.running.iter().flat_map(led).collect()
+    }
+
+    pub async fn a_leader(&self) -> NodeId {
+        let mut leader = None;
+        let elected = || {
+            leader = self.leaders().pop();
+            leader.is_some()
+        };
+        eventually("a leader", elected).await;
+        leader.unwrap().1
+    }
+
+    pub async fn stop(mut self) {
+        while let Some(node) = self.running.keys().next().copied() {
+            self.kill(node).await;
+        }
+    }
+}
+
+fn start_gateway(network: &Network, view: &ClusterView) -> (Catalog, FakeHandle) {
+    let net = network.join(GATEWAY, Role::Storage);
+    let (member, handle) = Member::fake_calling(net.clone(), CONTROL, view.clone());
+    (Catalog::new(net, member), handle)
+}

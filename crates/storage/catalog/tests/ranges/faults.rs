@@ -1,0 +1,92 @@
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use keyfall_proto::settings::Settings;
+use keyfall_types::NodeId;
+use tokio::time::sleep;
+
+use crate::cluster::{CONTROL, Cluster, eventually, nodes};
+use crate::traffic::{Traffic, all_versions, newest, put, put_many};
+
+const PAUSE: Duration = Duration::from_millis(20);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_see_no_error_when_leaders_die_or_freeze() {
+    let mut cluster = Cluster::start(5, 5, Settings::default()).await;
+    let traffic = Traffic::start(&cluster.catalog, PAUSE);
+    for _ in 0..2 {
+        let leader = cluster.a_leader().await;
+        cluster.kill(leader).await;
+        cluster.a_leader().await;
+        cluster.start_node(leader).await.unwrap();
+        sleep(Duration::from_millis(500)).await;
+
+        let leader = cluster.a_leader().await;
+        cluster.network.isolate(leader);
+        let replaced = || cluster.leaders().iter().any(|(_, node)| *node != leader);
+        eventually("a new leader", replaced).await;
+        cluster.network.heal();
+        sleep(Duration::from_millis(500)).await;
+    }
+    traffic.finish().await;
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rule_9_commits_apply_once_through_lost_replies_and_splits() {
+    let settings = Settings { range_split_bytes: 20_000, ..Settings::default() };
+    let cluster = Cluster::start(3, 3, settings).await;
+    let traffic = Traffic::start(&cluster.catalog, PAUSE);
+    // Slower than a client's patience, so commits are sent again while they are under way.
+    cluster.network.set_delay(Duration::ZERO, Duration::from_millis(30));
+    while cluster.leaders().len() < 4 {
+        cluster.network.cut_one_way(cluster.a_leader().await, NodeId(50));
+        sleep(Duration::from_millis(200)).await;
+        cluster.network.heal();
+        sleep(Duration::from_millis(800)).await;
+    }
+    traffic.finish().await;
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn split_ranges_outlast_a_restart_and_are_found_without_control() {
+    let settings = Settings { range_split_bytes: 30_000, ..Settings::default() };
+    let mut cluster = Cluster::start(3, 3, settings).await;
+    let stored = put_many(&cluster.catalog, 1000).await;
+    eventually("splits", || cluster.leaders().len() >= 6).await;
+    for node in nodes(1..=3) {
+        cluster.kill(node).await;
+    }
+    cluster.network.crash(CONTROL);
+    for node in nodes(1..=3) {
+        cluster.start_node(node).await.unwrap();
+    }
+    cluster.restart_gateway();
+    assert_eq!(newest(&cluster.catalog, "many-000999").await, stored[999].version);
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 1000);
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rule_11_a_database_that_lost_synced_writes_is_replaced_from_peers() {
+    let mut cluster = Cluster::start(3, 3, Settings::default()).await;
+    let stored = put_many(&cluster.catalog, 200).await;
+    let victim = NodeId(2);
+    cluster.kill(victim).await;
+    // fjall takes a journal that is cut short for a torn tail, and opens without a word.
+    let journal = cluster.data_dir(victim).join("catalog/1/rows/0.jnl");
+    std::fs::File::options().write(true).open(journal).unwrap().set_len(0).unwrap();
+    assert_eq!(cluster.start_node(victim).await.unwrap_err().kind(), ErrorKind::InvalidData);
+
+    cluster.change_view(|view| view.nodes[&victim].incarnation.0 += 1);
+    cluster.start_node(victim).await.unwrap();
+    assert!(!cluster.data_dir(victim).join("catalog/1").exists());
+    eventually("a new replica", || !cluster.ranges_on(victim).is_empty()).await;
+    // The range can move only by the new replica's vote once another node is gone.
+    sleep(Duration::from_secs(3)).await;
+    cluster.kill(NodeId(1)).await;
+    put(&cluster.catalog, "after").await;
+    assert_eq!(newest(&cluster.catalog, "many-000199").await, stored[199].version);
+    cluster.stop().await;
+}

@@ -1,0 +1,59 @@
+use std::time::Duration;
+
+use keyfall_catalog::CatalogError;
+use keyfall_proto::chunk::Owner;
+use keyfall_proto::settings::Settings;
+use keyfall_types::ChunkId;
+
+use crate::cluster::{Cluster, eventually, nodes};
+use crate::traffic::{bucket, delete, put, put_command, put_many};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rule_7_a_chunk_is_condemned_only_once_its_write_can_never_commit() {
+    let mut cluster = Cluster::start(3, 3, Settings::default()).await;
+    let catalog = cluster.catalog.clone();
+    let live = put(&catalog, "live").await;
+    let released = put(&catalog, "released").await;
+    delete(&catalog, &released).await;
+    let (ticket, chunk) = (catalog.begin_write(), ChunkId::random());
+    let write = ticket.id();
+    let asked = vec![
+        (chunk, Owner { object: bucket().object("slow"), write }),
+        (live.chunk, live.owner.clone()),
+        (released.chunk, released.owner),
+        // Stored for a committed write, which then used another chunk in its place.
+        (ChunkId::random(), live.owner),
+    ];
+    assert_eq!(catalog.condemned(asked.clone()).await.unwrap(), [false, false, false, true]);
+
+    drop(ticket);
+    assert_eq!(catalog.condemned(asked).await.unwrap(), [true, false, false, true]);
+    let late = catalog.write(put_command("slow", write, chunk)).await;
+    assert_eq!(late, Err(CatalogError::WriteClosed));
+
+    let ticket = catalog.begin_write();
+    let orphan = vec![(chunk, Owner { object: bucket().object("orphan"), write: ticket.id() })];
+    assert_eq!(catalog.condemned(orphan.clone()).await.unwrap(), [false]);
+    cluster.restart_gateway();
+    assert_eq!(cluster.catalog.condemned(orphan).await.unwrap(), [true]);
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deleted_chunks_are_dropped_after_their_grace_and_no_others() {
+    let delete_grace = Duration::from_millis(300);
+    let settings = Settings { delete_grace, range_split_bytes: 20_000, ..Settings::default() };
+    let cluster = Cluster::start(3, 3, settings).await;
+    let stored = put_many(&cluster.catalog, 300).await;
+    eventually("a split", || cluster.leaders().len() > 1).await;
+    let mut expected = std::collections::BTreeSet::new();
+    for one in stored.iter().step_by(3) {
+        delete(&cluster.catalog, one).await;
+        expected.extend(nodes(1..=3).into_iter().map(|node| (node, one.chunk)));
+    }
+    eventually("the drops", || cluster.world.lock().dropped == expected).await;
+    let asked = stored.iter().map(|one| (one.chunk, one.owner.clone())).collect();
+    let condemned: Vec<_> = (0..300).map(|n| n % 3 == 0).collect();
+    assert_eq!(cluster.catalog.condemned(asked).await.unwrap(), condemned);
+    cluster.stop().await;
+}

@@ -1,0 +1,9 @@
+//! Real ranges, Raft and databases on an in-memory network. Control and the stores are stand-ins.
+
+mod cluster;
+mod faults;
+mod garbage;
+mod shape;
+mod stand_ins;
+mod surveys;
+mod traffic;

@@ -1,0 +1,93 @@
+use std::time::Duration;
+
+use keyfall_proto::settings::Settings;
+use keyfall_proto::view::Membership;
+use keyfall_types::NodeId;
+
+use crate::cluster::{Cluster, eventually, nodes};
+use crate::traffic::{Traffic, all_versions, newest, put_many};
+
+fn drain(cluster: &mut Cluster, leaving: &[NodeId], placement: Vec<NodeId>) {
+    cluster.world.lock().placement = placement;
+    cluster.change_view(|view| {
+        leaving.iter().for_each(|node| view.nodes[node].membership = Membership::Leaving);
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ranges_split_and_move_to_other_nodes_under_traffic() {
+    let settings = Settings { range_split_bytes: 100_000, ..Settings::default() };
+    let mut cluster = Cluster::start(6, 3, settings).await;
+    let traffic = Traffic::start(&cluster.catalog, Duration::from_millis(50));
+    eventually("splits", || cluster.leaders().len() >= 3).await;
+    drain(&mut cluster, &nodes(1..=3), nodes(4..=6));
+    let emptied = || nodes(1..=3).into_iter().all(|node| cluster.ranges_on(node).is_empty());
+    eventually("the old replicas are erased", emptied).await;
+    let written = traffic.finish().await;
+
+    let reported = || cluster.world.lock().ranges.values().all(|r| r.voters.iter().all(|n| n.0 > 3));
+    eventually("control knows", reported).await;
+    cluster.restart_gateway();
+    assert!(all_versions(&cluster.catalog).await == written);
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_busy_range_splits_though_it_is_small() {
+    let cluster = Cluster::start(3, 3, Settings::default()).await;
+    let stored = put_many(&cluster.catalog, 200).await;
+    let reading = async {
+        loop {
+            let from = rand::random_range(0..150);
+            let read = async |n: usize| {
+                assert_eq!(newest(&cluster.catalog, &format!("many-{n:06}")).await, stored[n].version);
+            };
+            futures::future::join_all((from..from + 50).map(read)).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = reading => {}
+        () = eventually("a split", || cluster.leaders().len() > 1) => {}
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_missed_splits_catches_up_and_leaders_even_out() {
+    let settings = Settings { range_split_bytes: 30_000, ..Settings::default() };
+    let mut cluster = Cluster::start(3, 3, settings).await;
+    cluster.kill(NodeId(3)).await;
+    put_many(&cluster.catalog, 1000).await;
+    eventually("splits", || cluster.leaders().len() >= 8).await;
+    cluster.start_node(NodeId(3)).await.unwrap();
+    let even = || {
+        let leaders = cluster.leaders();
+        let counts = nodes(1..=3).into_iter().map(|id| leaders.iter().filter(|l| l.1 == id).count());
+        let counts: Vec<_> = counts.collect();
+        cluster.ranges_on(NodeId(3)).len() == leaders.len()
+            && counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1
+    };
+    eventually("even leaders", even).await;
+    cluster.kill(NodeId(1)).await;
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 1000);
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_was_removed_while_away_is_erased() {
+    let mut cluster = Cluster::start(4, 3, Settings::default()).await;
+    put_many(&cluster.catalog, 10).await;
+    cluster.kill(NodeId(3)).await;
+    drain(&mut cluster, &[NodeId(3)], nodes([1, 2, 4]));
+    let moved = || cluster.leaders().iter().any(|(range, _)| range.voters == nodes([1, 2, 4]));
+    eventually("the move", moved).await;
+    cluster.start_node(NodeId(3)).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    eventually("the erasure", || cluster.ranges_on(NodeId(3)).is_empty()).await;
+    cluster.kill(NodeId(3)).await;
+    cluster.start_node(NodeId(3)).await.unwrap();
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 10);
+    assert_eq!(cluster.ranges_on(NodeId(3)), []);
+    cluster.stop().await;
+}

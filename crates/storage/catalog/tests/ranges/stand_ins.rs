@@ -1,0 +1,73 @@
+//! What the catalog needs from control and from the stores.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
+use std::sync::Arc;
+
+use keyfall_net::Net;
+use keyfall_proto::catalog::RangeDescriptor;
+use keyfall_proto::control::{FindRanges, PlaceRange, ReportRanges, ReportSurveys, SurveyFinding};
+use keyfall_proto::store::{ConfirmCopies, DropCopies, MendCopies};
+use keyfall_types::{ChunkId, NodeId, RangeId, SurveyId};
+use parking_lot::Mutex;
+
+#[derive(Default)]
+pub struct World {
+    pub ranges: BTreeMap<RangeId, RangeDescriptor>,
+    /// Where every range should be.
+    pub placement: Vec<NodeId>,
+    pub findings: BTreeMap<(SurveyId, RangeId), SurveyFinding>,
+    /// Stores hold every chunk but these.
+    pub absent: BTreeSet<(NodeId, ChunkId)>,
+    pub dropped: BTreeSet<(NodeId, ChunkId)>,
+    pub unmendable: BTreeSet<ChunkId>,
+}
+
+pub fn serve_control(net: &Net, world: &Arc<Mutex<World>>) {
+    let shared = world.clone();
+    net.handle(move |_, ReportRanges { ranges }| {
+        for range in ranges {
+            let mut world = shared.lock();
+            if world.ranges.get(&range.id).is_none_or(|old| old.generation <= range.generation) {
+                world.ranges.insert(range.id, range);
+            }
+        }
+        ready(Ok(()))
+    });
+    let shared = world.clone();
+    net.handle(move |_, FindRanges { from, .. }| {
+        let world = shared.lock();
+        let holders = world.ranges.values().filter(|range| range.span.contains(&from));
+        ready(Ok(Vec::from_iter(holders.max_by_key(|range| range.generation).cloned())))
+    });
+    let shared = world.clone();
+    net.handle(move |_, _: PlaceRange| ready(Ok(shared.lock().placement.clone())));
+    let shared = world.clone();
+    net.handle(move |_, ReportSurveys { findings }| {
+        shared.lock().findings.extend(findings.into_iter().map(|f| ((f.survey, f.range), f)));
+        ready(Ok(()))
+    });
+}
+
+pub fn serve_store(net: &Net, world: &Arc<Mutex<World>>) {
+    let (shared, me) = (world.clone(), net.me());
+    net.handle(move |_, ConfirmCopies { chunks, .. }| {
+        let world = shared.lock();
+        ready(Ok(chunks.iter().map(|chunk| !world.absent.contains(&(me, chunk.id))).collect()))
+    });
+    let shared = world.clone();
+    net.handle(move |_, MendCopies { chunks }| {
+        let mut world = shared.lock();
+        for chunk in chunks {
+            if !world.unmendable.contains(&chunk.id) {
+                world.absent.remove(&(me, chunk.id));
+            }
+        }
+        ready(Ok(()))
+    });
+    let shared = world.clone();
+    net.handle(move |_, DropCopies { chunks }| {
+        shared.lock().dropped.extend(chunks.into_iter().map(|(_, chunk)| (me, chunk)));
+        ready(Ok(()))
+    });
+}

@@ -1,0 +1,87 @@
+use std::sync::Arc;
+
+use keyfall_proto::catalog::Span;
+use keyfall_proto::control::SurveyFinding;
+use keyfall_proto::settings::Settings;
+use keyfall_proto::view::Survey;
+use keyfall_types::{GroupId, NodeId, SurveyId, TenantId};
+
+use crate::cluster::{Cluster, eventually};
+use crate::traffic::{TENANT, delete, put_many};
+
+fn survey_of(tenant: TenantId) -> Arc<Survey> {
+    let span = Span::of_tenant(tenant);
+    Arc::new(Survey { span, groups: None, copies_needed: 2, accepts_revoked: false })
+}
+
+/// The findings of survey 1, once they cover the tenant without overlap.
+fn findings(cluster: &Cluster) -> Option<Vec<SurveyFinding>> {
+    let mut findings: Vec<_> = cluster.world.lock().findings.values().cloned().collect();
+    findings.sort_by_key(|finding| finding.span.start.clone());
+    let whole = Span::of_tenant(TENANT);
+    let covers = findings.first()?.span.start == whole.start
+        && findings.last()?.span.end == whole.end
+        && findings.windows(2).all(|pair| pair[0].span.end.as_ref() == Some(&pair[1].span.start));
+    covers.then_some(findings)
+}
+
+fn lacking(cluster: &Cluster) -> Option<Vec<(String, u8)>> {
+    let chunks = findings(cluster)?.into_iter().flat_map(|finding| finding.lacking);
+    Some(chunks.map(|chunk| (chunk.object.key, chunk.good_copies)).collect())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rule_4_a_survey_names_a_lone_copy_until_it_is_mended_or_deleted() {
+    let settings = Settings { range_split_bytes: 300_000, ..Settings::default() };
+    let mut cluster = Cluster::start(3, 3, settings).await;
+    let stored = put_many(&cluster.catalog, 3000).await;
+    {
+        let mut world = cluster.world.lock();
+        for index in [5, 1500, 2999] {
+            world.absent.extend([1, 3].map(|node| (NodeId(node), stored[index].chunk)));
+        }
+        world.absent.extend(stored.iter().step_by(7).map(|one| (NodeId(1), one.chunk)));
+        world.unmendable.extend([stored[5].chunk, stored[2999].chunk]);
+    }
+    cluster.change_view(|view| _ = view.surveys.insert(SurveyId(1), survey_of(TENANT)));
+    let both = vec![("many-000005".to_owned(), 1), ("many-002999".to_owned(), 1)];
+    let named = || cluster.leaders().len() > 1 && lacking(&cluster) == Some(both.clone());
+    eventually("both are named, across splits", named).await;
+    let counts = || findings(&cluster).map(|all| all.iter().map(|f| f.counts.versions).sum::<u64>());
+    eventually("all are counted", || counts() == Some(3000)).await;
+
+    delete(&cluster.catalog, &stored[5]).await;
+    eventually("one is left", || lacking(&cluster) == Some(both[1..].to_vec())).await;
+    cluster.world.lock().unmendable.clear();
+    eventually("none is left", || lacking(&cluster) == Some(Vec::new())).await;
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rule_11_an_unfilled_member_is_no_witness() {
+    let mut cluster = Cluster::start(3, 3, Settings::default()).await;
+    put_many(&cluster.catalog, 1).await;
+    cluster.change_view(|view| {
+        view.groups[&GroupId(1)].members[..2].iter_mut().for_each(|member| member.filled = false);
+        view.surveys.insert(SurveyId(1), survey_of(TENANT));
+    });
+    eventually("a finding", || lacking(&cluster).is_some()).await;
+    assert_eq!(lacking(&cluster).unwrap(), [("many-000000".to_owned(), 1)]);
+    cluster.change_view(|view| view.groups[&GroupId(1)].members[0].filled = true);
+    eventually("a clean finding", || lacking(&cluster) == Some(Vec::new())).await;
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn thousands_of_surveys_are_answered_and_again_by_a_new_leader() {
+    let mut cluster = Cluster::start(3, 3, Settings::default()).await;
+    cluster.change_view(|view| {
+        view.surveys.extend((0..3000).map(|n| (SurveyId(n), survey_of(TenantId(n)))));
+    });
+    eventually("all findings", || cluster.world.lock().findings.len() == 3000).await;
+    let leader = cluster.a_leader().await;
+    cluster.kill(leader).await;
+    cluster.world.lock().findings.clear();
+    eventually("all findings again", || cluster.world.lock().findings.len() == 3000).await;
+    cluster.stop().await;
+}
