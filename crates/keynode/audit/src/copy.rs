@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyfall_disk::{Access, Disk, File, Format};
 use keyfall_proto::audit::ChainFault;
@@ -79,6 +80,8 @@ pub(crate) struct ChainCopy {
     index: Mutex<Index>,
     /// Held while the files change.
     writer: Mutex<Writer>,
+    /// The file has something else than entries after the tip, so the copy cannot grow.
+    stuck: AtomicBool,
 }
 
 #[derive(Default)]
@@ -93,7 +96,8 @@ struct Writer {
 
 impl ChainCopy {
     pub fn empty(disk: Arc<dyn Disk>, name: String) -> Self {
-        Self { index: Mutex::new(Index::new(&name)), name, disk, writer: Mutex::default() }
+        let index = Mutex::new(Index::new(&name));
+        Self { name, disk, index, writer: Mutex::default(), stuck: AtomicBool::new(false) }
     }
 
     /// Cuts off a torn write. Any other damage is evidence and stays: the copy then takes no more
@@ -114,6 +118,7 @@ impl ChainCopy {
             if fault == ChainFault::Truncated || has_hole_from(&*file, walk.tip.bytes, size)? {
                 file.truncate(walk.tip.bytes)?;
             } else {
+                copy.stuck.store(true, Ordering::Relaxed);
                 let entry = walk.tip.entries + 1;
                 tracing::error!(chain = copy.name, entry, "damaged; run `keyfall audit verify`");
             }
@@ -128,6 +133,10 @@ impl ChainCopy {
     /// Does not block.
     pub fn tip(&self) -> Tip {
         self.index.lock().tip()
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.stuck.load(Ordering::Relaxed)
     }
 
     pub fn next_stretch(&self, offset: u64, tenant: Option<TenantId>) -> Option<(u64, u64)> {
@@ -191,6 +200,7 @@ impl ChainCopy {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => (*writer, *self.index.lock()) = (Writer::default(), Index::new(&self.name)),
         }
+        self.stuck.store(false, Ordering::Relaxed);
         self.disk.sync_dir()
     }
 
@@ -202,6 +212,7 @@ impl ChainCopy {
             file.truncate(offset)?;
         }
         if file.size()? != offset {
+            self.stuck.store(true, Ordering::Relaxed);
             return Err(io::Error::other(
                 "this node's copy is damaged; run `keyfall audit verify`",
             ));

@@ -29,6 +29,11 @@ impl Source<'_> {
         view: &ClusterView,
     ) -> io::Result<Option<AuditLine>> {
         let chain = &self.copy.name;
+        let damaged =
+            || io::Error::other(format!("chain {chain} is damaged; run `keyfall audit verify`"));
+        if self.copy.is_stuck() {
+            return Err(damaged());
+        }
         loop {
             let Some(walk) = &mut self.walk else {
                 let Some((start, end)) = self.copy.next_stretch(self.offset, tenant) else {
@@ -38,8 +43,7 @@ impl Source<'_> {
                 continue;
             };
             self.offset = walk.tip.bytes;
-            let damaged = |_| format!("chain {chain} is damaged; run `keyfall audit verify`");
-            match walk.next().map_err(damaged).map_err(io::Error::other)? {
+            match walk.next().map_err(|_| damaged())? {
                 None => self.walk = None,
                 Some(frame) if tenant.is_none() || frame.label.tenant == tenant => {
                     let name =

@@ -1,0 +1,381 @@
+//! Three key nodes on a simulated network, clock and disks. The test plays control.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_audit::Audit;
+use keyfall_disk::{Disk, MemoryDisk};
+use keyfall_key_client::FakeKeyService;
+use keyfall_keys::{KeyRing, KeyService, RootKeys, create_root_key, read_key_file};
+use keyfall_member::{FakeHandle, Member};
+use keyfall_net::memory::Network;
+use keyfall_net::{Request, Role, RpcError};
+use keyfall_proto::audit::{AuditLine, ListAudit};
+use keyfall_proto::keys::*;
+use keyfall_proto::view::{AccessKey, ClusterView, LiveKey, Rights, Tenant};
+use keyfall_types::{ChunkId, Fingerprint, KeyVersion, NodeId, Revision, TenantId};
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+const IDS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const TENANT: TenantId = TenantId(5);
+const V1: KeyVersion = KeyVersion(1);
+const SETTLE: Duration = Duration::from_secs(5);
+
+struct Rig {
+    network: Network,
+    roots: TempDir,
+    view: ClusterView,
+    key_disks: Vec<MemoryDisk>,
+    audit_disks: Vec<MemoryDisk>,
+    nodes: BTreeMap<usize, (KeyRing, FakeHandle)>,
+}
+
+fn empty_disk() -> MemoryDisk {
+    MemoryDisk::new(1 << 30)
+}
+
+fn activate(tenant: &mut Tenant, fingerprint: Fingerprint, revoke_older: bool) {
+    tenant.live_keys.values_mut().for_each(|key| key.revoked |= revoke_older);
+    tenant.active = tenant.active.next();
+    tenant.live_keys.insert(tenant.active, LiveKey { fingerprint, revoked: false });
+}
+
+impl Rig {
+    /// With one tenant, whose first version is active.
+    async fn new() -> Self {
+        let network = Network::new(1);
+        network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
+        let view =
+            ClusterView { tenants: Default::default(), ..FakeKeyService::view(&IDS, TENANT, 1) };
+        let disks = || IDS.map(|_| empty_disk()).into();
+        let (roots, nodes) = (tempfile::tempdir().unwrap(), BTreeMap::new());
+        let mut rig =
+            Self { network, roots, view, key_disks: disks(), audit_disks: disks(), nodes };
+        for node in 0..3 {
+            rig.restart(node, MemoryDisk::crash).await;
+        }
+        rig.add_version(false).await;
+        rig
+    }
+
+    fn root_keys(&self, node: usize) -> RootKeys {
+        let path = self.roots.path().join(node.to_string());
+        create_root_key(&path).unwrap();
+        RootKeys::load(&path).unwrap()
+    }
+
+    async fn restart(&mut self, node: usize, disk: impl FnOnce(&MemoryDisk) -> MemoryDisk) {
+        self.network.crash(IDS[node]);
+        self.nodes.get(&node).inspect(|(ring, _)| ring.stop());
+        self.key_disks[node] = disk(&self.key_disks[node]);
+        self.audit_disks[node] = self.audit_disks[node].crash();
+        let net = self.network.join(IDS[node], Role::Key);
+        let disk = Arc::new(self.key_disks[node].clone());
+        let ring = KeyRing::open_on(net.clone(), disk, self.root_keys(node)).await.unwrap();
+        let (member, handle) = Member::fake(IDS[node], self.view.clone());
+        let disk = Arc::new(self.audit_disks[node].clone());
+        let audit = Audit::start_on(net.clone(), member.clone(), disk).await.unwrap();
+        KeyService::start(net, member, ring.clone(), audit);
+        self.nodes.insert(node, (ring, handle));
+    }
+
+    async fn call<R: Request>(
+        &self,
+        role: Role,
+        node: usize,
+        request: R,
+    ) -> Result<R::Reply, RpcError> {
+        let caller = if role == Role::Key { IDS[node] } else { NodeId(9) };
+        self.network.join(caller, role).call(IDS[node], request, Duration::from_mins(5)).await
+    }
+
+    async fn prepare(&self, key: (TenantId, KeyVersion)) -> Result<Fingerprint, KeyError> {
+        Ok(self.call(Role::Key, 0, PrepareKeys { versions: vec![key] }).await.unwrap()?[0])
+    }
+
+    async fn publish(&mut self, change: impl FnOnce(&mut Tenant)) {
+        let fresh = || FakeKeyService::view(&IDS, TENANT, 0).tenants[&TENANT].clone();
+        change(Arc::make_mut(self.view.tenants.entry(TENANT).or_insert_with(fresh)));
+        self.view.revision = self.view.revision.next();
+        for (_, handle) in self.nodes.values() {
+            handle.set_view(self.view.clone()).await.unwrap();
+        }
+    }
+
+    async fn add_version(&mut self, revoke_older: bool) {
+        let version = self.view.tenants.get(&TENANT).map_or(V1, |tenant| tenant.active.next());
+        let fingerprint = self.prepare((TENANT, version)).await.unwrap();
+        self.publish(|tenant| activate(tenant, fingerprint, revoke_older)).await;
+        sleep(SETTLE).await;
+    }
+
+    async fn destroy_first_version(&mut self) {
+        self.add_version(true).await;
+        self.publish(|tenant| _ = tenant.live_keys.remove(&V1)).await;
+        sleep(SETTLE).await;
+    }
+
+    async fn mint(&self, node: usize, count: usize) -> Result<Vec<MintedKey>, KeyError> {
+        let chunks = (0..count).map(|_| ChunkId::random()).collect();
+        let mint = Mint { tenant: TENANT, chunks, at_least: V1, revision: Revision(0) };
+        Ok(self.call(Role::Storage, node, mint).await.unwrap()?.keys)
+    }
+
+    fn unwrap_of(&self, keys: &[MintedKey]) -> Unwrap {
+        Unwrap {
+            envelopes: keys.iter().map(|key| key.envelope(TENANT)).collect(),
+            revision: self.view.revision,
+        }
+    }
+
+    async fn unwrap(&self, node: usize, key: &MintedKey) -> Result<[u8; 32], KeyError> {
+        let answer =
+            self.call(Role::Storage, node, self.unwrap_of(std::slice::from_ref(key))).await;
+        answer.unwrap()?.keys.remove(0).map(|key| key.0)
+    }
+
+    async fn release(&self, key: &MintedKey) -> Result<[u8; 32], KeyError> {
+        let asked = CustodianUnwrap {
+            unwrap: self.unwrap_of(std::slice::from_ref(key)),
+            purpose: Purpose::Read,
+        };
+        self.call(Role::Custodian, 0, asked).await.unwrap()?.keys.remove(0).map(|key| key.0)
+    }
+
+    /// The versions that the node's files and its root key yield.
+    fn versions_on(&self, node: usize) -> Vec<u32> {
+        let (files, roots) = (self.key_disks[node].files(), self.root_keys(node));
+        let keys = files.iter().filter(|(name, _)| name.ends_with(".key"));
+        keys.map(|(_, bytes)| read_key_file(bytes, &roots).map_or(0, |(name, _)| name.version.0))
+            .collect()
+    }
+
+    async fn audit(&self, action: &str) -> Vec<AuditLine> {
+        sleep(SETTLE).await;
+        let list = ListAudit { tenant: None, cursor: Default::default(), limit: 1000 };
+        let lines = self.call(Role::Key, 1, list).await.unwrap().unwrap().lines;
+        lines.into_iter().filter(|line| line.action == action).collect()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_state_opens_one_path_at_most_and_the_audit_shows_it() {
+    let mut rig = Rig::new().await;
+    let key = rig.mint(0, 1).await.unwrap().remove(0);
+    assert_eq!(rig.unwrap(1, &key).await, Ok(key.key.0));
+    assert_eq!(rig.release(&key).await, Err(KeyError::NotRevoked));
+    rig.add_version(false).await;
+    assert_eq!(rig.mint(2, 1).await.unwrap()[0].version, KeyVersion(2));
+    assert_eq!(rig.unwrap(1, &key).await, Ok(key.key.0));
+    assert_eq!(rig.release(&key).await, Err(KeyError::NotRevoked));
+    rig.add_version(true).await;
+    assert_eq!(rig.unwrap(1, &key).await, Err(KeyError::Revoked));
+    assert_eq!(rig.release(&key).await, Ok(key.key.0));
+    rig.destroy_first_version().await;
+    assert_eq!(rig.unwrap(1, &key).await, Err(KeyError::Destroyed));
+    assert_eq!(rig.release(&key).await, Err(KeyError::Destroyed));
+
+    let released = rig.audit("custodian-unwrap").await;
+    assert_eq!(
+        released.iter().map(|line| &line.chunks[..]).collect::<Vec<_>>(),
+        [[key.chunk.to_string()]]
+    );
+    for (action, count) in [("refused", 5), ("routine-unwrap", 2)] {
+        assert_eq!(rig.audit(action).await.iter().map(|line| line.count).sum::<u64>(), count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_custodian_gets_a_revoked_key_and_only_with_an_audit() {
+    let mut rig = Rig::new().await;
+    let keys = rig.mint(0, 1).await.unwrap();
+    rig.add_version(true).await;
+    let asked = CustodianUnwrap { unwrap: rig.unwrap_of(&keys), purpose: Purpose::Sweep };
+    assert_eq!(rig.call(Role::Storage, 0, asked.clone()).await.unwrap_err(), RpcError::Forbidden);
+    assert_eq!(rig.call(Role::Storage, 0, Bulk(asked)).await.unwrap_err(), RpcError::Forbidden);
+    assert_eq!(rig.audit("refused").await.len(), 2);
+    rig.audit_disks[1..].iter().for_each(MemoryDisk::hold_jobs);
+    assert!(matches!(rig.release(&keys[0]).await, Err(KeyError::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_leaves_without_a_lease() {
+    let mut rig = Rig::new().await;
+    let old = rig.mint(0, 1).await.unwrap().remove(0);
+    rig.add_version(true).await;
+    let new = rig.mint(0, 1).await.unwrap().remove(0);
+    rig.nodes[&0].1.set_lease(false);
+    assert!(matches!(rig.mint(0, 1).await, Err(KeyError::Unavailable(_))));
+    assert!(matches!(rig.unwrap(0, &new).await, Err(KeyError::Unavailable(_))));
+    assert!(matches!(rig.release(&old).await, Err(KeyError::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_is_under_way_at_the_fence_gives_nothing() {
+    let mut rig = Rig::new().await;
+    let keys = rig.mint(0, 5000).await.unwrap();
+    let fingerprint = rig.prepare((TENANT, V1.next())).await.unwrap();
+    // Calls from the node itself meet no simulated delay, so they are running after a few yields.
+    let net = rig.network.join(IDS[0], Role::Storage);
+    let unwrap = net.call(IDS[0], rig.unwrap_of(&keys), SETTLE);
+    let chunks = vec![ChunkId::random(); 5000];
+    let mint = net.call(
+        IDS[0],
+        Mint { tenant: TENANT, chunks, at_least: V1, revision: Revision(0) },
+        SETTLE,
+    );
+    let fence = async {
+        for _ in 0..10 {
+            tokio::task::yield_now().await;
+        }
+        rig.publish(|tenant| activate(tenant, fingerprint, true)).await;
+    };
+    let (unwrapped, minted, ()) = tokio::join!(unwrap, mint, fence);
+    let unwrapped = unwrapped.unwrap().unwrap().keys;
+    assert!(unwrapped.iter().all(|key| matches!(key, Err(KeyError::Revoked))));
+    assert!(minted.unwrap().is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_5_a_new_key_is_synced_on_a_majority_first() {
+    let mut rig = Rig::new().await;
+    rig.network.crash(IDS[2]);
+    rig.key_disks[1].fail_syncs(1);
+    assert!(rig.prepare((TenantId(6), V1)).await.is_err());
+    for seed in 0..8 {
+        let fingerprint = rig.prepare((TenantId(7 + seed), V1)).await.unwrap().to_string();
+        for node in 0..2 {
+            rig.restart(node, |disk| disk.power_loss(seed)).await;
+            let (files, roots) = (rig.key_disks[node].files(), rig.root_keys(node));
+            let (_, bytes) = files.iter().find(|(name, _)| name.contains(&fingerprint)).unwrap();
+            read_key_file(bytes, &roots).unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_5_a_node_votes_and_reports_only_once_it_holds_every_key() {
+    let flipped = |disk: &MemoryDisk| {
+        disk.flip_bit(&disk.list().unwrap()[0], 50, 1);
+        disk.crash()
+    };
+    for harm in [|_: &MemoryDisk| empty_disk(), flipped] {
+        let mut rig = Rig::new().await;
+        let key = rig.mint(0, 1).await.unwrap().remove(0);
+        rig.network.cut(IDS[2], IDS[0]);
+        rig.network.cut(IDS[2], IDS[1]);
+        rig.restart(2, harm).await;
+        sleep(SETTLE).await;
+        assert!(!rig.nodes[&2].0.may_vote());
+        assert_eq!(rig.nodes[&2].1.key_report().unwrap().held, Revision(0));
+        rig.network.heal();
+        sleep(SETTLE).await;
+        assert!(rig.nodes[&2].0.may_vote());
+        assert_eq!(rig.nodes[&2].1.key_report().unwrap().held, rig.view.revision);
+        assert_eq!((rig.versions_on(2), rig.unwrap(2, &key).await), (vec![1], Ok(key.key.0)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_no_voter_has_does_not_stop_the_cluster() {
+    let mut rig = Rig::new().await;
+    IDS.into_iter().for_each(|id| rig.network.crash(id));
+    for node in 0..3 {
+        rig.restart(node, |_| empty_disk()).await;
+    }
+    sleep(SETTLE).await;
+    for (ring, handle) in rig.nodes.values() {
+        assert_eq!((ring.may_vote(), handle.key_report().unwrap().held), (true, Revision(0)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_rots_on_a_running_node_is_written_again() {
+    let rig = Rig::new().await;
+    rig.key_disks[0].flip_bit(&rig.key_disks[0].list().unwrap()[0], 50, 1);
+    assert_eq!(rig.versions_on(0), [0]);
+    sleep(Duration::from_mins(3)).await;
+    assert_eq!(rig.versions_on(0), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_destroyed_key_is_erased_for_good_also_from_an_old_disk() {
+    let mut rig = Rig::new().await;
+    let old_disk = rig.key_disks[1].image();
+    rig.prepare((TENANT, KeyVersion(2))).await.expect("a key that is never committed");
+    rig.destroy_first_version().await;
+    assert_eq!(rig.nodes[&0].1.key_report().unwrap().erased, rig.view.revision);
+    rig.restart(0, |disk| disk.power_loss(1)).await;
+    assert_eq!(rig.versions_on(0), [2]);
+    rig.restart(1, |_| old_disk).await;
+    sleep(SETTLE).await;
+    assert_eq!([0, 1, 2].map(|node| rig.versions_on(node)), [[2], [2], [2]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_view_after_a_restart_does_not_make_a_node_wait_for_a_destroyed_key() {
+    let mut rig = Rig::new().await;
+    let old_view = rig.view.clone();
+    rig.destroy_first_version().await;
+    rig.view = old_view;
+    IDS.into_iter().for_each(|id| rig.network.crash(id));
+    rig.restart(0, MemoryDisk::crash).await;
+    rig.restart(1, |_| empty_disk()).await;
+    sleep(SETTLE).await;
+    assert!(rig.nodes[&0].0.may_vote() && rig.nodes[&1].0.may_vote());
+    assert_eq!(rig.versions_on(1), [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_at_any_step_of_a_root_rotation_loses_no_key() {
+    for steps in 0.. {
+        let mut rig = Rig::new().await;
+        rig.add_version(false).await;
+        let old_root = rig.root_keys(0);
+        rig.key_disks[0].stop_after(steps);
+        let finished = rig.call(Role::Key, 0, RotateRootKey).await.unwrap().is_ok();
+        rig.network.isolate(IDS[0]);
+        rig.restart(0, |disk| disk.power_loss(steps)).await;
+        sleep(SETTLE).await;
+        assert_eq!(rig.versions_on(0), [1, 2], "after {steps} steps");
+        assert!(
+            rig.key_disks[0].files().values().all(|file| read_key_file(file, &old_root).is_err())
+        );
+        assert_eq!(std::fs::read_to_string(rig.roots.path().join("0")).unwrap().lines().count(), 1);
+        if finished {
+            return;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_node_derives_the_same_secret_for_a_known_access_key_only() {
+    let mut rig = Rig::new().await;
+    rig.view.credential_key = Some(rig.prepare(CREDENTIAL_KEY).await.unwrap());
+    let rights = Rights { write: true, release_locks: false };
+    rig.view.access_keys =
+        ["A", "B"].into_iter().map(|id| (id, AccessKey { tenant: TENANT, rights })).collect();
+    rig.add_version(false).await;
+    let secret = async |node, id: &str| {
+        let asked = AccessSecret { access_key: id.into(), revision: rig.view.revision };
+        rig.call(Role::Storage, node, asked).await.unwrap().map(|secret| secret.0.clone())
+    };
+    assert_eq!(secret(0, "A").await.unwrap(), secret(2, "A").await.unwrap());
+    assert_ne!(secret(0, "A").await.unwrap(), secret(0, "B").await.unwrap());
+    assert_eq!(secret(0, "C").await, Err(KeyError::NoSuchAccessKey));
+}
+
+#[tokio::test]
+async fn a_root_key_that_is_missing_malformed_or_among_the_data_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let (net, path) = (Network::new(1).join(IDS[0], Role::Key), dir.path().join("root.key"));
+    let refusal =
+        async || KeyRing::open(net.clone(), dir.path(), &path).await.err().unwrap().to_string();
+    assert!(refusal().await.contains("cannot read the root key file"));
+    create_root_key(&path).unwrap();
+    assert!(refusal().await.contains("inside the data directory"));
+    std::fs::write(&path, "hunter2").unwrap();
+    assert!(refusal().await.contains("not a Keyfall root key"));
+}
