@@ -3,7 +3,7 @@
 //! A slow replica is never waited out. The call stays open there while another replica is asked,
 //! which either answers, names a new leader, or starts to check on the old one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use crate::wire::{Judge, Outcome, RangeReply, Read, Write};
 
 /// After this long a call gives up, so that requests whose callers have left are dropped from it.
 const ROUND: Duration = Duration::from_secs(4);
+const PATIENCES_BEFORE_RESEND: u32 = 10;
 /// When every replica has declined, as during an election or just after a split.
 const FIRST_RETRY: Duration = Duration::from_millis(2);
 const LONGEST_RETRY: Duration = Duration::from_millis(50);
@@ -58,7 +59,8 @@ impl RangeCall for Judge {
 struct Search<'a> {
     client: &'a Client,
     route: &'a Route,
-    asking: BTreeSet<NodeId>,
+    /// The calls under way, and when each may be sent again in case it or its reply was lost.
+    asking: BTreeMap<NodeId, Instant>,
     /// Those that declined or failed since the last pause.
     declined: BTreeSet<NodeId>,
     turn: usize,
@@ -66,7 +68,8 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn is_free(&self, node: NodeId) -> bool {
-        !self.asking.contains(&node) && !self.declined.contains(&node)
+        !self.declined.contains(&node)
+            && self.asking.get(&node).is_none_or(|again| *again <= Instant::now())
     }
 
     fn leader(&self) -> Option<NodeId> {
@@ -96,14 +99,14 @@ impl Client {
         request: R,
     ) -> Option<R::Answer> {
         let began = Instant::now();
-        let (asking, declined, turn) = (BTreeSet::new(), BTreeSet::new(), rand::random::<u8>());
+        let (asking, declined, turn) = (BTreeMap::new(), BTreeSet::new(), rand::random::<u8>());
         let mut search = Search { client: self, route, asking, declined, turn: turn.into() };
         let mut next = if request.goes_to_any_voter() { search.any_voter() } else { search.best() };
         let mut calls = FuturesUnordered::new();
         let (mut wake, mut retry) = (began + R::PATIENCE, FIRST_RETRY);
         while began.elapsed() < ROUND {
             if let Some(node) = next.take() {
-                search.asking.insert(node);
+                search.asking.insert(node, Instant::now() + R::PATIENCE * PATIENCES_BEFORE_RESEND);
                 let request = request.clone();
                 calls.push(async move { (node, self.net.call(node, request, ROUND).await) });
                 wake = Instant::now() + R::PATIENCE;

@@ -59,7 +59,8 @@ fn first_view(count: u32, voters: u32, settings: Settings) -> ClusterView {
         generation: 1,
         voters: nodes(1..=voters),
     };
-    let mut view = ClusterView { settings, first_ranges: Arc::new(vec![range]), ..Default::default() };
+    let mut view =
+        ClusterView { settings, first_ranges: Arc::new(vec![range]), ..Default::default() };
     for id in nodes(1..=count).into_iter().chain([GATEWAY]) {
         let node = Node {
             name: format!("node-{id}"),
@@ -84,7 +85,8 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let (network, view) = (Network::new(1), first_view(count, voters, settings));
-        let world = Arc::new(Mutex::new(World { placement: nodes(1..=voters), ..World::default() }));
+        let world =
+            Arc::new(Mutex::new(World { placement: nodes(1..=voters), ..World::default() }));
         stand_ins::serve_control(&network.join(CONTROL, Role::Key), &world);
         let (catalog, gateway) = start_gateway(&network, &view);
         let (running, dir) = (BTreeMap::new(), tempfile::tempdir().unwrap());

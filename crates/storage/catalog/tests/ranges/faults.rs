@@ -39,7 +39,7 @@ async fn rule_9_commits_apply_once_through_lost_replies_and_splits() {
     let traffic = Traffic::start(&cluster.catalog, PAUSE);
     // Slower than a client's patience, so commits are sent again while they are under way.
     cluster.network.set_delay(Duration::ZERO, Duration::from_millis(30));
-    while cluster.leaders().len() < 4 {
+    while cluster.leaders().len() < 4 && traffic.is_running() {
         cluster.network.cut_one_way(cluster.a_leader().await, NodeId(50));
         sleep(Duration::from_millis(200)).await;
         cluster.network.heal();

@@ -25,7 +25,8 @@ async fn ranges_split_and_move_to_other_nodes_under_traffic() {
     eventually("the old replicas are erased", emptied).await;
     let written = traffic.finish().await;
 
-    let reported = || cluster.world.lock().ranges.values().all(|r| r.voters.iter().all(|n| n.0 > 3));
+    let reported =
+        || cluster.world.lock().ranges.values().all(|r| r.voters.iter().all(|n| n.0 > 3));
     eventually("control knows", reported).await;
     cluster.restart_gateway();
     assert!(all_versions(&cluster.catalog).await == written);
@@ -40,7 +41,10 @@ async fn a_busy_range_splits_though_it_is_small() {
         loop {
             let from = rand::random_range(0..150);
             let read = async |n: usize| {
-                assert_eq!(newest(&cluster.catalog, &format!("many-{n:06}")).await, stored[n].version);
+                assert_eq!(
+                    newest(&cluster.catalog, &format!("many-{n:06}")).await,
+                    stored[n].version
+                );
             };
             futures::future::join_all((from..from + 50).map(read)).await;
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -63,7 +67,8 @@ async fn a_node_that_missed_splits_catches_up_and_leaders_even_out() {
     cluster.start_node(NodeId(3)).await.unwrap();
     let even = || {
         let leaders = cluster.leaders();
-        let counts = nodes(1..=3).into_iter().map(|id| leaders.iter().filter(|l| l.1 == id).count());
+        let counts =
+            nodes(1..=3).into_iter().map(|id| leaders.iter().filter(|l| l.1 == id).count());
         let counts: Vec<_> = counts.collect();
         cluster.ranges_on(NodeId(3)).len() == leaders.len()
             && counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1

@@ -47,7 +47,8 @@ async fn rule_4_a_survey_names_a_lone_copy_until_it_is_mended_or_deleted() {
     let both = vec![("many-000005".to_owned(), 1), ("many-002999".to_owned(), 1)];
     let named = || cluster.leaders().len() > 1 && lacking(&cluster) == Some(both.clone());
     eventually("both are named, across splits", named).await;
-    let counts = || findings(&cluster).map(|all| all.iter().map(|f| f.counts.versions).sum::<u64>());
+    let counts =
+        || findings(&cluster).map(|all| all.iter().map(|f| f.counts.versions).sum::<u64>());
     eventually("all are counted", || counts() == Some(3000)).await;
 
     delete(&cluster.catalog, &stored[5]).await;

@@ -23,7 +23,8 @@ pub fn open_bucket() -> Command {
 }
 
 pub fn put_command(key: &str, write: WriteId, chunk: ChunkId) -> Command {
-    let chunks = vec![ChunkRef { id: chunk, group: GroupId(1), digest: Digest::default(), len: 10 }];
+    let chunks =
+        vec![ChunkRef { id: chunk, group: GroupId(1), digest: Digest::default(), len: 10 }];
     let body = Body { written: Written { write, chunks }, md5: [0; 16], checksum: None };
     let commit = Commit { nonce: rand::random(), ..Commit::default() };
     let put = ObjectChange::Put { body, attributes: Attributes::default(), commit };
@@ -59,7 +60,8 @@ pub async fn delete(catalog: &Catalog, stored: &Stored) {
 }
 
 pub async fn newest(catalog: &Catalog, key: &str) -> VersionId {
-    let query = Query::Version { name: bucket().object(key), version: None, bytes: Wanted::Nothing };
+    let query =
+        Query::Version { name: bucket().object(key), version: None, bytes: Wanted::Nothing };
     Found::try_from(catalog.read(query).await.unwrap().unwrap()).unwrap().version.id
 }
 
@@ -95,6 +97,7 @@ impl Traffic {
         for client in 0..16 {
             let (catalog, stop) = (catalog.clone(), stop.clone());
             clients.spawn(async move {
+                let _stop_all = stop.clone().drop_guard();
                 let (mut written, mut slowest) = (Vec::new(), Duration::ZERO);
                 while !stop.is_cancelled() {
                     let key = format!("{:03}-{client}", rand::random_range(0..300));
@@ -111,10 +114,16 @@ impl Traffic {
         Self { catalog: catalog.clone(), stop, clients }
     }
 
+    /// False once a client has failed.
+    pub fn is_running(&self) -> bool {
+        !self.stop.is_cancelled()
+    }
+
     /// Checks that each acknowledged write made exactly one version, and returns them.
     pub async fn finish(self) -> Vec<VersionId> {
         self.stop.cancel();
-        let (written, slowest): (Vec<_>, Vec<_>) = self.clients.join_all().await.into_iter().unzip();
+        let (written, slowest): (Vec<_>, Vec<_>) =
+            self.clients.join_all().await.into_iter().unzip();
         let mut written = written.concat();
         written.sort();
         println!("{} writes; slowest with its read: {:?}", written.len(), slowest.iter().max());
