@@ -1,0 +1,83 @@
+//! One HTTPS request at a time to a node's admin listener.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use http::{Request, Response, header};
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper_util::rt::TokioIo;
+use keyfall_admin::Health;
+use keyfall_net::pki::Trust;
+use rustls::pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub struct Https(TlsConnector);
+
+pub struct Connection {
+    pub address: String,
+    sender: SendRequest<Full<Bytes>>,
+}
+
+impl Https {
+    pub fn new(trust: &Trust) -> Result<Self> {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let config = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(trust.roots())
+            .with_no_client_auth();
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    /// `address` is `host:port`.
+    pub async fn connect(&self, address: &str) -> Result<Connection> {
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
+        let connect = async {
+            let tcp = TcpStream::connect(address).await?;
+            tcp.set_nodelay(true)?;
+            self.0.connect(name, tcp).await
+        };
+        let stream = timeout(CONNECT_TIMEOUT, connect).await.ok().context("no answer")??;
+        let (sender, connection) = handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        Ok(Connection { address: address.to_owned(), sender })
+    }
+
+    /// `None` if the node does not answer, or is not trusted.
+    pub async fn health(&self, address: &str) -> Option<Health> {
+        let request = Request::get("/healthz").body(Bytes::new()).ok()?;
+        let response = self.connect(address).await.ok()?.send(request, CONNECT_TIMEOUT).await;
+        serde_json::from_slice(response.ok()?.body()).ok()
+    }
+}
+
+impl Connection {
+    pub fn is_open(&self) -> bool {
+        !self.sender.is_closed()
+    }
+
+    pub async fn send(
+        &mut self,
+        mut request: Request<Bytes>,
+        patience: Duration,
+    ) -> Result<Response<Bytes>> {
+        request.headers_mut().insert(header::HOST, self.address.parse()?);
+        let exchange = async {
+            self.sender.ready().await?;
+            let (head, body) = self.sender.send_request(request.map(Full::new)).await?.into_parts();
+            Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+        };
+        timeout(patience, exchange)
+            .await
+            .ok()
+            .with_context(|| format!("no answer in {patience:?}"))?
+    }
+}

@@ -1,0 +1,205 @@
+//! The CLI's way to the admin API.
+
+mod https;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
+use http::{Method, Request, Response, header};
+use keyfall_admin::bodies::{ApiError, ErrorCode, IDEMPOTENCY_HEADER};
+use keyfall_net::pki::Trust;
+use parking_lot::Mutex;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use self::https::Connection;
+pub use self::https::Https;
+use crate::{exit, output};
+
+const TRY_ANOTHER_AFTER: Duration = Duration::from_millis(200);
+/// Long enough to outlast an election.
+const RETRY_FOR: Duration = Duration::from_secs(15);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// While an answer is awaited, this often the key node must show that it is still alive.
+const LIVENESS_INTERVAL: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_mins(11);
+
+/// The content of `admin.toml`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The key nodes' admin URLs.
+    pub endpoints: Vec<String>,
+    pub ca: PathBuf,
+    pub token: String,
+}
+
+/// The API's own refusal.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", output::plain(&.0.message))]
+pub struct Refused(pub ApiError);
+
+/// No key node could serve the request, which may or may not have taken effect.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}\nCheck that most of the key nodes are running, and that the admin config names them.")]
+pub struct Unreachable(String);
+
+pub struct Api {
+    https: Https,
+    authorization: header::HeaderValue,
+    /// Each as `host:port`, in the order to try them.
+    addresses: Mutex<Vec<String>>,
+    idle: Mutex<Option<Connection>>,
+}
+
+impl Api {
+    pub fn open(config: Option<&Path>) -> Result<Self> {
+        let path = config.ok_or_else(|| {
+            exit::usage("name the cluster's admin.toml with --config FILE or KEYFALL_CONFIG")
+        })?;
+        let config: ClientConfig = keyfall_node::read_toml(path).context(
+            "cannot use the admin config (the admin.toml that `keyfall init` or `keyfall dev up` wrote)",
+        )?;
+        let address = |url: &String| {
+            let address = url
+                .trim()
+                .strip_prefix("https://")
+                .map(|rest| rest.trim_end_matches('/').to_owned());
+            address
+                .with_context(|| format!("{}: {url:?} should be https://HOST:PORT", path.display()))
+        };
+        let addresses = config.endpoints.iter().map(address).collect::<Result<Vec<_>>>()?;
+        anyhow::ensure!(
+            !addresses.is_empty(),
+            "{}: list the key nodes in `endpoints`",
+            path.display()
+        );
+        let authorization = format!("Bearer {}", config.token.trim()).try_into();
+        Ok(Self {
+            https: Https::new(&Trust::load(&path.with_file_name("").join(config.ca))?)?,
+            authorization: authorization
+                .with_context(|| format!("{}: `token` is damaged", path.display()))?,
+            addresses: Mutex::new(addresses),
+            idle: Mutex::default(),
+        })
+    }
+
+    /// From now on talks only to the key node of this name. False if no key node answers to it.
+    pub async fn pin_to(&self, name: &str) -> bool {
+        let ask = async |address: String| {
+            let health = self.https.health(&address).await;
+            health.filter(|health| health.name == name).map(|_| address).ok_or(())
+        };
+        let addresses = self.addresses.lock().clone();
+        let found = keyfall_net::hedge(addresses, Duration::ZERO, ask).await;
+        found
+            .map(|address| (*self.addresses.lock(), *self.idle.lock()) = (vec![address], None))
+            .is_ok()
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.request(Method::GET, path, Bytes::new()).await
+    }
+
+    pub async fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.request(Method::DELETE, path, Bytes::new()).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+        self.request(Method::POST, path, serde_json::to_vec(body)?.into()).await
+    }
+
+    /// Goes from one key node to the next until one serves the request. It stays one order.
+    async fn request<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("/v1{path}"))
+            .header(header::AUTHORIZATION, &self.authorization)
+            .header(header::CONTENT_TYPE, "application/json")
+            .header(IDEMPOTENCY_HEADER, rand::random::<u64>())
+            .body(body)?;
+        let give_up_at = Instant::now() + RETRY_FOR;
+        loop {
+            let mut connection = self.connect().await?;
+            let address = connection.address.clone();
+            let trouble = match self.exchange(&mut connection, request.clone()).await {
+                Err(cause) => format!("{cause:#}"),
+                Ok(response) => match decode(&response)? {
+                    Err(error) if error.code == ErrorCode::Unavailable => error.message,
+                    answer => {
+                        *self.idle.lock() = Some(connection);
+                        return Ok(answer.map_err(Refused)?);
+                    }
+                },
+            };
+            if Instant::now() > give_up_at {
+                bail!(Unreachable(format!("the cluster cannot answer: {address}: {trouble}")));
+            }
+            self.addresses.lock().sort_by_key(|known| *known == address);
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn connect(&self) -> Result<Connection> {
+        if let Some(connection) = self.idle.lock().take().filter(Connection::is_open) {
+            return Ok(connection);
+        }
+        let connect = async |address: String| {
+            self.https.connect(&address).await.map_err(|cause| format!("\n  {address}: {cause:#}"))
+        };
+        let addresses = self.addresses.lock().clone();
+        let connected = keyfall_net::hedge(addresses, TRY_ANOTHER_AFTER, connect).await;
+        connected.map_err(|causes| {
+            Unreachable(format!("cannot reach any key node:{}", causes.concat())).into()
+        })
+    }
+
+    /// Some answers take minutes, so a frozen key node is told from a busy one by asking it.
+    async fn exchange(
+        &self,
+        connection: &mut Connection,
+        request: Request<Bytes>,
+    ) -> Result<Response<Bytes>> {
+        let address = connection.address.clone();
+        let died = async {
+            sleep(LIVENESS_INTERVAL).await;
+            while self.https.health(&address).await.is_some() {
+                sleep(LIVENESS_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            response = connection.send(request, ANSWER_TIMEOUT) => response,
+            () = died => Err(anyhow!("it stopped answering")),
+        }
+    }
+}
+
+fn decode<T: DeserializeOwned>(response: &Response<Bytes>) -> Result<Result<T, ApiError>> {
+    let decoded = if response.status().is_success() {
+        serde_json::from_slice(response.body()).map(Ok)
+    } else {
+        serde_json::from_slice(response.body()).map(Err)
+    };
+    decoded.with_context(|| {
+        let advice = "check that `endpoints` names key nodes, and that they run this release";
+        format!("cannot understand the answer ({}); {advice}", response.status())
+    })
+}
+
+/// A name, as it goes in a path or a query.
+pub fn escaped(name: &str) -> String {
+    utf8_percent_encode(name, NON_ALPHANUMERIC).to_string()
+}
+
+pub fn tenant_path(tenant: &str, rest: &str) -> String {
+    format!("/tenants/{}{rest}", escaped(tenant))
+}

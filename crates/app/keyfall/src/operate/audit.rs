@@ -1,0 +1,86 @@
+//! `keyfall audit`.
+
+use anyhow::{Result, ensure};
+use keyfall_admin::bodies::{AuditEntries, VerifyAudit};
+use keyfall_proto::audit::{AuditLine, AuditReport};
+
+use super::Session;
+use crate::client::{Api, escaped};
+use crate::output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List entries, oldest first. With --json, one object a line
+    List {
+        /// [default: every tenant, and entries that concern none]
+        tenant: Option<String>,
+    },
+    /// Check every chain on every voter, and name an altered or missing entry
+    Verify {
+        /// Set a damaged copy aside, and fetch a sound one from another voter
+        #[arg(long)]
+        repair: bool,
+    },
+}
+
+pub async fn each_entry(
+    api: &Api,
+    tenant: Option<&str>,
+    mut visit: impl FnMut(AuditLine) -> Result<()>,
+) -> Result<()> {
+    let filter = tenant.map(|tenant| format!("&tenant={}", escaped(tenant))).unwrap_or_default();
+    let mut next = Some(String::new());
+    while let Some(cursor) = next {
+        let page: AuditEntries =
+            api.get(&format!("/audit?cursor={}{filter}", escaped(&cursor))).await?;
+        page.entries.into_iter().try_for_each(&mut visit)?;
+        next = page.next;
+    }
+    Ok(())
+}
+
+pub async fn verify(api: &Api, repair: bool) -> Result<AuditReport> {
+    api.post("/audit/verify", &VerifyAudit { repair }).await
+}
+
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    let (api, out) = (session.api()?, session.out);
+    match command {
+        Command::List { tenant } => {
+            each_entry(&api, tenant.as_deref(), |entry| out.report(&entry, || line(&entry))).await
+        }
+        Command::Verify { repair } => {
+            let report = verify(&api, repair).await?;
+            out.report(&report, || summary(&report))?;
+            ensure!(
+                report.problems.is_empty(),
+                "the audit is damaged. Keep a copy of those nodes' data directories as evidence; \
+                 `keyfall audit verify --repair` then restores what another voter still has"
+            );
+            Ok(())
+        }
+    }
+}
+
+fn line(entry: &AuditLine) -> String {
+    let mut parts = vec![format!("{}  {:20}  {}", entry.time, entry.actor, entry.action)];
+    parts.extend(entry.tenant.iter().map(|tenant| format!("tenant={tenant}")));
+    parts.extend(entry.version.map(|version| format!("version={version}")));
+    parts.extend(entry.purpose.map(|purpose| format!("purpose={}", output::word(&purpose))));
+    parts.extend((entry.count != 1).then(|| format!("count={}", entry.count)));
+    parts.extend((!entry.detail.is_empty()).then(|| format!("({})", entry.detail)));
+    output::plain(&parts.join(" "))
+}
+
+fn summary(report: &AuditReport) -> String {
+    let AuditReport { chains, entries, checked, unreachable, problems, repaired } = report;
+    let verdict = if problems.is_empty() { "intact" } else { "DAMAGED" };
+    let mut lines = vec![format!(
+        "{entries} entries in {chains} chains, checked on {}: {verdict}",
+        checked.join(", ")
+    )];
+    lines.extend(unreachable.iter().map(|node| format!("Not checked: {node} does not answer")));
+    lines.extend(problems.iter().map(|problem| format!("Problem: {problem}")));
+    lines.extend(repaired.iter().map(|problem| format!("Repaired: {problem}")));
+    lines.join("\n")
+}

@@ -1,0 +1,50 @@
+//! Lets `keyfall bench` run a job in the middle of its load.
+
+use std::sync::OnceLock;
+
+use anyhow::Result;
+use keyfall_admin::bodies::Which;
+use keyfall_bench::Progress;
+use keyfall_proto::operator::Phase;
+
+use super::{Session, reprotect, status};
+use crate::client::Api;
+use crate::output;
+
+struct Jobs<'a> {
+    session: &'a Session,
+    /// Opened on need, since load alone needs no admin config.
+    api: OnceLock<Api>,
+}
+
+impl Jobs<'_> {
+    fn api(&self) -> Result<&Api> {
+        match self.api.get() {
+            Some(api) => Ok(api),
+            None => self.session.api().map(|api| self.api.get_or_init(|| api)),
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl keyfall_bench::Jobs for Jobs<'_> {
+    async fn start(&self, tenant: &str) -> Result<()> {
+        reprotect::start(self.api()?, Which::Named(vec![tenant.into()]), true).await.map(drop)
+    }
+
+    async fn progress(&self, tenant: &str) -> Result<Progress> {
+        let status = status::of(self.api()?, tenant).await?;
+        Ok(Progress {
+            phase: output::word(&status.phase),
+            destroyed: status.phase == Phase::Done,
+            bytes_rewritten: status.bytes_done,
+            copies_rewritten: status.copies_done,
+            key_calls: Some(status.key_calls),
+            node_bytes_per_s: status.nodes.iter().map(|node| node.bytes_per_s as f64).collect(),
+        })
+    }
+}
+
+pub async fn run(args: keyfall_bench::Args, session: &Session) -> Result<()> {
+    keyfall_bench::run(args, &Jobs { session, api: OnceLock::new() }).await
+}

@@ -1,0 +1,185 @@
+//! `keyfall key`: the steps of a key's life, one at a time.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use keyfall_admin::bodies::{Destroy, Done, Revoke, Rotate, Schedule, When};
+use keyfall_proto::operator::{KeyChange, KeyInfo, Phase};
+use keyfall_types::{KeyVersion, Timestamp};
+
+use super::progress::{self, Progress};
+use super::{Session, TenantsArg, blockers_of, keys, patiently, tenant_name, versions};
+use crate::client::{Api, tenant_path};
+use crate::output::{self, Output};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List a tenant's key versions and their states
+    List {
+        #[arg(value_parser = tenant_name())]
+        tenant: String,
+    },
+    /// Make a new active version. Rewrites nothing, so it is no answer to a leak
+    Rotate {
+        #[command(flatten)]
+        tenants: TenantsArg,
+        /// From now on, rotate whenever the active version is this old, such as 90d
+        #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+        every: Option<Duration>,
+        /// End scheduled rotation
+        #[arg(long, conflicts_with = "every")]
+        unschedule: bool,
+    },
+    /// Stop all use of versions, and start the sweep. Returns once the fence holds
+    Revoke {
+        #[command(flatten)]
+        tenants: TenantsArg,
+        /// May be repeated [default: every version so far]
+        #[arg(long = "version", value_name = "V")]
+        versions: Vec<u32>,
+        /// Do not ask
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// Destroy revoked versions on proof. Without proof, exits 3 and names each blocker
+    Destroy(DestroyArgs),
+}
+
+#[derive(clap::Args)]
+pub struct DestroyArgs {
+    #[arg(value_parser = tenant_name())]
+    tenant: String,
+    /// May be repeated [default: every revoked version]
+    #[arg(long = "version", value_name = "V")]
+    versions: Vec<u32>,
+    /// Wait for the proof
+    #[arg(long, group = "when")]
+    wait: bool,
+    /// Have the cluster do it on proof, but not before this time, such as 2030-01-31T09:00Z
+    #[arg(long, group = "when", value_name = "TIME")]
+    at: Option<Timestamp>,
+    /// Like --at, counted from now, such as 7d
+    #[arg(long, group = "when", value_name = "DELAY", value_parser = humantime::parse_duration)]
+    after: Option<Duration>,
+    /// Take back a scheduled destruction, or that of a running `reprotect`
+    #[arg(long, group = "when")]
+    cancel: bool,
+    /// Do not ask
+    #[arg(long, short)]
+    yes: bool,
+}
+
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    let (api, out) = (session.api()?, session.out);
+    match command {
+        Command::List { tenant } => report_keys(&keys(&api, &tenant).await?, out),
+        Command::Rotate { tenants, every: None, unschedule: false } => {
+            let changes: Vec<_> = api.post("/rotate", &Rotate { tenants: tenants.which() }).await?;
+            report_changes(&tenants, &changes, out, |_| {
+                "Older versions still open their data.".into()
+            })
+        }
+        Command::Rotate { tenants, every, .. } => {
+            let schedule =
+                Schedule { tenants: tenants.which(), every_s: every.map(|age| age.as_secs()) };
+            out.report(&api.post::<Done>("/schedule-rotation", &schedule).await?, || match every {
+                Some(age) => format!("Keys now rotate every {}.", output::duration(age)),
+                None => "Keys no longer rotate by themselves.".into(),
+            })
+        }
+        Command::Revoke { tenants, versions: numbers, yes } => {
+            let chosen: Vec<_> = numbers.into_iter().map(KeyVersion).collect();
+            let what =
+                if chosen.is_empty() { "every key version".into() } else { versions(&chosen) };
+            let whose = tenants.describe();
+            tenants
+                .confirm(
+                    &api,
+                    yes,
+                    &format!("This revokes {what} of {whose}, and rewrites the data."),
+                )
+                .await?;
+            let changes: Vec<_> =
+                api.post("/revoke", &Revoke { tenants: tenants.which(), versions: chosen }).await?;
+            report_changes(
+                &tenants,
+                &changes,
+                out,
+                |KeyChange { tenant, revoked_versions, .. }| {
+                    if revoked_versions.is_empty() {
+                        return "Those versions are destroyed already.".into();
+                    }
+                    let revoked = versions(revoked_versions);
+                    format!(
+                        "Revoked {revoked}; the fence holds. Next: keyfall key destroy {tenant} --wait"
+                    )
+                },
+            )
+        }
+        Command::Destroy(args) => destroy(&api, args, session).await,
+    }
+}
+
+async fn destroy(api: &Api, args: DestroyArgs, session: &Session) -> Result<()> {
+    let DestroyArgs { tenant, wait, .. } = &args;
+    let at = args.at.or(args.after.map(|delay| Timestamp::now().plus(delay)));
+    let when = if args.cancel { When::Never } else { at.map_or(When::Now, When::At) };
+    let order = Destroy { versions: args.versions.iter().copied().map(KeyVersion).collect(), when };
+    if !args.cancel && !args.yes {
+        keys(api, tenant).await?;
+        let what = if order.versions.is_empty() {
+            "the revoked key versions".into()
+        } else {
+            versions(&order.versions)
+        };
+        output::confirm(
+            false,
+            &format!("This destroys {what} of {tenant}, once no data needs them."),
+        )?;
+    }
+    let path = tenant_path(tenant, "/destroy");
+    let mut result = api.post::<Vec<KeyInfo>>(&path, &order).await;
+    let mut progress = Progress::new();
+    // Each refusal is audited, so the wait is spent asking for the status instead.
+    while *wait && blockers_of(&result).is_some() {
+        progress.pause().await;
+        progress::follow(api, tenant, &mut progress, |status| status.phase >= Phase::Proven)
+            .await?;
+        result = patiently(async || api.post(&path, &order).await).await;
+    }
+    drop(progress);
+    report_keys(&session.naming_blockers("destruction", result)?, session.out)?;
+    if matches!(when, When::Now) {
+        eprintln!("For the evidence: keyfall certificate show {tenant}");
+    }
+    Ok(())
+}
+
+fn report_keys(keys: &[KeyInfo], out: Output) -> Result<()> {
+    let row = |key: &KeyInfo| {
+        let note = match (key.destroyed_at, key.destroy_at, key.revoked_at) {
+            (Some(time), ..) => format!("destroyed {time}"),
+            (_, Some(time), _) => format!("to be destroyed on proof, from {time}"),
+            (.., Some(time)) => format!("revoked {time}"),
+            _ => String::new(),
+        };
+        [key.version.to_string(), output::word(&key.state), key.created_at.to_string(), note]
+    };
+    out.report(&keys, || output::table(["VERSION", "STATE", "CREATED", ""], keys.iter().map(row)))
+}
+
+pub(super) fn report_changes(
+    tenants: &TenantsArg,
+    changes: &[KeyChange],
+    out: Output,
+    note: impl Fn(&KeyChange) -> String,
+) -> Result<()> {
+    let line = |c: &KeyChange| {
+        format!("{}: version {} is active. {}", c.tenant, c.active_version, note(c))
+    };
+    let text = || changes.iter().map(line).collect::<Vec<_>>().join("\n");
+    match (tenants.single(), changes) {
+        (Some(_), [change]) => out.report(change, text),
+        _ => out.report(&changes, text),
+    }
+}

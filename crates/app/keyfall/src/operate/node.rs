@@ -1,0 +1,147 @@
+//! `keyfall node`: membership.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use keyfall_admin::bodies::{ChangeNode, Done, NodeAction, Skipped};
+use keyfall_proto::operator::{NodeInfo, NodeState};
+
+use super::progress::Progress;
+use super::{Session, describe, patiently};
+use crate::client::{Api, escaped};
+use crate::output::{self, bytes};
+use crate::setup::hosts;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the nodes
+    List,
+    /// Make the config and identity of new nodes. A node joins the cluster by starting
+    Add(hosts::Add),
+    /// Print a node's join token, which holds its private keys
+    Token(hosts::Token),
+    /// Move everything off a running node
+    Drain(Change),
+    /// Rebuild a lost node's data elsewhere and go on without it. Refused while that would lose data
+    Evict(Change),
+    /// Take back a drain, or an eviction that has not finished
+    Resume { name: String },
+    /// Let a restarted node vote without hearing from the other voters. A last resort
+    SkipRecovery {
+        name: String,
+        /// Do not ask
+        #[arg(long, short)]
+        yes: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Change {
+    name: String,
+    /// Wait until it is finished
+    #[arg(long)]
+    wait: bool,
+    /// Do not ask
+    #[arg(long, short)]
+    yes: bool,
+}
+
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    let out = session.out;
+    match command {
+        Command::Add(args) => hosts::add(args, out),
+        Command::Token(args) => hosts::token(&args, out),
+        Command::List => {
+            let nodes = list(&session.api()?).await?;
+            out.report(&nodes, || table(&nodes))
+        }
+        Command::Drain(args) => change(&args.name, NodeAction::Drain, args.wait, session).await,
+        Command::Evict(args) => {
+            let name = &args.name;
+            output::confirm(
+                args.yes,
+                &format!(
+                    "Once its data is rebuilt elsewhere, {name} is out; if it returns, it erases its disk."
+                ),
+            )?;
+            change(name, NodeAction::Evict, args.wait, session).await
+        }
+        Command::Resume { name } => change(&name, NodeAction::Resume, false, session).await,
+        Command::SkipRecovery { name, yes } => {
+            output::confirm(
+                yes,
+                &format!(
+                    "If the disk of {name} was restored from an older copy, acknowledged writes may be lost."
+                ),
+            )?;
+            let api = session.api()?;
+            api.pin_to(&name).await;
+            let skipped: Skipped =
+                api.post(&format!("/nodes/{}/skip-recovery", escaped(&name)), &Done {}).await?;
+            out.report(&skipped, || {
+                format!("{} Raft replicas were waiting on {name}, and now vote.", skipped.replicas)
+            })
+        }
+    }
+}
+
+async fn list(api: &Api) -> Result<Vec<NodeInfo>> {
+    api.get("/nodes").await
+}
+
+async fn change(name: &str, action: NodeAction, wait: bool, session: &Session) -> Result<()> {
+    let api = session.api()?;
+    let changed =
+        api.post(&format!("/nodes/{}/change", escaped(name)), &ChangeNode { action }).await;
+    let mut node: NodeInfo =
+        session.naming_blockers(&format!("going on without {name}"), changed)?;
+    let under_way =
+        |node: &NodeInfo| matches!(node.state, NodeState::Draining | NodeState::Evicting);
+    let (mut progress, at_first) = (Progress::new(), node.groups + node.ranges);
+    while wait && under_way(&node) {
+        let mut lines =
+            vec![format!("{} groups and {} ranges left to move", node.groups, node.ranges)];
+        lines.extend(node.blockers.iter().map(describe));
+        let left = node.groups + node.ranges;
+        let (title, state) =
+            (format!("{name}: {}", output::word(&node.state)), node.blockers.len().to_string());
+        progress.show(&title, (at_first.saturating_sub(left).into(), left.into()), &lines, state);
+        progress.pause().await;
+        let nodes = patiently(async || list(&api).await).await?;
+        node = nodes.into_iter().find(|now| now.id == node.id).context("the node is gone")?;
+        ensure!(
+            node.state != NodeState::Member,
+            "{name} is a member again: it was resumed or came back"
+        );
+    }
+    drop(progress);
+    let next = if under_way(&node) { "; `keyfall node list` shows the progress" } else { "" };
+    session.out.report(&node, || format!("{name}: {}{next}", output::word(&node.state)))
+}
+
+fn table(nodes: &[NodeInfo]) -> String {
+    let row = |n: &NodeInfo| {
+        let silence = output::duration(Duration::from_secs(n.silent_s));
+        let unfilled = if n.groups_unfilled > 0 {
+            format!(" ({} unfilled)", n.groups_unfilled)
+        } else {
+            String::new()
+        };
+        [
+            n.name.clone(),
+            output::word(&n.kind),
+            n.address.clone(),
+            n.zone.clone(),
+            output::word(&n.state),
+            if n.up { "up".into() } else { format!("DOWN {silence}") },
+            format!("{}{unfilled}", n.groups),
+            bytes(n.stored_bytes),
+            bytes(n.free_bytes),
+        ]
+    };
+    let head = ["NAME", "KIND", "ADDRESS", "ZONE", "STATE", "UP", "GROUPS", "STORED", "FREE"];
+    let blockers = nodes
+        .iter()
+        .flat_map(|n| n.blockers.iter().map(|b| format!("\n{} waits: {}", n.name, describe(b))));
+    output::table(head, nodes.iter().map(row)) + &blockers.collect::<String>()
+}

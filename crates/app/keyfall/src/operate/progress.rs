@@ -1,0 +1,86 @@
+//! A job's progress on standard error: a bar in a terminal, and occasional lines anywhere else.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressStyle};
+use keyfall_proto::operator::TenantStatus;
+use tokio::time::{Instant, sleep};
+
+use super::{patiently, status};
+use crate::client::Api;
+
+const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const LINE_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Progress {
+    bar: ProgressBar,
+    started: Instant,
+    /// The last state that was printed as lines, and when.
+    printed: Option<(String, Instant)>,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        let style =
+            ProgressStyle::with_template("{prefix} {wide_bar} {percent:>3}% {elapsed}\n{msg}");
+        let bar = ProgressBar::new(0).with_style(style.expect("a valid template"));
+        Self { bar, started: Instant::now(), printed: None }
+    }
+
+    /// `state` is what, if it changes, deserves a new line at once.
+    pub fn show(&mut self, title: &str, (done, left): (u64, u64), lines: &[String], state: String) {
+        if !self.bar.is_hidden() {
+            self.bar.set_prefix(title.to_owned());
+            self.bar.set_message(lines.join("\n"));
+            self.bar.update(|bar| {
+                bar.set_len((done + left).max(1));
+                bar.set_pos(done);
+            });
+        } else if self
+            .printed
+            .as_ref()
+            .is_none_or(|(was, at)| *was != state || at.elapsed() > LINE_INTERVAL)
+        {
+            eprintln!("{title}\n  {}", lines.join("\n  "));
+            self.printed = Some((state, Instant::now()));
+        }
+    }
+
+    /// Short at first, so that a small job is not kept waiting by its own progress display.
+    pub async fn pause(&self) {
+        sleep((self.started.elapsed() / 20).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}
+
+/// Shows a tenant's job until `enough` holds.
+pub async fn follow(
+    api: &Api,
+    tenant: &str,
+    progress: &mut Progress,
+    enough: impl Fn(&TenantStatus) -> bool,
+) -> Result<TenantStatus> {
+    loop {
+        let now = patiently(async || status::of(api, tenant).await).await?;
+        if enough(&now) {
+            return Ok(now);
+        }
+        let obstacles: Vec<_> =
+            status::obstacles(&now).map(|blocker| (&blocker.kind, &blocker.node)).collect();
+        let state = format!("{:?} {obstacles:?}", now.phase);
+        progress.show(
+            &status::headline(&now),
+            (now.bytes_done, now.bytes_left),
+            &status::details(&now),
+            state,
+        );
+        progress.pause().await;
+    }
+}

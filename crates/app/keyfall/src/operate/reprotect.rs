@@ -1,0 +1,217 @@
+//! `keyfall reprotect`: the whole answer to a leak. The job is the cluster's; this only follows it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_admin::bodies::{Reprotect, Which};
+use keyfall_proto::operator::{DryRunReport, KeyChange, Phase, TenantStatus, TenantSummary};
+
+use super::progress::{self, Progress};
+use super::{Session, TenantsArg, certificate, describe, key, patiently, status, versions};
+use crate::client::{Api, tenant_path};
+use crate::exit;
+use crate::output::{self, Output, bytes};
+
+const DRY_RUNS_AT_ONCE: usize = 32;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    tenants: TenantsArg,
+    /// Say what would be rewritten, how long it would take and what is in the way; change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// After a second leak: revoke the version that an earlier job made, too
+    #[arg(long)]
+    again: bool,
+    /// Return once the fence holds. The cluster finishes the job
+    #[arg(long)]
+    no_wait: bool,
+    /// Do not ask
+    #[arg(long, short)]
+    yes: bool,
+}
+
+pub async fn start(api: &Api, tenants: Which, again: bool) -> Result<Vec<KeyChange>> {
+    api.post("/reprotect", &Reprotect { tenants, again }).await
+}
+
+pub async fn run(args: Args, session: &Session) -> Result<()> {
+    let (api, out, tenants) = (session.api()?, session.out, &args.tenants);
+    if args.dry_run {
+        return dry_run(&api, tenants, out).await;
+    }
+    let consequence = format!(
+        "This revokes every key version of {}, rewrites the data under a new one, and destroys the \
+         old ones.\nClients carry on. If that was begun before, this attaches to it.",
+        tenants.describe()
+    );
+    tenants.confirm(&api, args.yes, &consequence).await?;
+    let changes = start(&api, tenants.which(), args.again).await?;
+    announce(&changes);
+    match (tenants.single(), args.no_wait) {
+        (_, true) => key::report_changes(tenants, &changes, out, |change| {
+            format!("To follow the job: keyfall status {}", change.tenant)
+        }),
+        (Some(tenant), _) => {
+            let done = finish_one(&api, tenant).await?;
+            let signed =
+                patiently(async || certificate::fetch(&api, tenant, done.certificate).await)
+                    .await?;
+            certificate::report(&signed, out)?;
+            let note = format!(
+                "\nThe current key, version {}, is not revoked. If it has leaked too, run:\n  \
+                 keyfall reprotect {tenant} --again",
+                done.active_version
+            );
+            if out.json {
+                eprintln!("{note}")
+            } else {
+                output::print(note)?
+            }
+            Ok(())
+        }
+        (None, _) => finish_many(&api, &changes, out).await,
+    }
+}
+
+fn announce(changes: &[KeyChange]) {
+    let attached = changes.iter().filter(|change| change.attached).count();
+    match changes {
+        [only] if only.attached => eprintln!(
+            "Attached to the earlier job for {}. Nothing new was revoked: version {} is not revoked, \
+             and --again revokes it after a second leak.",
+            only.tenant, only.active_version
+        ),
+        [only] => eprintln!(
+            "Revoked {} of {}; the fence holds, and new writes use version {}.\n\
+             The job goes on if you interrupt this. Run the same command, without --again, to attach.",
+            versions(&only.revoked_versions),
+            only.tenant,
+            only.active_version
+        ),
+        _ => eprintln!(
+            "Revoked the keys of {} tenants, and attached to {attached} earlier jobs; the fence holds.",
+            changes.len() - attached
+        ),
+    }
+}
+
+pub async fn finish_one(api: &Api, tenant: &str) -> Result<TenantStatus> {
+    let ended = |status: &TenantStatus| status.phase == Phase::Done || is_cancelled(status);
+    let status = progress::follow(api, tenant, &mut Progress::new(), ended).await?;
+    refuse_if_cancelled(&status)?;
+    Ok(status)
+}
+
+fn is_cancelled(status: &TenantStatus) -> bool {
+    status.phase == Phase::Proven && status.destroy_at.is_none()
+}
+
+fn refuse_if_cancelled(status: &TenantStatus) -> Result<()> {
+    if !is_cancelled(status) {
+        return Ok(());
+    }
+    Err(exit::not_safe_yet(format!(
+        "the data of {0} is rewritten, but its key's destruction was cancelled; \
+         `keyfall key destroy {0}` finishes the job",
+        status.tenant
+    )))
+}
+
+async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()> {
+    let ours: BTreeSet<_> = changes.iter().map(|change| &change.tenant).collect();
+    let mut progress = Progress::new();
+    let finished = loop {
+        let mut tenants: Vec<TenantSummary> = patiently(async || api.get("/tenants").await).await?;
+        tenants.retain(|summary| ours.contains(&summary.tenant));
+        let open: Vec<_> = tenants.iter().filter(|summary| summary.phase != Phase::Done).collect();
+        let Some(furthest) =
+            open.iter().min_by_key(|job| (job.phase, std::cmp::Reverse(job.bytes_left)))
+        else {
+            break tenants;
+        };
+        let furthest = patiently(async || status::of(api, &furthest.tenant).await).await?;
+        refuse_if_cancelled(&furthest)?;
+        let (done, left) =
+            (tenants.len() - open.len(), open.iter().map(|job| job.bytes_left).sum());
+        let title = format!("{done} of {} tenants done, {} left", tenants.len(), bytes(left));
+        let lines = [vec![status::headline(&furthest)], status::details(&furthest)].concat();
+        let state = status::obstacles(&furthest).count().to_string();
+        progress.show(&title, (done as u64, open.len() as u64), &lines, state);
+        progress.pause().await;
+    };
+    drop(progress);
+    let row = |t: &TenantSummary| {
+        [t.tenant.clone(), t.active_version.to_string(), output::list(t.certificate)]
+    };
+    out.report(&finished, || {
+        output::table(["TENANT", "ACTIVE", "CERTIFICATE"], finished.iter().map(row))
+    })?;
+    eprintln!(
+        "For the evidence: keyfall certificate show TENANT\n\
+         The current versions are not revoked. After a second leak, run this with --again."
+    );
+    Ok(())
+}
+
+async fn dry_run(api: &Api, tenants: &TenantsArg, out: Output) -> Result<()> {
+    let mut names = tenants.tenants.clone();
+    if tenants.all {
+        names = api
+            .get::<Vec<TenantSummary>>("/tenants")
+            .await?
+            .into_iter()
+            .map(|t| t.tenant)
+            .collect();
+    }
+    let count =
+        async |tenant: &String| api.get::<DryRunReport>(&tenant_path(tenant, "/dry-run")).await;
+    let reports: Vec<_> =
+        stream::iter(&names).map(count).buffered(DRY_RUNS_AT_ONCE).try_collect().await?;
+    let text = || reports.iter().map(describe_dry_run).collect::<Vec<_>>().join("\n\n");
+    match (tenants.single(), &reports[..]) {
+        (Some(_), [report]) => out.report(report, text),
+        _ => out.report(&reports, text),
+    }
+}
+
+pub fn describe_dry_run(r: &DryRunReport) -> String {
+    let (data, rate) = (&r.data, bytes(r.node_bytes_per_s));
+    let basis = if r.rate_measured { "as in an earlier job" } else { "assumed" };
+    let mut lines = vec![
+        format!(
+            "{}: a job would revoke and destroy {}. Nothing was changed.",
+            r.tenant,
+            versions(&r.versions)
+        ),
+        format!(
+            "Data      {} in {} chunks, of {} object versions",
+            bytes(data.bytes),
+            data.chunks,
+            data.versions
+        ),
+        format!(
+            "Held      {} in {} versions; rewritten too, and still held",
+            bytes(data.held_bytes),
+            data.held_versions
+        ),
+        format!("Rewrite   {}, all copies together", bytes(r.bytes_to_rewrite)),
+        format!(
+            "Time      about {}, at {rate}/s a node ({basis})",
+            output::duration(Duration::from_secs(r.estimated_seconds))
+        ),
+    ];
+    if !r.counted_all {
+        lines.push(
+            "Warning   part of the catalog did not answer, so these figures are too low".into(),
+        );
+    }
+    if r.blockers.is_empty() {
+        lines.push("Blockers  none".into());
+    }
+    lines.extend(r.blockers.iter().map(|blocker| format!("Blocker   {}", describe(blocker))));
+    lines.join("\n  ")
+}

@@ -1,0 +1,154 @@
+//! `keyfall status`, and the words for a job's state that the progress display shares.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use keyfall_proto::operator::{
+    Blocker, ClusterStatus, NodeSweep, Phase, TenantStatus, TenantSummary,
+};
+use keyfall_types::Timestamp;
+
+use super::{Session, describe, tenant, versions};
+use crate::client::{Api, tenant_path};
+use crate::output::{self, bytes, duration};
+
+const SLOWEST_SHOWN: usize = 3;
+const BLOCKERS_SHOWN: usize = 10;
+const JOBS_SHOWN: usize = 20;
+
+pub async fn of(api: &Api, tenant: &str) -> Result<TenantStatus> {
+    api.get(&tenant_path(tenant, "")).await
+}
+
+pub async fn run(tenant: Option<&str>, session: &Session) -> Result<()> {
+    let (api, out) = (session.api()?, session.out);
+    if let Some(tenant) = tenant {
+        let status = of(&api, tenant).await?;
+        return out.report(&status, || {
+            format!("{}\n  {}", headline(&status), details(&status).join("\n  "))
+        });
+    }
+    let status: ClusterStatus = api.get("/status").await?;
+    out.report(&status, || cluster(&status))?;
+    if !out.json && status.jobs_open > 0 {
+        let mut jobs: Vec<TenantSummary> = api.get("/tenants").await?;
+        jobs.retain(|job| !matches!(job.phase, Phase::Idle | Phase::Done));
+        jobs.sort_by_key(|job| std::cmp::Reverse(job.bytes_left));
+        output::print(format!("\n{}", tenant::table(&jobs[..jobs.len().min(JOBS_SHOWN)])))?;
+    }
+    Ok(())
+}
+
+fn cluster(s: &ClusterStatus) -> String {
+    let all_up = s.storage_nodes_up == s.storage_nodes && s.key_nodes_up == s.key_nodes;
+    let mut lines = vec![
+        format!("Storage nodes  {} of {} up", s.storage_nodes_up, s.storage_nodes),
+        format!("Key nodes      {} of {} up, led by {}", s.key_nodes_up, s.key_nodes, s.leader),
+        format!(
+            "Groups         {}, {} degraded, {} moving",
+            s.groups, s.groups_degraded, s.groups_moving
+        ),
+        format!("Tenants        {}, in {} catalog ranges", s.tenants, s.ranges),
+        format!("Open jobs      {}, {} past their deadline", s.jobs_open, s.jobs_past_deadline),
+        format!("Foreground p99 {} on the worst node", milliseconds(s.foreground_p99_us)),
+    ];
+    if !all_up {
+        lines.push("`keyfall node list` shows which nodes are down.".into());
+    }
+    lines.join("\n")
+}
+
+fn milliseconds(microseconds: u32) -> String {
+    format!("{:.1} ms", f64::from(microseconds) / 1000.0)
+}
+
+pub fn headline(status: &TenantStatus) -> String {
+    let revoked = versions(&status.revoked_versions);
+    let doing = match status.phase {
+        Phase::Idle => "no key has been revoked".into(),
+        Phase::Sweeping if status.steering.paused => format!("the sweep of {revoked} is paused"),
+        Phase::Sweeping => format!("rewriting the data under {revoked}"),
+        Phase::Verifying => "the disks are clean; confirming every chunk".into(),
+        Phase::Proven => format!("nothing needs {revoked} any more"),
+        Phase::Erasing => "destroyed; the key nodes are confirming their erasure".into(),
+        Phase::Done => "the last job is done".into(),
+    };
+    format!("{}: {doing}", status.tenant)
+}
+
+/// The blockers that need an operator. The others only say that the job is not finished.
+pub fn obstacles(status: &TenantStatus) -> impl Iterator<Item = &Blocker> {
+    status.blockers.iter().filter(|blocker| !matches!(&*blocker.kind, "sweeping" | "surveying"))
+}
+
+pub fn details(s: &TenantStatus) -> Vec<String> {
+    let tenant = &s.tenant;
+    let mut lines = match (s.phase, s.destroy_at) {
+        (Phase::Sweeping, _) => sweep_lines(s),
+        (Phase::Idle, _) => vec![format!(
+            "Version {} is active. After a leak: keyfall reprotect {tenant}",
+            s.active_version
+        )],
+        (Phase::Done, _) => vec![format!(
+            "Version {} is active. Evidence: keyfall certificate show {tenant}",
+            s.active_version
+        )],
+        (Phase::Proven, None) => vec![format!("Next: keyfall key destroy {tenant}")],
+        (Phase::Proven, Some(time)) => vec![format!(
+            "Destruction is set for {time}. To stop it: keyfall key destroy {tenant} --cancel"
+        )],
+        (Phase::Verifying | Phase::Erasing, _) => {
+            vec![format!("{} copies rewritten, {}", s.copies_done, bytes(s.bytes_done))]
+        }
+    };
+    if s.steering.paused && s.phase != Phase::Sweeping {
+        lines.push(format!("Sweeps are paused. To allow them: keyfall sweep resume {tenant}"));
+    }
+    lines.extend(
+        s.steering
+            .limit_bytes_per_s
+            .map(|rate| format!("Sweeps are limited to {}/s on each node", bytes(rate))),
+    );
+    lines.extend(
+        s.rotate_every_s
+            .map(|age| format!("The key rotates every {}", duration(Duration::from_secs(age)))),
+    );
+    lines.extend(
+        obstacles(s).take(BLOCKERS_SHOWN).map(|blocker| format!("Blocked: {}", describe(blocker))),
+    );
+    if let more @ 1.. = obstacles(s).count().saturating_sub(BLOCKERS_SHOWN) {
+        lines.push(format!("and {more} more: keyfall status {tenant} --json"));
+    }
+    lines
+}
+
+fn sweep_lines(s: &TenantStatus) -> Vec<String> {
+    let to_go = s.seconds_left.map_or("time left unknown".into(), |seconds| {
+        format!("about {} to go", duration(Duration::from_secs(seconds)))
+    });
+    let deadline = match s.deadline.map(|deadline| deadline.since(Timestamp::now())) {
+        None => String::new(),
+        Some(Duration::ZERO) => "; THE DEADLINE HAS PASSED".into(),
+        Some(left) if s.deadline_at_risk => {
+            format!("; THE DEADLINE, in {}, IS AT RISK", duration(left))
+        }
+        Some(left) => format!("; deadline in {}", duration(left)),
+    };
+    let (done, left, rate) = (bytes(s.bytes_done), bytes(s.bytes_left), bytes(s.bytes_per_s));
+    let mut lines = vec![
+        format!("{done} done, {left} left, at {rate}/s; {to_go}{deadline}"),
+        format!(
+            "{} of {} nodes clean; foreground p99 {}",
+            s.nodes_clean,
+            s.nodes_total,
+            milliseconds(s.foreground_p99_us)
+        ),
+    ];
+    let pace = |n: &NodeSweep| {
+        format!("{} ({} at {}/s)", n.node, bytes(n.bytes_left), bytes(n.bytes_per_s))
+    };
+    let slowest =
+        output::list(s.nodes.iter().filter(|n| n.bytes_left > 0).take(SLOWEST_SHOWN).map(pace));
+    lines.extend((!slowest.is_empty()).then(|| format!("Slowest: {slowest}")));
+    lines
+}

@@ -1,0 +1,111 @@
+//! Reports go to standard output, as text or JSON. Progress and questions go to standard error.
+
+use std::fmt::Display;
+use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use serde::Serialize;
+
+use crate::exit;
+
+/// Standard output was closed, as by `| head`.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub struct ReaderGone;
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    /// Prints `value` as one line of JSON, or else the text.
+    pub fn report<T: Display>(
+        self,
+        value: &impl Serialize,
+        text: impl FnOnce() -> T,
+    ) -> Result<()> {
+        if self.json { print(serde_json::to_string(value)?) } else { print(text()) }
+    }
+}
+
+pub fn print(text: impl Display) -> Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Err(ReaderGone.into()),
+        written => Ok(written?),
+    }
+}
+
+/// Asks before something that cannot be undone, unless `yes` is given.
+pub fn confirm(yes: bool, consequence: &str) -> Result<()> {
+    if yes {
+        return Ok(());
+    }
+    eprint!("{consequence}\nThis cannot be undone. Type yes to go on: ");
+    let mut answer = String::new();
+    let answered = io::stdin().read_line(&mut answer)? > 0;
+    if !io::stdin().is_terminal() {
+        eprintln!();
+    }
+    match answer.trim().to_lowercase().as_str() {
+        "yes" | "y" => Ok(()),
+        _ if answered => bail!("not confirmed, so nothing was changed"),
+        _ => Err(exit::usage("nobody answered, so nothing was changed; in a script, give --yes")),
+    }
+}
+
+/// Users' text, such as an object's name, made safe for a terminal.
+pub fn plain(text: &str) -> String {
+    let escape =
+        |c: char| if c.is_control() { c.escape_default().collect() } else { String::from(c) };
+    text.chars().map(escape).collect()
+}
+
+pub fn table<const N: usize>(
+    head: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let cells = rows.into_iter().map(|row| row.map(|cell| plain(&cell)));
+    let rows: Vec<_> = std::iter::once(head.map(String::from)).chain(cells).collect();
+    let widths: [usize; N] =
+        std::array::from_fn(|i| rows.iter().map(|row| row[i].chars().count()).max().unwrap_or(0));
+    let line = |row: &[String; N]| {
+        let padded = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        padded.collect::<Vec<_>>().join("  ").trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+}
+
+pub fn bytes(count: u64) -> String {
+    bytesize::ByteSize(count).display().si().to_string()
+}
+
+/// To a tenth of a second under a minute, and to the second above.
+pub fn duration(time: Duration) -> String {
+    match time.as_secs() {
+        0..60 => format!("{:.1}s", time.as_secs_f64()),
+        seconds => humantime::format_duration(Duration::from_secs(seconds)).to_string(),
+    }
+}
+
+pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+/// The name that an enum's variant has in JSON.
+pub fn word(variant: &impl Serialize) -> String {
+    let value = serde_json::to_value(variant).unwrap_or_default();
+    value.as_str().unwrap_or_default().to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_cannot_steer_the_terminal_or_forge_a_line() {
+        let rows = [["a\x1b[2J\nb".to_owned(), "é".to_owned()]];
+        assert_eq!(table(["OBJECT", "N"], rows), "OBJECT         N\na\\u{1b}[2J\\nb  é");
+    }
+}

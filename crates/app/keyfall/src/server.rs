@@ -1,0 +1,87 @@
+//! `keyfall server`: one node, as a process.
+
+use std::num::NonZeroUsize;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use keyfall_node::{Exit, NodeConfig};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+use crate::pid_file;
+
+const DEFAULT_LOG_FILTER: &str = "info,openraft=error,fjall=warn,lsm_tree=warn";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Write the pid here, and lock the file while running
+    #[arg(long, value_name = "FILE")]
+    pid_file: Option<PathBuf>,
+    /// Threads for requests [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
+    let path = config.ok_or_else(|| {
+        crate::exit::usage("give the node's keyfall.toml with --config; `keyfall init` writes it")
+    })?;
+    let config = NodeConfig::load(&path)?;
+    let _pid_file = args.pid_file.as_deref().map(pid_file::claim).transpose()?;
+    start_logging()?;
+
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = args.threads {
+        runtime.worker_threads(threads.get());
+    }
+    let runtime = runtime.enable_all().build()?;
+    let exit = runtime.block_on(async { keyfall_node::run(config, stop_signal()?).await });
+    runtime.shutdown_background();
+    match exit? {
+        Exit::Stopped => Ok(()),
+        Exit::Restart => Err(restart()).context("cannot restart; start the node again"),
+    }
+}
+
+fn start_logging() -> Result<()> {
+    let filter = std::env::var("KEYFALL_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    // s3s logs every 404 as an error, and request signatures at `debug`.
+    let filter = EnvFilter::try_new(filter + ",s3s=off")
+        .context("KEYFALL_LOG is not a filter such as `debug`")?;
+    let logger = tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter);
+    // A full disk must not turn a log line into a panic.
+    logger.log_internal_errors(false).with_writer(std::io::stderr).init();
+    Ok(())
+}
+
+/// A node has a few sockets for each peer, and a file for each open segment.
+pub fn raise_open_file_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the limit on open files")
+}
+
+/// Cancelled by SIGTERM or Ctrl-C.
+pub fn stop_signal() -> Result<CancellationToken> {
+    let token = CancellationToken::new();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signal, token) = (signal(kind)?, token.clone());
+        tokio::spawn(async move {
+            signal.recv().await;
+            token.cancel();
+        });
+    }
+    Ok(token)
+}
+
+/// Starts afresh under the same pid, so that no supervisor is needed. Returns only on failure.
+fn restart() -> std::io::Error {
+    tracing::info!("restarting");
+    let mut arguments = std::env::args_os();
+    // This names the running binary even after an upgrade has replaced its file.
+    let mut command = std::process::Command::new("/proc/self/exe");
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
+}

@@ -1,0 +1,129 @@
+//! All that one host needs to be a node. It is installed in a folder, or travels as a join token.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use keyfall_admin::{AdminConfig, Admins};
+use keyfall_net::Role;
+use keyfall_net::pki::{Identity, Trust, write_private};
+use keyfall_node::{KeyNode, NodeConfig, S3Config, TRUST_FILE, identity_file, read_toml};
+use keyfall_proto::settings::Genesis;
+use keyfall_proto::view::NodeKind;
+use serde::{Deserialize, Serialize};
+
+use super::{Inventory, NodeEntry};
+
+pub const CONFIG_FILE: &str = "keyfall.toml";
+pub const IDENTITY_DIR: &str = "identity";
+pub const ADMINS_FILE: &str = "admins.toml";
+pub const GENESIS_FILE: &str = "genesis.toml";
+const TOKEN_PREFIX: &str = "kfj1_";
+
+#[derive(Serialize, Deserialize)]
+pub struct Bundle {
+    pub config: NodeConfig,
+    pub trust: String,
+    /// Certificates with their private keys.
+    pub identities: Vec<String>,
+    pub admins: Option<Admins>,
+    pub genesis: Option<Genesis>,
+}
+
+impl Bundle {
+    pub fn to_token(&self) -> Result<String> {
+        Ok(format!("{TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(serde_json::to_vec(self)?)))
+    }
+
+    pub fn from_token(token: &str) -> Result<Self> {
+        // Mail and terminals break long lines.
+        let token: String = token.split_whitespace().collect();
+        let json = token.strip_prefix(TOKEN_PREFIX).and_then(|t| URL_SAFE_NO_PAD.decode(t).ok());
+        json.and_then(|json| serde_json::from_slice(&json).ok()).context(
+            "that is not a whole join token; print it again with `keyfall node token NAME`",
+        )
+    }
+
+    /// Writes the node's files. A config or a root key that is already there is kept, so the same
+    /// step also brings a running node its renewed certificates.
+    pub fn install(&self, dir: &Path) -> Result<()> {
+        let config_path = dir.join(CONFIG_FILE);
+        if config_path.exists() {
+            let name = read_toml::<NodeConfig>(&config_path)?.name;
+            let (dir, new) = (dir.display(), &self.config.name);
+            ensure!(name == *new, "{dir} belongs to the node {name}; give {new} another --dir");
+        }
+        let trust = Trust::from_pem(&self.trust)?;
+        let identities = self.identities.iter().map(|pem| Identity::from_pem(pem, trust.clone()));
+        let identities = identities.collect::<Result<Vec<_>, _>>()?;
+
+        let identity_dir = dir.join(IDENTITY_DIR);
+        create_private_dir(&identity_dir)?;
+        trust.save(&identity_dir.join(TRUST_FILE))?;
+        for identity in identities {
+            identity.save(&identity_dir.join(identity_file(identity.peer().role)))?;
+        }
+        if let Some(admins) = &self.admins {
+            write_toml(&dir.join(ADMINS_FILE), admins)?;
+        }
+        if config_path.exists() {
+            return Ok(());
+        }
+        if let Some(genesis) = &self.genesis {
+            write_toml(&dir.join(GENESIS_FILE), genesis)?;
+        }
+        if let Some(root_key) = &self.config.root_key {
+            keyfall_keys::create_root_key(&dir.join(root_key))
+                .context("cannot write a root key")?;
+        }
+        write_toml(&config_path, &self.config)
+    }
+}
+
+pub fn roles(node: &NodeEntry) -> &'static [Role] {
+    if node.is_storage() { &[Role::Storage, Role::Custodian] } else { &[Role::Key] }
+}
+
+pub fn node_config(inventory: &Inventory, node: &NodeEntry, founds: bool) -> NodeConfig {
+    let on_key_node = |file: &str| (!node.is_storage()).then(|| file.into());
+    let voters = inventory.of_kind(NodeKind::KeyVoter);
+    NodeConfig {
+        name: node.name.clone(),
+        kind: node.kind,
+        zone: node.zone.clone(),
+        listen: node.listen(node.peer_port()),
+        advertise: node.address(node.peer_port()),
+        data_dir: node.data_dir.clone().into(),
+        identity_dir: IDENTITY_DIR.into(),
+        root_key: on_key_node("root.key"),
+        genesis: founds.then(|| GENESIS_FILE.into()),
+        admin: AdminConfig {
+            listen: node.listen(node.admin_port()),
+            tokens: on_key_node(ADMINS_FILE),
+        },
+        s3: node.is_storage().then(|| S3Config {
+            listen: node.listen(node.port),
+            tls: inventory.s3_tls,
+            certificate: None,
+            domain: node.listen(node.port).ip().is_loopback().then(|| "localhost".into()),
+            limits: Default::default(),
+            region: S3Config::default_region(),
+        }),
+        key_nodes: voters
+            .map(|v| KeyNode { id: v.id, address: v.address(v.peer_port()) })
+            .collect(),
+    }
+}
+
+pub fn create_private_dir(dir: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    created.with_context(|| format!("cannot create {}", dir.display()))
+}
+
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_private(path, toml::to_string(value)?.as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
+}

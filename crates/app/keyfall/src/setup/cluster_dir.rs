@@ -1,0 +1,214 @@
+//! The operator's folder for one cluster.
+//!
+//! ```text
+//! cluster.toml   the nodes, the founding settings and the admins
+//! ca.key         the CA that issues identities; no server needs it
+//! ca.pem         the CAs that are trusted
+//! admin.toml     where the admin API is, and a token for it
+//! nodes/NAME/    one node's config, identity and root key
+//! ```
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use keyfall_net::pki::{Authority, Trust};
+use keyfall_node::{TRUST_FILE, identity_file, read_toml};
+use keyfall_proto::settings::{Founder, Genesis};
+use keyfall_proto::view::NodeKind;
+
+use super::bundle::{self, Bundle, GENESIS_FILE, IDENTITY_DIR, create_private_dir, write_toml};
+use super::inventory::FORMAT;
+use super::{Inventory, NewNode, NodeEntry};
+use crate::client::ClientConfig;
+use crate::output;
+
+const INVENTORY_FILE: &str = "cluster.toml";
+const LOCK_FILE: &str = "cluster.lock";
+const FIRST_ADMIN: &str = "admin";
+
+#[derive(clap::Args)]
+pub struct DirArg {
+    /// The cluster's folder
+    #[arg(long, value_name = "D")]
+    pub dir: PathBuf,
+}
+
+pub struct ClusterDir {
+    path: PathBuf,
+    pub inventory: Inventory,
+    /// Held by commands that change the folder.
+    lock: Option<File>,
+}
+
+impl ClusterDir {
+    pub fn exists(path: &Path) -> bool {
+        path.join(INVENTORY_FILE).exists()
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        ensure!(
+            Self::exists(path),
+            "{} holds no cluster; check --dir, or make one with `keyfall dev up` or `keyfall init`",
+            path.display()
+        );
+        let inventory: Inventory = read_toml(&path.join(INVENTORY_FILE))?;
+        ensure!(inventory.format == FORMAT, "a newer release wrote {INVENTORY_FILE}; upgrade");
+        Ok(Self { path: path.canonicalize()?, inventory, lock: None })
+    }
+
+    pub fn open_to_change(path: &Path) -> Result<Self> {
+        let lock = lock(&Self::open(path)?.path)?;
+        Ok(Self { lock: Some(lock), ..Self::open(path)? })
+    }
+
+    /// The inventory is written last, so a folder that a crash left half made can be made again.
+    pub fn create(path: &Path, mut inventory: Inventory) -> Result<Self> {
+        inventory.check_founders()?;
+        create_private_dir(path)?;
+        let lock = lock(path)?;
+        ensure!(
+            !Self::exists(path),
+            "{} already holds a cluster; add to it with `keyfall node add`, or give another --dir",
+            path.display()
+        );
+        let token = inventory.admins.add(FIRST_ADMIN).context("a new cluster has no admins")?;
+        let cluster = Self { path: path.canonicalize()?, inventory, lock: Some(lock) };
+        let authority = Authority::generate()?;
+        authority.save(&cluster.authority_path())?;
+        authority.trust().save(&cluster.trust_path())?;
+        let genesis = genesis(&cluster.inventory);
+        for node in &cluster.inventory.nodes {
+            let genesis = (node.kind == NodeKind::KeyVoter).then(|| genesis.clone());
+            cluster
+                .bundle(node, cluster.issue(&authority, node)?, genesis)?
+                .install(&cluster.node_dir(&node.name))?;
+        }
+        cluster.write_client_config(&cluster.client_config_path(), token)?;
+        cluster.save()?;
+        Ok(cluster)
+    }
+
+    pub fn unlock(&mut self) {
+        self.lock = None;
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn authority_path(&self) -> PathBuf {
+        self.path.join("ca.key")
+    }
+
+    pub fn trust_path(&self) -> PathBuf {
+        self.path.join(TRUST_FILE)
+    }
+
+    pub fn client_config_path(&self) -> PathBuf {
+        self.path.join("admin.toml")
+    }
+
+    pub fn node_dir(&self, name: &str) -> PathBuf {
+        self.path.join("nodes").join(name)
+    }
+
+    pub fn find(&self, name: &str) -> Result<&NodeEntry> {
+        self.inventory.find(name).with_context(|| {
+            let names = output::list(self.inventory.nodes.iter().take(12).map(|node| &node.name));
+            format!("no node is named {name:?}; {INVENTORY_FILE} lists {names}")
+        })
+    }
+
+    pub fn save(&self) -> Result<()> {
+        assert!(self.lock.is_some(), "the folder was opened for reading");
+        write_toml(&self.path.join(INVENTORY_FILE), &self.inventory)
+    }
+
+    pub fn add(&mut self, new: NewNode) -> Result<NodeEntry> {
+        let authority = Authority::load(&self.authority_path())?;
+        let node = self.inventory.add(new)?;
+        self.bundle(&node, self.issue(&authority, &node)?, None)?
+            .install(&self.node_dir(&node.name))?;
+        self.save()?;
+        if !node.is_storage() && self.client_config_path().exists() {
+            let token = read_toml::<ClientConfig>(&self.client_config_path())?.token;
+            self.write_client_config(&self.client_config_path(), token)?;
+        }
+        Ok(node)
+    }
+
+    pub fn write_client_config(&self, path: &Path, token: String) -> Result<()> {
+        let url = |node: &NodeEntry| format!("https://{}", node.admin_address());
+        let endpoints = self.inventory.key_nodes().map(url).collect();
+        write_toml(path, &ClientConfig { endpoints, ca: TRUST_FILE.into(), token })
+    }
+
+    /// The node's bundle as it stands: its own certificates, and the cluster's CAs and admins.
+    pub fn current_bundle(&self, node: &NodeEntry) -> Result<Bundle> {
+        let dir = self.node_dir(&node.name);
+        let read = |role| {
+            let path = dir.join(IDENTITY_DIR).join(identity_file(role));
+            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let identities = bundle::roles(node).iter().copied().map(read).collect::<Result<_>>()?;
+        let genesis = Some(dir.join(GENESIS_FILE)).filter(|path| path.exists());
+        self.bundle(node, identities, genesis.as_deref().map(read_toml).transpose()?)
+    }
+
+    /// Brings a node's folder up to date, with new certificates if `authority` is given.
+    pub fn refresh(&self, node: &NodeEntry, authority: Option<&Authority>) -> Result<()> {
+        let mut bundle = self.current_bundle(node)?;
+        if let Some(authority) = authority {
+            bundle.identities = self.issue(authority, node)?;
+        }
+        bundle.install(&self.node_dir(&node.name))
+    }
+
+    fn issue(&self, authority: &Authority, node: &NodeEntry) -> Result<Vec<String>> {
+        let mut hosts = vec![node.host.clone()];
+        if node.is_storage() {
+            hosts.extend_from_slice(&self.inventory.s3_hosts);
+        }
+        if node.listen(node.port).ip().is_loopback() {
+            hosts.push("localhost".into());
+        }
+        let issue =
+            |role| Ok(authority.issue_for_hosts(node.id, role, &hosts)?.secret_pem().into());
+        bundle::roles(node).iter().copied().map(issue).collect()
+    }
+
+    fn bundle(
+        &self,
+        node: &NodeEntry,
+        identities: Vec<String>,
+        genesis: Option<Genesis>,
+    ) -> Result<Bundle> {
+        Ok(Bundle {
+            config: bundle::node_config(&self.inventory, node, genesis.is_some()),
+            trust: Trust::load(&self.trust_path())?.to_pem(),
+            identities,
+            admins: (!node.is_storage()).then(|| self.inventory.admins.clone()),
+            genesis,
+        })
+    }
+}
+
+fn genesis(inventory: &Inventory) -> Genesis {
+    let founder = |node: &NodeEntry| Founder {
+        id: node.id,
+        name: node.name.clone(),
+        kind: node.kind,
+        address: node.address(node.peer_port()),
+        zone: node.zone.clone(),
+    };
+    Genesis {
+        settings: inventory.settings.clone(),
+        nodes: inventory.nodes.iter().map(founder).collect(),
+    }
+}
+
+fn lock(dir: &Path) -> Result<File> {
+    let locked = File::create(dir.join(LOCK_FILE)).and_then(|file| file.lock().map(|()| file));
+    locked.with_context(|| format!("cannot write in {}", dir.display()))
+}

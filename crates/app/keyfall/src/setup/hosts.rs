@@ -1,0 +1,202 @@
+//! `keyfall init`, `node add`, `node token` and `join`: from a list of hosts to running nodes.
+
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use keyfall_proto::view::NodeKind;
+use serde_json::json;
+
+use super::bundle::Bundle;
+use super::{CONFIG_FILE, ClusterDir, DirArg, Inventory, NewNode, NodeEntry, settings_with};
+use crate::output::{self, Output};
+
+/// `[NAME=]HOST[@ZONE]`
+#[derive(Clone)]
+pub struct Host {
+    name: Option<String>,
+    host: String,
+    zone: Option<String>,
+}
+
+impl From<String> for Host {
+    fn from(text: String) -> Self {
+        let owned = |part: &str| Some(part.trim().to_owned());
+        let (name, rest) =
+            text.split_once('=').map_or((None, &*text), |(n, rest)| (owned(n), rest));
+        let (host, zone) = rest.split_once('@').map_or((rest, None), |(h, zone)| (h, owned(zone)));
+        Self { name, host: host.trim().trim_matches(['[', ']']).to_owned(), zone }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Placement {
+    /// Each host uses this port for S3, the next between nodes, and the one after for admin
+    #[arg(long, default_value_t = 9000)]
+    port: u16,
+    /// Where nodes keep data, absolute or from their config's folder; {name} is the node's name
+    #[arg(long, value_name = "PATH", default_value = "/var/lib/keyfall/{name}")]
+    data_dir: String,
+}
+
+impl Placement {
+    fn node(&self, kind: NodeKind, Host { name, host, zone }: Host) -> NewNode {
+        // Nodes on one host fail together.
+        let zone = zone.or_else(|| Some(host.clone()));
+        NewNode { kind, host, name, zone, lowest_port: self.port, data_dir: self.data_dir.clone() }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Init {
+    #[command(flatten)]
+    at: DirArg,
+    /// Three or five voting key nodes, each as [NAME=]HOST[@ZONE]
+    #[arg(long, value_name = "HOST", required = true, num_args = 1.., value_delimiter = ',')]
+    key: Vec<Host>,
+    /// Storage nodes, in at least three zones; a host is its own zone unless it names one
+    #[arg(long, value_name = "HOST", required = true, num_args = 1.., value_delimiter = ',')]
+    storage: Vec<Host>,
+    /// Key nodes that serve keys but do not vote
+    #[arg(long, value_name = "HOST", num_args = 1.., value_delimiter = ',')]
+    key_learner: Vec<Host>,
+    #[command(flatten)]
+    placement: Placement,
+    /// A further name in storage nodes' certificates, such as a load balancer's
+    #[arg(long, value_name = "NAME")]
+    s3_host: Vec<String>,
+    /// Serve S3 over plain HTTP
+    #[arg(long)]
+    no_s3_tls: bool,
+    /// Change a cluster setting, such as evict_after=30m
+    #[arg(long, value_name = "NAME=VALUE")]
+    set: Vec<String>,
+}
+
+pub fn init(args: Init, out: Output) -> Result<()> {
+    let mut inventory = Inventory::new(settings_with(&args.set)?, !args.no_s3_tls);
+    inventory.s3_hosts = args.s3_host;
+    let kinds = [NodeKind::Storage, NodeKind::KeyVoter, NodeKind::KeyLearner];
+    for (kind, hosts) in kinds.into_iter().zip([args.storage, args.key, args.key_learner]) {
+        for host in hosts {
+            inventory.add(args.placement.node(kind, host))?;
+        }
+    }
+    let cluster = ClusterDir::create(&args.at.dir, inventory)?;
+    report(&cluster, &cluster.inventory.nodes, out)?;
+    eprintln!(
+        "Then: export KEYFALL_CONFIG={}\nKeep {} private: it holds the CA and every node's keys.",
+        cluster.client_config_path().display(),
+        cluster.path().display()
+    );
+    Ok(())
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Role {
+    Storage,
+    /// A voting key node
+    Key,
+    /// A key node that does not vote
+    KeyLearner,
+}
+
+impl From<Role> for NodeKind {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Storage => Self::Storage,
+            Role::Key => Self::KeyVoter,
+            Role::KeyLearner => Self::KeyLearner,
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Add {
+    /// Each as [NAME=]HOST[@ZONE]
+    #[arg(required = true)]
+    hosts: Vec<Host>,
+    #[arg(long, value_enum, default_value = "storage")]
+    role: Role,
+    #[command(flatten)]
+    at: DirArg,
+    #[command(flatten)]
+    placement: Placement,
+}
+
+pub fn add(args: Add, out: Output) -> Result<()> {
+    let mut cluster = ClusterDir::open_to_change(&args.at.dir)?;
+    let new = args.hosts.into_iter().map(|host| args.placement.node(args.role.into(), host));
+    let new: Vec<_> = new.collect();
+    // Tried on a copy first, so that one bad host adds none.
+    let mut trial = cluster.inventory.clone();
+    new.iter().try_for_each(|node| trial.add(node.clone()).map(drop))?;
+    let added = new.into_iter().map(|node| cluster.add(node)).collect::<Result<Vec<_>>>()?;
+    report(&cluster, &added, out)
+}
+
+fn report(cluster: &ClusterDir, nodes: &[NodeEntry], out: Output) -> Result<()> {
+    let describe = |node: &NodeEntry| {
+        json!({
+            "name": node.name, "kind": node.kind, "host": node.host, "zone": node.zone,
+            "config": cluster.node_dir(&node.name).join(CONFIG_FILE),
+            "s3_url": cluster.inventory.s3_url(node),
+        })
+    };
+    out.report(&nodes.iter().map(describe).collect::<Vec<_>>(), || {
+        let row = |node: &NodeEntry| {
+            let kind = output::word(&node.kind);
+            [
+                node.name.clone(),
+                kind,
+                node.host.clone(),
+                node.zone.clone(),
+                output::list(node.ports()),
+            ]
+        };
+        output::table(["NAME", "KIND", "HOST", "ZONE", "PORTS"], nodes.iter().map(row))
+    })?;
+    eprintln!(
+        "\nFor each node:\n  keyfall node token NAME --dir {} | ssh HOST keyfall join --dir /etc/keyfall\n  \
+         ssh HOST keyfall server --config /etc/keyfall/{CONFIG_FILE}",
+        cluster.path().display()
+    );
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct Token {
+    name: String,
+    #[command(flatten)]
+    at: DirArg,
+}
+
+pub fn token(args: &Token, out: Output) -> Result<()> {
+    let cluster = ClusterDir::open(&args.at.dir)?;
+    let token = cluster.current_bundle(cluster.find(&args.name)?)?.to_token()?;
+    out.report(&json!({ "token": token }), || &token)
+}
+
+#[derive(clap::Args)]
+pub struct Join {
+    /// From `keyfall node token`. It is a secret, so prefer to give it on standard input
+    token: Option<String>,
+    /// Where to put this node's config and identity
+    #[arg(long, value_name = "D")]
+    dir: PathBuf,
+}
+
+pub fn join(args: Join, out: Output) -> Result<()> {
+    let token = args.token.map_or_else(|| io::read_to_string(io::stdin()), Ok);
+    let bundle = Bundle::from_token(&token.context("cannot read the token")?)?;
+    let (config, name) = (args.dir.join(CONFIG_FILE), &bundle.config.name);
+    let joined_before = config.exists();
+    bundle.install(&args.dir)?;
+    out.report(&json!({ "name": name, "config": config }), || {
+        if joined_before {
+            format!("Updated the identity of {name}. Send its server SIGHUP to use it.")
+        } else {
+            format!("Installed {name}. Start it: keyfall server --config {}", config.display())
+        }
+    })
+}

@@ -1,0 +1,201 @@
+//! The list of a cluster's nodes, from which their config files are made.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use anyhow::Result;
+use keyfall_admin::Admins;
+use keyfall_proto::settings::Settings;
+use keyfall_proto::view::{COPIES, NodeKind};
+use keyfall_types::NodeId;
+use rustls::pki_types::ServerName;
+use serde::{Deserialize, Serialize};
+
+use crate::exit::usage;
+
+pub const FORMAT: u32 = 1;
+/// S3, calls between nodes and the admin listener, in that order.
+pub const PORTS_PER_NODE: u16 = 3;
+const MAX_NAME_BYTES: usize = 63;
+
+/// The content of `cluster.toml`.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Inventory {
+    pub format: u32,
+    pub s3_tls: bool,
+    /// Names besides their own under which storage nodes serve S3, such as a load balancer's.
+    #[serde(default)]
+    pub s3_hosts: Vec<String>,
+    pub settings: Settings,
+    pub admins: Admins,
+    /// Only grows, since ids are never reused.
+    pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeEntry {
+    pub id: NodeId,
+    pub name: String,
+    pub kind: NodeKind,
+    pub zone: String,
+    pub host: String,
+    /// The first of its ports.
+    pub port: u16,
+    pub data_dir: String,
+}
+
+impl NodeEntry {
+    pub fn is_storage(&self) -> bool {
+        self.kind == NodeKind::Storage
+    }
+
+    pub fn ports(&self) -> impl Iterator<Item = u16> {
+        self.port + u16::from(!self.is_storage())..=self.admin_port()
+    }
+
+    pub fn peer_port(&self) -> u16 {
+        self.port + 1
+    }
+
+    pub fn admin_port(&self) -> u16 {
+        self.port + 2
+    }
+
+    pub fn address(&self, port: u16) -> String {
+        match self.host.parse::<IpAddr>() {
+            Ok(ip) => SocketAddr::new(ip, port).to_string(),
+            Err(_) => format!("{}:{port}", self.host),
+        }
+    }
+
+    pub fn admin_address(&self) -> String {
+        self.address(self.admin_port())
+    }
+
+    /// A node on loopback stays there. Others listen on every interface.
+    pub fn listen(&self, port: u16) -> SocketAddr {
+        let ip = match self.host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(ip, port)
+    }
+}
+
+/// What an operator says about a new node. The rest has defaults.
+#[derive(Clone)]
+pub struct NewNode {
+    pub kind: NodeKind,
+    pub host: String,
+    pub name: Option<String>,
+    pub zone: Option<String>,
+    /// It gets the first ports from here upward that no other node on its host has.
+    pub lowest_port: u16,
+    /// `{name}` stands for the node's name.
+    pub data_dir: String,
+}
+
+impl Inventory {
+    pub fn new(settings: Settings, s3_tls: bool) -> Self {
+        let (s3_hosts, admins, nodes) = Default::default();
+        Self { format: FORMAT, s3_tls, s3_hosts, settings, admins, nodes }
+    }
+
+    pub fn of_kind(&self, kind: NodeKind) -> impl Iterator<Item = &NodeEntry> {
+        self.nodes.iter().filter(move |node| node.kind == kind)
+    }
+
+    pub fn key_nodes(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.of_kind(NodeKind::KeyVoter).chain(self.of_kind(NodeKind::KeyLearner))
+    }
+
+    pub fn find(&self, name: &str) -> Option<&NodeEntry> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    pub fn s3_url(&self, node: &NodeEntry) -> Option<String> {
+        let scheme = if self.s3_tls { "https" } else { "http" };
+        node.is_storage().then(|| format!("{scheme}://{}", node.address(node.port)))
+    }
+
+    pub fn add(&mut self, new: NewNode) -> Result<NodeEntry> {
+        if ServerName::try_from(new.host.as_str()).is_err() {
+            return Err(usage(format!("{:?} is not a host name or an IP address", new.host)));
+        }
+        let name = new.name.unwrap_or_else(|| self.unused_name(new.kind));
+        check_name(&name)?;
+        if self.find(&name).is_some() {
+            return Err(usage(format!("the cluster already has a node named {name}")));
+        }
+        let neighbours = self.nodes.iter().filter(|node| node.host == new.host);
+        let after = neighbours.map(|node| node.admin_port().saturating_add(1)).max();
+        let port = after.unwrap_or(0).max(new.lowest_port);
+        if port == 0 || port.checked_add(PORTS_PER_NODE).is_none() {
+            return Err(usage("each node needs three ports from 1 to 65534; give another --port"));
+        }
+        let entry = NodeEntry {
+            id: self.nodes.iter().map(|node| node.id).max().unwrap_or_default().next(),
+            kind: new.kind,
+            zone: new.zone.unwrap_or_else(|| name.clone()),
+            host: new.host,
+            port,
+            data_dir: new.data_dir.replace("{name}", &name),
+            name,
+        };
+        self.nodes.push(entry.clone());
+        Ok(entry)
+    }
+
+    fn unused_name(&self, kind: NodeKind) -> String {
+        let stem = if kind == NodeKind::Storage { "storage" } else { "key" };
+        let numbers = self.nodes.iter().filter_map(|node| {
+            node.name.strip_prefix(stem)?.strip_prefix('-')?.parse::<u32>().ok()
+        });
+        format!("{stem}-{}", u64::from(numbers.max().unwrap_or(0)) + 1)
+    }
+
+    /// Refuses a cluster that could not keep its promises.
+    pub fn check_founders(&self) -> Result<()> {
+        let voters = self.of_kind(NodeKind::KeyVoter).count();
+        if !matches!(voters, 3 | 5) {
+            return Err(usage(format!("a cluster needs 3 or 5 voting key nodes, not {voters}")));
+        }
+        let zones: std::collections::BTreeSet<_> =
+            self.of_kind(NodeKind::Storage).map(|node| &node.zone).collect();
+        if zones.len() < COPIES {
+            return Err(usage(format!(
+                "a cluster needs storage nodes in at least {COPIES} failure domains, not {}; \
+                 add nodes, or give them different zones",
+                zones.len()
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Names become folder names and appear in commands, so they are kept plain.
+pub fn check_name(name: &str) -> Result<()> {
+    let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
+    if plain && name.starts_with(char::is_alphanumeric) && name.len() <= MAX_NAME_BYTES {
+        return Ok(());
+    }
+    Err(usage(format!(
+        "{name:?} cannot be a name; use up to {MAX_NAME_BYTES} letters, digits and - _ . @, \
+         starting with a letter or digit"
+    )))
+}
+
+/// The default settings, with each `name=value` of `overrides` applied.
+pub fn settings_with(overrides: &[String]) -> Result<Settings> {
+    let mut table = toml::Table::new();
+    for pair in overrides {
+        let (name, value) = (pair.split_once('='))
+            .ok_or_else(|| usage(format!("--set {pair:?} should look like --set lease=2s")))?;
+        let value = value.trim().parse().unwrap_or_else(|_| toml::Value::from(value.trim()));
+        table.insert(name.trim().replace('-', "_"), value);
+    }
+    table.try_into().map_err(|cause| usage(format!("--set: {}", cause.to_string().trim_end())))
+}

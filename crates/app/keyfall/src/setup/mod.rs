@@ -1,0 +1,12 @@
+//! Commands that work on files alone: making a cluster, adding hosts, certificates and tokens.
+
+mod bundle;
+mod cluster_dir;
+pub mod hosts;
+mod inventory;
+pub mod pki;
+pub mod tokens;
+
+pub use bundle::CONFIG_FILE;
+pub use cluster_dir::{ClusterDir, DirArg};
+pub use inventory::{Inventory, NewNode, NodeEntry, PORTS_PER_NODE, settings_with};

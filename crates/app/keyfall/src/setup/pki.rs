@@ -1,0 +1,171 @@
+//! `keyfall pki`: renewing node certificates, and replacing the CA, while the cluster runs.
+//!
+//! Replacing the CA takes three steps. Each is safe only once every node has the one before, so
+//! each asks the running nodes first.
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use keyfall_admin::trust_fingerprint;
+use keyfall_net::pki::{Authority, Trust};
+use keyfall_types::Timestamp;
+use serde::Serialize;
+
+use super::{ClusterDir, DirArg, NodeEntry};
+use crate::client::Https;
+use crate::exit;
+use crate::output::{self, Output};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Ask each node which CAs it trusts, and when its certificate expires
+    Status(DirArg),
+    /// Step 1 of replacing the CA: make a new one, trusted beside the old
+    NewCa(DirArg),
+    /// Give every node new keys and certificates (step 2 of replacing the CA)
+    Renew(Step),
+    /// Step 3 of replacing the CA: stop trusting the old one and all that it issued
+    DropOldCa(Step),
+}
+
+#[derive(clap::Args)]
+pub struct Step {
+    #[command(flatten)]
+    at: DirArg,
+    /// Go on although some nodes do not answer. They stay out until they get their new files
+    #[arg(long)]
+    skip_down: bool,
+}
+
+#[derive(Serialize)]
+struct Standing {
+    name: String,
+    up: bool,
+    /// Whether it trusts exactly the CAs in `ca.pem`.
+    trust_is_current: bool,
+    issued_by_newest_ca: bool,
+    certificate_expires: Option<Timestamp>,
+}
+
+pub async fn run(command: Command, out: Output) -> Result<()> {
+    let (cluster, done) = match command {
+        Command::Status(at) => return status(&ClusterDir::open(&at.dir)?, out).await,
+        Command::NewCa(at) => (new_ca(&at)?, "Made a new CA. Next: keyfall pki renew"),
+        Command::Renew(step) => (renew(&step).await?, "Renewed every node's certificates"),
+        Command::DropOldCa(step) => (drop_old_ca(&step).await?, "Only the newest CA is trusted"),
+    };
+    out.report(&serde_json::json!({ "nodes": cluster.inventory.nodes.len() }), || done)?;
+    let dir = cluster.path().display();
+    eprintln!(
+        "Now bring each node its files:\n  keyfall node token NAME --dir {dir} | \
+         ssh HOST 'keyfall join --dir /etc/keyfall && systemctl reload keyfall'\n\
+         For a dev cluster: keyfall dev reload --dir {dir}"
+    );
+    Ok(())
+}
+
+fn new_ca(at: &DirArg) -> Result<ClusterDir> {
+    let cluster = ClusterDir::open_to_change(&at.dir)?;
+    let authority = Authority::generate()?;
+    let bundle = Trust::load(&cluster.trust_path())?.to_pem() + &authority.trust().to_pem();
+    Trust::from_pem(&bundle)?.save(&cluster.trust_path())?;
+    authority.save(&cluster.authority_path())?;
+    refresh_all(cluster, None)
+}
+
+async fn renew(step: &Step) -> Result<ClusterDir> {
+    let cluster = ClusterDir::open_to_change(&step.at.dir)?;
+    let authority = Authority::load(&cluster.authority_path())?;
+    let replacing = Trust::load(&cluster.trust_path())?.to_pem() != authority.trust().to_pem();
+    if replacing {
+        require(&cluster, step, |node| node.trust_is_current, "do not trust the new CA yet")
+            .await?;
+    }
+    refresh_all(cluster, Some(&authority))
+}
+
+async fn drop_old_ca(step: &Step) -> Result<ClusterDir> {
+    let cluster = ClusterDir::open_to_change(&step.at.dir)?;
+    let authority = Authority::load(&cluster.authority_path())?;
+    let lacking = "still use the old CA's certificate (see `keyfall pki renew`)";
+    require(&cluster, step, |node| node.issued_by_newest_ca, lacking).await?;
+    for node in &cluster.inventory.nodes {
+        let renewed = |pem: &String| {
+            keyfall_net::pki::Identity::from_pem(pem, authority.trust().clone()).is_ok()
+        };
+        let bundle = cluster.current_bundle(node)?;
+        ensure!(bundle.identities.iter().all(renewed), "run `keyfall pki renew` first");
+    }
+    // Certificates of destruction that were saved earlier verify only against the old CA.
+    let retired = cluster.path().join(format!("ca-until-{}.pem", Timestamp::now().0 / 1000));
+    Trust::load(&cluster.trust_path())?.save(&retired)?;
+    authority.trust().save(&cluster.trust_path())?;
+    refresh_all(cluster, None)
+}
+
+fn refresh_all(cluster: ClusterDir, authority: Option<&Authority>) -> Result<ClusterDir> {
+    cluster.inventory.nodes.iter().try_for_each(|node| cluster.refresh(node, authority))?;
+    Ok(cluster)
+}
+
+async fn require(
+    cluster: &ClusterDir,
+    step: &Step,
+    ready: fn(&Standing) -> bool,
+    lack: &str,
+) -> Result<()> {
+    let (up, down): (Vec<_>, Vec<_>) = survey(cluster).await?.into_iter().partition(|node| node.up);
+    let behind = output::list(up.iter().filter(|node| !ready(node)).map(|node| &node.name));
+    if !behind.is_empty() {
+        let advice = "bring them their files and reload them, then run this again";
+        return Err(exit::not_safe_yet(format!("these nodes {lack}: {behind}; {advice}")));
+    }
+    if !down.is_empty() && !step.skip_down {
+        let down = output::list(down.iter().map(|node| &node.name));
+        return Err(exit::not_safe_yet(format!(
+            "no answer from {down}; start them, or give --skip-down"
+        )));
+    }
+    Ok(())
+}
+
+async fn survey(cluster: &ClusterDir) -> Result<Vec<Standing>> {
+    let trust = Trust::load(&cluster.trust_path())?;
+    let any_ca = Https::new(&trust)?;
+    let newest_ca = Https::new(Authority::load(&cluster.authority_path())?.trust())?;
+    let ask = async |node: &NodeEntry| {
+        let address = node.admin_address();
+        let (health, renewed) = tokio::join!(any_ca.health(&address), newest_ca.health(&address));
+        Standing {
+            name: node.name.clone(),
+            up: health.is_some(),
+            trust_is_current: health.as_ref().is_some_and(|h| h.trust == trust_fingerprint(&trust)),
+            issued_by_newest_ca: renewed.is_some(),
+            certificate_expires: health.map(|health| health.certificate_expires),
+        }
+    };
+    Ok(join_all(cluster.inventory.nodes.iter().map(ask)).await)
+}
+
+async fn status(cluster: &ClusterDir, out: Output) -> Result<()> {
+    let nodes = survey(cluster).await?;
+    let row = |node: &Standing| {
+        let say = |holds, yes, no| {
+            String::from(if !node.up {
+                "no answer"
+            } else if holds {
+                yes
+            } else {
+                no
+            })
+        };
+        [
+            node.name.clone(),
+            say(node.trust_is_current, "current", "out of date"),
+            say(node.issued_by_newest_ca, "newest CA", "old CA"),
+            output::list(node.certificate_expires),
+        ]
+    };
+    out.report(&nodes, || {
+        output::table(["NODE", "TRUST", "ISSUER", "EXPIRES"], nodes.iter().map(row))
+    })
+}

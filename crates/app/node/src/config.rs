@@ -1,0 +1,129 @@
+//! A node's config file. Relative paths in it start from the file's own folder.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use keyfall_admin::AdminConfig;
+use keyfall_proto::settings::Genesis;
+use keyfall_proto::view::NodeKind;
+use keyfall_types::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: String,
+    pub kind: NodeKind,
+    /// The failure domain.
+    pub zone: String,
+    /// Where this node listens for other nodes.
+    pub listen: SocketAddr,
+    /// `host:port` at which other nodes reach it.
+    pub advertise: String,
+    pub data_dir: PathBuf,
+    /// Holds `ca.pem`, `node.pem` and, on a storage node, `custodian.pem`.
+    pub identity_dir: PathBuf,
+    /// Key nodes only.
+    pub root_key: Option<PathBuf>,
+    /// The file that describes the cluster's founding. Only its first voters have one.
+    pub genesis: Option<PathBuf>,
+    pub admin: AdminConfig,
+    /// Storage nodes only.
+    pub s3: Option<S3Config>,
+    /// Voting key nodes to ask first. They name the rest of the cluster.
+    pub key_nodes: Vec<KeyNode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyNode {
+    pub id: NodeId,
+    pub address: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct S3Config {
+    pub listen: SocketAddr,
+    /// HTTPS, under the node's own certificate unless `certificate` is set.
+    #[serde(default = "yes")]
+    pub tls: bool,
+    /// One PEM file with a certificate chain and its private key.
+    pub certificate: Option<PathBuf>,
+    /// Serves `BUCKET.domain` as well as path-style requests.
+    pub domain: Option<String>,
+    #[serde(default = "S3Config::default_region")]
+    pub region: String,
+    #[serde(default)]
+    pub limits: keyfall_gateway::Limits,
+}
+
+impl S3Config {
+    pub fn default_region() -> String {
+        "us-east-1".into()
+    }
+}
+
+const fn yes() -> bool {
+    true
+}
+
+impl NodeConfig {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = read_toml(path)?;
+        let file = std::path::absolute(path)?;
+        config.paths().for_each(|path| *path = file.with_file_name("").join(&path));
+        config.check().with_context(|| path.display().to_string())?;
+        Ok(config)
+    }
+
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let certificate = self.s3.as_mut().and_then(|s3| s3.certificate.as_mut());
+        let optional = [&mut self.root_key, &mut self.genesis, &mut self.admin.tokens];
+        let optional = optional.into_iter().flatten().chain(certificate);
+        [&mut self.data_dir, &mut self.identity_dir].into_iter().chain(optional)
+    }
+
+    fn check(&self) -> Result<()> {
+        if self.kind == NodeKind::Storage {
+            ensure!(self.s3.is_some(), "a storage node needs an [s3] table with `listen`");
+            ensure!(self.root_key.is_none(), "a storage node must have no `root_key`; remove it");
+        } else {
+            ensure!(self.s3.is_none(), "a key node serves no S3; remove the [s3] table");
+            ensure!(self.root_key.is_some(), "a key node needs `root_key`, the path of that file");
+            ensure!(self.admin.tokens.is_some(), "a key node needs `tokens` in its [admin] table");
+        }
+        ensure!(!self.key_nodes.is_empty(), "`key_nodes` is empty; list the voting key nodes");
+        for address in self.key_nodes.iter().map(|node| &node.address).chain([&self.advertise]) {
+            let port = address.rsplit_once(':').map(|(_, port)| port.parse::<u16>());
+            ensure!(matches!(port, Some(Ok(_))), "the address {address:?} should be host:port");
+        }
+        // A copy of the data directory must not carry the means to open it.
+        for secret in self.root_key.iter().chain([&self.identity_dir]) {
+            ensure!(
+                !secret.starts_with(&self.data_dir),
+                "{} is inside `data_dir`; keep identities and the root key outside it",
+                secret.display()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn load_genesis(&self) -> Result<Option<Genesis>> {
+        self.genesis.as_deref().map(read_toml).transpose()
+    }
+}
+
+/// Reads a TOML file. An error names the file, the line and the field, but never quotes a line,
+/// which could hold a token.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    toml::from_str(&text).map_err(|error| {
+        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+        let line = before.matches('\n').count() + 1;
+        anyhow::anyhow!("{}, line {line}: {}", path.display(), error.message().trim_end())
+    })
+}

@@ -1,0 +1,68 @@
+//! A node's certificates: loaded at the start, and again on SIGHUP.
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use keyfall_net::pki::Identity;
+use keyfall_net::{Net, Role};
+use keyfall_proto::view::NodeKind;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::NodeConfig;
+
+pub const TRUST_FILE: &str = "ca.pem";
+
+pub const fn identity_file(role: Role) -> &'static str {
+    match role {
+        Role::Storage | Role::Key => "node.pem",
+        Role::Custodian => "custodian.pem",
+    }
+}
+
+/// Reloading ends when this is dropped.
+pub struct Identities {
+    pub net: Net,
+    /// Storage nodes only.
+    pub custodian: Option<Net>,
+    _reloading: AbortOnDropHandle<()>,
+}
+
+impl Identities {
+    /// Starts listening for other nodes.
+    pub async fn listen(config: &NodeConfig) -> Result<Self> {
+        let mut hangups = signal(SignalKind::hangup())?;
+        let (dir, stores) = (config.identity_dir.clone(), config.kind == NodeKind::Storage);
+        let identity = load(&dir, if stores { Role::Storage } else { Role::Key })?;
+        let custodian = stores.then(|| load(&dir, Role::Custodian)).transpose()?;
+        let listener = TcpListener::bind(config.listen).await.with_context(|| {
+            format!("cannot listen on {}; stop what uses it, or change `listen`", config.listen)
+        })?;
+        let net = Net::listen(listener, identity);
+        let custodian = custodian.map(|identity| net.with_identity(identity));
+
+        let nets: Vec<Net> = custodian.iter().chain([&net]).cloned().collect();
+        let reloading = tokio::spawn(async move {
+            while hangups.recv().await.is_some() {
+                match nets.iter().try_for_each(|net| Ok(net.reload(load(&dir, net.role())?)?)) {
+                    Ok::<_, anyhow::Error>(()) => tracing::info!("reloaded the certificates"),
+                    Err(cause) => tracing::error!("keeping the old certificate: {cause:#}"),
+                }
+            }
+        });
+        Ok(Self { net, custodian, _reloading: AbortOnDropHandle::new(reloading) })
+    }
+}
+
+fn load(dir: &Path, role: Role) -> Result<Identity> {
+    const ADVICE: &str = "install the node's identity with `keyfall join`";
+    let path = dir.join(identity_file(role));
+    let identity = Identity::load(&path, &dir.join(TRUST_FILE))
+        .map_err(|cause| anyhow::anyhow!("{cause}; {ADVICE}"))?;
+    let (path, found) = (path.display(), identity.peer().role);
+    ensure!(found == role, "{path} has the role {}, not {}; {ADVICE}", found.name(), role.name());
+    ensure!(identity.expires() > SystemTime::now(), "{path} has expired; see `keyfall pki renew`");
+    Ok(identity)
+}

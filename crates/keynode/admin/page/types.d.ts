@@ -1,0 +1,96 @@
+// The parts of the admin API's answers that the page reads. openapi.yaml describes them in full.
+
+type Phase = "idle" | "sweeping" | "verifying" | "proven" | "erasing" | "done";
+type Tone = "good" | "busy" | "warn" | "bad" | "muted";
+
+interface ClusterStatus {
+  leader: string;
+  storage_nodes: number;
+  storage_nodes_up: number;
+  key_nodes: number;
+  key_nodes_up: number;
+  groups: number;
+  groups_degraded: number;
+  tenants: number;
+  jobs_open: number;
+  jobs_past_deadline: number;
+  bytes_left: number;
+}
+
+interface Blocker {
+  kind: string;
+  node: string | null;
+  object: string | null;
+  advice: string;
+}
+
+interface TenantSummary {
+  tenant: string;
+  phase: Phase;
+  active_version: number;
+  paused: boolean;
+}
+
+interface TenantStatus {
+  tenant: string;
+  phase: Phase;
+  active_version: number;
+  revoked_versions: number[];
+  steering: { paused: boolean; limit_bytes_per_s: number | null };
+  deadline: string | null;
+  destroy_at: string | null;
+  deadline_at_risk: boolean;
+  bytes_left: number;
+  bytes_done: number;
+  bytes_per_s: number;
+  seconds_left: number | null;
+  foreground_p99_us: number;
+  nodes_clean: number;
+  nodes_total: number;
+  nodes: { node: string; clean: boolean; bytes_left: number }[];
+  blockers: Blocker[];
+}
+
+interface NodeInfo {
+  name: string;
+  kind: "storage" | "key-voter" | "key-learner";
+  address: string;
+  zone: string;
+  state: string;
+  up: boolean;
+  silent_s: number;
+  groups_unfilled: number;
+  stored_bytes: number;
+  blockers: Blocker[];
+}
+
+interface KeyInfo {
+  version: number;
+  state: "active" | "retired" | "revoked" | "destroyed";
+  created_at: string;
+  revoked_at: string | null;
+  destroyed_at: string | null;
+}
+
+interface CertificateSummary {
+  serial: number;
+  tenant: string;
+  versions: number[];
+  destroyed_at: string;
+  disks_outstanding: number;
+}
+
+interface AuditEntry {
+  time: string;
+  actor: string;
+  action: string;
+  version: number | null;
+  count: number;
+  purpose: string | null;
+  detail: string;
+}
+
+interface Sample {
+  timeMs: number;
+  value: number;
+}

@@ -1,0 +1,164 @@
+//! The API's JSON, where it differs from the messages of `keyfall_proto::operator`.
+
+use keyfall_proto::audit::AuditLine;
+use keyfall_proto::operator::{Blocker, Tenants};
+use keyfall_types::{KeyVersion, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// Requests with the same value in this header are one order, however often they are sent.
+pub const IDEMPOTENCY_HEADER: &str = "idempotency-key";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ErrorCode {
+    Invalid,
+    Unauthorized,
+    NotFound,
+    NotSafeYet,
+    Unavailable,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+    pub blockers: Vec<Blocker>,
+}
+
+/// A list of names, or the string `"all"`.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", expecting = "`tenants` must be a list of names, or \"all\"")]
+pub enum Which {
+    All,
+    #[serde(untagged)]
+    Named(Vec<String>),
+}
+
+impl From<Which> for Tenants {
+    fn from(which: Which) -> Self {
+        match which {
+            Which::All => Self::All,
+            Which::Named(names) => Self::Named(names),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewTenants {
+    pub names: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TenantCredentials {
+    pub tenant: String,
+    /// False if the tenant or the key was there before.
+    pub created: bool,
+    /// `None` for an existing tenant whose access keys are all revoked.
+    pub access_key: Option<String>,
+    pub secret_key: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rotate {
+    pub tenants: Which,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Schedule {
+    pub tenants: Which,
+    pub every_s: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Revoke {
+    pub tenants: Which,
+    #[serde(default)]
+    pub versions: Vec<KeyVersion>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reprotect {
+    pub tenants: Which,
+    #[serde(default)]
+    pub again: bool,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(
+    rename_all = "kebab-case",
+    expecting = "`when` must be \"now\", \"never\" or an RFC 3339 time"
+)]
+pub enum When {
+    #[default]
+    Now,
+    /// Cancels an earlier order.
+    Never,
+    #[serde(untagged)]
+    At(Timestamp),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Destroy {
+    pub versions: Vec<KeyVersion>,
+    pub when: When,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum SweepAction {
+    Pause,
+    Resume,
+    Limit,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sweep {
+    pub tenants: Which,
+    pub action: SweepAction,
+    /// For `limit`. `None` lifts it.
+    pub bytes_per_s: Option<u64>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeAction {
+    Drain,
+    Evict,
+    Resume,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeNode {
+    pub action: NodeAction,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Skipped {
+    /// How many Raft replicas were waiting.
+    pub replicas: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AuditEntries {
+    pub entries: Vec<AuditLine>,
+    /// The `cursor` of the next page, or `None` after the last.
+    pub next: Option<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct VerifyAudit {
+    pub repair: bool,
+}
+
+/// The answer to an order that has nothing to report.
+#[derive(Serialize, Deserialize)]
+pub struct Done {}

@@ -1,0 +1,82 @@
+//! Every failure of the API is an [`ApiError`] in JSON.
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use keyfall_net::RpcError;
+use keyfall_proto::control::ControlError;
+use keyfall_proto::keys::KeyError;
+
+use super::bodies::{ApiError, ErrorCode};
+
+const MAX_REJECTION_BYTES: usize = 64 << 10;
+
+pub(super) type Answer<T> = Result<Json<T>, ApiError>;
+
+impl ApiError {
+    pub(super) fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string(), blockers: Vec::new() }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = match self.code {
+            ErrorCode::Invalid => StatusCode::BAD_REQUEST,
+            ErrorCode::Unauthorized => {
+                let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];
+                return (StatusCode::UNAUTHORIZED, challenge, Json(self)).into_response();
+            }
+            ErrorCode::NotFound => StatusCode::NOT_FOUND,
+            ErrorCode::NotSafeYet => StatusCode::CONFLICT,
+            ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, Json(self)).into_response()
+    }
+}
+
+impl From<ControlError> for ApiError {
+    fn from(error: ControlError) -> Self {
+        let message = error.to_string();
+        match error {
+            ControlError::NotFound(_) => Self::new(ErrorCode::NotFound, message),
+            ControlError::Invalid(_) => Self::new(ErrorCode::Invalid, message),
+            ControlError::Blocked(blockers) => {
+                Self { code: ErrorCode::NotSafeYet, message, blockers }
+            }
+            ControlError::NotLeader(_) | ControlError::Unavailable(_) => {
+                Self::new(ErrorCode::Unavailable, message)
+            }
+        }
+    }
+}
+
+impl From<KeyError> for ApiError {
+    fn from(error: KeyError) -> Self {
+        Self::new(ErrorCode::Unavailable, error)
+    }
+}
+
+impl From<RpcError> for ApiError {
+    fn from(error: RpcError) -> Self {
+        Self::new(ErrorCode::Unavailable, error)
+    }
+}
+
+pub(super) async fn no_such_route() -> ApiError {
+    ApiError::new(ErrorCode::NotFound, "no such route; /openapi.yaml lists them")
+}
+
+/// axum words its own refusals, of a malformed body for one, in plain text.
+pub(super) async fn rejections_as_json(response: Response) -> Response {
+    let status = response.status();
+    let is_json =
+        response.headers().get(header::CONTENT_TYPE).is_some_and(|t| t == "application/json");
+    if !status.is_client_error() || is_json {
+        return response;
+    }
+    let text = axum::body::to_bytes(response.into_body(), MAX_REJECTION_BYTES).await;
+    let text = text.ok().filter(|text| !text.is_empty());
+    let message = text.map_or(status.to_string(), |text| String::from_utf8_lossy(&text).into());
+    (status, Json(ApiError::new(ErrorCode::Invalid, message))).into_response()
+}

@@ -1,0 +1,52 @@
+//! The routes under `/v1`, and the token check in front of them.
+
+pub mod bodies;
+mod caller;
+mod error;
+mod evidence;
+mod keys;
+mod nodes;
+mod tenants;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::extract::DefaultBodyLimit;
+use axum::routing::{delete, get, post};
+use axum::{Router, middleware};
+
+use crate::Node;
+
+const MAX_BODY_BYTES: usize = 1 << 20;
+
+pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
+    Router::new()
+        .route("/status", get(nodes::cluster_status))
+        .route("/tenants", get(tenants::list).post(tenants::create))
+        .route("/tenants/{tenant}", get(tenants::status))
+        .route(
+            "/tenants/{tenant}/access-keys",
+            get(tenants::access_keys).post(tenants::add_access_key),
+        )
+        .route("/tenants/{tenant}/access-keys/{access_key}", delete(tenants::revoke_access_key))
+        .route("/tenants/{tenant}/keys", get(keys::list))
+        .route("/tenants/{tenant}/dry-run", get(keys::dry_run))
+        .route("/tenants/{tenant}/destroy", post(keys::destroy))
+        .route("/tenants/{tenant}/certificate", get(evidence::certificate))
+        .route("/tenants/{tenant}/certificate.html", get(evidence::printable_certificate))
+        .route("/rotate", post(keys::rotate))
+        .route("/schedule-rotation", post(keys::schedule_rotation))
+        .route("/revoke", post(keys::revoke))
+        .route("/reprotect", post(keys::reprotect))
+        .route("/sweep", post(keys::steer))
+        .route("/certificates", get(evidence::certificates))
+        .route("/audit", get(evidence::audit))
+        .route("/audit/verify", post(evidence::verify_audit))
+        .route("/nodes", get(nodes::list))
+        .route("/nodes/{node}/change", post(nodes::change))
+        .route("/nodes/{node}/skip-recovery", post(nodes::skip_recovery))
+        .fallback(error::no_such_route)
+        .layer(middleware::from_fn_with_state((node, Arc::new(tokens)), caller::authenticate))
+        .layer(middleware::map_response(error::rejections_as_json))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+}

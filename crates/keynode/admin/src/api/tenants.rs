@@ -1,0 +1,74 @@
+//! Tenants and their S3 access keys.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::Path;
+use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_proto::keys::AccessSecret;
+use keyfall_proto::operator::{
+    AccessKeyInfo, AddAccessKey, CreateTenants, CreatedTenant, GetTenantStatus, ListAccessKeys,
+    ListTenants, RevokeAccessKey, TenantStatus, TenantSummary,
+};
+use keyfall_proto::view::Rights;
+
+use super::bodies::{ApiError, Done, NewTenants, TenantCredentials};
+use super::caller::Caller;
+use super::error::Answer;
+
+const SECRET_TIMEOUT: Duration = Duration::from_secs(15);
+const SECRETS_AT_ONCE: usize = 64;
+
+pub async fn list(caller: Caller) -> Answer<Vec<TenantSummary>> {
+    caller.control(ListTenants).await
+}
+
+pub async fn status(caller: Caller, Path(tenant): Path<String>) -> Answer<TenantStatus> {
+    caller.control(GetTenantStatus { tenant }).await
+}
+
+pub async fn create(
+    caller: Caller,
+    Json(body): Json<NewTenants>,
+) -> Answer<Vec<TenantCredentials>> {
+    let Json(tenants) =
+        caller.control(CreateTenants { order: caller.order(), names: body.names }).await?;
+    let credentials = stream::iter(tenants).map(|tenant| with_secret(&caller, tenant));
+    credentials.buffered(SECRETS_AT_ONCE).try_collect().await.map(Json)
+}
+
+async fn with_secret(
+    caller: &Caller,
+    tenant: CreatedTenant,
+) -> Result<TenantCredentials, ApiError> {
+    let CreatedTenant { tenant, created, access_key, revision } = tenant;
+    let mut secret_key = None;
+    if let Some(access_key) = access_key.clone() {
+        let secret = caller.keys(AccessSecret { access_key, revision }, SECRET_TIMEOUT).await?;
+        secret_key = Some(secret.0.clone());
+    }
+    Ok(TenantCredentials { tenant, created, access_key, secret_key })
+}
+
+pub async fn access_keys(caller: Caller, Path(tenant): Path<String>) -> Answer<Vec<AccessKeyInfo>> {
+    caller.control(ListAccessKeys { tenant }).await
+}
+
+pub async fn add_access_key(
+    caller: Caller,
+    Path(tenant): Path<String>,
+    Json(rights): Json<Rights>,
+) -> Answer<TenantCredentials> {
+    let add = AddAccessKey { order: caller.order(), tenant: tenant.clone(), rights };
+    let Json(AccessKeyInfo { access_key, revision, .. }) = caller.control(add).await?;
+    let created = CreatedTenant { tenant, created: true, access_key: Some(access_key), revision };
+    with_secret(&caller, created).await.map(Json)
+}
+
+pub async fn revoke_access_key(
+    caller: Caller,
+    Path((tenant, access_key)): Path<(String, String)>,
+) -> Answer<Done> {
+    let revoke = RevokeAccessKey { order: caller.order(), tenant, access_key };
+    caller.control(revoke).await.map(|_| Json(Done {}))
+}

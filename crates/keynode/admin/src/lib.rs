@@ -1,0 +1,82 @@
+//! What a node serves to operators over HTTPS.
+//!
+//! Every node serves `/healthz`, `/readyz` and `/metrics`. A key node also serves the status page
+//! and, to holders of an admin token, the API under `/v1`, which `openapi.yaml` describes. The API
+//! decides nothing: it passes each request to control's leader, the key service or the audit.
+
+mod api;
+mod listener;
+mod metrics;
+mod page;
+pub mod printable;
+mod probes;
+mod tokens;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use keyfall_member::Member;
+use keyfall_net::Net;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
+
+pub use api::bodies;
+pub use probes::{Health, trust_fingerprint};
+pub use tokens::Admins;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdminConfig {
+    pub listen: SocketAddr,
+    /// The file of admins' token hashes, read for each request. Without it there is no API.
+    pub tokens: Option<PathBuf>,
+}
+
+/// The node that requests are served from.
+struct Node {
+    name: String,
+    net: Net,
+    /// Set once the node has started.
+    member: OnceLock<Member>,
+}
+
+impl Node {
+    fn identity(&self) -> keyfall_net::pki::Identity {
+        self.net.identity().expect("HTTPS is served under an identity")
+    }
+}
+
+/// The admin listener. It closes when this is dropped.
+pub struct Admin {
+    node: Arc<Node>,
+    _serving: AbortOnDropHandle<()>,
+}
+
+impl Admin {
+    /// Start this before the rest of the node, so that a node that waits for others can say so.
+    pub async fn start(name: &str, config: AdminConfig, net: Net) -> io::Result<Self> {
+        let AdminConfig { listen, tokens } = config;
+        let listener = TcpListener::bind(listen).await.map_err(|cause| {
+            let advice = "stop what uses it, or change `listen` under [admin]";
+            io::Error::new(cause.kind(), format!("cannot listen on {listen}: {cause}; {advice}"))
+        })?;
+        let node =
+            Arc::new(Node { name: name.to_owned(), net: net.clone(), member: OnceLock::new() });
+        let mut router = probes::routes(node.clone());
+        if let Some(tokens) = tokens {
+            Admins::load(&tokens)?;
+            router = router.nest("/v1", api::routes(node.clone(), tokens)).merge(page::routes());
+        }
+        let router = router.layer(axum::middleware::map_response(page::add_safety_headers));
+        let serving = tokio::spawn(listener::serve(listener, net, router));
+        Ok(Self { node, _serving: AbortOnDropHandle::new(serving) })
+    }
+
+    /// Says that every part of the node has started. It is then ready whenever it has a lease.
+    pub fn attach(&self, member: Member) {
+        self.node.member.get_or_init(|| member);
+    }
+}

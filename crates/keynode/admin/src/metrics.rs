@@ -1,0 +1,79 @@
+//! The node's own metrics, and some that are read off its network and its view at each scrape.
+
+use std::fmt;
+
+use keyfall_net::Lane;
+use keyfall_proto::view::{ClusterView, Membership};
+use keyfall_types::Timestamp;
+use prometheus_client::encoding::text::{encode_eof, encode_registry};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::Node;
+
+pub(crate) fn encode(node: &Node) -> Result<String, fmt::Error> {
+    let mut now = Registry::with_prefix("keyfall");
+    describe_node(&mut now, node);
+    let mut text = String::new();
+    if let Some(member) = node.member.get() {
+        if node.net.role() == keyfall_net::Role::Key {
+            describe_cluster(&mut now, &member.view());
+        }
+        encode_registry(&mut text, &member.metrics().lock())?;
+    }
+    encode_registry(&mut text, &now)?;
+    encode_eof(&mut text)?;
+    Ok(text)
+}
+
+fn gauge(registry: &mut Registry, name: &str, help: &str, value: impl TryInto<i64>) {
+    registry.register(name, help, ConstGauge::new(value.try_into().unwrap_or(i64::MAX)));
+}
+
+fn describe_node(registry: &mut Registry, node: &Node) {
+    gauge(
+        registry,
+        "ready",
+        "Whether the node has started and has a lease",
+        node.readiness().is_ok(),
+    );
+    if let Some(identity) = node.net.identity() {
+        let left = Timestamp::from(identity.expires()).since(Timestamp::now());
+        gauge(
+            registry,
+            "certificate_seconds_left",
+            "Until the certificate expires",
+            left.as_secs(),
+        );
+    }
+    let sent = Family::<[(&str, &str); 1], Counter>::default();
+    for lane in Lane::ALL {
+        sent.get_or_create(&[("lane", lane.name())]).inc_by(node.net.bytes_sent(lane));
+    }
+    registry.register("peer_sent_bytes", "Sent to other nodes", sent);
+}
+
+fn describe_cluster(registry: &mut Registry, view: &ClusterView) {
+    let members = view.nodes.values().filter(|node| node.membership != Membership::Evicted);
+    let down = members.filter(|node| !node.up).count();
+    gauge(registry, "cluster_nodes_down", "Members without a lease", down);
+
+    let is_up = |id| view.nodes.get(&id).is_some_and(|node| node.up);
+    let sound = view.groups.values().map(|group| group.witnesses().filter(|id| is_up(*id)).count());
+    let degraded = sound.filter(|copies| *copies < keyfall_proto::view::COPIES).count();
+    gauge(registry, "cluster_groups_degraded", "Groups with a copy down or unfilled", degraded);
+
+    let deadlines: Vec<_> =
+        view.tenants.values().filter_map(|t| Some(t.job.as_ref()?.deadline)).collect();
+    let now = Timestamp::now();
+    let overdue = deadlines.iter().filter(|deadline| **deadline < now).count();
+    gauge(
+        registry,
+        "cluster_jobs_open",
+        "Tenants with a revoked key that still exists",
+        deadlines.len(),
+    );
+    gauge(registry, "cluster_jobs_overdue", "Open jobs that are past their deadline", overdue);
+}

@@ -1,0 +1,190 @@
+//! A certificate of destruction for people to read: as a few lines of text, or as a page to print.
+
+use keyfall_proto::certificate::Certificate;
+use keyfall_types::Timestamp;
+use serde::Deserialize;
+
+const STYLE: &str = include_str!("../page/certificate.css");
+
+/// A table, or labelled facts if it has no `head`.
+struct Section {
+    title: &'static str,
+    head: &'static [&'static str],
+    rows: Vec<Vec<String>>,
+}
+
+fn statement(certificate: &Certificate) -> String {
+    let versions: Vec<_> = certificate.versions.iter().map(|v| v.version.to_string()).collect();
+    let (noun, verb, it) = match versions.len() {
+        1 => ("version", "is", "it"),
+        _ => ("versions", "are", "them"),
+    };
+    format!(
+        "Key {noun} {} of tenant {} {verb} destroyed. No member storage node holds ciphertext under \
+         {it}, and every chunk that the tenant's objects refer to was found under other keys.",
+        versions.join(", "),
+        certificate.tenant
+    )
+}
+
+fn size(bytes: u64) -> String {
+    bytesize::ByteSize(bytes).display().si().to_string()
+}
+
+fn facts(title: &'static str, facts: impl IntoIterator<Item = (&'static str, String)>) -> Section {
+    let rows = facts.into_iter().map(|(label, value)| vec![label.to_owned(), value]).collect();
+    Section { title, head: &[], rows }
+}
+
+fn timeline(c: &Certificate) -> Section {
+    let began = c.versions.iter().map(|v| v.revoked_at).min().unwrap_or(c.destroyed_at);
+    let after = |time: Timestamp| {
+        format!("{time} (after {})", humantime::format_duration(time.since(began)))
+    };
+    let mut steps = Vec::new();
+    for v in &c.versions {
+        steps.push((
+            "Revoked",
+            format!("{}, version {}, by {}", v.revoked_at, v.version, v.revoked_by),
+        ));
+    }
+    steps.extend(c.fenced_at.map(|time| ("Fence held", after(time))));
+    steps.push(("Disks clean", after(c.swept_at)));
+    steps.push(("Catalog confirmed", after(c.verified_at)));
+    let mut orderers: Vec<_> =
+        c.versions.iter().map(|v| v.destruction_ordered_by.as_str()).collect();
+    orderers.dedup();
+    steps.push((
+        "Destroyed",
+        format!("{}, ordered by {}", after(c.destroyed_at), orderers.join(", ")),
+    ));
+    facts("Steps", steps)
+}
+
+fn totals(c: &Certificate) -> Section {
+    let (data, rewritten) = (&c.verified, &c.rewritten);
+    let outstanding = c.disks_outstanding.iter();
+    let mut outstanding: Vec<_> =
+        outstanding.map(|disk| format!("{}: {}", disk.node, disk.reason)).collect();
+    if outstanding.is_empty() {
+        outstanding.push("none".into());
+    }
+    let found = [
+        (
+            "Rewritten",
+            format!(
+                "{} copies, {}, on {} nodes",
+                rewritten.copies,
+                size(rewritten.bytes),
+                c.nodes.len()
+            ),
+        ),
+        (
+            "Verified",
+            format!(
+                "{} chunks, {}, of {} object versions, in {} catalog ranges",
+                data.chunks,
+                size(data.bytes),
+                data.versions,
+                c.ranges_scanned
+            ),
+        ),
+        ("Of those, held", format!("{} versions, {}", data.held_versions, size(data.held_bytes))),
+        ("Key erased on", c.key_nodes_erased.join(", ")),
+    ];
+    facts(
+        "Findings",
+        found.into_iter().chain(outstanding.into_iter().map(|disk| ("Disks outstanding", disk))),
+    )
+}
+
+fn not_scanned(c: &Certificate) -> Section {
+    Section {
+        title: "Not scanned",
+        head: &[],
+        rows: c.not_scanned.iter().map(|what| vec![what.clone()]).collect(),
+    }
+}
+
+fn details(c: &Certificate) -> [Section; 3] {
+    let versions = c.versions.iter().map(|v| {
+        let ordered = format!("{} by {}", v.destruction_ordered_at, v.destruction_ordered_by);
+        vec![v.version.to_string(), v.fingerprint.clone(), v.created_at.to_string(), ordered]
+    });
+    let nodes = c.nodes.iter().map(|n| {
+        let (copies, bytes) = (n.copies_rewritten.to_string(), size(n.bytes_rewritten));
+        vec![n.node.clone(), n.incarnation.to_string(), n.reported_at.to_string(), copies, bytes]
+    });
+    let heads = c
+        .audit_heads
+        .iter()
+        .map(|h| vec![h.chain.clone(), h.entries.to_string(), h.hash.to_string()]);
+    [
+        Section {
+            title: "Key versions",
+            head: &["Version", "Fingerprint", "Created", "Destruction ordered"],
+            rows: versions.collect(),
+        },
+        Section {
+            title: "Node reports",
+            head: &["Node", "Incarnation", "Found clean", "Copies", "Size"],
+            rows: nodes.collect(),
+        },
+        Section {
+            title: "Audit chains",
+            head: &["Chain", "Entries", "Hash of the last entry"],
+            rows: heads.collect(),
+        },
+    ]
+}
+
+fn title(c: &Certificate) -> String {
+    format!("Certificate of key destruction no. {}", c.serial)
+}
+
+/// The lines of a summary. They hold users' text as it is.
+pub fn lines(certificate: &Certificate) -> Vec<String> {
+    let mut lines = vec![title(certificate), statement(certificate)];
+    for section in [timeline(certificate), totals(certificate), not_scanned(certificate)] {
+        lines.extend([String::new(), section.title.to_owned()]);
+        lines.extend(section.rows.iter().map(|row| match &row[..] {
+            [label, value] => format!("  {label:18} {value}"),
+            cells => format!("  {}", cells.join(" ")),
+        }));
+    }
+    lines
+}
+
+/// A page with no scripts or links. It ends with the signed JSON, which alone is the evidence.
+pub fn html(signed: &serde_json::Value) -> serde_json::Result<String> {
+    let c = Certificate::deserialize(signed)?;
+    let sections = [timeline(&c), totals(&c), not_scanned(&c)].into_iter().chain(details(&c));
+    Ok(format!(
+        "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\"><title>{title}</title>\n\
+         <style>{STYLE}</style>\n<h1>{title}</h1>\n<p class=\"issued\">Keyfall cluster {cluster}, \
+         issued {issued}</p>\n<p class=\"statement\">{statement}</p>\n{sections}\
+         <h2>Signed form</h2>\n<p>Save this text as a file, and check it with \
+         <code>keyfall certificate verify FILE --ca ca.pem</code>.</p>\n<pre>{json}</pre></html>\n",
+        title = title(&c),
+        cluster = escape(&c.cluster),
+        issued = c.issued_at,
+        statement = escape(&statement(&c)),
+        sections = sections.map(|section| table(&section)).collect::<String>(),
+        json = escape(&signed.to_string()),
+    ))
+}
+
+fn table(section: &Section) -> String {
+    let cell = |tag: &str, text: &str| format!("<{tag}>{}</{tag}>", escape(text));
+    let head: String = section.head.iter().map(|text| cell("th", text)).collect();
+    let row = |row: &Vec<String>| {
+        format!("<tr>{}</tr>\n", row.iter().map(|text| cell("td", text)).collect::<String>())
+    };
+    let rows: String = section.rows.iter().map(row).collect();
+    format!("<h2>{}</h2>\n<table><thead>{head}</thead>\n{rows}</table>\n", section.title)
+}
+
+/// For the content of elements. Nothing here puts users' text in an attribute.
+fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
+}

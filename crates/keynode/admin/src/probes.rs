@@ -1,0 +1,73 @@
+//! Health, readiness and metrics. They need no token, and name no tenant.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use keyfall_net::pki::Trust;
+use keyfall_types::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The answer to `/healthz`.
+#[derive(Serialize, Deserialize)]
+pub struct Health {
+    pub name: String,
+    pub version: String,
+    pub ready: bool,
+    pub certificate_expires: Timestamp,
+    /// Names the bundle of CAs that the node trusts now.
+    pub trust: String,
+}
+
+pub fn trust_fingerprint(trust: &Trust) -> String {
+    let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, trust.to_pem().as_bytes());
+    hex::encode(&hash.as_ref()[..8])
+}
+
+pub(crate) fn routes(node: Arc<Node>) -> Router {
+    Router::new()
+        .route("/healthz", get(health))
+        .route("/readyz", get(readiness))
+        .route("/metrics", get(metrics))
+        .with_state(node)
+}
+
+impl Node {
+    pub(crate) fn readiness(&self) -> Result<(), &'static str> {
+        match self.member.get() {
+            None => Err("starting: waiting for a majority of the key nodes"),
+            Some(member) if !member.has_lease() => Err("no lease: control cannot be reached"),
+            Some(_) => Ok(()),
+        }
+    }
+}
+
+async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
+    let identity = node.identity();
+    Json(Health {
+        name: node.name.clone(),
+        version: env!("CARGO_PKG_VERSION").into(),
+        ready: node.readiness().is_ok(),
+        certificate_expires: identity.expires().into(),
+        trust: trust_fingerprint(identity.trust()),
+    })
+}
+
+async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
+    match node.readiness() {
+        Ok(()) => (StatusCode::OK, "ready\n".into()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    }
+}
+
+async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let text = crate::metrics::encode(&node).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR);
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
+}
