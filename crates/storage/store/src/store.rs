@@ -243,6 +243,11 @@ impl Store {
         self.0.fenced_view.subscribe()
     }
 
+    /// A test of keys against the fences as they are now, stored or not.
+    pub fn fenced(&self) -> impl Fn(SegmentKey) -> bool + use<> {
+        self.0.door.fenced()
+    }
+
     pub fn pacer(&self) -> &Pacer {
         &self.0.pacer
     }

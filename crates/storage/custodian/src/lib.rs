@@ -1,0 +1,22 @@
+//! Everything on a storage node that uses a revoked key, and the rewriter that it shares with
+//! compaction.
+//!
+//! A segment's way through a job: `sweep` has `plan` pick it and `rekey` fetch its keys; `rewriter`
+//! reads it, has `rekey` seal and check each copy, swaps the index and unlinks it; `rescue` replaces
+//! what would not open; and `walk` proves that no file is left.
+
+mod buffers;
+mod compact;
+mod custodian;
+mod opener;
+mod plan;
+mod progress;
+mod rekey;
+mod rescue;
+mod rewriter;
+mod sweep;
+mod walk;
+
+pub use custodian::Custodian;
+pub use opener::Opener;
+pub use rescue::{Rescue, Rescuer};

@@ -1,0 +1,141 @@
+//! Chooses which segments to rewrite together. No I/O and no clock.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use keyfall_disk::BLOCK_BYTES;
+use keyfall_store::format::footer::footer_len;
+use keyfall_store::{MAX_SEGMENT_COPIES, Phase, SegmentInfo, SegmentKey};
+
+/// A run shares its key calls, so it takes steps until it has this many copies.
+const RUN_COPIES: u64 = 768;
+const MAX_RUN_STEPS: usize = 8;
+/// Bounds the files that one step opens and unlinks, and its padding.
+const MAX_STEP_SOURCES: usize = 128;
+/// Small segments are merged once this many are of about one size.
+const MERGE_FAN_IN: usize = 8;
+
+/// Segments whose live copies fit one new segment.
+pub type Step = Vec<SegmentInfo>;
+
+/// Cuts `segments` into steps, in order.
+fn steps(
+    segments: impl IntoIterator<Item = SegmentInfo>,
+    segment_bytes: u64,
+) -> impl Iterator<Item = Step> {
+    let mut segments = segments.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let first = segments.next()?;
+        let (mut bytes, mut copies, mut step) = (first.live_bytes, first.live_copies, vec![first]);
+        while let Some(next) = segments.next_if(|next| {
+            step.len() < MAX_STEP_SOURCES
+                && bytes + next.live_bytes <= segment_bytes
+                && copies + next.live_copies <= MAX_SEGMENT_COPIES as u64
+        }) {
+            (bytes, copies) = (bytes + next.live_bytes, copies + next.live_copies);
+            step.push(next);
+        }
+        Some(step)
+    })
+}
+
+/// The sweep's next steps. Empty segments go first, as they free space at no cost. Then the most
+/// read for their size, as each read of a copy under a revoked key costs an audited call.
+pub fn next_run(mut segments: Vec<SegmentInfo>, segment_bytes: u64) -> Vec<Step> {
+    let heat = |s: &SegmentInfo| (s.reads << 20).checked_div(s.live_bytes.div_ceil(1024));
+    segments.sort_by_cached_key(|s| (heat(s).map(Reverse), s.name.id));
+    let mut copies = 0;
+    let wanted = steps(segments, segment_bytes).take(MAX_RUN_STEPS).take_while(|step| {
+        let is_short = copies < RUN_COPIES;
+        copies += step.iter().map(|segment| segment.live_copies).sum::<u64>();
+        is_short
+    });
+    wanted.collect()
+}
+
+/// What a rewrite would free.
+fn dead_bytes(segment: &SegmentInfo) -> u64 {
+    let overhead = footer_len(segment.live_copies as usize) + 3 * BLOCK_BYTES;
+    segment.file_bytes.saturating_sub(segment.live_bytes + overhead as u64)
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Compaction {
+    /// Open segments that are mostly dead, and might otherwise stay open for long.
+    pub seal: Vec<SegmentKey>,
+    /// Each under one key.
+    pub steps: Vec<Step>,
+}
+
+/// Keeps sealed segments at least two thirds live, and the small ones of a key few.
+pub fn compaction(segments: Vec<SegmentInfo>, segment_bytes: u64) -> Compaction {
+    let mut plan = Compaction::default();
+    let mut wasteful = BTreeMap::<SegmentKey, Step>::new();
+    let mut small = BTreeMap::<(SegmentKey, u32), Step>::new();
+    for segment in segments {
+        let (key, dead) = (segment.name.key, dead_bytes(&segment));
+        let is_small = segment.live_bytes < segment_bytes / 4
+            && segment.live_copies < MAX_SEGMENT_COPIES as u64 / 4;
+        match segment.phase {
+            Phase::Open if dead * 2 > segment.file_bytes && dead > segment_bytes / 64 => {
+                plan.seal.push(key);
+            }
+            Phase::Sealed if segment.live_copies == 0 || dead * 3 > segment.file_bytes => {
+                wasteful.entry(key).or_default().push(segment);
+            }
+            Phase::Sealed if is_small => {
+                let tier = segment.live_bytes.ilog(MERGE_FAN_IN as u64);
+                small.entry((key, tier)).or_default().push(segment);
+            }
+            _ => {}
+        }
+    }
+    // The emptiest first: they free the most for the least, which matters on a full disk.
+    wasteful.values_mut().for_each(|segments| segments.sort_by_key(|s| s.live_bytes));
+    plan.steps.extend(wasteful.into_values().flat_map(|all| steps(all, segment_bytes)));
+    let crowded = small.into_values().filter(|tier| tier.len() >= MERGE_FAN_IN);
+    plan.steps.extend(crowded.flat_map(|tier| steps(tier, segment_bytes)).filter(|s| s.len() > 1));
+    plan
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_store::{SegmentId, SegmentName};
+    use keyfall_types::{KeyVersion, TenantId};
+
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn segment(id: u64, live_mib: u64, file_mib: u64, reads: u64) -> SegmentInfo {
+        let key = SegmentKey { tenant: TenantId(1), version: KeyVersion(1) };
+        SegmentInfo {
+            name: SegmentName { id: SegmentId(id), key },
+            phase: Phase::Sealed,
+            file_bytes: file_mib * MIB,
+            live_bytes: live_mib * MIB,
+            live_copies: live_mib * 8,
+            reads,
+        }
+    }
+
+    fn ids(steps: &[Step]) -> Vec<Vec<u64>> {
+        steps.iter().map(|step| step.iter().map(|segment| segment.name.id.0).collect()).collect()
+    }
+
+    #[test]
+    fn a_sweep_takes_empty_segments_first_and_then_the_most_read() {
+        let segments = [(1, 64, 0), (2, 64, 90), (3, 8, 20), (4, 0, 0), (5, 64, 5)];
+        let segments = segments.map(|(id, live, reads)| segment(id, live, 64, reads));
+        assert_eq!(ids(&next_run(segments.into(), 64 * MIB)), [vec![4, 3], vec![2], vec![5]]);
+    }
+
+    #[test]
+    fn compaction_takes_the_wasteful_and_crowds_of_small_segments() {
+        let mut segments = vec![segment(1, 60, 64, 0), segment(2, 30, 64, 0), segment(3, 9, 64, 0)];
+        segments.extend((10..17).map(|id| segment(id, 1, 1, 0)));
+        assert_eq!(ids(&compaction(segments.clone(), 64 * MIB).steps), [[3, 2]]);
+        segments.push(segment(17, 1, 1, 0));
+        assert_eq!(ids(&compaction(segments, 64 * MIB).steps), [vec![3, 2], (10..18).collect()]);
+    }
+}

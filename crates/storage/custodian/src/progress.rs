@@ -1,0 +1,86 @@
+//! Tells control how the sweeps stand, and the pacer how fast their deadlines need them to go.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_member::Member;
+use keyfall_store::Store;
+use keyfall_store::pace::floor_for;
+use keyfall_types::TenantId;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::sweep::Sweep;
+
+const PUBLISH_EVERY: Duration = Duration::from_millis(500);
+/// Thousands of jobs may begin at once.
+const PUBLISH_AT_MOST_EVERY: Duration = Duration::from_millis(25);
+const MAX_SWEEPS_SHOWN: usize = 32;
+
+#[derive(Default)]
+pub struct Progress {
+    unfinished: Mutex<BTreeMap<TenantId, Arc<Sweep>>>,
+    changed: Notify,
+    pub swept_bytes: Counter,
+}
+
+impl Progress {
+    pub fn show(&self, sweep: &Arc<Sweep>) {
+        self.unfinished.lock().insert(sweep.tenant, sweep.clone());
+        self.changed.notify_one();
+    }
+
+    pub fn hide(&self, member: &Member, tenant: TenantId) {
+        let mut unfinished = self.unfinished.lock();
+        if unfinished.remove(&tenant).is_some() {
+            member.update_load(|load| load.sweeps.retain(|(shown, _)| *shown != tenant));
+            self.changed.notify_one();
+        }
+    }
+
+    pub async fn keep_publishing(&self, store: &Store, member: &Member) {
+        let (mut measured_at, mut measured_bytes, mut bytes_per_s) = (Instant::now(), 0, 0);
+        loop {
+            if measured_at.elapsed() >= PUBLISH_EVERY {
+                let bytes = self.swept_bytes.get() - measured_bytes;
+                bytes_per_s = (bytes as f64 / measured_at.elapsed().as_secs_f64()) as u64;
+                (measured_at, measured_bytes) = (Instant::now(), measured_bytes + bytes);
+            }
+            if self.publish(store, member, bytes_per_s) {
+                sleep(PUBLISH_AT_MOST_EVERY).await;
+                timeout(PUBLISH_EVERY, self.changed.notified()).await.ok();
+            } else {
+                self.changed.notified().await;
+                (measured_at, measured_bytes) = (Instant::now(), self.swept_bytes.get());
+            }
+        }
+    }
+
+    /// Returns whether any sweep is unfinished.
+    fn publish(&self, store: &Store, member: &Member, bytes_per_s: u64) -> bool {
+        let unfinished = self.unfinished.lock();
+        let (now, mut floor, mut sweeps) = (member.retention_clock(), 0.0, Vec::new());
+        for (tenant, sweep) in &*unfinished {
+            let (progress, orders) = (sweep.progress(store), sweep.orders());
+            if !orders.steering.paused {
+                floor += floor_for(progress.bytes_left, orders.job.deadline.since(now));
+            }
+            sweeps.push((*tenant, progress));
+        }
+        store.pacer().set_floor(floor);
+        sweeps.sort_by_key(|(_, p)| {
+            (p.stuck.is_empty() && p.trouble.is_none(), Reverse(p.bytes_left))
+        });
+        sweeps.truncate(MAX_SWEEPS_SHOWN);
+        let is_busy = !sweeps.is_empty();
+        member.update_load(|load| {
+            load.sweep_bytes_per_s = if is_busy { bytes_per_s } else { 0 };
+            load.sweeps = sweeps;
+        });
+        is_busy
+    }
+}
