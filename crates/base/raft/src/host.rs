@@ -120,7 +120,7 @@ impl Host {
         parent.inspect(|(parent, _)| parent.heartbeat());
         let past = match is_first_life {
             true => Past::Intact { shunned: BTreeSet::new() },
-            false => Past::Unknown { inviter: None },
+            false => Past::Unknown { contact: None },
         };
         let applied = Some(machine.applied()).filter(|applied| !applied.is_empty());
         let applied = applied.unwrap_or_else(|| Applied::founded(&members));
@@ -209,7 +209,7 @@ impl Host {
             return Ok(context.wal.destroy(log.group, id.serial).await?);
         }
         let past =
-            shunned.map_or(Past::Unknown { inviter: None }, |shunned| Past::Intact { shunned });
+            shunned.map_or(Past::Unknown { contact: None }, |shunned| Past::Intact { shunned });
         let applied = machine.applied();
         self.insert(Replica::start(context, log, machine, applied, past).await?);
         Ok(())
@@ -323,7 +323,7 @@ impl Host {
             if !applied.is_empty() {
                 machine.make_durable().await?;
             }
-            self.add(group, id, machine, applied, Past::Unknown { inviter: Some(leader) }).await
+            self.add(group, id, machine, applied, Past::Unknown { contact: Some(leader) }).await
         };
         _ = joined.await.map_err(self.fatal());
     }

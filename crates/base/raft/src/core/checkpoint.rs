@@ -6,6 +6,9 @@ const GROUP_BYTES: u64 = 16 << 20;
 /// What a leader keeps for a replica that is receiving a snapshot, lest it need another.
 const CATCH_UP_BYTES: u64 = 64 << 20;
 
+/// A follower whose machine falls this far behind takes no more entries for now.
+pub const MAX_LOG_BYTES: u64 = 128 << 20;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LogSize {
     pub entries: u64,

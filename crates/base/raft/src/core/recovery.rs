@@ -125,3 +125,65 @@ impl Shunned {
         self.voters.keys().copied().collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keyfall_types::{Incarnation, NodeId};
+
+    use super::*;
+
+    fn id(node: u32) -> ReplicaId {
+        ReplicaId::founder(NodeId(node), Incarnation::FIRST)
+    }
+
+    fn ids(nodes: impl IntoIterator<Item = u32>) -> BTreeSet<ReplicaId> {
+        nodes.into_iter().map(id).collect()
+    }
+
+    fn knowing(since: u64, configs: Vec<BTreeSet<ReplicaId>>) -> Testimony {
+        let since = Some(Position { term: 1, index: since });
+        Testimony { members: Members { since, configs, learners: vec![] }, ..Testimony::default() }
+    }
+
+    #[test]
+    fn rule_11_enough_witnesses_means_one_in_every_quorum() {
+        let subsets = || (0..64_u32).map(|bits| ids((0..6).filter(|node| bits >> node & 1 == 1)));
+        // Node 0 is a voter, and then a learner.
+        for voters in (2..=6).flat_map(|end| [ids(0..end), ids(1..end)]) {
+            let members = knowing(1, vec![voters]).members;
+            for heard in subsets().filter(|heard| !heard.contains(&id(0))) {
+                let overlaps =
+                    subsets().all(|set| !members.is_quorum(&set) || !set.is_disjoint(&heard));
+                assert_eq!(members.overlaps_every_quorum(id(0), &heard), overlaps);
+            }
+        }
+    }
+
+    #[test]
+    fn rule_11_a_survey_follows_the_newest_membership() {
+        let mut survey = Survey::new(id(1), knowing(1, vec![ids(1..=3)]), ids([]));
+        survey.hear(id(2), knowing(1, vec![ids(1..=3)]));
+        survey.hear(id(3), knowing(9, vec![ids(1..=3), ids([1, 4, 5])]));
+        assert!(!survey.has_enough_witnesses());
+        assert_eq!(survey.unheard(), ids([4, 5]));
+    }
+
+    #[test]
+    fn rule_11_a_survey_ends_only_if_the_unheard_are_shunned() {
+        for (shun, complete) in [(ids([]), false), (ids([4]), false), (ids([5]), true)] {
+            let mut survey = Survey::new(id(1), knowing(1, vec![ids(1..=5)]), shun);
+            (2..=4).for_each(|node| survey.hear(id(node), Testimony::default()));
+            assert_eq!(survey.is_complete(), complete);
+        }
+    }
+
+    #[test]
+    fn an_old_pardon_does_not_undo_a_newer_survey() {
+        let mut shunned = Shunned::default();
+        shunned.add([id(1)]);
+        let ticket = shunned.ticket(id(1)).unwrap();
+        shunned.add([id(1)]);
+        shunned.pardon(id(1), ticket);
+        assert_eq!(shunned.voters(), ids([1]));
+    }
+}

@@ -42,7 +42,7 @@ pub enum Past {
     /// It has forgotten nothing.
     Intact { shunned: BTreeSet<ReplicaId> },
     /// It may have. An empty replica knows no one but the leader that invited it.
-    Unknown { inviter: Option<ReplicaId> },
+    Unknown { contact: Option<ReplicaId> },
 }
 
 pub struct Replica {
@@ -59,7 +59,7 @@ pub struct Replica {
 
     standing: Mutex<Standing>,
     shunned: Mutex<Shunned>,
-    inviter: Mutex<Option<ReplicaId>>,
+    contact: Mutex<Option<ReplicaId>>,
     surveying: AtomicBool,
     skip_recovery: AtomicBool,
 
@@ -80,7 +80,7 @@ impl Replica {
     ) -> io::Result<Arc<Self>> {
         let (key, id, timing) = (log.group, log.read().id, context.config.timing);
         let lost_entries = align(&log, &*machine, &applied).await?;
-        let (mut shunned, mut standing, mut inviter) =
+        let (mut shunned, mut standing, mut contact) =
             (Shunned::default(), Standing::Recovering, None);
         match past {
             Past::Intact { .. } if lost_entries => {}
@@ -88,7 +88,7 @@ impl Replica {
                 shunned.add(voters);
                 standing = Standing::INTACT;
             }
-            Past::Unknown { inviter: leader } => inviter = leader,
+            Past::Unknown { contact: leader } => contact = leader,
         }
         let link = Link { outbox: context.outbox.clone(), group: key, me: id };
         let announce_commits = context.config.announce_commits;
@@ -114,7 +114,7 @@ impl Replica {
             stopped: context.stopped.child_token(),
             standing: Mutex::new(standing),
             shunned: Mutex::new(shunned),
-            inviter: Mutex::new(inviter),
+            contact: Mutex::new(contact),
             surveying: AtomicBool::new(false),
             skip_recovery: AtomicBool::new(false),
             timers: Mutex::new(Timers::new(term, members)),

@@ -82,11 +82,11 @@ impl Replica {
 
     async fn survey_round(&self, shun: &BTreeSet<ReplicaId>) -> Result<Survey, Refusal> {
         let mut survey = Survey::new(self.id, self.testimony().await?, shun.clone());
-        let mut inviter = *self.inviter.lock();
+        let mut contact = *self.contact.lock();
         let mut asked = BTreeSet::new();
         let mut answers = FuturesUnordered::new();
         while !survey.is_complete() {
-            for voter in survey.unheard().into_iter().chain(inviter.take()) {
+            for voter in survey.unheard().into_iter().chain(contact.take()) {
                 if asked.insert(voter) {
                     let message = Message::Survey { shun: shun.clone() };
                     answers.push(async move {

@@ -8,6 +8,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, V
 
 use super::Replica;
 use crate::ReplicaId;
+use crate::core::checkpoint::MAX_LOG_BYTES;
 use crate::core::liveness::BUSY_PROBE_TICKS;
 use crate::core::recovery::Standing;
 use crate::engine::{self, LogId, Types};
@@ -18,10 +19,9 @@ impl Replica {
         match message {
             Message::Survey { shun } => self.testify(shun).await,
             Message::Renounce => self.renounce().await,
-            message if self.standing() == Standing::Recovering => {
-                if message.is_invitation() {
-                    *self.inviter.lock() = Some(from);
-                }
+            _ if self.standing() == Standing::Recovering => {
+                // Its own list of members may be empty, or so old that none of them is left.
+                *self.contact.lock() = Some(from);
                 Err(Refusal::Recovering)
             }
             Message::Probe { term, last } => self.answer_probe(from, term, last).await,
@@ -78,6 +78,7 @@ impl Replica {
         if term >= self.vote().leader_id.term {
             self.handle_leader_heard(from, term, true);
         }
+        yes_if(request.entries.is_empty() || self.log.read().bytes < MAX_LOG_BYTES)?;
         if pipelined {
             self.await_log(request.prev_log_id.next_index()).await;
         }

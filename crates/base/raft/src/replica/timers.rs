@@ -226,7 +226,7 @@ impl Replica {
     /// Asks every voter whether it leads.
     pub(super) fn search(self: &Arc<Self>, members: &Members) {
         let mut voters = members.voters();
-        voters.extend(*self.inviter.lock());
+        voters.extend(*self.contact.lock());
         for voter in voters.into_iter().filter(|voter| *voter != self.id) {
             self.spawn(|replica| async move { replica.probe(voter, PROBE_TIMEOUT_TICKS).await });
         }

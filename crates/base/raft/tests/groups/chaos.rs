@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keyfall_raft::Group;
-use keyfall_types::NodeId;
+use keyfall_raft::{Group, Machine};
+use keyfall_types::{Incarnation, NodeId};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -23,13 +23,16 @@ async fn acknowledged_writes_survive_and_reads_are_never_stale() {
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        run(seed, if seed % 2 == 0 { 5 } else { 3 }).await;
+        // Voters, and nodes for them to move over.
+        let (voters, nodes) = [(5, 5), (3, 3), (5, 7)][seed as usize % 3];
+        run(seed, voters, nodes).await;
     }
 }
 
-async fn run(seed: u64, voters: u32) {
+async fn run(seed: u64, voters: u32, nodes: u32) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::new(seed).found(voters).await;
+    mend(&mut cluster, nodes).await;
     let acknowledged = Acknowledged::default();
     // Only this node's disk goes back, since a majority that forgets cannot be survived.
     let forgetful = random.random_range(1..=voters);
@@ -37,17 +40,32 @@ async fn run(seed: u64, voters: u32) {
     let mut clients = tokio::task::JoinSet::new();
     for step in 0..600 {
         if random.random_ratio(1, 12) {
-            fault(&mut cluster, &mut random, voters, forgetful, &mut old_disk).await;
+            fault(&mut cluster, &mut random, nodes, forgetful, &mut old_disk).await;
+        }
+        if let Some(leader) = cluster.find_leader(GROUP)
+            && nodes > voters
+            && step % 30 == 0
+        {
+            clients.spawn(move_voter(
+                leader,
+                NodeId(random.random_range(1..=nodes)),
+                random.random(),
+            ));
         }
         for node in cluster.nodes() {
-            let (group, journal) = (cluster.group(node), cluster.journal(node, GROUP).unwrap());
+            let Some(group) = cluster.host(node).group(GROUP) else { continue };
+            if group.status().removed {
+                cluster.host(node).destroy(GROUP).await.unwrap();
+                continue;
+            }
+            let journal = cluster.journal(node, GROUP).unwrap();
             let command = Bytes::from(format!("{step} {node}"));
             clients.spawn(write(group.clone(), command, acknowledged.clone()));
             clients.spawn(read(group, journal, acknowledged.clone()));
         }
         tokio::time::sleep(Duration::from_millis(random.random_range(1..80))).await;
     }
-    mend(&mut cluster, voters).await;
+    mend(&mut cluster, nodes).await;
     clients.join_all().await;
     tokio::time::sleep(Duration::from_secs(10)).await;
     cluster.commit("end").await;
@@ -56,6 +74,20 @@ async fn run(seed: u64, voters: u32) {
         assert_eq!(commands.get(*place), Some(command));
     }
     assert!(!acknowledged.lock().is_empty());
+}
+
+/// Replaces a voter with `node`, giving up at the first error.
+async fn move_voter(leader: Group, node: NodeId, choice: u8) {
+    _ = async {
+        let joiner = leader.add_learner(node, Incarnation::FIRST).await?;
+        leader.wait_caught_up(joiner, Duration::from_secs(1)).await?;
+        let mut voters: Vec<_> = leader.status().voters.into_iter().collect();
+        voters.retain(|voter| *voter != joiner);
+        let turn = usize::from(choice) % voters.len();
+        voters.rotate_left(turn);
+        leader.change_voters(voters.into_iter().take(4).chain([joiner]).collect()).await
+    }
+    .await;
 }
 
 async fn write(group: Group, command: Bytes, acknowledged: Acknowledged) {
@@ -67,7 +99,10 @@ async fn write(group: Group, command: Bytes, acknowledged: Acknowledged) {
 
 async fn read(group: Group, journal: Arc<Journal>, acknowledged: Acknowledged) {
     let latest = acknowledged.lock().last_key_value().map(|(at, command)| (*at, command.clone()));
-    if let (Some((place, command)), Ok(())) = (latest, group.read_barrier().await) {
+    if let (Some((place, command)), Ok(())) = (latest, group.read_barrier().await)
+// A replica that has been destroyed meanwhile holds nothing.
+&& !journal.applied().is_empty()
+    {
         assert_eq!(journal.commands().get(place), Some(&command), "a stale read");
     }
 }
@@ -75,12 +110,12 @@ async fn read(group: Group, journal: Arc<Journal>, acknowledged: Acknowledged) {
 async fn fault(
     cluster: &mut Cluster,
     random: &mut StdRng,
-    voters: u32,
+    nodes: u32,
     forgetful: u32,
     old: &mut Disk,
 ) {
     let leader = cluster.find_leader(GROUP);
-    let [any, other] = [(); 2].map(|()| random.random_range(1..=voters));
+    let [any, other] = [(); 2].map(|()| random.random_range(1..=nodes));
     let node = leader.as_ref().filter(|_| random.random()).map_or(any, |leader| leader.id().node.0);
     let is_up = |node| cluster.nodes().contains(&node);
     match random.random_range(0..14) {
@@ -105,15 +140,15 @@ async fn fault(
                 tokio::spawn(async move { leader.transfer_leadership(NodeId(other)).await });
             }
         }
-        _ => mend(cluster, voters).await,
+        _ => mend(cluster, nodes).await,
     }
 }
 
-async fn mend(cluster: &mut Cluster, voters: u32) {
+async fn mend(cluster: &mut Cluster, nodes: u32) {
     cluster.network.heal();
     cluster.network.set_loss(0.0);
     cluster.network.set_delay(Duration::ZERO, Duration::from_millis(3));
-    for node in 1..=voters {
+    for node in 1..=nodes {
         if !cluster.nodes().contains(&node) {
             cluster.start(node).await;
         }
