@@ -1,0 +1,207 @@
+//! Runs one task for each group that this node has anything to do with.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use keyfall_proto::control::{DiskErased, GroupFilled};
+use keyfall_proto::view::{Group, Membership};
+use keyfall_types::{GroupEpoch, GroupId, NodeId};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::compare::Take;
+use crate::duty::{Duty, covers_every_write, duty, may_drop};
+use crate::wire::OfferCopies;
+use crate::{Repair, RepairError, SLOW_CALL};
+
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const SLOWEST_RETRY: Duration = Duration::from_secs(3);
+/// A node that has just started may have missed writes, so its first comparison comes soon.
+const FIRST_COMPARISON_WITHIN: Duration = Duration::from_secs(3);
+/// Most differences are writes that have not arrived yet.
+const TIME_TO_ARRIVE: Duration = Duration::from_millis(300);
+
+impl Repair {
+    pub(crate) async fn tend_groups(&self) {
+        let mut views = self.member.watch();
+        let mut tasks = JoinSet::new();
+        let mut tended = BTreeSet::new();
+        let mut seen = None;
+        loop {
+            let view = views.borrow_and_update().clone();
+            if seen.as_ref().is_none_or(|seen| !view.groups.ptr_eq(seen)) {
+                let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(self.net.me()));
+                for id in kept.map(|(id, _)| *id).chain(self.store.groups()) {
+                    if tended.insert(id) {
+                        tasks.spawn(self.clone().tend(id));
+                    }
+                }
+                seen = Some(view.groups.clone());
+            }
+            let me = view.nodes.get(&self.net.me());
+            if tasks.is_empty() && me.is_some_and(|me| me.membership == Membership::Evicted) {
+                return self.rejoin_empty().await;
+            }
+            tokio::select! {
+                Ok(()) = views.changed() => {}
+                Some(Ok(id)) = tasks.join_next() => {
+                    tended.remove(&id);
+                    seen = None;
+                }
+                else => return,
+            }
+        }
+    }
+
+    /// Ends once the group is neither kept on this node nor on its disk. Because one task does
+    /// all of a group's work, a drop never runs beside a fill.
+    async fn tend(self, id: GroupId) -> GroupId {
+        let mut retry = FIRST_RETRY;
+        let mut until_comparison = FIRST_COMPARISON_WITHIN;
+        loop {
+            let view = self.member.view();
+            let group = view.groups.get(&id);
+            let changed = || self.until_changed(id, group);
+            let Some(group) = group else {
+                changed().await;
+                continue;
+            };
+            let duty = duty(self.net.me(), group);
+            let outcome = match duty {
+                Duty::Fill => self.fill(id, group).await,
+                Duty::HandOver => self.hand_over(id, group).await,
+                Duty::Keep => {
+                    let every = view.settings.compare_every;
+                    tokio::select! {
+                        () = changed() => continue,
+                        () = sleep(until_comparison.min(every).mul_f64(phase_of(id))) => {}
+                    }
+                    until_comparison = every;
+                    self.catch_up(id, group).await
+                }
+            };
+            match outcome {
+                Ok(()) if duty == Duty::HandOver => return id,
+                Ok(()) if duty == Duty::Keep => retry = FIRST_RETRY,
+                // The view that shows the fill is on its way.
+                Ok(()) => _ = timeout(SLOWEST_RETRY, changed()).await,
+                Err(error) => {
+                    if retry >= SLOWEST_RETRY {
+                        tracing::warn!(group = %id, ?duty, %error, "repair is held up; trying again");
+                    }
+                    until_comparison = FIRST_COMPARISON_WITHIN;
+                    sleep(retry).await;
+                    retry = (retry * 2).min(SLOWEST_RETRY);
+                }
+            }
+        }
+    }
+
+    async fn until_changed(&self, id: GroupId, group: Option<&Group>) {
+        _ = self.member.watch().wait_for(|view| view.groups.get(&id) != group).await;
+    }
+
+    async fn fill(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
+        // Every member that answers is a source, since a witness's copy may be damaged. Only
+        // witnesses count.
+        let mut sources = self.peers_among(group.nodes());
+        let spread = id.0 as usize % sources.len().max(1);
+        sources.rotate_left(spread);
+        let mut copied = BTreeSet::new();
+        let mut failure = RepairError::TooFewWitnesses;
+        for source in sources {
+            let pulled = async {
+                let slices = self.compare_with(source, id, group.epoch).await?;
+                self.pull(source, id, &slices, Take::Everything).await
+            };
+            match pulled.await {
+                Ok(()) => drop(copied.insert(source)),
+                Err(error) => failure = error,
+            }
+        }
+        if !covers_every_write(group, &copied) {
+            return Err(failure);
+        }
+        let incarnation = self.member.incarnation();
+        Ok(self
+            .member
+            .call_control(GroupFilled { group: id, epoch: group.epoch, incarnation })
+            .await?)
+    }
+
+    async fn catch_up(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
+        let mut outcome = Ok(());
+        for peer in self.peers_among(group.nodes()) {
+            let pulled = async {
+                let first = self.compare_with(peer, id, group.epoch).await?;
+                if first.is_empty() {
+                    return Ok(());
+                }
+                sleep(TIME_TO_ARRIVE).await;
+                let mut lasting = self.compare_with(peer, id, group.epoch).await?;
+                lasting.retain(|slice| first.contains(slice));
+                self.pull(peer, id, &lasting, Take::Uncondemned).await
+            };
+            outcome = outcome.and(pulled.await);
+        }
+        outcome
+    }
+
+    async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
+        self.store.settle(id, group.epoch).await?;
+        if self.store.summary(id).iter().any(|slice| *slice != 0) {
+            let offer = |peer| async move {
+                let offer = OfferCopies { group: id, epoch: group.epoch };
+                (peer, self.net.call(peer, offer, SLOW_CALL).await == Ok(true))
+            };
+            let answers: BTreeMap<_, _> =
+                join_all(self.peers_among(group.nodes()).into_iter().map(offer))
+                    .await
+                    .into_iter()
+                    .collect();
+            let takers =
+                answers.into_iter().filter_map(|(peer, took)| took.then_some(peer)).collect();
+            if !may_drop(group, &takers) {
+                return Err(RepairError::TooFewWitnesses);
+            }
+        }
+        self.store.drop_group(id).await;
+        Ok(())
+    }
+
+    pub(crate) async fn take_offer(&self, from: NodeId, id: GroupId, epoch: GroupEpoch) -> bool {
+        let pulled = async {
+            self.store.settle(id, epoch).await?;
+            let slices = self.compare_with(from, id, epoch).await?;
+            self.pull(from, id, &slices, Take::Uncondemned).await
+        };
+        // A node that has left the group may be dropping the very copies that it vouches for.
+        let is_witness = || {
+            let view = self.member.view();
+            view.groups.get(&id).is_some_and(|group| duty(self.net.me(), group) == Duty::Keep)
+        };
+        pulled.await.is_ok() && is_witness()
+    }
+
+    /// The last step of an evicted node that has come back and handed everything over.
+    async fn rejoin_empty(&self) {
+        loop {
+            let rejoined = async {
+                self.store.erase_all().await?;
+                let erased = DiskErased { incarnation: self.member.incarnation() };
+                Ok::<_, RepairError>(self.member.call_control(erased).await?)
+            };
+            match rejoined.await {
+                Ok(()) => return,
+                Err(error) => tracing::warn!(%error, "this evicted node cannot rejoin yet"),
+            }
+            sleep(SLOWEST_RETRY).await;
+        }
+    }
+}
+
+/// Between a half and one, so that a node's groups drift apart and don't all compare at once.
+fn phase_of(group: GroupId) -> f64 {
+    0.5 + (f64::from(group.0) * std::f64::consts::GOLDEN_RATIO).fract() / 2.0
+}

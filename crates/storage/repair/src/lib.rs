@@ -1,0 +1,82 @@
+//! Keeps every chunk's copies complete, sound and in the right place.
+//!
+//! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
+//! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
+//! disks and anti-entropy. `mend` replaces single copies, and `scrub` finds damage and garbage.
+
+mod compare;
+mod copy;
+mod duty;
+mod groups;
+mod mend;
+mod scrub;
+mod serve;
+mod wire;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_catalog::{Catalog, CatalogError};
+use keyfall_custodian::Opener;
+use keyfall_member::Member;
+use keyfall_net::{Net, RpcError};
+use keyfall_proto::control::ControlError;
+use keyfall_proto::store::StoreError;
+use keyfall_store::Store;
+use keyfall_types::NodeId;
+use tokio::sync::Semaphore;
+
+/// For calls that are answered from memory.
+const QUICK_CALL: Duration = Duration::from_secs(3);
+/// For calls that wait on a paced disk.
+const SLOW_CALL: Duration = Duration::from_secs(30);
+/// Batches of records that are on their way to this node at one time.
+const MAX_FETCHES: usize = 6;
+
+#[derive(Debug, thiserror::Error)]
+enum RepairError {
+    #[error(transparent)]
+    Call(#[from] RpcError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error(transparent)]
+    Control(#[from] ControlError),
+    #[error(transparent)]
+    Disk(#[from] std::io::Error),
+    #[error("too few of the group's members answered")]
+    TooFewWitnesses,
+}
+
+#[derive(Clone)]
+pub struct Repair {
+    net: Net,
+    member: Member,
+    store: Store,
+    opener: Opener,
+    catalog: Catalog,
+    fetches: Arc<Semaphore>,
+}
+
+impl Repair {
+    /// Starts answering peers. The node's own repairs need [`Repair::run`] as well.
+    pub fn new(net: Net, member: Member, store: Store, opener: Opener, catalog: Catalog) -> Self {
+        let fetches = Arc::new(Semaphore::new(MAX_FETCHES));
+        let repair = Self { net, member, store, opener, catalog, fetches };
+        repair.serve();
+        repair
+    }
+
+    /// Never returns; drop it to stop.
+    pub async fn run(self) {
+        tokio::join!(self.tend_groups(), self.mend_damage(), self.scrub());
+    }
+
+    /// Those of `nodes` that are worth a call.
+    fn peers_among(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+        let view = self.member.view();
+        let is_up = |node: &NodeId| view.nodes.get(node).is_some_and(|node| node.up);
+        nodes.filter(|node| *node != self.net.me()).filter(is_up).collect()
+    }
+}

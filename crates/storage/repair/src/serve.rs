@@ -1,0 +1,69 @@
+//! Answers other nodes' repairs.
+
+use keyfall_net::{Peer, Request};
+use keyfall_proto::chunk::Record;
+use keyfall_proto::store::{MendCopies, StoreError};
+
+use crate::Repair;
+use crate::wire::{CompareCopies, DescribeCopies, FetchCopies, ListCopies, OfferCopies};
+
+/// A fetch is answered once its reply has grown past this.
+const FETCH_REPLY_BYTES: usize = 2 << 20;
+/// Even full chunks keep a step, and so a reply, well inside a frame.
+const EXPORT_STEP: usize = 16;
+
+impl Repair {
+    pub(crate) fn serve(&self) {
+        self.answer(|this, _, request: CompareCopies| async move {
+            this.differing_slices(request).await
+        });
+        self.answer(|this, _, ListCopies { group, slices }| async move {
+            slices.into_iter().flat_map(|slice| this.store.list(group, slice)).collect()
+        });
+        self.answer(|this, _, DescribeCopies { group, chunks }| async move {
+            this.store.headers(group, &chunks).await
+        });
+        self.answer(|this, _, request: FetchCopies| async move { this.export(request).await });
+        self.answer(|this, peer, OfferCopies { group, epoch }| async move {
+            this.take_offer(peer.node, group, epoch).await
+        });
+        self.answer(
+            |this, _, MendCopies { chunks }| async move { this.mend_for_survey(chunks).await },
+        );
+    }
+
+    fn answer<R: Request, F>(&self, handler: fn(Self, Peer, R) -> F)
+    where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let this = self.clone();
+        self.net.handle(move |peer, request| handler(this.clone(), peer, request));
+    }
+
+    async fn differing_slices(&self, request: CompareCopies) -> Result<Vec<u8>, StoreError> {
+        self.store.settle(request.group, request.epoch).await?;
+        let mine = self.store.summary(request.group);
+        let differs = |slice: &u8| {
+            let slice = usize::from(*slice);
+            mine[slice] != 0 && request.summary.get(slice) != Some(&mine[slice])
+        };
+        Ok((0..=u8::MAX).filter(differs).collect())
+    }
+
+    async fn export(
+        &self,
+        FetchCopies { group, chunks }: FetchCopies,
+    ) -> Vec<Result<Record, StoreError>> {
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        for step in chunks.chunks(EXPORT_STEP) {
+            let exported =
+                self.opener.export(step.iter().map(|chunk| (group, *chunk)).collect()).await;
+            bytes += exported.iter().flatten().map(|record| record.ciphertext.len()).sum::<usize>();
+            records.extend(exported);
+            if bytes >= FETCH_REPLY_BYTES {
+                break;
+            }
+        }
+        records
+    }
+}
