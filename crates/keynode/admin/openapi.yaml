@@ -1,0 +1,545 @@
+openapi: 3.1.0
+info:
+  title: Keyfall admin API
+  version: "1"
+  description: >
+    Served over HTTPS by every key node. Any of them takes any request. An order may be repeated, on
+    another key node too: requests with the same Idempotency-Key header take effect once. Times are
+    RFC 3339. Later releases may add fields.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+security: [{ token: [] }]
+
+paths:
+  /healthz:
+    get:
+      summary: The process is alive. Storage nodes serve this too
+      security: []
+      responses:
+        "200": { description: Alive, content: { application/json: { schema: { $ref: "#/components/schemas/Health" } } } }
+  /readyz:
+    get:
+      summary: The node has started and holds a lease. Storage nodes serve this too
+      security: []
+      responses:
+        "200": { description: Ready, content: { text/plain: {} } }
+        "503": { description: Why it is not ready, content: { text/plain: {} } }
+  /metrics:
+    get:
+      summary: Prometheus metrics. Storage nodes serve this too
+      security: []
+      responses:
+        "200": { description: Metrics, content: { application/openmetrics-text: {} } }
+
+  /v1/status:
+    get:
+      summary: The cluster at a glance
+      responses:
+        "200": { description: The cluster, content: { application/json: { schema: { $ref: "#/components/schemas/ClusterStatus" } } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/tenants:
+    get:
+      summary: List the tenants
+      responses:
+        "200": { description: All tenants, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/TenantSummary" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Create tenants. For one that exists, returns its oldest credentials
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [names], properties: { names: { type: array, maxItems: 10000, items: { type: string } } } } } }
+      responses:
+        "200": { description: In the order asked for, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Credentials" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    get:
+      summary: The tenant's open job, or else its last
+      responses:
+        "200": { description: The job, content: { application/json: { schema: { $ref: "#/components/schemas/TenantStatus" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/access-keys:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    get:
+      summary: List the tenant's access keys, without their secrets
+      responses:
+        "200": { description: The access keys, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/AccessKey" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Add an access key
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Rights" } } } }
+      responses:
+        "200": { description: The new credentials, content: { application/json: { schema: { $ref: "#/components/schemas/Credentials" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/access-keys/{access_key}:
+    parameters:
+      - { $ref: "#/components/parameters/Tenant" }
+      - { name: access_key, in: path, required: true, schema: { type: string } }
+    delete:
+      summary: Revoke an access key. Returns once no node accepts it
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/tenants/{tenant}/keys:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    get:
+      summary: List the tenant's key versions
+      responses: { "200": { $ref: "#/components/responses/Keys" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/tenants/{tenant}/dry-run:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    get:
+      summary: What a re-protection would do
+      responses:
+        "200": { description: The estimate, content: { application/json: { schema: { $ref: "#/components/schemas/DryRun" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/destroy:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    post:
+      summary: Destroy revoked versions on proof. Without proof, `now` answers 409 with the blockers
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                versions: { $ref: "#/components/schemas/Versions", description: Empty for every revoked version }
+                when:
+                  description: A time schedules it, and `never` cancels an earlier order
+                  default: now
+                  anyOf: [{ enum: [now, never] }, { $ref: "#/components/schemas/Time" }]
+      responses: { "200": { $ref: "#/components/responses/Keys" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/tenants/{tenant}/certificate:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }, { $ref: "#/components/parameters/Serial" }]
+    get:
+      summary: A signed certificate of destruction
+      responses:
+        "200": { description: The certificate, content: { application/json: { schema: { $ref: "#/components/schemas/Certificate" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/certificate.html:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }, { $ref: "#/components/parameters/Serial" }]
+    get:
+      summary: The same, as a page to print
+      responses: { "200": { description: The page, content: { text/html: {} } }, default: { $ref: "#/components/responses/Error" } }
+
+  /v1/rotate:
+    post:
+      summary: Make a new active version. Rewrites nothing
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [tenants], properties: { tenants: { $ref: "#/components/schemas/Tenants" } } } } }
+      responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/schedule-rotation:
+    post:
+      summary: Rotate whenever the active version reaches an age
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tenants]
+              properties:
+                tenants: { $ref: "#/components/schemas/Tenants" }
+                every_s: { type: [integer, "null"], description: Null ends the schedule }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/revoke:
+    post:
+      summary: Revoke versions and start the sweep. Returns once the fence holds. Irreversible
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tenants]
+              properties:
+                tenants: { $ref: "#/components/schemas/Tenants" }
+                versions: { $ref: "#/components/schemas/Versions", description: Empty for every version so far }
+      responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/reprotect:
+    post:
+      summary: Revoke every version, to be destroyed on proof. Returns once the fence holds. Irreversible
+      description: Poll the tenant until its phase is `done`, then get its certificate.
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tenants]
+              properties:
+                tenants: { $ref: "#/components/schemas/Tenants" }
+                again: { type: boolean, default: false, description: "If false, attaches to an earlier job, running or finished" }
+      responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/sweep:
+    post:
+      summary: Pause, resume or limit sweeps
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tenants, action]
+              properties:
+                tenants: { $ref: "#/components/schemas/Tenants" }
+                action: { enum: [pause, resume, limit] }
+                bytes_per_s: { type: [integer, "null"], description: "For `limit`, on each node. Null lifts the limit" }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+
+  /v1/certificates:
+    get:
+      summary: List certificates, newest first
+      parameters: [{ $ref: "#/components/parameters/OfTenant" }]
+      responses:
+        "200": { description: The certificates, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/CertificateSummary" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/audit:
+    get:
+      summary: One page of the audit, oldest first
+      parameters:
+        - { $ref: "#/components/parameters/OfTenant" }
+        - { $ref: "#/components/parameters/Limit" }
+        - { name: cursor, in: query, description: The previous page's `next`, schema: { type: string } }
+      responses: { "200": { $ref: "#/components/responses/AuditEntries" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/audit/newest:
+    get:
+      summary: The last entries of the audit, newest first
+      parameters: [{ $ref: "#/components/parameters/OfTenant" }, { $ref: "#/components/parameters/Limit" }]
+      responses: { "200": { $ref: "#/components/responses/AuditEntries" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/audit/verify:
+    post:
+      summary: Check every chain on every voter
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { repair: { type: boolean, default: false } } } } }
+      responses:
+        "200": { description: The audit is intact if `problems` is empty, content: { application/json: { schema: { $ref: "#/components/schemas/AuditReport" } } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/nodes:
+    get:
+      summary: List the nodes
+      responses:
+        "200": { description: The nodes, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Node" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/nodes/{node}/change:
+    parameters: [{ $ref: "#/components/parameters/Node" }]
+    post:
+      summary: Begin or take back a drain or an eviction. Answers 409 if data would be at risk
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [action], properties: { action: { enum: [drain, evict, resume] } } } } }
+      responses:
+        "200": { description: The node, content: { application/json: { schema: { $ref: "#/components/schemas/Node" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/nodes/{node}/skip-recovery:
+    parameters: [{ $ref: "#/components/parameters/Node" }]
+    post:
+      summary: Let a restarted node vote without hearing from the others. For a key node, send this to that node
+      responses:
+        "200": { description: How many Raft replicas were waiting, content: { application/json: { schema: { type: object, properties: { replicas: { type: integer } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: The `token` in an admin.toml }
+
+  parameters:
+    Tenant: { name: tenant, in: path, required: true, schema: { type: string } }
+    Node: { name: node, in: path, required: true, schema: { type: string } }
+    OfTenant: { name: tenant, in: query, description: Only this tenant's, schema: { type: string } }
+    Serial: { name: serial, in: query, description: The newest if left out, schema: { type: integer } }
+    Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 5000 } }
+    IdempotencyKey: { name: Idempotency-Key, in: header, description: Any text that is new for each order, schema: { type: string } }
+
+  responses:
+    Done: { description: Done, content: { application/json: { schema: { type: object } } } }
+    Error: { description: "400 invalid, 401 unauthorized, 404 not-found, 409 not-safe-yet, 503 unavailable", content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
+    Keys: { description: All of the tenant's versions, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Key" } } } } }
+    KeyChanges: { description: One for each tenant, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/KeyChange" } } } } }
+    AuditEntries:
+      description: Entries
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              entries: { type: array, items: { $ref: "#/components/schemas/AuditEntry" } }
+              next: { type: [string, "null"], description: Null after the last page }
+
+  schemas:
+    Time: { type: string, format: date-time }
+    TimeOrNull: { type: [string, "null"], format: date-time }
+    Names: { type: array, items: { type: string } }
+    Versions: { type: array, items: { type: integer, minimum: 1 } }
+    Tenants: { anyOf: [{ $ref: "#/components/schemas/Names" }, { const: all }] }
+    Phase: { enum: [idle, sweeping, verifying, proven, erasing, done] }
+    NodeKind: { enum: [storage, key-voter, key-learner] }
+    Blockers:
+      type: array
+      items:
+        type: object
+        properties:
+          kind: { type: string, examples: [node-down, paused, no-good-copy] }
+          node: { type: [string, "null"] }
+          object: { type: [string, "null"], description: bucket/key }
+          advice: { type: string, description: "What to do, with the command that does it" }
+    Error:
+      type: object
+      properties:
+        code: { enum: [invalid, unauthorized, not-found, not-safe-yet, unavailable] }
+        message: { type: string }
+        blockers: { $ref: "#/components/schemas/Blockers" }
+    Health:
+      type: object
+      properties:
+        name: { type: string }
+        version: { type: string }
+        ready: { type: boolean }
+        certificate_expires: { $ref: "#/components/schemas/Time" }
+        trust: { type: string, description: Names the bundle of CAs that the node trusts }
+    ClusterStatus:
+      type: object
+      properties:
+        time: { $ref: "#/components/schemas/Time" }
+        leader: { type: string }
+        storage_nodes: { type: integer }
+        storage_nodes_up: { type: integer }
+        key_nodes: { type: integer }
+        key_nodes_up: { type: integer }
+        groups: { type: integer }
+        groups_moving: { type: integer }
+        groups_degraded: { type: integer }
+        ranges: { type: integer }
+        tenants: { type: integer }
+        jobs_open: { type: integer }
+        jobs_past_deadline: { type: integer }
+        bytes_left: { type: integer }
+        sweep_bytes_per_s: { type: integer }
+        foreground_p99_us: { type: integer, description: On the worst node }
+    Credentials:
+      type: object
+      properties:
+        tenant: { type: string }
+        created: { type: boolean }
+        access_key: { type: [string, "null"] }
+        secret_key: { type: [string, "null"] }
+    Rights:
+      type: object
+      required: [write, release_locks]
+      properties:
+        write: { type: boolean }
+        release_locks: { type: boolean, description: May lift legal holds and bypass GOVERNANCE retention }
+    AccessKey:
+      type: object
+      properties:
+        access_key: { type: string }
+        rights: { $ref: "#/components/schemas/Rights" }
+        created_at: { $ref: "#/components/schemas/Time" }
+        revision: { type: integer }
+    Key:
+      type: object
+      properties:
+        version: { type: integer }
+        state: { enum: [active, retired, revoked, destroyed] }
+        fingerprint: { type: string }
+        created_at: { $ref: "#/components/schemas/Time" }
+        revoked_at: { $ref: "#/components/schemas/TimeOrNull" }
+        destroy_at: { $ref: "#/components/schemas/TimeOrNull", description: From this time on it is destroyed on proof }
+        destroyed_at: { $ref: "#/components/schemas/TimeOrNull" }
+    KeyChange:
+      type: object
+      properties:
+        tenant: { type: string }
+        active_version: { type: integer }
+        revoked_versions: { $ref: "#/components/schemas/Versions" }
+        job: { type: [integer, "null"] }
+        attached: { type: boolean, description: The order made no new version }
+    TenantSummary:
+      type: object
+      properties:
+        tenant: { type: string }
+        phase: { $ref: "#/components/schemas/Phase" }
+        active_version: { type: integer }
+        revoked_versions: { $ref: "#/components/schemas/Versions" }
+        paused: { type: boolean }
+        bytes_left: { type: integer }
+        certificate: { type: [integer, "null"], description: The serial of the newest }
+    TenantStatus:
+      type: object
+      properties:
+        tenant: { type: string }
+        phase: { $ref: "#/components/schemas/Phase" }
+        job: { type: [integer, "null"] }
+        active_version: { type: integer }
+        revoked_versions: { $ref: "#/components/schemas/Versions" }
+        steering: { type: object, properties: { paused: { type: boolean }, limit_bytes_per_s: { type: [integer, "null"] } } }
+        rotate_every_s: { type: [integer, "null"] }
+        started_at: { $ref: "#/components/schemas/TimeOrNull" }
+        deadline: { $ref: "#/components/schemas/TimeOrNull" }
+        destroy_at: { $ref: "#/components/schemas/TimeOrNull" }
+        bytes_left: { type: integer }
+        copies_left: { type: integer }
+        bytes_done: { type: integer }
+        copies_done: { type: integer }
+        key_calls: { type: integer }
+        bytes_per_s: { type: integer, description: Of all nodes together }
+        seconds_left: { type: [integer, "null"], description: For the slowest node }
+        deadline_at_risk: { type: boolean }
+        foreground_p99_us: { type: integer, description: On the worst node }
+        nodes_clean: { type: integer }
+        nodes_total: { type: integer }
+        nodes:
+          type: array
+          description: The slowest first
+          items:
+            type: object
+            properties:
+              node: { type: string }
+              clean: { type: boolean }
+              bytes_left: { type: integer }
+              bytes_done: { type: integer }
+              bytes_per_s: { type: integer }
+              seconds_left: { type: [integer, "null"] }
+        blockers: { $ref: "#/components/schemas/Blockers" }
+        certificate: { type: [integer, "null"], description: The serial of the newest }
+    Counts:
+      type: object
+      properties:
+        chunks: { type: integer }
+        bytes: { type: integer }
+        versions: { type: integer }
+        held_versions: { type: integer }
+        held_bytes: { type: integer }
+    DryRun:
+      type: object
+      properties:
+        tenant: { type: string }
+        versions: { $ref: "#/components/schemas/Versions" }
+        data: { $ref: "#/components/schemas/Counts" }
+        counted_all: { type: boolean, description: False if part of the catalog did not answer }
+        bytes_to_rewrite: { type: integer }
+        estimated_seconds: { type: integer }
+        node_bytes_per_s: { type: integer }
+        rate_measured: { type: boolean }
+        blockers: { $ref: "#/components/schemas/Blockers" }
+    CertificateSummary:
+      type: object
+      properties:
+        serial: { type: integer }
+        tenant: { type: string }
+        versions: { $ref: "#/components/schemas/Versions" }
+        destroyed_at: { $ref: "#/components/schemas/Time" }
+        disks_outstanding: { type: integer }
+    Certificate:
+      type: object
+      properties:
+        format: { type: integer }
+        serial: { type: integer }
+        cluster: { type: string }
+        tenant: { type: string }
+        job: { type: integer }
+        versions:
+          type: array
+          items:
+            type: object
+            properties:
+              version: { type: integer }
+              fingerprint: { type: string }
+              created_at: { $ref: "#/components/schemas/Time" }
+              revoked_at: { $ref: "#/components/schemas/Time" }
+              revoked_by: { type: string }
+              destruction_ordered_at: { $ref: "#/components/schemas/Time" }
+              destruction_ordered_by: { type: string }
+        fenced_at: { $ref: "#/components/schemas/TimeOrNull" }
+        swept_at: { $ref: "#/components/schemas/Time" }
+        verified_at: { $ref: "#/components/schemas/Time" }
+        destroyed_at: { $ref: "#/components/schemas/Time" }
+        issued_at: { $ref: "#/components/schemas/Time" }
+        active_version: { type: integer }
+        rewritten: { type: object, properties: { bytes: { type: integer }, copies: { type: integer }, key_calls: { type: integer } } }
+        verified: { $ref: "#/components/schemas/Counts" }
+        ranges_scanned: { type: integer }
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              node: { type: string }
+              incarnation: { type: integer }
+              reported_at: { $ref: "#/components/schemas/Time" }
+              bytes_rewritten: { type: integer }
+              copies_rewritten: { type: integer }
+        key_nodes_erased: { $ref: "#/components/schemas/Names" }
+        disks_outstanding:
+          type: array
+          items: { type: object, properties: { node: { type: string }, kind: { $ref: "#/components/schemas/NodeKind" }, reason: { type: string } } }
+        audit_heads:
+          type: array
+          items: { type: object, properties: { chain: { type: string }, entries: { type: integer }, hash: { type: string } } }
+        not_scanned: { type: array, items: { type: string } }
+        signature:
+          type: object
+          properties:
+            certificate: { type: string, description: "The signing key node's, in PEM" }
+            value: { type: string, description: "ECDSA P-256, in hexadecimal" }
+    AuditEntry:
+      type: object
+      properties:
+        time: { $ref: "#/components/schemas/Time" }
+        actor: { type: string }
+        action: { type: string, examples: [revoke, custodian-unwrap, destroy] }
+        tenant: { type: [string, "null"] }
+        version: { type: [integer, "null"] }
+        count: { type: integer }
+        purpose: { enum: [read, sweep, repair, null] }
+        chunks: { $ref: "#/components/schemas/Names" }
+        digest: { type: [string, "null"] }
+        detail: { type: string }
+        chain: { type: string }
+        entry: { type: integer }
+    AuditProblems:
+      type: array
+      items:
+        type: object
+        properties:
+          node: { type: string }
+          chain: { type: string }
+          entry: { type: integer }
+          fault: { enum: [altered, missing, truncated, diverged, unreadable, bad-index] }
+    AuditReport:
+      type: object
+      properties:
+        chains: { type: integer }
+        entries: { type: integer }
+        checked: { $ref: "#/components/schemas/Names" }
+        unreachable: { $ref: "#/components/schemas/Names" }
+        problems: { $ref: "#/components/schemas/AuditProblems" }
+        repaired: { $ref: "#/components/schemas/AuditProblems" }
+    Node:
+      type: object
+      properties:
+        id: { type: integer }
+        name: { type: string }
+        kind: { $ref: "#/components/schemas/NodeKind" }
+        address: { type: string }
+        zone: { type: string }
+        state: { enum: [member, draining, drained, evicting, evicted] }
+        up: { type: boolean }
+        settled: { type: boolean, description: "Up, with nothing left to refill or move" }
+        silent_s: { type: integer }
+        incarnation: { type: integer }
+        groups: { type: integer }
+        groups_unfilled: { type: integer }
+        ranges: { type: integer }
+        stored_bytes: { type: integer }
+        free_bytes: { type: integer }
+        foreground_p99_us: { type: integer }
+        sweep_bytes_per_s: { type: integer }
+        blockers: { $ref: "#/components/schemas/Blockers" }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use keyfall_net::Lane;
+use keyfall_proto::control::NodeLoad;
 use keyfall_proto::view::{ClusterView, Membership};
 use keyfall_types::Timestamp;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
@@ -20,6 +21,10 @@ pub(crate) fn encode(node: &Node) -> Result<String, fmt::Error> {
     if let Some(member) = node.member.get() {
         if node.net.role() == keyfall_net::Role::Key {
             describe_cluster(&mut now, &member.view());
+        } else {
+            let p99 = ConstGauge::new(member.foreground().p99().as_secs_f64());
+            now.register("foreground_p99_seconds", "Of recent requests", p99);
+            member.update_load(|load| describe_load(&mut now, load));
         }
         encode_registry(&mut text, &member.metrics().lock())?;
     }
@@ -53,6 +58,31 @@ fn describe_node(registry: &mut Registry, node: &Node) {
         sent.get_or_create(&[("lane", lane.name())]).inc_by(node.net.bytes_sent(lane));
     }
     registry.register("peer_sent_bytes", "Sent to other nodes", sent);
+}
+
+fn describe_load(registry: &mut Registry, load: &NodeLoad) {
+    gauge(registry, "stored_bytes", "In segment files", load.stored_bytes);
+    gauge(registry, "free_bytes", "On the data directory's disk", load.free_bytes);
+    gauge(
+        registry,
+        "sweep_bytes_per_second",
+        "The recent rate of rewriting",
+        load.sweep_bytes_per_s,
+    );
+    let sweeps = || load.sweeps.iter().map(|(_, sweep)| sweep);
+    gauge(
+        registry,
+        "sweep_bytes_left",
+        "Under revoked keys",
+        sweeps().map(|sweep| sweep.bytes_left).sum::<u64>(),
+    );
+    let stuck = sweeps().filter(|sweep| sweep.trouble.is_some() || !sweep.stuck.is_empty());
+    gauge(
+        registry,
+        "sweeps_stuck",
+        "Held up by a disk error or a chunk with no good copy",
+        stuck.count(),
+    );
 }
 
 fn describe_cluster(registry: &mut Registry, view: &ClusterView) {

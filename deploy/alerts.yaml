@@ -1,0 +1,65 @@
+# Prometheus alert rules. They assume that every node is scraped under job="keyfall".
+groups:
+  - name: keyfall
+    rules:
+      - alert: KeyfallNodeDown
+        expr: up{job="keyfall"} == 0 or keyfall_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down or has no lease"
+          advice: It blocks every destruction until it returns or is evicted. See `keyfall node list`.
+      - alert: KeyfallControlDown
+        expr: max(keyfall_ready) == 0 or absent(keyfall_ready)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No node has a lease, so no client is served
+          advice: Start the key nodes. Most of them must be up.
+      - alert: KeyfallGroupsDegraded
+        expr: max(keyfall_cluster_groups_degraded) > 0
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} placement groups lack a copy"
+          advice: "`keyfall node list` says what holds up the rebuild."
+      - alert: KeyfallJobOverdue
+        expr: max(keyfall_cluster_jobs_overdue) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} tenants have a revoked key that has outlived its deadline"
+          advice: "`keyfall status` lists them, and `keyfall status TENANT` names the blockers."
+      - alert: KeyfallSweepStuck
+        expr: keyfall_sweeps_stuck > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has a disk error, or a chunk with no good copy"
+          advice: "`keyfall status TENANT` names the node or the object."
+      - alert: KeyfallSweepIdle
+        expr: keyfall_sweep_bytes_left > 0 and rate(keyfall_swept_bytes_total[10m]) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} holds data under a revoked key, and is not rewriting it"
+          advice: If the sweep is paused, run `keyfall sweep resume TENANT`.
+      - alert: KeyfallForegroundSlow
+        expr: keyfall_foreground_p99_seconds > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "p99 on {{ $labels.instance }} is over 50 ms"
+          advice: Check its disk. During a job, `keyfall sweep limit TENANT RATE` caps the sweep.
+      - alert: KeyfallDiskFilling
+        expr: keyfall_free_bytes / (keyfall_free_bytes + keyfall_stored_bytes) < 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has under a tenth of its disk free"
+          advice: Add storage nodes with `keyfall node add`.
+      - alert: KeyfallCertificateExpiring
+        expr: keyfall_certificate_seconds_left < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+          advice: Run `keyfall pki renew`.
