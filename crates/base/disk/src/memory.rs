@@ -221,9 +221,13 @@ impl MemoryDisk {
         jobs.into_iter().flatten().map(|job| job()).count()
     }
 
+    /// Hands over the jobs that wait, so that later ones, which run at once again, overtake them.
+    pub fn take_held_jobs(&self) -> Vec<Job> {
+        self.medium.lock().held_jobs.take().unwrap_or_default()
+    }
+
     pub fn release_jobs(&self) {
-        let jobs = self.medium.lock().held_jobs.take();
-        jobs.into_iter().flatten().for_each(|job| job());
+        self.take_held_jobs().into_iter().for_each(|job| job());
     }
 
     /// Every file's name and bytes.

@@ -10,7 +10,7 @@ use keyfall_store::{MAX_SEGMENT_COPIES, Phase, SegmentInfo, SegmentKey};
 /// A run shares its key calls, so it takes steps until it has this many copies.
 const RUN_COPIES: u64 = 768;
 const MAX_RUN_STEPS: usize = 8;
-/// Bounds the files that one step opens and unlinks, and its padding.
+/// Bounds the files that one step opens and unlinks.
 const MAX_STEP_SOURCES: usize = 128;
 /// Small segments are merged once this many are of about one size.
 const MERGE_FAN_IN: usize = 8;
@@ -55,7 +55,7 @@ pub fn next_run(mut segments: Vec<SegmentInfo>, segment_bytes: u64) -> Vec<Step>
 
 /// What a rewrite would free.
 fn dead_bytes(segment: &SegmentInfo) -> u64 {
-    let overhead = footer_len(segment.live_copies as usize) + 3 * BLOCK_BYTES;
+    let overhead = footer_len(segment.live_copies as usize) + BLOCK_BYTES;
     segment.file_bytes.saturating_sub(segment.live_bytes + overhead as u64)
 }
 

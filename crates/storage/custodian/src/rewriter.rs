@@ -84,17 +84,18 @@ struct Transfer {
     source: Arc<Source>,
     block: Block,
     amount: Amount,
-    output_offset: usize,
+    /// Of the transfers before this one.
+    bytes_before: usize,
 }
 
-/// Returns the transfers, and the offset at which their output ends.
+/// Returns the transfers, and the bytes of their output.
 fn lay_out(sources: &[Arc<Source>], block_bytes: usize) -> (Vec<Transfer>, usize) {
-    let (mut transfers, mut end) = (Vec::new(), Output::FIRST_OFFSET);
+    let (mut transfers, mut end) = (Vec::new(), 0);
     for source in sources {
         for block in source.listing.blocks(block_bytes) {
             let amount = Amount::of(source.listing.copies[block.copies.clone()].iter());
-            transfers.push(Transfer { source: source.clone(), block, amount, output_offset: end });
-            end += (amount.bytes as usize).next_multiple_of(BLOCK_BYTES);
+            transfers.push(Transfer { source: source.clone(), block, amount, bytes_before: end });
+            end += amount.bytes as usize;
         }
     }
     (transfers, end)
@@ -118,11 +119,11 @@ impl Rewriter {
         overseer: &impl Overseer,
     ) -> Result<Amount, RewriteError> {
         let sources: Vec<_> = sources.into_iter().map(Arc::new).collect();
-        let (transfers, end) = lay_out(&sources, self.store.pacer().block_bytes());
+        let (transfers, bytes) = lay_out(&sources, self.store.pacer().block_bytes());
         let copies = sources.iter().map(|source| source.listing.copies.len()).sum();
         let mut moved = Amount::default();
         if copies > 0 {
-            let output = self.store.create_output(key, end, copies).await?;
+            let output = self.store.create_output(key, bytes, copies).await?;
             let filled = self.fill(&output, transfers, overseer).await;
             let claim = output.claim().clone();
             drop(output);
@@ -176,11 +177,13 @@ impl Transfer {
     ) -> Result<Vec<Rewritten>, RewriteError> {
         let Source { listing, keys, .. } = &*self.source;
         let fetched = listing.read(&*store.open_direct(listing.name)?, &self.block, input)?;
-        let (mut records, mut len) = (Vec::with_capacity(self.block.copies.len()), 0);
+        let mut records = Vec::with_capacity(self.block.copies.len());
+        let start = output.first_offset() + self.bytes_before;
+        let (base, mut end) = (start - start % BLOCK_BYTES, start);
         for (at, (copy, found)) in self.block.copies.clone().zip(fetched) {
-            let offset = (self.output_offset + len) as u32;
-            let place = Place { segment: output.claim().info.name.id, offset };
-            let slot = &mut out[len..len + copy.entry.bytes()];
+            let place = Place { segment: output.claim().info.name.id, offset: end as u32 };
+            let slot = &mut out[end - base..][..copy.entry.bytes()];
+            end += slot.len();
             let found = found.filter(|(head, record)| head.record_len() == record.len());
             let written = found.ok_or(Flaw::OldRecord).and_then(|(head, record)| match keys {
                 None => copy_record(head, record, place, slot),
@@ -189,11 +192,9 @@ impl Transfer {
                     rekey_record(key, head, record, place, slot, scratch)
                 }
             });
-            match written {
-                Ok(to) => {
-                    len += to.entry.bytes();
-                    records.push(Rewritten { from: copy.entry.place(), to });
-                }
+            // A slot that failed may hold plaintext, or what the buffer held before.
+            match written.inspect_err(|_| slot.fill(0)) {
+                Ok(to) => records.push(Rewritten { from: copy.entry.place(), to }),
                 Err(Flaw::OldRecord) => {
                     store.mark_damaged(copy.group, copy.entry.chunk, copy.entry.place());
                 }
@@ -202,10 +203,7 @@ impl Transfer {
                 }
             }
         }
-        // What lies past the last record may be plaintext, or another tenant's ciphertext.
-        let block = &mut out[..len.next_multiple_of(BLOCK_BYTES)];
-        block[len..].fill(0);
-        output.write(block, self.output_offset)?;
+        output.write(out, start..end)?;
         Ok(records)
     }
 }

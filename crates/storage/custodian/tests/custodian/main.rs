@@ -1,0 +1,7 @@
+//! The custodian with a real store and real cryptography, on an in-memory disk and network.
+
+mod compaction;
+mod fixture;
+mod races;
+mod reads;
+mod sweeps;

@@ -1,0 +1,81 @@
+//! Reads and exports of copies that are not yet rewritten.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_key_client::FakeKeyService;
+use keyfall_proto::keys::{CustodianUnwrap, KeyError, Keys, Purpose};
+use keyfall_proto::store::StoreError;
+use keyfall_types::{KeyVersion, TenantId};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn every_read_under_a_revoked_key_is_audited_even_if_its_key_was_cached() {
+    let node = Node::new().await;
+    let chunks = node.fill(5, 900).await;
+    node.assert_holds(&chunks).await;
+    assert_eq!(node.unwraps(Purpose::Read), 0);
+    node.set_view(steered(2, true, None)).await;
+    node.assert_holds(&chunks).await;
+    node.assert_holds(&chunks).await;
+    assert_eq!(node.unwraps(Purpose::Read), 10);
+    let chunk = chunks[0].reference();
+    assert_eq!(node.opener.read(TenantId(8), &chunk).await, Err(StoreError::NotHere));
+    node.control.set_lease(false);
+    assert_eq!(node.opener.read(TENANT, &chunk).await, Err(StoreError::NoLease));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_6_a_read_that_outlives_its_key_starts_again() {
+    let node = Node::new().await;
+    let chunks = node.fill(1, 900).await;
+    node.set_view(steered(2, true, None)).await;
+    for net in &node.key_nets {
+        net.handle(|_, asked: CustodianUnwrap| async move {
+            sleep(Duration::from_millis(300)).await;
+            Ok(Keys { keys: vec![Err(KeyError::Destroyed)], revision: asked.unwrap.revision })
+        });
+    }
+    let finish_the_job = async {
+        sleep(Duration::from_millis(5)).await;
+        node.set_view(view(2)).await;
+        node.swept(2).await;
+        let mut destroyed = view(2);
+        let tenant = Arc::make_mut(&mut destroyed.tenants[&TENANT]);
+        (_, tenant.job) = (tenant.live_keys.remove(&KeyVersion(1)), None);
+        node.set_view(destroyed).await;
+    };
+    tokio::join!(node.assert_holds(&chunks), finish_the_job);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_does_not_open_counts_as_damaged() {
+    let node = Node::new().await;
+    let chunk = Chunk::new(0, 900);
+    let mut record = chunk.sealed(1);
+    record.header.owner.write.sequence += 1;
+    node.put(record).await.unwrap();
+    assert_eq!(node.opener.read(TENANT, &chunk.reference()).await, Err(StoreError::Damaged));
+    assert_eq!(node.store.damaged(), [(GROUP, chunk.id)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_1_repair_gets_a_revoked_copy_sealed_again_under_the_active_key() {
+    let node = Node::new().await;
+    let old = node.fill(2, 900).await;
+    node.set_view(steered(2, true, None)).await;
+    let (new, absent) = (Chunk::new(8, 50).sealed(2), Chunk::new(9, 50));
+    node.put(new.clone()).await.unwrap();
+    let ids = [old[0].id, absent.id, new.header.chunk.id, old[1].id];
+    let exported = node.opener.export(ids.map(|id| (GROUP, id)).into()).await;
+    assert_eq!(exported[1..3], [Err(StoreError::NotHere), Ok(new)]);
+    for (record, chunk) in [&exported[0], &exported[3]].into_iter().flatten().zip(&old) {
+        let active = FakeKeyService::tenant_key(TENANT, KeyVersion(2));
+        let key = active.unwrap(chunk.id, &record.header.wrapped_key).unwrap();
+        assert_eq!(keyfall_crypto::open(&key, record).unwrap(), chunk.plaintext);
+    }
+    assert!(exported[0].is_ok() && exported[3].is_ok());
+    assert_eq!(node.unwraps(Purpose::Repair), 2);
+}

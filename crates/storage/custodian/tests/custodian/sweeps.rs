@@ -1,0 +1,260 @@
+//! Whole jobs: what they leave on the disk, what holds them up, and how they are steered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_disk::{Disk, MemoryDisk};
+use keyfall_key_client::FakeKeyService;
+use keyfall_proto::keys::{Bulk, Keys, Mint, Purpose};
+use keyfall_store::all_records;
+use keyfall_types::{KeyVersion, TenantId};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::*;
+
+const A_WHILE: Duration = Duration::from_secs(30);
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_leaves_nothing_that_the_old_keys_open_and_no_plaintext() {
+    let node = Node::start(MemoryDisk::new(256 << 20), view(1)).await;
+    let mut chunks = node.fill(1500, 12_000).await;
+    chunks.push(Chunk::new(9999, 1 << 20));
+    node.put(chunks[1500].sealed(1)).await.unwrap();
+    let dropped = chunks.remove(5);
+    node.store.drop_copies(&[(GROUP, dropped.id)]).await;
+    let leaked = FakeKeyService::tenant_key(TENANT, KeyVersion(1));
+    let unwrap = |h: &keyfall_proto::chunk::RecordHeader| leaked.unwrap(h.chunk.id, &h.wrapped_key);
+    let before = all_records(&node.disk).unwrap();
+    node.set_view(view(2)).await;
+    node.swept(2).await;
+
+    let totals = node.control.clean_reports()[0].totals;
+    assert_eq!((totals.copies, node.unwraps(Purpose::Sweep)), (1500, 1500));
+    assert_eq!(node.key_nodes.iter().map(FakeKeyService::calls).sum::<u64>(), totals.key_calls);
+    assert!(totals.key_calls * 100 < totals.copies);
+    assert_eq!(node.control.load().sweeps, []);
+    node.assert_holds(&chunks).await;
+    assert_eq!(all_records(&node.disk).unwrap().len(), 1500);
+    for old in before.iter().filter(|old| old.header.chunk.id != dropped.id) {
+        let new = node.store.read(GROUP, old.header.chunk.id).await.unwrap();
+        assert!(unwrap(&new.header).is_err());
+        assert!(keyfall_crypto::open(&unwrap(&old.header).unwrap(), &new).is_err());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_2_a_power_cut_or_crash_at_any_step_of_a_swap_loses_nothing() {
+    let node = Node::new().await;
+    let chunks = node.fill(40, 20_000).await;
+    for (steps, seed) in (0..).flat_map(|steps| (0..6).map(move |seed| (steps, steps * 6 + seed))) {
+        let node = Node::start(node.disk.image(), view(1)).await;
+        node.disk.stop_after(steps);
+        node.control.set_view(view(2)).await.ok();
+        until(|| node.disk.has_stopped() || node.is_clean(TENANT, 2)).await;
+        let was_clean = node.is_clean(TENANT, 2);
+        let mut disk = if seed % 3 == 0 { node.disk.crash() } else { node.disk.power_loss(seed) };
+        if was_clean {
+            assert_only_under(&disk, 2);
+        }
+        if seed % 3 == 0 {
+            // What the next process finds in the page cache must not mislead it.
+            let between = Node::start(disk, view(2)).await;
+            between.swept(2).await;
+            disk = between.disk.power_loss(seed);
+        }
+        let node = Node::start(disk, view(2)).await;
+        node.assert_holds(&chunks).await;
+        node.swept(2).await;
+        Node::start(node.disk.power_loss(seed), view(2)).await.assert_holds(&chunks).await;
+        if was_clean && seed % 6 == 5 {
+            assert!(steps > 15, "the sweep took only {steps} steps");
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_2_a_key_node_that_wraps_wrongly_spoils_no_copy() {
+    let node = Node::new().await;
+    let chunks = node.fill(20, 900).await;
+    for (net, me) in node.key_nets.iter().zip(KEY_NODES) {
+        net.handle(move |_, Bulk(mint): Bulk<Mint>| async move {
+            let tenant_key = FakeKeyService::tenant_key(TENANT, KeyVersion(2));
+            let mut keys = tenant_key.mint(&mint.chunks, me);
+            keys.iter_mut().for_each(|key| key.key.0[0] ^= 1);
+            Ok(Keys { keys, revision: mint.revision })
+        });
+    }
+    node.set_view(view(2)).await;
+    sleep(A_WHILE).await;
+    assert!(!node.is_clean(TENANT, 2));
+    node.assert_holds(&chunks).await;
+    node.key_nets.iter().for_each(|net| _ = FakeKeyService::serve(net, node.member.clone()));
+    node.swept(2).await;
+    node.assert_holds(&chunks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_2_no_key_node_checks_its_own_wraps() {
+    let node = Node::new().await;
+    node.fill(20, 900).await;
+    node.network.isolate(KEY_NODES[1]);
+    node.set_view(view(2)).await;
+    until(|| node.progress().trouble.is_some()).await;
+    assert_only_under(&node.disk, 1);
+    node.network.heal();
+    node.swept(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_2_a_failed_sync_of_the_output_keeps_the_old_segment() {
+    for failures in 1..4 {
+        let node = Node::new().await;
+        let chunks = node.fill(30, 9000).await;
+        node.set_view(steered(2, true, None)).await;
+        node.disk.fail_syncs(failures);
+        node.set_view(view(2)).await;
+        node.swept(2).await;
+        Node::start(node.disk.power_loss(0), view(2)).await.assert_holds(&chunks).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_2_a_disk_with_no_byte_free_can_still_be_swept() {
+    let (node, mut chunks) = (Node::new().await, Vec::new());
+    loop {
+        let chunk = Chunk::new(chunks.len() as u64, 30_000);
+        if node.put(chunk.sealed(1)).await.is_err() {
+            break;
+        }
+        chunks.push(chunk);
+        sleep(Duration::from_millis(20)).await;
+    }
+    node.disk.set_capacity(DISK_BYTES - node.disk.space().unwrap().free_bytes);
+    node.set_view(view(2)).await;
+    node.swept(2).await;
+    node.assert_holds(&chunks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_3_a_record_that_does_not_open_is_replaced_or_blocks_while_the_rest_goes_on() {
+    let node = Node::new().await;
+    let mut chunks = node.fill(60, 20_000).await;
+    // Sealed by someone with the leaked key: it opens, but not to its digest.
+    let mut forged = chunks[50].sealed(1);
+    let leaked = FakeKeyService::tenant_key(TENANT, KeyVersion(1));
+    let key = leaked.unwrap(chunks[50].id, &forged.header.wrapped_key).unwrap();
+    let mut lie = vec![7; forged.ciphertext.len()];
+    keyfall_crypto::seal_in_place(&key, &forged.header, &mut lie);
+    forged.ciphertext = lie.into();
+    node.put(forged).await.unwrap();
+    for (at, distance) in [(3, 4), (9, -30), (20, 4)] {
+        node.damage(&chunks[at], distance).await;
+    }
+    node.peers.copies.lock().extend([3, 9].map(|at| (chunks[at].id, chunks[at].sealed(2))));
+    node.peers.condemned.lock().insert(chunks[20].id);
+    node.set_view(view(2)).await;
+    sleep(A_WHILE).await;
+
+    let progress = node.progress();
+    assert!(!node.is_clean(TENANT, 2));
+    assert_eq!((progress.copies_left, progress.stuck.len()), (1, 1));
+    assert_eq!(progress.stuck[0].object, chunks[50].owner().object);
+    let node = Node::start(node.disk.power_loss(0), view(2)).await;
+    node.peers.condemned.lock().insert(chunks.remove(20).id);
+    sleep(A_WHILE).await;
+    assert!(!node.is_clean(TENANT, 2), "a restart does not forget it");
+    node.peers.copies.lock().insert(chunks[49].id, chunks[49].sealed(2));
+    node.swept(2).await;
+    node.assert_holds(&chunks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_fails_its_check_leaves_only_zeroes_in_the_output() {
+    let node = Node::new().await;
+    let chunks = [Chunk::new(0, 50), Chunk::new(1, 2000)];
+    node.put(chunks[0].sealed(1)).await.unwrap();
+    // It opens, but not to its digest.
+    let mut misnamed = chunks[1].sealed(1);
+    misnamed.header.chunk.digest.0[0] ^= 1;
+    let leaked = FakeKeyService::tenant_key(TENANT, KeyVersion(1));
+    let key = leaked.unwrap(chunks[1].id, &misnamed.header.wrapped_key).unwrap();
+    let mut ciphertext = misnamed.ciphertext.to_vec();
+    keyfall_crypto::seal_into(&key, &misnamed.header, &chunks[1].plaintext, &mut ciphertext);
+    misnamed.ciphertext = ciphertext.into();
+    node.put(misnamed).await.unwrap();
+    node.set_view(view(2)).await;
+    until(|| !node.progress().stuck.is_empty()).await;
+    let output = node.store.segment_infos()[1].name.file_name();
+    assert_eq!(node.disk.files()[&output][400..2400], [0; 2000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_4_no_clean_report_while_a_file_is_unreadable_or_hidden_under_another_name() {
+    let node = Node::new().await;
+    let chunks = node.fill(5, 900).await;
+    let disk = node.disk.crash();
+    let (_, bytes) = disk.files().into_iter().find(|(name, _)| name.ends_with(".seg")).unwrap();
+    (&disk as &dyn Disk).replace_file("copy.bak", &bytes).unwrap();
+    disk.fail_reads(true);
+    let node = Node::start(disk, view(2)).await;
+    sleep(A_WHILE).await;
+    assert!(node.progress().trouble.unwrap().contains(".seg"));
+    node.disk.fail_reads(false);
+    sleep(A_WHILE).await;
+    assert!(node.progress().trouble.unwrap().contains("copy.bak"));
+    assert!(!node.is_clean(TENANT, 2));
+    node.disk.remove("copy.bak").unwrap();
+    node.swept(2).await;
+    node.assert_holds(&chunks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_obeys_pause_and_limit_and_takes_the_most_read_segment_first() {
+    let node = Node::start(MemoryDisk::new(64 << 20), view(1)).await;
+    let chunks = node.fill(6000, 2000).await;
+    node.set_view(steered(2, true, None)).await;
+    node.assert_holds(&chunks[5000..5010]).await;
+    sleep(A_WHILE).await;
+    let all = node.progress();
+    assert_eq!((all.copies_left, node.unwraps(Purpose::Sweep)), (6000, 0));
+
+    let began = Instant::now();
+    node.set_view(steered(2, false, Some(100_000))).await;
+    until(|| node.progress().bytes_left < all.bytes_left / 2).await;
+    let rate = node.progress().bytes_done / began.elapsed().as_secs();
+    assert!((80_000..120_000).contains(&rate), "{rate}");
+    assert!(!node.store.confirm(&[chunks[4000].reference()], false)[0]);
+    assert!(node.store.confirm(&[chunks[5000].reference()], false)[0]);
+
+    node.set_view(steered(2, true, None)).await;
+    sleep(Duration::from_secs(1)).await;
+    let paused = node.progress();
+    sleep(A_WHILE).await;
+    assert_eq!(node.progress(), paused);
+    node.set_view(view(2)).await;
+    node.swept(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_jobs_finish_while_a_large_one_fills_its_lane() {
+    let tenants = || (100..400).map(TenantId);
+    let with_small = |mut view: keyfall_proto::view::ClusterView, active| {
+        let small = crate::fixture::view(active).tenants[&TENANT].clone();
+        view.tenants.extend(tenants().map(|id| (id, Arc::clone(&small))));
+        view
+    };
+    let node = Node::start(MemoryDisk::new(64 << 20), with_small(view(1), 1)).await;
+    node.fill(6000, 2000).await;
+    let chunk = |tenant: TenantId| Chunk { tenant, ..Chunk::new(tenant.0 << 32, 500) };
+    let small: Vec<_> = tenants().step_by(2).map(chunk).collect();
+    for chunk in &small {
+        node.put(chunk.sealed(1)).await.unwrap();
+    }
+    node.set_view(with_small(steered(2, false, Some(1)), 1)).await;
+    sleep(A_WHILE).await;
+    node.set_view(with_small(steered(2, false, Some(1)), 2)).await;
+    until(|| node.control.clean_reports().len() == 300).await;
+    assert!(!node.is_clean(TENANT, 2));
+    node.assert_holds(&small).await;
+}

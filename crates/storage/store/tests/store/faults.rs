@@ -1,0 +1,227 @@
+//! Power cuts, flipped bits, full disks and failed syncs.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use keyfall_disk::{Access, Disk, MemoryDisk};
+use keyfall_member::Member;
+use keyfall_proto::store::StoreError;
+use keyfall_store::{Admission, Phase, SegmentKey, Store};
+use keyfall_types::KeyVersion;
+
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn acknowledged_records_outlast_power_cuts_and_a_torn_tail_is_no_damage() {
+    for seed in 0..150 {
+        let (mut node, mut acknowledged) = (Node::new().await, Vec::new());
+        for life in 0..3 {
+            node.disk.stop_after((seed * 7 + u64::from(life) * 31) % 200);
+            for number in life * 1000..life * 1000 + 100 {
+                let record = record(number, 1, (number as usize * 977 + seed as usize) % 6000);
+                acknowledged.extend(node.put(&record).await.map(|()| record));
+            }
+            node = Node::start(node.disk.power_loss(seed), view(1)).await;
+            node.assert_holds(&acknowledged).await;
+            assert_eq!(node.store.damaged(), [], "seed {seed}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_start_finds_in_the_page_cache_it_makes_durable() {
+    for seed in 0..60 {
+        let node = Node::new().await;
+        node.disk.stop_after(seed % 5);
+        let record = record(0, 1, 5000);
+        node.put(&record).await.ok();
+        let node = Node::start(node.disk.crash(), view(1)).await;
+        let seen = node.get(&record).await;
+        let node = Node::start(node.disk.power_loss(seed), view(1)).await;
+        assert!(seen.is_err() || node.get(&record).await == seen, "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_queue_up_share_one_sync() {
+    let node = Node::start(MemoryDisk::new(1 << 32), view(1)).await;
+    node.disk.hold_jobs();
+    // Enough for: create, write, sync, sync the directory.
+    node.disk.stop_after(5);
+    let records: Vec<_> = (0..200).map(|number| record(number, 1, 999)).collect();
+    let release = async {
+        let_others_run().await;
+        node.disk.release_jobs();
+    };
+    let (outcomes, ()) = tokio::join!(join_all(records.iter().map(|r| node.put(r))), release);
+    assert!(outcomes.iter().all(Result::is_ok));
+    Node::start(node.disk.power_loss(1), view(1)).await.assert_holds(&records).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_marks_a_damaged_body_and_finds_its_way_past_a_damaged_head() {
+    let node = Node::new().await;
+    let records = node.fill(6, 3000).await;
+    node.damage(&records[1], 100);
+    node.damage(&records[3], -150);
+    let mut node = node;
+    // The second start reads the footer that the first wrote.
+    for _ in 0..2 {
+        node = Node::start(node.disk.crash(), view(1)).await;
+        assert_eq!(node.store.damaged(), [(GROUP, id(1))]);
+        node.store.damage_found().await;
+        assert_eq!(node.get(&records[3]).await, Err(StoreError::NotHere));
+        node.assert_holds(&[0, 2, 4, 5].map(|at| records[at].clone())).await;
+    }
+    assert_eq!(node.store.headers(GROUP, &[id(1), id(3)]).await, [records[1].header.clone()]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_finds_damage_and_a_repair_replaces_it_for_good() {
+    let node = Node::new().await;
+    let records = node.fill(100, 9000).await;
+    let summary = node.store.summary(GROUP);
+    node.damage(&records[2], 17);
+    node.damage(&records[40], -20);
+    let mut headers = Vec::new();
+    for segment in node.store.segments() {
+        headers.extend(node.store.scrub(segment).await);
+    }
+    assert_eq!(headers.len(), 99);
+    assert_eq!(node.store.damaged().len(), 2);
+    assert!(!node.store.has(GROUP, id(2)) && !node.store.list(GROUP, id(2).0[0]).contains(&id(2)));
+    assert_ne!(node.store.summary(GROUP), summary);
+    for at in [2, 40] {
+        node.store.admit(records[at].clone(), Admission::Repair).await.unwrap();
+    }
+    assert_eq!(node.store.summary(GROUP), summary);
+    Node::start(node.disk.power_loss(0), view(1)).await.assert_holds(&records).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_records_of_a_chunk_a_start_keeps_the_sound_one_and_then_the_unfenced() {
+    for new_is_damaged in [false, true] {
+        let node = Node::new().await;
+        let old = node.fill(1, 500).await.remove(0);
+        node.control.set_view(view(2)).await.unwrap();
+        let mut new = record(0, 2, 500);
+        new.ciphertext = vec![9; 516].into();
+        node.put(&new).await.unwrap();
+        node.store.seal(SegmentKey::of(&new.header));
+        if new_is_damaged {
+            node.damage(&new, 3);
+        }
+        let node = Node::start(node.disk.crash(), view(2)).await;
+        assert_eq!(node.get(&old).await, Ok(if new_is_damaged { old } else { new }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_sync_is_an_error_and_loses_nothing_else() {
+    let node = Node::new().await;
+    let mut records = node.fill(3, 700).await;
+    node.disk.fail_syncs(1);
+    assert!(matches!(node.put(&record(3, 1, 700)).await, Err(StoreError::Io(_))));
+    assert!(!node.store.has(GROUP, id(3)));
+    records.push(record(4, 1, 700));
+    node.put(&records[3]).await.unwrap();
+    let node = Node::start(node.disk.power_loss(0), view(1)).await;
+    node.assert_holds(&records).await;
+    assert_eq!(node.store.damaged(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_refuses_records_but_keeps_room_for_the_node_and_its_fences() {
+    let (node, mut records) = (Node::new().await, Vec::new());
+    let refusal = loop {
+        let record = record(records.len() as u32, 1, 100_000);
+        match node.put(&record).await {
+            Ok(()) => records.push(record),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(refusal, StoreError::DiskFull);
+    let free_bytes = node.disk.space().unwrap().free_bytes;
+    assert!(free_bytes > 3 * node.store.segment_bytes());
+    node.disk.set_capacity(DISK_BYTES - free_bytes);
+    node.control.set_view(view(2)).await.unwrap();
+    Node::start(node.disk.power_loss(0), view(2)).await.assert_holds(&records).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_6_a_read_whose_segment_is_unlinked_in_flight_starts_again() {
+    let node = Node::new().await;
+    let old = node.fill(1, 500).await.remove(0);
+    node.control.set_view(view(2)).await.unwrap();
+    let (old_segment, new) = (node.store.segments()[0], record(0, 2, 500));
+    node.disk.hold_jobs();
+    let store = node.store.clone();
+    let read = tokio::spawn(async move { store.read(GROUP, old.header.chunk.id).await });
+    let_others_run().await;
+    let held = node.disk.take_held_jobs();
+    node.put(&new).await.unwrap();
+    assert!(node.store.claim(old_segment).unwrap().unlink_if_empty().await.unwrap());
+    held.into_iter().for_each(|job| job());
+    assert_eq!(read.await.unwrap(), Ok(new));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_2_a_segment_has_one_owner_and_is_not_unlinked_while_a_copy_is_live() {
+    let node = Node::new().await;
+    let records = node.fill(1, 500).await;
+    let segment = node.store.segments()[0];
+    assert!(node.store.claim(segment).is_none(), "the appender owns it");
+    node.store.seal(SegmentKey::of(&records[0].header));
+    let claim = node.store.claim(segment).unwrap();
+    assert!(node.store.claim(segment).is_none());
+    assert!(!claim.unlink_if_empty().await.unwrap());
+    node.assert_holds(&records).await;
+    let open_files = node.disk.open_files();
+    node.store.drop_group(GROUP).await;
+    assert!(claim.unlink_if_empty().await.unwrap());
+    // One descriptor is closed, and that of the log of drops is opened.
+    assert_eq!(node.disk.open_files(), open_files);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_4_a_walk_sees_unreadable_and_misnamed_files() {
+    let node = Node::new().await;
+    node.fill(1, 500).await;
+    let disk = node.disk.crash();
+    disk.fail_reads(true);
+    let node = Node::start(disk, view(2)).await;
+    let segment = node.store.segment_infos()[0];
+    assert_eq!(segment.phase, Phase::Unreadable);
+    assert!(node.store.claim(segment.name.id).is_none());
+    assert!(node.store.walk().await.unwrap().contains_key(&segment.name.key));
+    node.disk.fail_reads(false);
+    node.store.reload(segment.name.id).await.unwrap();
+    assert!(node.store.has(GROUP, id(0)));
+    node.disk.rename(&segment.name.file_name(), "backup").unwrap();
+    assert_eq!(node.store.walk().await.unwrap()[&segment.name.key], "backup");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_loses_its_segments_under_destroyed_keys() {
+    let node = Node::new().await;
+    node.fill(3, 500).await;
+    let mut destroyed = view(2);
+    Arc::make_mut(&mut destroyed.tenants[&TENANT]).live_keys.remove(&KeyVersion(1));
+    let node = Node::start(node.disk.image(), destroyed).await;
+    assert!(node.store.groups().is_empty());
+    assert!(!node.disk.power_loss(0).files().keys().any(|name| name.ends_with(".seg")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_of_a_later_format_stops_the_start() {
+    let node = Node::new().await;
+    node.fill(1, 500).await;
+    let name = node.store.segment_infos()[0].name.file_name();
+    let mut header = b"KFSG\x02\x00".to_vec();
+    header.extend(crc_fast::crc32_iscsi(&header).to_le_bytes());
+    let disk = node.disk.crash();
+    let framed = [&10u32.to_le_bytes()[..], &header].concat();
+    disk.open(&name, Access::Cached).unwrap().write_at(&framed, 0).unwrap();
+    let refusal = Store::open(Arc::new(disk), Member::fake(ME, view(1)).0).await.err().unwrap();
+    assert!(refusal.to_string().contains("upgrade Keyfall"), "{refusal}");
+}

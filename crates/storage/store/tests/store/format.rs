@@ -1,0 +1,85 @@
+//! Properties of the bytes in a segment file.
+
+use keyfall_disk::{Access, Disk, MemoryDisk};
+use keyfall_store::format::footer::{self, Footer, Listed};
+use keyfall_store::format::record::{Head, head_len};
+use keyfall_store::format::scan;
+use keyfall_store::{Place, SegmentId, SegmentKey, SegmentName};
+use keyfall_types::{KeyVersion, TenantId};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::fixture::record;
+
+const SEGMENT: SegmentId = SegmentId(5);
+
+/// Records, each after some junk, and then a footer.
+fn file_of(parts: &[(Vec<u8>, String, usize)]) -> (Vec<u8>, Vec<Listed>) {
+    let (mut bytes, mut listed) = (Vec::new(), Vec::new());
+    for (number, (junk, key, len)) in parts.iter().enumerate() {
+        bytes.extend(junk);
+        let mut record = record(number as u32, 1, *len);
+        record.header.owner.object.key = key.clone();
+        let place = Place { segment: SEGMENT, offset: bytes.len() as u32 };
+        let head = Head::new(record.header, &record.ciphertext);
+        bytes.resize(bytes.len() + head_len(&head.header), 0);
+        head.write(place, &mut bytes[place.offset as usize..]);
+        bytes.extend(&record.ciphertext);
+        assert_eq!(Head::parse(&bytes[place.offset as usize..], place).as_ref(), Some(&head));
+        listed.push(Listed::new(&head.header, place, head.record_len()));
+    }
+    bytes.extend(footer::encode(SEGMENT, &listed));
+    (bytes, listed)
+}
+
+/// What the footer lists, if it is sound, and what a scan finds.
+fn read(bytes: &[u8], segment: SegmentId) -> (Option<Vec<Listed>>, Vec<Listed>) {
+    let disk = MemoryDisk::new(1 << 30);
+    disk.create("f", Access::Cached).unwrap().write_at(bytes, 0).unwrap();
+    let file = disk.open("f", Access::Direct).unwrap();
+    let footer = Footer::find(&*file, segment).unwrap().and_then(|f| f.listing().unwrap());
+    (footer, scan::scan(&*file, segment).unwrap())
+}
+
+fn parts() -> impl Strategy<Value = Vec<(Vec<u8>, String, usize)>> {
+    let junk =
+        prop_oneof![vec(any::<u8>(), 0..40), Just(b"\xFFKR1".repeat(50)), Just(vec![0; 999])];
+    vec((junk, ".{0,60}", 0..900usize), 1..8)
+}
+
+proptest! {
+    #[test]
+    fn footer_and_scan_agree_and_mean_nothing_in_another_segment(parts in parts()) {
+        let (bytes, listed) = file_of(&parts);
+        prop_assert_eq!(read(&bytes, SEGMENT), (Some(listed.clone()), listed));
+        prop_assert_eq!(read(&bytes, SegmentId(6)), (None, Vec::new()));
+    }
+
+    #[test]
+    fn a_flipped_bit_costs_only_the_part_that_it_is_in(parts in parts(), at: Index, bit in 0..8u32) {
+        let (mut bytes, listed) = file_of(&parts);
+        let at = at.index(bytes.len());
+        bytes[at] ^= 1u8 << bit;
+        let footer = (at < listed.last().unwrap().entry.end()).then(|| listed.clone());
+        let mut sound = listed;
+        sound.retain(|record| !(record.entry.offset as usize..record.entry.end()).contains(&at));
+        prop_assert_eq!(read(&bytes, SEGMENT), (footer, sound));
+    }
+
+    #[test]
+    fn a_cut_file_keeps_its_whole_records(parts in parts(), at: Index) {
+        let (bytes, mut listed) = file_of(&parts);
+        let at = at.index(bytes.len());
+        listed.retain(|record| record.entry.end() <= at);
+        prop_assert_eq!(read(&bytes[..at], SEGMENT), (None, listed));
+    }
+
+    #[test]
+    fn a_file_name_parses_back_and_nothing_else_does(id: u64, tenant: u64, version: u32, more in ".") {
+        let key = SegmentKey { tenant: TenantId(tenant), version: KeyVersion(version) };
+        let name = SegmentName { id: SegmentId(id), key };
+        prop_assert_eq!(SegmentName::parse(&name.file_name()), Some(name));
+        prop_assert_eq!(SegmentName::parse(&format!("{more}{}", name.file_name())), None);
+    }
+}

@@ -1,0 +1,92 @@
+//! What the index answers, across drops and restarts.
+
+use std::collections::BTreeSet;
+
+use keyfall_disk::{MemoryDisk, RealDisk};
+use keyfall_store::{all_records, inspect, segments_dir};
+use keyfall_types::{KeyVersion, TenantId};
+use proptest::prelude::*;
+
+use crate::fixture::*;
+
+async fn follow_a_model(steps: Vec<(u8, u32)>) {
+    let (mut node, mut model) = (Node::new().await, BTreeSet::new());
+    for (action, number) in steps {
+        match action {
+            0 => node = Node::start(node.disk.crash(), view(1)).await,
+            1..4 => {
+                node.store.drop_copies(&[(GROUP, id(number))]).await;
+                model.remove(&number);
+            }
+            _ => {
+                node.put(&record(number, 1, 9000)).await.unwrap();
+                model.insert(number);
+            }
+        }
+    }
+    let fresh = Node::new().await;
+    for number in &model {
+        fresh.put(&record(*number, 1, 9000)).await.unwrap();
+    }
+    assert_eq!(node.store.summary(GROUP), fresh.store.summary(GROUP));
+    let listed: BTreeSet<_> = (0..=255).flat_map(|byte| node.store.list(GROUP, byte)).collect();
+    assert_eq!(listed, model.iter().copied().map(id).collect());
+    let live: u64 = node.store.segment_infos().iter().map(|segment| segment.live_copies).sum();
+    assert_eq!(live, model.len() as u64);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn the_index_follows_puts_drops_and_restarts(
+        steps in prop::collection::vec((0..10u8, 0..40u32), 0..150),
+    ) {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(follow_a_model(steps));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_tenants_write_through_a_bounded_number_of_descriptors() {
+    let mut many = view(1);
+    let tenant = many.tenants[&TENANT].clone();
+    many.tenants.extend((1000..4000).map(|id| (TenantId(id), tenant.clone())));
+    let node = Node::start(MemoryDisk::new(1 << 30), many).await;
+    let mut records: Vec<_> = (0..3000).map(|number| record(number, 1, 50)).collect();
+    for (record, id) in records.iter_mut().zip(1000..) {
+        record.header.owner.object.tenant = TenantId(id);
+        node.put(record).await.unwrap();
+    }
+    node.assert_holds(&records).await;
+    assert_eq!(node.store.segments().len(), 3000);
+    assert!(node.disk.open_files() <= 256);
+    node.store.erase_all().await.unwrap();
+    assert_eq!(node.disk.power_loss(0).files().keys().filter(|n| n.ends_with(".seg")).count(), 0);
+}
+
+#[tokio::test]
+async fn a_real_directory_is_inspected_while_in_use_and_loads_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = || RealDisk::new(&segments_dir(dir.path())).unwrap();
+    let (store, _) = open(disk(), view(1)).await;
+    // Some of them cross the edges of a scan's window.
+    let len = |number| if number % 10 == 0 { 1 << 20 } else { number as usize };
+    let records: Vec<_> = (0..120).map(|number| record(number, 1, len(number))).collect();
+    for record in &records {
+        store.admit(record.clone(), WRITE).await.unwrap();
+    }
+    store.drop_copies(&[(GROUP, id(0))]).await;
+    let [holding] = &inspect(dir.path()).unwrap()[..] else { panic!("one key was used") };
+    assert_eq!(
+        (&*holding.tenant, holding.key_version, holding.copies),
+        ("acme", KeyVersion(1), 120)
+    );
+    assert!(all_records(&disk()).unwrap() == records);
+    drop(store);
+    let (store, _) = open(disk(), view(1)).await;
+    assert!(!store.has(GROUP, id(0)));
+    for record in &records[1..] {
+        assert!(store.read(GROUP, record.header.chunk.id).await.as_ref() == Ok(record));
+    }
+}
