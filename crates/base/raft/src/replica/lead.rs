@@ -116,7 +116,8 @@ impl Replica {
     ) -> Result<T, RaftError> {
         self.term_as_leader()?;
         let _only = self.membership_change.try_lock().map_err(|_| RaftError::Busy)?;
-        let (_, committed, members) = self.commit_as_leader().await?;
+        let ready = timeout(self.ticks(QUORUM_TIMEOUT_TICKS), self.commit_as_leader()).await;
+let (_, committed, members) = ready.map_err(|_| RaftError::NoQuorum)??;
         if members.since.is_some_and(|since| since.index > committed.index) {
             return Err(RaftError::Busy);
         }

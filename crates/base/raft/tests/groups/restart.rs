@@ -83,18 +83,24 @@ async fn rule_11_an_unheard_leader_cannot_count_a_forgotten_acknowledgement() {
     tokio::time::sleep(Duration::from_millis(10)).await;
     cluster.crash(2).await;
     cluster.replace_disk(2, &old);
-    for node in 2..=5 {
-        cluster.cut(node, &[1]);
+    // Node 2 hears from all but the leader. They cannot recover yet, so they take no entries.
+    cluster.cut(1, &[2, 4, 5]);
+    cluster.cut(3, &[4, 5]);
+    cluster.cut(4, &[5]);
+    for node in (2..=5).rev() {
         cluster.start(node).await;
     }
-    eventually("they recover", || (2..=5).all(|n| !cluster.group(n).status().recovering)).await;
-    // The leader now reaches node 3 alone: with the old acknowledgement, that would be a quorum.
+    eventually("node 2 has recovered", || !cluster.group(2).status().recovering).await;
+    // Now node 3 recovers. With the forgotten acknowledgement, its own would make a quorum.
+    cluster.crash(5).await;
     cluster.network.heal();
-    cluster.cut(1, &[2, 4, 5]);
-    cluster.cut(3, &[2, 4, 5]);
+    cluster.cut(1, &[2, 4]);
     let acknowledged = proposal.await.unwrap().is_ok();
     cluster.crash(1).await;
     cluster.crash(3).await;
+    // Nothing has happened to the disks of nodes 4 and 5, so they may safely skip their recovery.
+    cluster.start(5).await;
+    (4..=5).for_each(|node| _ = cluster.host(node).skip_recovery());
     let survived = cluster.converge(GROUP).await.contains(&Bytes::from("b"));
     assert!(survived || !acknowledged, "an acknowledged write was lost");
 }
