@@ -117,7 +117,7 @@ impl Replica {
         self.term_as_leader()?;
         let _only = self.membership_change.try_lock().map_err(|_| RaftError::Busy)?;
         let ready = timeout(self.ticks(QUORUM_TIMEOUT_TICKS), self.commit_as_leader()).await;
-let (_, committed, members) = ready.map_err(|_| RaftError::NoQuorum)??;
+        let (_, committed, members) = ready.map_err(|_| RaftError::NoQuorum)??;
         if members.since.is_some_and(|since| since.index > committed.index) {
             return Err(RaftError::Busy);
         }
