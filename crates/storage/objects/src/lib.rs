@@ -4,7 +4,7 @@
 //! within its bounds. Nothing here reads a clock, draws a random number or does I/O.
 //!
 //! Rows and commands outlive a release, so enums only gain variants at their end, and any other
-//! change to a stored type needs a new row format (see `rows`). `tests/formats.rs` pins both.
+//! change to a stored type needs a new row format (see `rows`). `tests/model/formats.rs` pins both.
 
 mod bucket;
 mod buckets;

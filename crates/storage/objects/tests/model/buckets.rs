@@ -1,0 +1,99 @@
+//! Changes of a bucket that meet writes, splits and each other.
+
+use keyfall_objects::*;
+use keyfall_types::{UploadId, VersionId};
+
+use crate::ranges::{Ranges, answer, bucket, name};
+
+fn in_two_ranges() -> Ranges {
+    let mut ranges = Ranges::with_bucket(false);
+    ranges.split("m");
+    ranges
+}
+
+#[test]
+fn rule_8_a_range_that_was_found_empty_takes_no_write_while_the_delete_goes_on() {
+    let mut ranges = in_two_ranges();
+    let closing = ranges.tell_home(HomeChange::Delete).unwrap().state;
+    assert_eq!(
+        ranges.install(name("").position(), closing),
+        Installed::ContinueAt(name("m").position())
+    );
+    ranges.split("f");
+    for key in ["a", "g"] {
+        assert_eq!(ranges.put(key, Lock::default()), Err(Refusal::BucketChanging));
+    }
+    assert_eq!(ranges.settle().state.phase, Phase::Gone);
+    for key in ["a", "g", "z"] {
+        assert_eq!(ranges.put(key, Lock::default()), Err(Refusal::NoSuchBucket));
+    }
+}
+
+#[test]
+fn rule_8_a_write_that_beats_the_delete_to_its_range_keeps_the_bucket() {
+    let mut ranges = in_two_ranges();
+    let closing = ranges.tell_home(HomeChange::Delete).unwrap().state;
+    ranges.install(name("").position(), closing);
+    ranges.put("z", Lock::default()).unwrap();
+    assert_eq!(ranges.settle().state.phase, Phase::Open);
+    ranges.put("a", Lock::default()).unwrap();
+
+    // A second gateway was working on the same delete, and wakes up only now.
+    ranges.delete("a", None, false).unwrap();
+    assert_eq!(ranges.install(name("").position(), closing), Installed::Superseded);
+    let home = ranges.tell_home(HomeChange::Installed { epoch: closing.epoch }).unwrap();
+    assert_eq!((home.state.phase, home.settled), (Phase::Open, true));
+}
+
+#[test]
+fn an_abandoned_change_is_finished_before_the_next_starts() {
+    let mut ranges = in_two_ranges();
+    let enabling = ranges.tell_home(HomeChange::SetVersioning { enabled: true }).unwrap().state;
+    ranges.install(name("").position(), enabling);
+    assert_eq!(ranges.tell_home(HomeChange::Delete), Err(Refusal::BucketChanging));
+    ranges.settle();
+    assert!(
+        ranges.put("z", Lock::default()).unwrap().version.is_some_and(|id| id != VersionId::NULL)
+    );
+}
+
+#[test]
+fn a_late_installation_neither_revives_a_bucket_nor_harms_its_successor() {
+    let mut ranges = in_two_ranges();
+    let first = ranges.settle().state;
+    let gone = ranges.change_bucket(HomeChange::Delete).unwrap().state;
+    assert_eq!(ranges.install(name("m").position(), first), Installed::Superseded);
+    assert_eq!(ranges.read(Query::Home(bucket())), Err(Refusal::NoSuchBucket));
+
+    ranges.change_bucket(HomeChange::Create { object_lock: false }).unwrap();
+    assert_eq!(ranges.install(name("m").position(), gone), Installed::Superseded);
+    ranges.put("z", Lock::default()).unwrap();
+}
+
+#[test]
+fn deleting_a_bucket_releases_its_unfinished_uploads() {
+    let mut ranges = in_two_ranges();
+    for index in 0..600 {
+        let (key, upload) = (format!("z{index}"), UploadId([1; 16]));
+        let attributes = Attributes::default();
+        ranges
+            .change(&key, ObjectChange::StartUpload { upload, checksum: None, attributes })
+            .unwrap();
+        let body = ranges.body(&[5]);
+        ranges.change(&key, ObjectChange::PutPart { upload, number: 1, body }).unwrap();
+    }
+    assert_eq!((ranges.list(Listed::Uploads, "", "", 64).len(), ranges.live_writes()), (600, 600));
+    assert_eq!(ranges.change_bucket(HomeChange::Delete).unwrap().state.phase, Phase::Gone);
+    assert_eq!(ranges.live_writes(), 0);
+}
+
+#[test]
+fn a_tenant_lists_only_its_own_buckets() {
+    let mut ranges = Ranges::with_bucket(false);
+    let neighbour = BucketName { tenant: bucket().tenant.next(), name: "other".into() };
+    ranges.write(Command::Home(neighbour, HomeChange::Create { object_lock: false })).unwrap();
+    let from = BucketName { name: String::new(), ..bucket() }.home();
+    let page: Page =
+        answer(ranges.read(Query::Buckets { tenant: bucket().tenant, from, limit: 9 })).unwrap();
+    assert_eq!(page.entries.iter().map(|entry| &entry.name).collect::<Vec<_>>(), ["photos"]);
+}

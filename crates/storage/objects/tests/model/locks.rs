@@ -1,0 +1,94 @@
+//! Holds and retention, which no command gets around.
+
+use keyfall_objects::RetentionMode::{Compliance, Governance};
+use keyfall_objects::*;
+use keyfall_types::Timestamp;
+
+use crate::ranges::Ranges;
+
+const DAY_MS: u64 = 86_400_000;
+
+fn retained(mode: RetentionMode, until_ms: u64) -> Lock {
+    Lock { legal_hold: None, retention: Some(Retention { mode, until: Timestamp(until_ms) }) }
+}
+
+#[test]
+fn rule_8_a_held_version_is_refused_where_the_delete_is_applied() {
+    let mut ranges = Ranges::with_bucket(true);
+    let version =
+        ranges.put("a", Lock { legal_hold: Some(true), retention: None }).unwrap().version;
+    ranges.put("a", Lock::default()).unwrap();
+    assert!(ranges.delete("a", None, false).unwrap().delete_marker);
+    assert_eq!(ranges.delete("a", version, true), Err(Refusal::Locked));
+    let suspend = HomeChange::SetVersioning { enabled: false };
+    assert_eq!(ranges.change_bucket(suspend), Err(Refusal::LockNeedsVersioning));
+    assert_eq!(ranges.change_bucket(HomeChange::Delete).unwrap().state.phase, Phase::Open);
+    let (span, rows) = &ranges.all[0];
+    let counts = extents::count(rows, span, Timestamp(0));
+    assert_eq!((counts.versions, counts.held_versions, counts.held_bytes), (2, 1, 10));
+
+    ranges
+        .change("a", ObjectChange::Amend { version, amendment: Amendment::LegalHold(false) })
+        .unwrap();
+    ranges.delete("a", version, false).unwrap();
+    assert_eq!(ranges.live_writes(), 1);
+}
+
+#[test]
+fn rule_8_only_governance_yields_to_a_bypass() {
+    let mut ranges = Ranges::with_bucket(true);
+    let governed = ranges.put("a", retained(Governance, 100)).unwrap().version;
+    let compliant = ranges.put("a", retained(Compliance, 100)).unwrap().version;
+    assert_eq!(ranges.delete("a", governed, false), Err(Refusal::Locked));
+    assert_eq!(ranges.delete("a", compliant, true), Err(Refusal::Locked));
+    ranges.delete("a", governed, true).unwrap();
+    ranges.set_time(100);
+    ranges.delete("a", compliant, false).unwrap();
+}
+
+#[test]
+fn retention_that_binds_can_only_grow() {
+    for (old, new, bypass_governance, allowed) in [
+        (Compliance, retained(Compliance, 101), false, true),
+        (Compliance, retained(Compliance, 99), true, false),
+        (Compliance, retained(Governance, 101), true, false),
+        (Compliance, Lock::default(), true, false),
+        (Governance, retained(Governance, 99), false, false),
+        (Governance, retained(Compliance, 101), false, false),
+        (Governance, retained(Compliance, 99), true, true),
+        (Governance, Lock::default(), true, true),
+    ] {
+        let mut ranges = Ranges::with_bucket(true);
+        ranges.put("a", retained(old, 100)).unwrap();
+        let amendment = Amendment::Retention { retention: new.retention, bypass_governance };
+        let outcome = ranges.change("a", ObjectChange::Amend { version: None, amendment });
+        assert_eq!(outcome.is_ok(), allowed, "{old:?} to {new:?}");
+    }
+}
+
+#[test]
+fn a_jump_of_the_leaders_clock_does_not_end_retention_early() {
+    let mut ranges = Ranges::with_bucket(true);
+    let default = DefaultRetention { mode: Compliance, period: Period::Days(1) };
+    ranges.change_bucket(HomeChange::SetObjectLock(Some(default))).unwrap();
+
+    // It is day 50, and the leader believes that it is day 0.
+    let (body, attributes) = (ranges.body(&[1]), Attributes::default());
+    let commit = Commit { sent: Timestamp(50 * DAY_MS), ..ranges.commit() };
+    let version =
+        ranges.change("a", ObjectChange::Put { body, attributes, commit }).unwrap().version;
+    // Then that it is day 100.
+    ranges.clock = Clock { now: Timestamp(100 * DAY_MS), retention_now: Timestamp(50 * DAY_MS) };
+    assert_eq!(ranges.delete("a", version, true), Err(Refusal::Locked));
+    ranges.set_time(51 * DAY_MS);
+    ranges.delete("a", version, false).unwrap();
+}
+
+#[test]
+fn a_bucket_without_object_lock_promises_no_protection() {
+    let mut ranges = Ranges::with_bucket(false);
+    assert_eq!(ranges.put("a", retained(Compliance, 100)), Err(Refusal::LockNotEnabled));
+    ranges.put("a", Lock::default()).unwrap();
+    let hold = ObjectChange::Amend { version: None, amendment: Amendment::LegalHold(true) };
+    assert_eq!(ranges.change("a", hold), Err(Refusal::LockNotEnabled));
+}

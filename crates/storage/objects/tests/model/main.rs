@@ -1,0 +1,8 @@
+//! The object model, on ranges in memory that split at will.
+
+mod buckets;
+mod contents;
+mod formats;
+mod locks;
+mod ranges;
+mod versions;
