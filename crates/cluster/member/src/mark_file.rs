@@ -53,6 +53,12 @@ pub fn read_disk_mark(data_dir: &Path) -> io::Result<Option<DiskMark>> {
     Ok(marks.into_iter().max_by_key(|mark| mark.counter))
 }
 
+/// As [`Member::distrust_disk`](crate::Member::distrust_disk), for damage found before joining.
+pub fn distrust_disk_mark(data_dir: &Path) -> io::Result<()> {
+    read_disk_mark(data_dir)?
+        .map_or(Ok(()), |mark| MarkFile::open(data_dir, Some(mark), mark)?.distrust())
+}
+
 pub(crate) struct MarkFile {
     file: File,
     mark: DiskMark,

@@ -375,6 +375,8 @@ pub struct NodeInfo {
     pub zone: String,
     pub state: NodeState,
     pub up: bool,
+    /// Up, with nothing left to refill or move. When all are, the cluster can lose another disk.
+    pub settled: bool,
     /// As far as the present leader knows.
     pub silent_s: u64,
     pub incarnation: u32,

@@ -1,0 +1,209 @@
+//! What the leader does unasked. Each chore waits for work, does one piece, and is called again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_net::Request;
+use keyfall_proto::audit::{AuditHeads, RecordActions};
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::keys::KeyError;
+use keyfall_proto::lease::ClusterId;
+use keyfall_proto::operator::Order;
+use keyfall_proto::settings::Genesis;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{GroupEpoch, GroupId, NodeId, Timestamp};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::replica::Renewals;
+use super::service::Service;
+use crate::planner::{self, Ages};
+use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, SurveyPurpose};
+
+const TICK: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_ACTIONS_PER_CALL: usize = 4096;
+/// After this long, a certificate names even a live key node as outstanding.
+const ERASURE_WAIT: Duration = Duration::from_secs(30);
+/// A dry run's count that is this old has lost its caller.
+const COUNT_LIFETIME: Duration = Duration::from_mins(2);
+
+async fn repeat<F: Future<Output = ControlResult<()>>>(name: &str, chore: impl Fn() -> F) {
+    loop {
+        if let Err(error) = chore().await {
+            if !matches!(error, ControlError::NotLeader(_)) {
+                tracing::warn!(chore = name, %error, "will try again");
+            }
+            sleep(PAUSE_AFTER_FAILURE).await;
+        }
+    }
+}
+
+/// What the planner last saw, and when it first saw each running move.
+#[derive(Default)]
+struct Planning {
+    view: ClusterView,
+    moves: BTreeMap<GroupId, (GroupEpoch, Instant)>,
+}
+
+struct Timings {
+    renewals: Renewals,
+    moves: BTreeMap<GroupId, (GroupEpoch, Instant)>,
+    now: Instant,
+}
+
+impl Ages for Timings {
+    fn silence(&self, node: NodeId) -> Duration {
+        self.now - self.renewals.last(node)
+    }
+
+    fn move_age(&self, group: GroupId) -> Duration {
+        self.moves.get(&group).map_or(Duration::ZERO, |(_, since)| self.now - *since)
+    }
+}
+
+impl Service {
+    pub async fn do_chores(self: Arc<Self>, genesis: Option<Genesis>) {
+        loop {
+            let Ok(group) = self.group() else {
+                sleep(PAUSE_AFTER_FAILURE / 4).await;
+                continue;
+            };
+            let mut status = group.watch();
+            let Ok(term) =
+                status.wait_for(|status| status.is_leader).await.map(|status| status.term)
+            else {
+                sleep(PAUSE_AFTER_FAILURE).await;
+                continue;
+            };
+            tracing::info!(term, "this node leads control");
+            tokio::select! {
+                _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
+                () = self.lead(genesis.as_ref()) => {}
+            }
+        }
+    }
+
+    async fn lead(&self, genesis: Option<&Genesis>) {
+        while self.read().await.is_err() {
+            let found = |genesis| Command::Found { cluster: ClusterId(rand::random()), genesis };
+            let command = genesis.cloned().map_or(Command::Nothing, found);
+            if self.commit(command).await.is_err() || genesis.is_none() {
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+        let planning = Mutex::default();
+        tokio::join!(
+            repeat("leases", || self.expire_leases()),
+            repeat("audit", || self.record_actions()),
+            repeat("certificates", || self.issue_certificates()),
+            repeat("schedules", || self.keep_schedules()),
+            repeat("placement", || self.plan(&planning)),
+            repeat("voters", || self.adjust_voters()),
+        );
+    }
+
+    async fn ask_audit<R, T>(&self, request: R) -> ControlResult<T>
+    where
+        R: Request<Reply = Result<T, KeyError>>,
+    {
+        let why = match self.net.call(self.net.me(), request, AUDIT_TIMEOUT).await {
+            Ok(Ok(reply)) => return Ok(reply),
+            Ok(Err(error)) => error.to_string(),
+            Err(error) => error.to_string(),
+        };
+        Err(ControlError::Unavailable(format!("the audit: {why}")))
+    }
+
+    /// After a change of leader, the last few may be recorded twice.
+    async fn record_actions(&self) -> ControlResult<()> {
+        self.replica.wait_until(|state| !state.unrecorded.is_empty()).await;
+        let State { recorded, unrecorded, .. } = self.replica.state();
+        let actions: Vec<_> = unrecorded.iter().take(MAX_ACTIONS_PER_CALL).cloned().collect();
+        let recorded = recorded + actions.len() as u64;
+        self.ask_audit(RecordActions { actions }).await?;
+        self.commit(Command::Recorded(recorded)).await
+    }
+
+    /// Waits until the audit holds every action so far.
+    pub async fn audit_caught_up(&self) {
+        let count = self.replica.with(|state| state.recorded + state.unrecorded.len() as u64);
+        self.replica.wait_until(|state| state.recorded >= count).await;
+    }
+
+    async fn issue_certificates(&self) -> ControlResult<()> {
+        self.replica.wait_until(|state| certifiable(state).next().is_some()).await;
+        let serials = certifiable(&self.replica.state()).collect();
+        // The heads must cover the destruction itself.
+        self.audit_caught_up().await;
+        let heads = self.ask_audit(AuditHeads).await?;
+        self.commit(Command::Certify { serials, heads }).await
+    }
+
+    async fn keep_schedules(&self) -> ControlResult<()> {
+        sleep(TICK).await;
+        let (state, now) = (self.replica.state(), Timestamp::now());
+        let mut to_destroy = state.proven_jobs();
+        to_destroy.retain(|id| {
+            !state.due_versions(*id, now).is_empty() && state.destruction_gaps(*id).is_empty()
+        });
+        if !to_destroy.is_empty() {
+            self.commit(Command::Advance(to_destroy)).await?;
+        }
+        for (id, survey) in &state.surveys {
+            if let SurveyPurpose::Count { started_at } = survey.purpose
+                && now.since(started_at) > COUNT_LIFETIME
+            {
+                self.commit(Command::EndCount(*id)).await?;
+            }
+        }
+        let to_rotate = state.tenants.iter().filter(|(_, record)| {
+            record
+                .rotate_every_s
+                .is_some_and(|every| now.since(record.active().created_at).as_secs() >= every)
+        });
+        let to_rotate: Vec<_> = to_rotate.map(|(id, _)| *id).collect();
+        self.commit_key_change(&Order::by(CLUSTER_ACTOR), &to_rotate, &KeyOrder::Rotate).await
+    }
+
+    async fn plan(&self, planning: &Mutex<Planning>) -> ControlResult<()> {
+        let seen = planning.lock().view.clone();
+        let changed = self.replica.wait_until(|state| {
+            !state.view.nodes.ptr_eq(&seen.nodes) || !state.view.groups.ptr_eq(&seen.groups)
+        });
+        let unchanged = timeout(TICK, changed).await.is_err();
+        let ((state, renewals), now) = (self.replica.state_and_renewals(), Instant::now());
+        let earlier = planning.lock().moves.clone();
+        // Time alone matters only to moves and to nodes that are down.
+        if unchanged && earlier.is_empty() && state.staying_storage().all(|(_, node)| node.up) {
+            return Ok(());
+        }
+        let moving = state.view.groups.iter().filter(|(_, group)| group.moving.is_some());
+        let moves = moving.map(|(id, group)| {
+            let running = earlier.get(id).filter(|(epoch, _)| *epoch == group.epoch);
+            (*id, running.copied().unwrap_or((group.epoch, now)))
+        });
+        let timings = Timings { renewals, moves: moves.collect(), now };
+        let planned = Planning { view: state.view.clone(), moves: timings.moves.clone() };
+        let steps = tokio::task::spawn_blocking(move || planner::plan(&state, &timings)).await;
+        let steps = steps.map_err(|error| ControlError::Unavailable(error.to_string()))?;
+        if !steps.is_empty() {
+            self.commit(Command::Plan(steps)).await?;
+        }
+        *planning.lock() = planned;
+        Ok(())
+    }
+}
+
+/// The destructions whose erasure every live key node has confirmed, or had time to.
+fn certifiable(state: &State) -> impl Iterator<Item = u64> {
+    let erasures = if state.uncertified.is_empty() { Vec::new() } else { state.erasures() };
+    let erased =
+        erasures.into_iter().filter(|(node, _)| state.is_up(*node)).map(|(_, at)| at).min();
+    state.uncertified.iter().copied().take_while(move |serial| {
+        let facts = &state.destructions[serial];
+        erased >= Some(facts.revision) || state.now.since(facts.destroyed_at) > ERASURE_WAIT
+    })
+}

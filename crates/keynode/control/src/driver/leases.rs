@@ -1,0 +1,133 @@
+//! Granting leases, noticing their end, and waiting until a fence holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_net::{Peer, Role};
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::lease::{
+    Acknowledge, Grant, Register, Registered, Renew, Renewal, StopCleanly, WatchView,
+};
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{NodeId, Revision, Start, Timestamp};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::replica::Renewals;
+use super::service::Service;
+use crate::state::{Command, Outcome, State};
+
+pub(super) const QUEUED_RENEWALS: usize = 8192;
+/// Keeps a batch well under Raft's limit for a command.
+const MAX_REPORTS_PER_BATCH: usize = 10_000;
+const LONGEST_POLL: Duration = Duration::from_secs(30);
+const EXPIRY_CHECKS_PER_LEASE: u32 = 20;
+
+pub(super) type QueuedRenewal = ((NodeId, Renewal), oneshot::Sender<ControlResult<Grant>>);
+
+/// With 2% to spare, for clocks that run at different rates.
+fn lease_end(state: &State, renewals: &Renewals, node: NodeId) -> Instant {
+    renewals.last(node) + state.view.settings.lease * 51 / 50
+}
+
+impl Service {
+    pub fn serve_leases(self: &Arc<Self>) {
+        self.handle(Self::register);
+        self.handle(Self::renew);
+        self.handle(|service, peer, Acknowledge { start, fenced }| async move {
+            service.note_fences(peer.node, start, fenced);
+            service.check_leader().await
+        });
+        self.handle(|service, peer, stop: StopCleanly| async move {
+            service.commit(Command::Stop(peer.node, stop)).await
+        });
+        self.handle(|service, _, WatchView { have }| async move {
+            timeout(LONGEST_POLL, service.replica.update_from(have)).await.ok()
+        });
+    }
+
+    async fn register(self: Arc<Self>, peer: Peer, request: Register) -> ControlResult<Registered> {
+        if (request.kind == NodeKind::Storage) != (peer.role == Role::Storage) {
+            let why =
+                format!("a {:?} certificate cannot start a {:?} node", peer.role, request.kind);
+            return Err(ControlError::Invalid(why));
+        }
+        match self.propose(Command::Register(peer.node, request)).await? {
+            Outcome::Registered(registered) => Ok(registered),
+            other => unreachable!("a registration gave {other:?}"),
+        }
+    }
+
+    fn note_fences(&self, node: NodeId, start: Start, fenced: Revision) {
+        self.fences_stored.send_if_modified(|stored| {
+            let known = stored.entry(node).or_default();
+            let is_news = (start, fenced) > *known;
+            *known = (start, fenced).max(*known);
+            is_news
+        });
+    }
+
+    async fn renew(self: Arc<Self>, peer: Peer, request: Renew) -> ControlResult<Grant> {
+        self.check_leader().await?;
+        self.note_fences(peer.node, request.renewal.start, request.fenced);
+        self.loads.lock().insert(peer.node, Arc::new(request.load));
+        let (reply, grant) = oneshot::channel();
+        // If the queue is full, `reply` is dropped and the node asks again.
+        _ = self.renewals.try_send(((peer.node, request.renewal), reply));
+        grant.await.unwrap_or(Err(ControlError::NotLeader(None)))
+    }
+
+    /// Commits as one command whatever has queued up during the last.
+    pub async fn commit_renewals(self: Arc<Self>, mut queue: mpsc::Receiver<QueuedRenewal>) {
+        while let Some(first) = queue.recv().await {
+            let mut reports = first.0.1.clean.len();
+            let mut batch = vec![first];
+            while reports < MAX_REPORTS_PER_BATCH
+                && let Ok(next) = queue.try_recv()
+            {
+                reports += next.0.1.clean.len() + 1;
+                batch.push(next);
+            }
+            let (renewals, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            let outcome = self.propose(Command::Renew(renewals)).await;
+            for (index, reply) in replies.into_iter().enumerate() {
+                _ = reply.send(match &outcome {
+                    Ok(Outcome::Renewed { revision, granted }) if granted[index] => {
+                        Ok(Grant::Lease { revision: *revision, time: Timestamp::now() })
+                    }
+                    Ok(_) => Ok(Grant::Superseded),
+                    Err(error) => Err(error.clone()),
+                });
+            }
+        }
+    }
+
+    pub async fn expire_leases(&self) -> ControlResult<()> {
+        let (state, renewals) = self.replica.state_and_renewals();
+        let now = Instant::now();
+        // Nodes could not renew while there was no leader, so give them a moment to find this one.
+        sleep(state.view.settings.lease / EXPIRY_CHECKS_PER_LEASE).await;
+        let ended = state
+            .view
+            .nodes
+            .iter()
+            .filter(|(id, node)| node.up && lease_end(&state, &renewals, **id) <= now);
+        let ended: Vec<_> = ended.map(|(id, _)| (*id, state.nodes[id].renewals)).collect();
+        if ended.is_empty() { Ok(()) } else { self.commit(Command::Expire(ended)).await }
+    }
+
+    /// Returns once every node has acted on the changes to tenants and access keys that are applied
+    /// here, or has lost the lease that it had. Later leases are of no use before it has acted.
+    pub async fn fence(&self) -> Revision {
+        let (state, renewals) = self.replica.state_and_renewals();
+        let mut stored = self.fences_stored.subscribe();
+        for (id, node) in state.view.nodes.iter().filter(|(_, node)| node.up) {
+            let acknowledged = stored.wait_for(|stored| {
+                let known = stored.get(id);
+                known.is_some_and(|(start, at)| *start >= node.start && *at >= state.fence_revision)
+            });
+            _ = timeout_at(lease_end(&state, &renewals, *id), acknowledged).await;
+        }
+        state.fence_revision
+    }
+}

@@ -1,0 +1,192 @@
+//! Running control on a voting key node.
+//!
+//! A node learns its incarnation from control, yet control needs most voters' replicas to run. So a
+//! replica starts from whatever is on the disk, under rule 11's recovery, and the node registers
+//! afterwards. If the disk turns out to be old, the replica makes way for an empty one.
+
+mod chores;
+mod directories;
+mod leases;
+mod node_calls;
+mod orders;
+mod placements;
+mod questions;
+mod replica;
+mod service;
+mod voters;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_member::{JoinError, Member, MemberConfig};
+use keyfall_net::Net;
+use keyfall_proto::settings::Genesis;
+use keyfall_proto::view::ClusterView;
+use keyfall_raft::OpenError;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use self::directories::Directories;
+use self::service::Service;
+use self::voters::IsVoter;
+use crate::state::check_genesis;
+
+const ASK_EVERY: Duration = Duration::from_millis(200);
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct ControlConfig {
+    pub member: MemberConfig,
+    /// Needed only by the founding voters, and only until the cluster has first run.
+    pub genesis: Option<Genesis>,
+    /// Whether this node holds every live key file (rule 5). Must be cheap.
+    pub may_vote: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot use control's files in the data directory: {0}")]
+    Disk(#[from] io::Error),
+    #[error("control's files are damaged, and no other key node has them ({0}); restore a backup")]
+    Damaged(String),
+    #[error("the cluster cannot be founded: {0}")]
+    Genesis(String),
+    #[error(transparent)]
+    Join(#[from] JoinError),
+}
+
+/// Call [`Control::start`], then [`Control::join`]. Dropping it ends its tasks.
+pub struct Control {
+    shared: Arc<Shared>,
+    /// The replica that runs now.
+    service: watch::Sender<Arc<Service>>,
+    _stop_on_drop: DropGuard,
+}
+
+struct Shared {
+    net: Net,
+    config: ControlConfig,
+    directories: Directories,
+    views: watch::Sender<Arc<ClusterView>>,
+    failure: watch::Sender<Option<String>>,
+    stopped: CancellationToken,
+}
+
+impl Control {
+    /// Opens this node's replica and serves control's calls. Waits for no other node.
+    pub async fn start(net: Net, config: ControlConfig) -> Result<Self, StartError> {
+        if let Some(genesis) = &config.genesis {
+            check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
+        }
+        config.member.key_nodes.iter().for_each(|(id, address)| net.set_address(*id, address));
+        let directories = Directories::new(&config.member.data_dir);
+        let has_peers = config.member.key_nodes.iter().any(|(id, _)| *id != net.me());
+        let (views, failure, stopped) = Default::default();
+        let shared = Arc::new(Shared { net, config, directories, views, failure, stopped });
+        let opened = match Service::open(&shared, shared.directories.find_or_begin()?).await {
+            Err(OpenError::Corrupt(why)) if has_peers => {
+                tracing::error!(
+                    why,
+                    "control's files are damaged; the other key nodes will replace them"
+                );
+                shared.directories.set_aside()?;
+                Service::open(&shared, shared.directories.find_or_begin()?).await
+            }
+            opened => opened,
+        };
+        let service = watch::Sender::new(opened?);
+        Ok(Self { _stop_on_drop: shared.stopped.clone().drop_guard(), shared, service })
+    }
+
+    /// The view as this node's own replica has applied it, even before the node has registered.
+    pub fn view(&self) -> watch::Receiver<Arc<ClusterView>> {
+        self.shared.views.subscribe()
+    }
+
+    /// Founds the cluster if it is new, and registers this node. Waits for the other voters.
+    pub async fn join(&self) -> Result<Member, StartError> {
+        let (shared, service) = (self.shared.clone(), self.service.borrow().clone());
+        if let Some(genesis) = &shared.config.genesis {
+            service.found_if_new(genesis).await?;
+        }
+        let member = tokio::select! {
+            member = Member::join(shared.net.clone(), shared.config.member.clone()) => member?,
+            never = warn_while_recovering(&service) => never,
+        };
+        if member.incarnation() == service.incarnation {
+            service.confirm_incarnation();
+        } else {
+            let (member, running) = (member.clone(), self.service.clone());
+            tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(async move {
+                match shared.replace(&service, &member).await {
+                    Ok(fresh) => drop(running.send_replace(fresh)),
+                    Err(error) => drop(shared.failure.send_replace(Some(error.to_string()))),
+                }
+            }));
+        }
+        Ok(member)
+    }
+
+    /// Resolves when the disk has failed, after which the process should end.
+    pub async fn failed(&self) -> String {
+        let (mut services, mut failure) =
+            (self.service.subscribe(), self.shared.failure.subscribe());
+        loop {
+            let service = services.borrow_and_update().clone();
+            if let Some(why) = failure.borrow_and_update().clone() {
+                return why;
+            }
+            tokio::select! {
+                why = service.host.failed() => return why,
+                _ = services.changed() => {}
+                _ = failure.changed() => {}
+            }
+        }
+    }
+
+    /// Hands over the leadership and syncs. Call it after [`Member::stop_cleanly`].
+    pub async fn stop(&self) {
+        let service = self.service.borrow().clone();
+        self.shared.stopped.cancel();
+        service.host.stop().await;
+    }
+}
+
+impl From<OpenError> for StartError {
+    fn from(error: OpenError) -> Self {
+        match error {
+            OpenError::Corrupt(why) => Self::Damaged(why),
+            OpenError::Io(error) => Self::Disk(error),
+        }
+    }
+}
+
+impl Shared {
+    async fn replace(&self, old: &Service, member: &Member) -> Result<Arc<Service>, StartError> {
+        while old.group().is_ok()
+            && member.call_control(IsVoter(old.incarnation)).await != Ok(false)
+        {
+            sleep(ASK_EVERY).await;
+        }
+        old.stopped.cancel();
+        old.host.stop().await;
+        self.directories.begin(member.incarnation())?;
+        let fresh = Service::open(self, member.incarnation()).await?;
+        fresh.confirm_incarnation();
+        Ok(fresh)
+    }
+}
+
+async fn warn_while_recovering<Never>(service: &Service) -> Never {
+    loop {
+        sleep(WARN_EVERY).await;
+        if service.group().is_ok_and(|group| group.status().recovering) {
+            tracing::warn!(
+                "this key node cannot vote until it hears from the others; start them, or if one \
+                 is lost and this disk is not an old copy, run `keyfall node skip-recovery`"
+            );
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Serving what storage nodes report and ask.
+
+use std::sync::Arc;
+
+use keyfall_proto::control::{
+    ControlError, DiskErased, FindRanges, GroupFilled, PlaceRange, ReportRanges, ReportSurveys,
+};
+
+use super::service::Service;
+use crate::state::Command;
+
+const MAX_RANGES_PER_REPLY: usize = 4096;
+
+impl Service {
+    pub fn serve_nodes(self: &Arc<Self>) {
+        self.handle(|service, peer, filled: GroupFilled| async move {
+            service.commit(Command::GroupFilled(peer.node, filled)).await
+        });
+        self.handle(|service, peer, DiskErased { incarnation }| async move {
+            service.commit(Command::DiskErased(peer.node, incarnation)).await
+        });
+        self.handle(|service, _, ReportRanges { mut ranges }| async move {
+            service.check_leader().await?;
+            service.replica.with(|state| ranges.retain(|range| state.directory.is_news(range)));
+            if ranges.is_empty() { Ok(()) } else { service.commit(Command::Ranges(ranges)).await }
+        });
+        self.handle(|service, _, ReportSurveys { findings }| async move {
+            service.commit(Command::Findings(findings)).await
+        });
+        self.handle(|service, _, FindRanges { from, limit }| async move {
+            let directory = service.replica.with(|state| state.directory.clone());
+            let limit = MAX_RANGES_PER_REPLY.min(limit as usize);
+            match directory.range_count() {
+                0 => Err(ControlError::NotLeader(None)),
+                _ => Ok(directory.onward_from(&from).take(limit).cloned().collect()),
+            }
+        });
+        self.handle(|service, _, PlaceRange { range }| async move {
+            let state = service.read().await?;
+            Ok(service.placements.lock().place(&state, &range))
+        });
+    }
+}

@@ -1,0 +1,280 @@
+//! Serving the operator's calls that change something.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_net::Peer;
+use keyfall_proto::audit::OperatorAction;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::keys::{CREDENTIAL_KEY, PrepareKeys};
+use keyfall_proto::operator::*;
+use keyfall_types::{Fingerprint, KeyVersion, TenantId, Timestamp};
+use tokio::time::timeout;
+
+use super::service::Service;
+use crate::report;
+use crate::state::{Command, FreshKey, KeyOrder, NewTenant, State};
+
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(90);
+const OVERRIDE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An order waits this long for its audit entry, which is committed and so cannot be lost.
+const AUDIT_WAIT: Duration = Duration::from_millis(500);
+/// A change that takes nothing away waits this long for nodes that may be dead.
+const SPREAD_WAIT: Duration = Duration::from_secs(1);
+
+pub(super) fn tenant_ids(state: &State, tenants: &Tenants) -> ControlResult<Vec<TenantId>> {
+    match tenants {
+        Tenants::All => Ok(state.tenant_names.values().copied().collect()),
+        Tenants::Named(names) => {
+            check_count(names)?;
+            let mut seen = BTreeSet::new();
+            names
+                .iter()
+                .filter(|name| seen.insert(*name))
+                .map(|name| state.tenant_named(name))
+                .collect()
+        }
+    }
+}
+
+fn check_count(names: &[String]) -> ControlResult<()> {
+    if names.len() > MAX_TENANTS_PER_CALL {
+        return Err(ControlError::Invalid(format!(
+            "name at most {MAX_TENANTS_PER_CALL} tenants at once"
+        )));
+    }
+    Ok(())
+}
+
+/// The same for a retried order. An access key's id is no secret.
+fn access_key_id(tenant: TenantId, order: &Order) -> String {
+    format!("KF{:08X}{:016X}", tenant.0 >> 32, order.id ^ tenant.0)
+}
+
+pub(super) fn override_action(Order { actor, .. }: Order, detail: String) -> Command {
+    let (time, action) = (Timestamp::now(), "skip-recovery".into());
+    Command::Audit(OperatorAction { time, actor, action, tenant: None, version: None, detail })
+}
+
+impl Service {
+    pub fn serve_orders(self: &Arc<Self>) {
+        self.handle(Self::create_tenants);
+        self.handle(Self::add_access_key);
+        self.handle(Self::destroy_keys);
+        self.handle(Self::change_node);
+        self.handle(Self::override_recovery);
+        self.handle(|service, _, RevokeAccessKey { order, tenant, access_key }| async move {
+            let tenant = service.read().await?.tenant_named(&tenant)?;
+            service.commit(Command::RevokeAccessKey { order, tenant, access_key }).await?;
+            tokio::join!(service.fence(), service.await_audit());
+            Ok(())
+        });
+        self.handle(|service, _, RotateKeys { order, tenants }| async move {
+            service.change_keys(order, &tenants, KeyOrder::Rotate).await
+        });
+        self.handle(|service, _, RevokeKeys { order, tenants, versions }| async move {
+            service.change_keys(order, &tenants, KeyOrder::Revoke(versions)).await
+        });
+        self.handle(|service, _, Reprotect { order, tenants, again }| async move {
+            service.change_keys(order, &tenants, KeyOrder::Reprotect { again }).await
+        });
+        self.handle(|service, _, ScheduleRotation { order, tenants, every_s }| async move {
+            let tenants = tenant_ids(&service.read().await?, &tenants)?;
+            service.commit(Command::ScheduleRotation { order, tenants, every_s }).await?;
+            service.await_audit().await;
+            Ok(())
+        });
+        self.handle(|service, _, SteerSweep { order, tenants, steer }| async move {
+            let tenants = tenant_ids(&service.read().await?, &tenants)?;
+            service.commit(Command::Steer { order, tenants, steer }).await?;
+            service.await_spread().await;
+            Ok(())
+        });
+    }
+
+    async fn await_audit(&self) {
+        _ = timeout(AUDIT_WAIT, self.audit_caught_up()).await;
+    }
+
+    async fn await_spread(&self) {
+        _ = tokio::join!(timeout(SPREAD_WAIT, self.fence()), self.await_audit());
+    }
+
+    /// Has the key service make these keys, and store them on a majority of voters (rule 5).
+    async fn prepare(
+        &self,
+        versions: Vec<(TenantId, KeyVersion)>,
+    ) -> ControlResult<Vec<Fingerprint>> {
+        if versions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let why =
+            match self.net.call(self.net.me(), PrepareKeys { versions }, PREPARE_TIMEOUT).await {
+                Ok(Ok(fingerprints)) => return Ok(fingerprints),
+                Ok(Err(error)) => error.to_string(),
+                Err(error) => error.to_string(),
+            };
+        self.check_leader().await?;
+        Err(ControlError::Unavailable(format!("cannot store the new keys: {why}")))
+    }
+
+    async fn create_tenants(
+        self: Arc<Self>,
+        _: Peer,
+        request: CreateTenants,
+    ) -> ControlResult<Vec<CreatedTenant>> {
+        let CreateTenants { order, names } = request;
+        check_count(&names)?;
+        let turn = self.making_keys.lock().await;
+        let state = self.read().await?;
+        let new = state.new_tenant_names(&names)?;
+        let ids: Vec<_> = new.iter().map(|_| TenantId(rand::random_range(1..=u64::MAX))).collect();
+        let lacks_credential_key = state.view.credential_key.is_none() && !new.is_empty();
+        let versions = ids.iter().map(|id| (*id, KeyVersion::FIRST));
+        let versions = versions.chain(lacks_credential_key.then_some(CREDENTIAL_KEY)).collect();
+        let fingerprints = self.prepare(versions).await?;
+        let credential_key = fingerprints.get(ids.len()).copied();
+        let tenants =
+            new.into_iter().zip(ids).zip(fingerprints).map(|((name, id), fingerprint)| NewTenant {
+                id,
+                name: name.clone(),
+                fingerprint,
+                access_key: access_key_id(id, &order),
+            });
+        let tenants = tenants.collect();
+        self.commit(Command::CreateTenants { order: order.clone(), credential_key, tenants })
+            .await?;
+        drop(turn);
+        self.await_spread().await;
+        let state = self.replica.state();
+        let created = |tenant: String| {
+            let record = &state.tenants[&state.tenant_named(&tenant)?];
+            let access_key = record.access_keys.first().map(|(id, _)| id.clone());
+            let (created, revision) = (record.has_obeyed(&order), state.view.revision);
+            Ok(CreatedTenant { tenant, created, access_key, revision })
+        };
+        names.into_iter().map(created).collect()
+    }
+
+    async fn add_access_key(
+        self: Arc<Self>,
+        _: Peer,
+        request: AddAccessKey,
+    ) -> ControlResult<AccessKeyInfo> {
+        let AddAccessKey { order, tenant, rights } = request;
+        let tenant = self.read().await?.tenant_named(&tenant)?;
+        let id = access_key_id(tenant, &order);
+        self.commit(Command::AddAccessKey { order, tenant, access_key: id.clone(), rights })
+            .await?;
+        self.await_spread().await;
+        let keys = report::access_keys(&self.replica.state(), tenant);
+        let added = keys.into_iter().find(|key| key.access_key == id);
+        added.ok_or_else(|| ControlError::NotFound("the new access key is revoked already".into()))
+    }
+
+    pub async fn commit_key_change(
+        &self,
+        order: &Order,
+        ids: &[TenantId],
+        change: &KeyOrder,
+    ) -> ControlResult<()> {
+        for ids in ids.chunks(MAX_TENANTS_PER_CALL) {
+            let _turn = self.making_keys.lock().await;
+            let state = self.replica.state();
+            let needed =
+                ids.iter().map(|id| Ok((*id, state.version_to_prepare(order, change, *id)?)));
+            let needed = needed.collect::<ControlResult<Vec<_>>>()?;
+            let versions =
+                needed.iter().filter_map(|(id, version)| Some((*id, (*version)?))).collect();
+            let mut fingerprints = self.prepare(versions).await?.into_iter();
+            let mut fresh = |version| Some(FreshKey { version, fingerprint: fingerprints.next()? });
+            let tenants =
+                needed.into_iter().map(|(id, version)| (id, version.and_then(&mut fresh)));
+            let (order, change, tenants) = (order.clone(), change.clone(), tenants.collect());
+            self.commit(Command::ChangeKeys { order, change, tenants }).await?;
+        }
+        Ok(())
+    }
+
+    async fn change_keys(
+        self: Arc<Self>,
+        order: Order,
+        tenants: &Tenants,
+        change: KeyOrder,
+    ) -> ControlResult<Vec<KeyChange>> {
+        let tenants = tenant_ids(&self.read().await?, tenants)?;
+        self.commit_key_change(&order, &tenants, &change).await?;
+        let state = self.replica.state();
+        let changes = tenants.iter().map(|id| report::key_change(&state, &order, *id)).collect();
+        if change == KeyOrder::Rotate {
+            self.await_spread().await;
+        } else {
+            let fence = async {
+                let (revision, service) = (self.fence().await, self.clone());
+                // Only for the certificate, so the operator need not wait for it.
+                self.spawn(async move {
+                    _ = service.commit(Command::Fenced { tenants, revision }).await
+                });
+            };
+            tokio::join!(fence, self.await_audit());
+        }
+        Ok(changes)
+    }
+
+    async fn destroy_keys(
+        self: Arc<Self>,
+        _: Peer,
+        request: DestroyKeys,
+    ) -> ControlResult<Vec<KeyInfo>> {
+        let DestroyKeys { order, tenant, versions, when } = request;
+        let tenant = self.read().await?.tenant_named(&tenant)?;
+        loop {
+            let (order, versions) = (order.clone(), versions.clone());
+            match self.commit(Command::Destroy { order, tenant, versions, when }).await {
+                Err(ControlError::Blocked(_)) => {
+                    let blockers = self.reporter().destruction_blockers(tenant);
+                    // With none left, the proof has just been completed.
+                    if !blockers.is_empty() {
+                        self.await_audit().await;
+                        return Err(ControlError::Blocked(blockers));
+                    }
+                }
+                outcome => break outcome?,
+            }
+        }
+        tokio::join!(self.await_certificate(tenant), self.await_audit());
+        Ok(report::keys(&self.replica.state(), tenant))
+    }
+
+    async fn change_node(self: Arc<Self>, _: Peer, request: ChangeNode) -> ControlResult<NodeInfo> {
+        let ChangeNode { order, node, change } = request;
+        let node = self.read().await?.node_named(&node)?;
+        let outcome = self.commit(Command::ChangeNode { order, node, change }).await;
+        let reporter = self.reporter();
+        self.await_audit().await;
+        if let Err(ControlError::Blocked(_)) = outcome {
+            return Err(ControlError::Blocked(reporter.departure_blockers(node)));
+        }
+        outcome?;
+        Ok(reporter
+            .nodes()
+            .into_iter()
+            .find(|info| info.id == node)
+            .expect("nodes are never forgotten"))
+    }
+
+    async fn override_recovery(
+        self: Arc<Self>,
+        _: Peer,
+        request: OverrideRecovery,
+    ) -> ControlResult<u32> {
+        let OverrideRecovery { order, node: name } = request;
+        let node = self.read().await?.node_named(&name)?;
+        self.commit(override_action(order.clone(), name.clone())).await?;
+        let reply = self.net.call(node, SkipRecovery { order }, OVERRIDE_TIMEOUT).await;
+        reply.map_err(|error| {
+            ControlError::Invalid(format!("{name}: {error}; start that node first"))
+        })
+    }
+}

@@ -1,0 +1,72 @@
+//! Placements that ranges have been given but have not reported yet.
+//!
+//! Without them, every range that asked would be sent to the same empty node.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keyfall_proto::catalog::{Position, RangeDescriptor};
+use keyfall_proto::view::Membership;
+use keyfall_types::{NodeId, RangeId};
+use tokio::time::Instant;
+
+use crate::planner;
+use crate::state::State;
+
+const FORGET_AFTER: Duration = Duration::from_mins(1);
+
+struct Placement {
+    start: Position,
+    to: Vec<NodeId>,
+    given: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Placements(BTreeMap<RangeId, Placement>);
+
+fn listed_voters<'a>(state: &'a State, start: &Position) -> &'a [NodeId] {
+    state.directory.onward_from(start).next().map_or(&[], |range| &range.voters)
+}
+
+fn same_nodes(a: &[NodeId], b: &[NodeId]) -> bool {
+    a.len() == b.len() && a.iter().all(|node| b.contains(node))
+}
+
+impl Placements {
+    pub fn place(&mut self, state: &State, range: &RangeDescriptor) -> Vec<NodeId> {
+        let is_ready = |id: &NodeId| {
+            state
+                .view
+                .nodes
+                .get(id)
+                .is_some_and(|node| node.up && node.membership == Membership::Member)
+        };
+        self.0.retain(|_, placement| {
+            placement.given.elapsed() < FORGET_AFTER
+                && !same_nodes(&placement.to, listed_voters(state, &placement.start))
+        });
+        if let Some(placement) = self.0.get(&range.id).filter(|old| old.to.iter().all(is_ready)) {
+            return placement.to.clone();
+        }
+        self.0.remove(&range.id);
+        let mut pending = BTreeMap::<NodeId, i32>::new();
+        for Placement { start, to, .. } in self.0.values() {
+            listed_voters(state, start)
+                .iter()
+                .for_each(|node| *pending.entry(*node).or_default() -= 1);
+            to.iter().for_each(|node| *pending.entry(*node).or_default() += 1);
+        }
+        let load = |node| {
+            state
+                .directory
+                .ranges_on(node)
+                .saturating_add_signed(pending.get(&node).copied().unwrap_or(0))
+        };
+        let to = planner::place_range(state, &range.voters, load, |node| state.is_up(node));
+        if !to.is_empty() && !same_nodes(&to, &range.voters) {
+            let start = range.span.start.clone();
+            self.0.insert(range.id, Placement { start, to: to.clone(), given: Instant::now() });
+        }
+        to
+    }
+}

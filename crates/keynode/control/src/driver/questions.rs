@@ -1,0 +1,105 @@
+//! Serving the operator's calls that change nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_net::Peer;
+use keyfall_proto::certificate::Certificate;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::*;
+use keyfall_types::TenantId;
+use tokio::time::timeout;
+
+use super::orders::tenant_ids;
+use super::service::Service;
+use crate::report::{self, Reporter};
+use crate::state::{Command, Outcome};
+
+const COUNT_WAIT: Duration = Duration::from_secs(20);
+
+impl Service {
+    pub fn serve_questions(self: &Arc<Self>) {
+        self.handle(Self::dry_run);
+        self.handle(Self::certificate);
+        self.handle(|service, _, ListKeys { tenant }| async move {
+            let state = service.read().await?;
+            Ok(report::keys(&state, state.tenant_named(&tenant)?))
+        });
+        self.handle(|service, _, ListAccessKeys { tenant }| async move {
+            let state = service.read().await?;
+            Ok(report::access_keys(&state, state.tenant_named(&tenant)?))
+        });
+        self.handle(|service, _, ListCertificates { tenants }| async move {
+            let state = service.read().await?;
+            Ok(report::certificate_summaries(&state, &tenant_ids(&state, &tenants)?))
+        });
+        self.handle(|service, _, CertifiedHeads| async move {
+            Ok(service.read().await?.certified_heads.values().cloned().collect())
+        });
+        self.handle(|service, _, GetTenantStatus { tenant }| async move {
+            let reporter = service.fresh_reporter().await?;
+            Ok(reporter.tenant_status(reporter.state.tenant_named(&tenant)?))
+        });
+        self.handle(|service, _, ListTenants| async move {
+            Ok(service.fresh_reporter().await?.tenants())
+        });
+        self.handle(
+            |service, _, ListNodes| async move { Ok(service.fresh_reporter().await?.nodes()) },
+        );
+        self.handle(|service, _, GetClusterStatus| async move {
+            Ok(service.fresh_reporter().await?.cluster_status())
+        });
+    }
+
+    async fn fresh_reporter(&self) -> ControlResult<Reporter> {
+        self.read().await.map(|_| self.reporter())
+    }
+
+    async fn dry_run(self: Arc<Self>, _: Peer, request: DryRun) -> ControlResult<DryRunReport> {
+        let tenant = self.read().await?.tenant_named(&request.tenant)?;
+        let survey = match self.propose(Command::Count(tenant)).await? {
+            Outcome::Counting(survey) => survey,
+            other => unreachable!("a count gave {other:?}"),
+        };
+        let counted = self.replica.wait_until(|state| {
+            state.surveys.get(&survey).is_none_or(|survey| survey.has_passed())
+        });
+        _ = timeout(COUNT_WAIT, counted).await;
+        let report = self.reporter().dry_run(tenant, survey);
+        self.commit(Command::EndCount(survey)).await?;
+        Ok(report)
+    }
+
+    /// Waits long enough for a dead key node's lease to run out.
+    pub async fn await_certificate(&self, tenant: TenantId) {
+        let patience = self.replica.with(|state| state.view.settings.lease * 2);
+        let issued = self.replica.wait_until(|state| {
+            state.tenants[&tenant]
+                .destructions
+                .last()
+                .is_none_or(|last| !state.uncertified.contains(last))
+        });
+        _ = timeout(patience, issued).await;
+    }
+
+    async fn certificate(
+        self: Arc<Self>,
+        _: Peer,
+        request: GetCertificate,
+    ) -> ControlResult<Certificate> {
+        let tenant = self.read().await?.tenant_named(&request.tenant)?;
+        self.await_certificate(tenant).await;
+        let state = self.replica.state();
+        let mut serials = state.tenants[&tenant].destructions.iter();
+        let serial = serials.rfind(|serial| request.serial.is_none_or(|wanted| wanted == **serial));
+        serial.and_then(|serial| report::certificate(&state, *serial)).ok_or_else(|| {
+            let which =
+                request.serial.map_or("yet".into(), |serial| format!("with serial {serial}"));
+            ControlError::NotFound(format!(
+                "tenant {:?} has no certificate {which}; one is issued when a key is destroyed, \
+                 and `keyfall status` shows how far a job is",
+                request.tenant
+            ))
+        })
+    }
+}

@@ -1,0 +1,233 @@
+//! The state machine as Raft sees it: in memory, with a checkpoint file and a log to replay.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_disk::Format;
+use keyfall_proto::control::ControlResult;
+use keyfall_proto::view::{ClusterView, ViewUpdate};
+use keyfall_raft::{Applied, Entry, Machine, SnapshotStream};
+use keyfall_types::{NodeId, Revision, Timestamp};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::Instant;
+
+use crate::state::{Command, Outcome, State};
+
+/// A node that is further behind gets the whole view.
+const VIEWS_KEPT: usize = 1024;
+const UPDATES_KEPT: usize = 8;
+const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Logged(pub Timestamp, pub Command);
+
+impl Format for Logged {
+    const MAGIC: [u8; 4] = *b"KFCC";
+    const VERSION: u16 = 1;
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Checkpoint {
+    applied: Applied,
+    state: State,
+}
+
+impl Format for Checkpoint {
+    const MAGIC: [u8; 4] = *b"KFCS";
+    const VERSION: u16 = 1;
+}
+
+/// For each node, a time since which it has asked for no lease that this state has granted.
+///
+/// A renewal is applied after it was asked for, on every replica. So a new leader knows at once
+/// when each lease ends at the latest, and need not wait out a fresh one.
+#[derive(Clone)]
+pub(super) struct Renewals {
+    state_loaded: Instant,
+    applied: BTreeMap<NodeId, Instant>,
+}
+
+impl Renewals {
+    pub fn last(&self, node: NodeId) -> Instant {
+        self.applied.get(&node).copied().unwrap_or(self.state_loaded)
+    }
+}
+
+struct Inner {
+    checkpoint: Checkpoint,
+    renewals: Renewals,
+    /// Oldest first, ending with the present one.
+    views: VecDeque<ClusterView>,
+    /// Ways to the present view, since most nodes ask for the same.
+    updates: VecDeque<(Revision, Arc<ViewUpdate>)>,
+}
+
+impl Inner {
+    fn new(checkpoint: Checkpoint) -> Self {
+        let renewals = Renewals { state_loaded: Instant::now(), applied: BTreeMap::new() };
+        let views = [checkpoint.state.view.clone()].into();
+        Self { checkpoint, renewals, views, updates: VecDeque::new() }
+    }
+
+    fn apply(&mut self, Logged(time, command): Logged) -> ControlResult<Outcome> {
+        let heard_from: Vec<_> = match &command {
+            Command::Renew(renewals) => renewals.iter().map(|(node, _)| *node).collect(),
+            Command::Register(node, _) => vec![*node],
+            _ => Vec::new(),
+        };
+        self.renewals.applied.extend(heard_from.into_iter().map(|node| (node, Instant::now())));
+        let state = &mut self.checkpoint.state;
+        let before = state.view.revision;
+        let outcome = state.apply(time, command);
+        if state.view.revision != before {
+            self.views.push_back(state.view.clone());
+            self.views.drain(..self.views.len().saturating_sub(VIEWS_KEPT));
+            self.updates.clear();
+        }
+        outcome
+    }
+}
+
+pub(super) struct Replica {
+    path: PathBuf,
+    inner: Mutex<Inner>,
+    /// Outlives this replica, and never goes back.
+    views: watch::Sender<Arc<ClusterView>>,
+    changes: watch::Sender<()>,
+    /// Keeps an older checkpoint from being written over a newer.
+    saving: tokio::sync::Mutex<()>,
+}
+
+impl Replica {
+    pub async fn open(path: PathBuf, views: watch::Sender<Arc<ClusterView>>) -> io::Result<Self> {
+        let file = path.clone();
+        let checkpoint = spawn_blocking(move || Checkpoint::load(&file)).await??;
+        let inner = Mutex::new(Inner::new(checkpoint.unwrap_or_default()));
+        let (changes, saving) = Default::default();
+        let replica = Self { path, inner, views, changes, saving };
+        replica.announce();
+        Ok(replica)
+    }
+
+    /// Keep `read` short: commands wait for it.
+    pub fn with<T>(&self, read: impl FnOnce(&State) -> T) -> T {
+        read(&self.inner.lock().checkpoint.state)
+    }
+
+    pub fn state(&self) -> State {
+        self.with(State::clone)
+    }
+
+    pub fn state_and_renewals(&self) -> (State, Renewals) {
+        let inner = self.inner.lock();
+        (inner.checkpoint.state.clone(), inner.renewals.clone())
+    }
+
+    /// `condition` runs after every batch of commands, renewals included.
+    pub async fn wait_until(&self, mut condition: impl FnMut(&State) -> bool) {
+        let mut changes = self.changes.subscribe();
+        while !self.with(&mut condition) {
+            _ = changes.changed().await;
+        }
+    }
+
+    /// Waits until there is a view newer than `have`.
+    pub async fn update_from(&self, have: Revision) -> Arc<ViewUpdate> {
+        let mut views = self.views.subscribe();
+        while self.with(|state| state.view.revision <= have) {
+            _ = views.changed().await;
+        }
+        let mut inner = self.inner.lock();
+        if let Some((_, update)) = inner.updates.iter().find(|(from, _)| *from == have) {
+            return update.clone();
+        }
+        let view = &inner.checkpoint.state.view;
+        // Only a whole view carries what is fixed at the founding.
+        let known = inner.views.binary_search_by_key(&have, |view| view.revision).ok();
+        let update = Arc::new(match known.filter(|_| have > Revision(0)) {
+            Some(index) => ViewUpdate::Delta(view.delta_since(&inner.views[index])),
+            None => ViewUpdate::Whole(view.clone()),
+        });
+        inner.updates.truncate(UPDATES_KEPT - 1);
+        inner.updates.push_front((have, update.clone()));
+        update
+    }
+
+    /// Makes this the empty first state of a new group.
+    pub async fn begin(&self, applied: Applied) -> io::Result<()> {
+        self.replace(Checkpoint { applied, state: State::default() }).await
+    }
+
+    async fn replace(&self, checkpoint: Checkpoint) -> io::Result<()> {
+        *self.inner.lock() = Inner::new(checkpoint);
+        self.announce();
+        self.make_durable().await
+    }
+
+    fn announce(&self) {
+        let view = self.with(|state| state.view.clone());
+        self.views.send_if_modified(|shown| {
+            let is_news = view.revision > shown.revision;
+            if is_news {
+                *shown = Arc::new(view);
+            }
+            is_news
+        });
+        self.changes.send_replace(());
+    }
+}
+
+#[async_trait]
+impl Machine for Replica {
+    fn applied(&self) -> Applied {
+        self.inner.lock().checkpoint.applied.clone()
+    }
+
+    async fn apply(&self, entries: Vec<Entry>, applied: Applied) -> io::Result<Vec<Bytes>> {
+        let commands = entries.iter().map(|entry| Logged::decode(&entry.command));
+        let commands = commands.collect::<Result<Vec<_>, _>>()?;
+        let outcomes: Vec<_> = {
+            let mut inner = self.inner.lock();
+            inner.checkpoint.applied = applied;
+            commands.into_iter().map(|command| inner.apply(command)).collect()
+        };
+        self.announce();
+        let replies = outcomes.iter().map(|outcome| postcard::to_stdvec(outcome).map(Bytes::from));
+        replies.collect::<Result<_, _>>().map_err(io::Error::other)
+    }
+
+    async fn make_durable(&self) -> io::Result<()> {
+        let _turn = self.saving.lock().await;
+        let (checkpoint, path) = (self.inner.lock().checkpoint.clone(), self.path.clone());
+        spawn_blocking(move || checkpoint.save(&path)).await?
+    }
+
+    async fn snapshot(&self) -> io::Result<SnapshotStream> {
+        let checkpoint = self.inner.lock().checkpoint.clone();
+        let pieces = async move {
+            let bytes = Bytes::from(spawn_blocking(move || checkpoint.encode()).await?);
+            let pieces = bytes.chunks(SNAPSHOT_PIECE_BYTES).map(|piece| Ok(bytes.slice_ref(piece)));
+            io::Result::Ok(stream::iter(pieces.collect::<Vec<_>>()))
+        };
+        Ok(stream::once(pieces).try_flatten().boxed())
+    }
+
+    async fn install(&self, applied: Applied, pieces: SnapshotStream) -> io::Result<()> {
+        let pieces: Vec<Bytes> = pieces.try_collect().await?;
+        let Checkpoint { state, .. } =
+            spawn_blocking(move || Checkpoint::decode(&pieces.concat())).await??;
+        self.replace(Checkpoint { applied, state }).await
+    }
+
+    async fn erase(&self) -> io::Result<()> {
+        self.replace(Checkpoint::default()).await
+    }
+}

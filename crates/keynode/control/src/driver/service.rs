@@ -1,0 +1,174 @@
+//! One running replica of control: what its handlers and its chores share.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use async_trait::async_trait;
+use keyfall_disk::Format;
+use keyfall_member::read_disk_mark;
+use keyfall_net::{Net, Peer, Request, Role};
+use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
+use keyfall_raft::{Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError};
+use keyfall_types::{Incarnation, NodeId, Revision, Start, Timestamp};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
+
+use super::Shared;
+use super::leases::{QUEUED_RENEWALS, QueuedRenewal};
+use super::placements::Placements;
+use super::replica::{Logged, Replica};
+use crate::report::Reporter;
+use crate::state::{Command, Outcome, State};
+
+pub(super) const GROUP: GroupKey = GroupKey(1);
+
+pub(super) struct Service {
+    pub net: Net,
+    pub host: Host,
+    pub incarnation: Incarnation,
+    /// Whether this disk has been part of a running cluster.
+    pub was_registered: bool,
+    pub replica: Arc<Replica>,
+    factory: Arc<OneReplica>,
+    pub stopped: CancellationToken,
+
+    // What only the leader hears. A new leader learns it again within one renewal.
+    pub renewals: mpsc::Sender<QueuedRenewal>,
+    pub fences_stored: watch::Sender<BTreeMap<NodeId, (Start, Revision)>>,
+    pub loads: Mutex<BTreeMap<NodeId, Arc<NodeLoad>>>,
+    pub placements: Mutex<Placements>,
+    /// Held from preparing a key to committing it, so that orders do not spoil each other's.
+    pub making_keys: tokio::sync::Mutex<()>,
+}
+
+struct OneReplica {
+    replica: Arc<Replica>,
+    /// Until control has confirmed the incarnation, an empty disk must not pass for an old replica.
+    confirmed: AtomicBool,
+}
+
+#[async_trait]
+impl Factory for OneReplica {
+    async fn open(&self, _: GroupKey) -> io::Result<Arc<dyn Machine>> {
+        Ok(self.replica.clone())
+    }
+
+    fn admits(&self, group: GroupKey) -> bool {
+        group == GROUP && self.confirmed.load(Ordering::Acquire)
+    }
+}
+
+/// Every command is safe to repeat, so the caller may always look for the leader and try again.
+pub(super) fn redirect(error: RaftError) -> ControlError {
+    match error {
+        RaftError::NotLeader { leader } => ControlError::NotLeader(leader),
+        RaftError::TooLarge => ControlError::Invalid("the request is too large; split it".into()),
+        _ => ControlError::NotLeader(None),
+    }
+}
+
+impl Service {
+    pub async fn open(shared: &Shared, incarnation: Incarnation) -> Result<Arc<Self>, OpenError> {
+        let Shared { net, config, directories, views, stopped, .. } = shared;
+        let (directory, stopped) = (directories.of(incarnation), stopped.child_token());
+        let was_registered =
+            read_disk_mark(&config.member.data_dir).map_err(OpenError::Io)?.is_some();
+        let replica = match Replica::open(directory.join("state"), views.clone()).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                return Err(OpenError::Corrupt(error.to_string()));
+            }
+            opened => Arc::new(opened.map_err(OpenError::Io)?),
+        };
+        let factory = Arc::new(OneReplica { replica: replica.clone(), confirmed: false.into() });
+        let may_vote = config.may_vote.clone();
+        // Control's record of a clean stop cannot be read before control runs, so none is assumed.
+        let mut host_config = HostConfig::new(directory.join("raft"), incarnation, Role::Key);
+        host_config.vote_gate = Some(Arc::new(move |_| may_vote()));
+        let host = Host::open(net.clone(), host_config, factory.clone()).await?;
+        let (renewals, queue) = mpsc::channel(QUEUED_RENEWALS);
+        let (fences_stored, loads, placements, making_keys) = Default::default();
+        let service = Arc::new(Self {
+            net: net.clone(),
+            host,
+            incarnation,
+            was_registered,
+            replica,
+            factory,
+            stopped,
+            renewals,
+            fences_stored,
+            loads,
+            placements,
+            making_keys,
+        });
+        service.serve_leases();
+        service.serve_nodes();
+        service.serve_orders();
+        service.serve_questions();
+        service.serve_peers();
+        service.spawn(service.clone().commit_renewals(queue));
+        service.spawn(service.clone().learn_addresses());
+        service.spawn(service.clone().do_chores(config.genesis.clone()));
+        Ok(service)
+    }
+
+    pub fn confirm_incarnation(&self) {
+        self.factory.confirmed.store(true, Ordering::Release);
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stopped.clone().run_until_cancelled_owned(task));
+    }
+
+    pub fn handle<R, Fut>(self: &Arc<Self>, handler: fn(Arc<Self>, Peer, R) -> Fut)
+    where
+        R: Request,
+        Fut: Future<Output = R::Reply> + Send + 'static,
+    {
+        let service = self.clone();
+        self.net.handle(move |peer, request| handler(service.clone(), peer, request));
+    }
+
+    pub fn group(&self) -> ControlResult<Group> {
+        self.host.group(GROUP).ok_or(ControlError::NotLeader(None))
+    }
+
+    pub async fn propose(&self, command: Command) -> ControlResult<Outcome> {
+        let logged = Logged(Timestamp::now(), command).encode();
+        let reply = self.group()?.propose(logged.into()).await.map_err(redirect)?;
+        postcard::from_bytes(&reply).expect("this process encoded the reply")
+    }
+
+    pub async fn commit(&self, command: Command) -> ControlResult<()> {
+        self.propose(command).await.map(drop)
+    }
+
+    /// On a follower, this also makes Raft check on the leader, which the caller could not reach.
+    pub async fn check_leader(&self) -> ControlResult<()> {
+        if self.group()?.is_leader() { Ok(()) } else { self.commit(Command::Nothing).await }
+    }
+
+    /// The state with everything that was committed before the call. Only on the leader.
+    pub async fn read(&self) -> ControlResult<State> {
+        self.check_leader().await?;
+        self.group()?.read_barrier().await.map_err(redirect)?;
+        let state = self.replica.state();
+        if state.cluster.is_some() { Ok(state) } else { Err(ControlError::NotLeader(None)) }
+    }
+
+    pub fn reporter(&self) -> Reporter {
+        let (state, renewals) = self.replica.state_and_renewals();
+        let voters = self.group().map(|group| group.status().voters).unwrap_or_default();
+        Reporter {
+            now: Timestamp::now(),
+            leader: self.net.me(),
+            loads: self.loads.lock().clone(),
+            silences: state.nodes.keys().map(|id| (*id, renewals.last(*id).elapsed())).collect(),
+            voters: voters.iter().map(|voter| (voter.node, voter.incarnation)).collect(),
+            state,
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Control's own members: founding the group, and keeping its voters in step with the key nodes.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keyfall_net::requests;
+use keyfall_proto::control::ControlResult;
+use keyfall_proto::operator::{Order, SkipRecovery};
+use keyfall_proto::settings::Genesis;
+use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_raft::{Applied, Founding, Group, ReplicaId};
+use keyfall_types::Incarnation;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::orders::override_action;
+use super::service::{GROUP, Service, redirect};
+use crate::state::{Command, State};
+
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+const ASK_EVERY: Duration = Duration::from_millis(50);
+const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
+
+/// Has the node that is asked ever seen the cluster run?
+#[derive(Serialize, Deserialize)]
+struct IsFounded;
+
+/// Does the caller's replica of this incarnation still have a vote?
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct IsVoter(pub Incarnation);
+
+/// Audits an override of rule 11 that a key node obeyed while control was down.
+#[derive(Clone, Serialize, Deserialize)]
+struct RecordOverride(Order);
+
+requests! {
+    IsFounded => bool, "control.is-founded", Consensus, [Key];
+    IsVoter => ControlResult<bool>, "control.is-voter", Consensus, [Key];
+    RecordOverride => ControlResult<()>, "control.record-override", Consensus, [Key];
+}
+
+fn is_wanted(view: &ClusterView, replica: &ReplicaId) -> bool {
+    view.key_voters()
+        .any(|id| id == replica.node && view.nodes[&id].incarnation == replica.incarnation)
+}
+
+impl Service {
+    pub fn serve_peers(self: &Arc<Self>) {
+        self.handle(|service, _, IsFounded| async move {
+            service.was_registered || service.replica.with(|state| state.cluster.is_some())
+        });
+        self.handle(|service, peer, IsVoter(incarnation)| async move {
+            // Once this is committed, so is the membership that was read before it.
+            let voters = service.group()?.status().voters;
+            service.commit(Command::Nothing).await?;
+            Ok(voters
+                .iter()
+                .any(|voter| (voter.node, voter.incarnation) == (peer.node, incarnation)))
+        });
+        self.handle(|service, peer, RecordOverride(order)| async move {
+            let name =
+                service.read().await?.view.nodes.get(&peer.node).map(|node| node.name.clone());
+            service.commit(override_action(order, name.unwrap_or_default())).await
+        });
+        self.handle(|service, _, SkipRecovery { order }| async move {
+            let waited = service.host.skip_recovery().len() as u32;
+            if waited > 0 {
+                tracing::warn!(
+                    actor = order.actor,
+                    "an operator let this node vote without recovery"
+                );
+                service.spawn(service.clone().record_override(order));
+            }
+            waited
+        });
+    }
+
+    async fn record_override(self: Arc<Self>, order: Order) {
+        loop {
+            if let Some(leader) = self.group().ok().and_then(|group| group.status().leader)
+                && let Ok(Ok(())) =
+                    self.net.call(leader.node, RecordOverride(order.clone()), ASK_TIMEOUT).await
+            {
+                return;
+            }
+            sleep(CHECK_EVERY).await;
+        }
+    }
+
+    /// Raft must reach the other voters before this node can register and get a view.
+    pub async fn learn_addresses(self: Arc<Self>) {
+        loop {
+            let view = self.replica.with(|state| state.view.clone());
+            view.key_voters().for_each(|id| self.net.set_address(id, &view.nodes[&id].address));
+            self.replica.wait_until(|state| !state.view.nodes.ptr_eq(&view.nodes)).await;
+        }
+    }
+
+    /// Founds control, but only if every other founder says that it has never run. An empty disk
+    /// alone proves nothing: it may have been wiped.
+    pub async fn found_if_new(&self, genesis: &Genesis) -> io::Result<()> {
+        let voters = genesis.nodes.iter().filter(|node| node.kind == NodeKind::KeyVoter);
+        let voters: BTreeSet<_> = voters.map(|node| node.id).collect();
+        if self.was_registered || self.group().is_ok() || !voters.contains(&self.net.me()) {
+            return Ok(());
+        }
+        for attempt in 1u64.. {
+            let answers =
+                join_all(voters.iter().map(|id| self.net.call(*id, IsFounded, ASK_TIMEOUT))).await;
+            if answers.contains(&Ok(true)) {
+                return Ok(());
+            } else if answers.iter().all(Result::is_ok) {
+                break;
+            } else if attempt % 200 == 0 {
+                tracing::warn!("waiting for all the founding key nodes to start");
+            }
+            sleep(ASK_EVERY).await;
+        }
+        let members: Vec<_> =
+            voters.iter().map(|id| ReplicaId::founder(*id, Incarnation::FIRST)).collect();
+        self.replica.begin(Applied::founded(&members)).await?;
+        let founding =
+            Founding { group: GROUP, first_leader: members[0].node, members, parent: None };
+        self.host.create(founding, self.replica.clone()).await.map(drop).map_err(io::Error::other)
+    }
+
+    /// Makes at most one change.
+    pub async fn adjust_voters(&self) -> ControlResult<()> {
+        sleep(CHECK_EVERY).await;
+        let (group, state) = (self.group()?, self.replica.state());
+        let (status, view) = (group.status(), &state.view);
+        if let Some(stale) = status.learners.iter().find(|learner| !is_wanted(view, learner)) {
+            return group.remove(*stale).await.map_err(redirect);
+        }
+        let replicas: BTreeSet<_> =
+            status.voters.iter().chain(&status.learners).map(|r| r.node).collect();
+        let newcomer = view.key_voters().find(|id| state.is_up(*id) && !replicas.contains(id));
+        if let Some(id) = newcomer {
+            return group
+                .add_learner(id, view.nodes[&id].incarnation)
+                .await
+                .map(drop)
+                .map_err(redirect);
+        }
+        for learner in &status.learners {
+            if holds_every_key(&state, learner)
+                && group.wait_caught_up(*learner, CATCH_UP_WAIT).await.is_ok()
+            {
+                tracing::info!(node = %learner.node, "a key node becomes a voter");
+                let voters = status.voters.iter().chain([learner]).copied().collect();
+                return group.change_voters(voters).await.map_err(redirect);
+            }
+        }
+        if status.voters.iter().any(|voter| !is_wanted(view, voter)) {
+            remove_a_stale_voter(&group, view, status.voters).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Rule 5.
+fn holds_every_key(state: &State, replica: &ReplicaId) -> bool {
+    state.is_up(replica.node) && state.nodes[&replica.node].keys.held >= state.newest_key_revision()
+}
+
+/// A node with an old disk keeps its old replica running until this has removed it. So control
+/// lives on even if every voter turns out to be old.
+async fn remove_a_stale_voter(
+    group: &Group,
+    view: &ClusterView,
+    voters: BTreeSet<ReplicaId>,
+) -> ControlResult<()> {
+    let answers = voters.into_iter().map(|voter| async move {
+        (voter == group.id() || group.wait_caught_up(voter, CATCH_UP_WAIT).await.is_ok(), voter)
+    });
+    let voters = join_all(answers).await;
+    let stale = voters.iter().filter(|(_, voter)| !is_wanted(view, voter));
+    let Some((_, leaver)) = stale.min_by_key(|(is_live, voter)| (*is_live, *voter == group.id()))
+    else {
+        return Ok(());
+    };
+    let live_others: Vec<_> =
+        voters.iter().filter(|(is_live, voter)| *is_live && voter != leaver).collect();
+    if live_others.len() * 2 < voters.len() {
+        Ok(())
+    } else if *leaver == group.id() {
+        group.transfer_leadership(live_others[0].1.node).await.map_err(redirect)
+    } else {
+        tracing::info!(node = %leaver.node, "removing a voter whose disk is gone or old");
+        group.remove(*leaver).await.map_err(redirect)
+    }
+}

@@ -1,0 +1,15 @@
+//! Control: the one Raft group that knows the nodes, the tenants, their key states and the proofs.
+//!
+//! - [`state`] is the replicated state machine. It alone decides what is safe.
+//! - [`planner`] proposes where groups and ranges should be, and who should be evicted.
+//! - [`report`] describes the state to operators.
+//! - [`Control`] runs them on Raft, and serves the calls.
+//!
+//! The first three have no sockets and no clock.
+
+mod driver;
+pub mod planner;
+pub mod report;
+pub mod state;
+
+pub use driver::{Control, ControlConfig, StartError};

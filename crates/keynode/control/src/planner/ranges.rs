@@ -1,0 +1,54 @@
+//! Choosing the nodes for a range's voters.
+
+use keyfall_proto::view::Membership;
+use keyfall_types::NodeId;
+
+use super::zones::{Zones, shuffle, without};
+use crate::state::State;
+
+const VOTERS: usize = 5;
+const VOTERS_IN_SMALL_CLUSTER: usize = 3;
+
+/// Where a range that has voters on `current` should have them. `load` counts a node's ranges, and
+/// only nodes that `is_ready` accepts get new ones. To even out, it moves one voter at a time.
+pub fn place_range(
+    state: &State,
+    current: &[NodeId],
+    load: impl Fn(NodeId) -> u32,
+    is_ready: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
+    let staying: Vec<_> = state.staying_storage().map(|(id, _)| id).collect();
+    let wanted = if staying.len() >= VOTERS { VOTERS } else { VOTERS_IN_SMALL_CLUSTER };
+    let zones = Zones::new(state, wanted);
+    let lightest = |others: &[NodeId], keeps_apart: bool| {
+        let free = staying.iter().copied().filter(|node| is_ready(*node) && !others.contains(node));
+        free.filter(|node| !keeps_apart || zones.fits(others, *node))
+            .min_by_key(|node| (load(*node), shuffle(*node, load(*node))))
+    };
+    let stays = |node: &NodeId| {
+        state.view.nodes.get(node).is_some_and(|node| node.membership == Membership::Member)
+    };
+    let mut voters: Vec<_> = current.iter().copied().filter(stays).collect();
+    voters.sort_by_key(|node| (!is_ready(*node), load(*node)));
+    voters.truncate(wanted);
+    let is_settled = voters.len() == wanted && current.len() == wanted;
+    while voters.len() < wanted {
+        // Rather keep a leaving voter than leave the range short of one.
+        let Some(node) = lightest(&voters, true).or_else(|| lightest(&voters, false)) else {
+            return current.to_vec();
+        };
+        voters.push(node);
+    }
+    if is_settled && voters.iter().all(|node| is_ready(*node)) {
+        let swap = voters.iter().rev().find_map(|from| {
+            let mut others = without(voters.iter().copied(), *from);
+            let to = lightest(&others, true)?;
+            let improves = load(*from) > load(to) + 1 || !zones.fits(&others, *from);
+            others.push(to);
+            improves.then_some(others)
+        });
+        voters = swap.unwrap_or(voters);
+    }
+    voters.sort();
+    voters
+}

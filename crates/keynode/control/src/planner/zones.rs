@@ -1,0 +1,41 @@
+//! Keeping the replicas of one thing in different failure domains.
+
+use std::collections::BTreeMap;
+
+use keyfall_types::NodeId;
+
+use crate::state::State;
+
+pub(super) struct Zones<'a> {
+    zone_of: BTreeMap<NodeId, &'a str>,
+    /// The fewest replicas in one zone that the staying nodes allow.
+    most_in_one: usize,
+}
+
+impl<'a> Zones<'a> {
+    pub fn new(state: &'a State, replicas: usize) -> Self {
+        let mut sizes = BTreeMap::<_, usize>::new();
+        state.staying_storage().for_each(|(_, node)| *sizes.entry(&node.zone).or_default() += 1);
+        let room = |limit: usize| sizes.values().map(|size| limit.min(*size)).sum::<usize>();
+        let most_in_one = (1..replicas).find(|limit| room(*limit) >= replicas).unwrap_or(replicas);
+        let zone_of = state.view.nodes.iter().map(|(id, node)| (*id, node.zone.as_str())).collect();
+        Self { zone_of, most_in_one }
+    }
+
+    /// Whether `node` may hold a replica beside `others`.
+    pub fn fits(&self, others: &[NodeId], node: NodeId) -> bool {
+        let zone = self.zone_of.get(&node);
+        let neighbours = others.iter().filter(|other| self.zone_of.get(other) == zone);
+        !others.contains(&node) && neighbours.count() < self.most_in_one
+    }
+}
+
+/// Differs for each node and each `round`, so that ties do not keep picking the same partners.
+pub(super) fn shuffle(node: NodeId, round: u32) -> u64 {
+    let mixed = (u64::from(node.0) << 32 | u64::from(round)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    (mixed ^ mixed >> 29).wrapping_mul(0xBF58_476D_1CE4_E5B9)
+}
+
+pub(super) fn without(nodes: impl IntoIterator<Item = NodeId>, left_out: NodeId) -> Vec<NodeId> {
+    nodes.into_iter().filter(|node| *node != left_out).collect()
+}

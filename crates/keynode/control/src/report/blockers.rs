@@ -1,0 +1,156 @@
+//! Turning what a proof lacks into advice.
+
+use keyfall_proto::control::LackingChunk;
+use keyfall_proto::operator::Blocker;
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{NodeId, SurveyId, TenantId};
+
+use super::Reporter;
+use crate::state::{DepartureStage, Gap};
+
+const MAX_BLOCKERS: usize = 200;
+
+/// So that advice can be pasted into a shell, whatever the name.
+fn quoted(name: &str) -> String {
+    if name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c)) {
+        name.into()
+    } else {
+        format!("'{}'", name.replace('\'', r"'\''"))
+    }
+}
+
+fn blocker(kind: &str, advice: impl Into<String>) -> Blocker {
+    Blocker { kind: kind.into(), node: None, object: None, advice: advice.into() }
+}
+
+fn lacking(chunk: &LackingChunk) -> Blocker {
+    let blocker = if chunk.good_copies == 0 {
+        let advice = "No good copy of part of this object was found. Start any node that is down \
+                      (see `keyfall node list`). If none has it, delete the damaged version.";
+        blocker("no-good-copy", advice)
+    } else {
+        let advice = "Part of this object has too few good copies. Repair adds them by itself; \
+                      start any node that is down (see `keyfall node list`).";
+        blocker("too-few-copies", advice)
+    };
+    Blocker { object: Some(format!("{}/{}", chunk.object.bucket, chunk.object.key)), ..blocker }
+}
+
+/// Those that need the operator come before those that pass by themselves.
+fn sorted(mut blockers: Vec<Blocker>) -> Vec<Blocker> {
+    let order =
+        |b: &Blocker| (b.kind == "sweeping", b.kind.clone(), b.node.clone(), b.object.clone());
+    blockers.sort_by_cached_key(order);
+    blockers.dedup();
+    blockers.truncate(MAX_BLOCKERS);
+    blockers
+}
+
+impl Reporter {
+    pub fn destruction_blockers(&self, tenant: TenantId) -> Vec<Blocker> {
+        let gaps = self.state.destruction_gaps(tenant).into_iter();
+        sorted(gaps.flat_map(|gap| self.explain(gap, Some(tenant))).collect())
+    }
+
+    /// What would hold up a job that started now.
+    pub(super) fn foreseen_blockers(&self, tenant: TenantId) -> Vec<Blocker> {
+        let down = self.state.storage_members().filter(|(id, _)| self.seems_down(*id));
+        let mut blockers: Vec<_> = down.map(|(id, _)| self.node_down(id)).collect();
+        blockers.extend(self.paused(tenant));
+        sorted(blockers)
+    }
+
+    pub fn departure_blockers(&self, node: NodeId) -> Vec<Blocker> {
+        let gaps = match self.state.nodes[&node].departure.as_ref().map(|leaving| leaving.stage) {
+            Some(DepartureStage::Verifying(survey)) => vec![Gap::Unverified(survey)],
+            _ => self.state.departure_gaps(node),
+        };
+        sorted(gaps.into_iter().flat_map(|gap| self.explain(gap, None)).collect())
+    }
+
+    fn on_node(&self, node: NodeId, kind: &str, advice: impl Into<String>) -> Blocker {
+        Blocker { node: Some(self.name(node).into()), ..blocker(kind, advice) }
+    }
+
+    fn explain(&self, gap: Gap, tenant: Option<TenantId>) -> Vec<Blocker> {
+        let (node, kind, advice) = match gap {
+            Gap::DiskUnreported(node) => {
+                return tenant.map(|tenant| self.unreported(node, tenant)).unwrap_or_default();
+            }
+            Gap::Unverified(survey) => return self.unverified(survey),
+            Gap::KeyNotHeld(node) if self.seems_down(node) => {
+                (node, "key-not-spread", "Too few key nodes hold the newest key. Start this one.")
+            }
+            Gap::KeyNotHeld(node) => {
+                let advice =
+                    "This key node is fetching the newest key. If that lasts, read its log.";
+                (node, "key-not-spread", advice)
+            }
+            Gap::TooFewNodes(node) if self.state.view.nodes[&node].kind == NodeKind::Storage => {
+                let advice = "Three storage nodes must remain. First add one: `keyfall node add`.";
+                (node, "too-few-nodes", advice)
+            }
+            Gap::TooFewNodes(node) => {
+                let advice = "Two voting key nodes must remain. First add one: `keyfall node add`.";
+                (node, "too-few-nodes", advice)
+            }
+            Gap::NeededAsSource(node) => {
+                let advice = "Some chunks may be only on this node and the one that is leaving. \
+                              Start either, and let any refill finish (see `keyfall node list`).";
+                (node, "data-at-risk", advice)
+            }
+        };
+        vec![self.on_node(node, kind, advice)]
+    }
+
+    fn node_down(&self, node: NodeId) -> Blocker {
+        let advice = if self.state.nodes[&node].departure.is_some() {
+            "The node is down, and its data is being rebuilt elsewhere. The job goes on once that \
+             is verified; follow it with `keyfall node list`."
+                .into()
+        } else {
+            let name = quoted(self.name(node));
+            format!("Start the node. If it is gone for good, run `keyfall node evict {name}`.")
+        };
+        self.on_node(node, "node-down", advice)
+    }
+
+    fn paused(&self, tenant: TenantId) -> Option<Blocker> {
+        let tenant = &self.state.view.tenants[&tenant];
+        let advice =
+            format!("The sweep is paused. Run `keyfall sweep resume {}`.", quoted(&tenant.name));
+        tenant.steering.paused.then(|| blocker("paused", advice))
+    }
+
+    fn unreported(&self, node: NodeId, tenant: TenantId) -> Vec<Blocker> {
+        if self.seems_down(node) {
+            return vec![self.node_down(node)];
+        }
+        let progress = self.progress(node, tenant).cloned().unwrap_or_default();
+        let stuck =
+            progress.stuck.into_iter().map(|chunk| LackingChunk { good_copies: 0, ..chunk });
+        let mut blockers: Vec<_> = stuck.map(|chunk| lacking(&chunk)).collect();
+        blockers.push(match (progress.trouble, self.paused(tenant)) {
+            (Some(trouble), _) => {
+                let name = quoted(self.name(node));
+                let advice = format!("{trouble}. Mend that, or run `keyfall node evict {name}`.");
+                self.on_node(node, "node-trouble", advice)
+            }
+            (None, Some(paused)) => self.on_node(node, "paused", paused.advice),
+            (None, None) => {
+                let name = quoted(&self.state.view.tenants[&tenant].name);
+                let advice =
+                    format!("The sweep is running. Follow it with `keyfall status {name}`.");
+                self.on_node(node, "sweeping", advice)
+            }
+        });
+        blockers
+    }
+
+    fn unverified(&self, survey: SurveyId) -> Vec<Blocker> {
+        let found: Vec<_> = self.state.surveys[&survey].lacking().map(lacking).collect();
+        let advice = "The catalog is confirming every chunk. If that lasts, start any node that \
+                      is down (see `keyfall node list`).";
+        if found.is_empty() { vec![blocker("surveying", advice)] } else { found }
+    }
+}

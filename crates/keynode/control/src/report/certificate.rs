@@ -1,0 +1,113 @@
+//! A certificate's contents, from the facts that the state machine kept.
+
+use keyfall_proto::certificate::{Certificate, DestroyedVersion, NodeReport, OutstandingDisk};
+use keyfall_proto::control::SweepTotals;
+use keyfall_proto::operator::CertificateSummary;
+use keyfall_types::{KeyVersion, NodeId, TenantId};
+
+use crate::state::{Destroyed, DiskReport, Issued, State};
+
+const FORMAT: u32 = 1;
+const NEVER_SCANNED: [&str; 4] = [
+    "Copies made outside the cluster, such as snapshots of disks or whatever an attacker took.",
+    "Backups of key nodes: one made before the destruction still holds the destroyed key.",
+    "Free blocks of file systems and spare cells of flash: segment files were unlinked, not overwritten.",
+    "Object names, sizes, digests and user metadata, which are not encrypted.",
+];
+
+pub(super) fn sum_totals<'a>(reports: impl Iterator<Item = &'a DiskReport>) -> SweepTotals {
+    reports.fold(SweepTotals::default(), |sum, DiskReport { totals, .. }| SweepTotals {
+        bytes: sum.bytes + totals.bytes,
+        copies: sum.copies + totals.copies,
+        key_calls: sum.key_calls + totals.key_calls,
+    })
+}
+
+/// `None` until it is issued.
+pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
+    let facts = state.destructions.get(&serial)?;
+    let issued = facts.issued.as_ref()?;
+    let name = |node: &NodeId| state.view.nodes[node].name.clone();
+    let reports = || facts.reports.iter().map(|(_, report)| report);
+    let nodes = facts.reports.iter().map(|(node, report)| NodeReport {
+        node: name(node),
+        incarnation: report.incarnation.0,
+        reported_at: report.time,
+        bytes_rewritten: report.totals.bytes,
+        copies_rewritten: report.totals.copies,
+    });
+    let former_disks = facts.disks_replaced.iter().map(|node| {
+        format!("The disk that {} had before it came back with an empty one.", name(node))
+    });
+    Some(Certificate {
+        format: FORMAT,
+        serial,
+        cluster: format!("{:016x}", state.cluster?.0),
+        tenant: state.view.tenants[&facts.tenant].name.clone(),
+        job: facts.job,
+        versions: facts
+            .versions
+            .iter()
+            .map(|v| destroyed_version(state, facts.tenant, *v))
+            .collect(),
+        fenced_at: facts.fenced_at,
+        swept_at: reports().map(|report| report.time).max()?,
+        verified_at: facts.proof.verified_at,
+        destroyed_at: facts.destroyed_at,
+        issued_at: issued.time,
+        active_version: facts.active,
+        rewritten: sum_totals(reports()),
+        verified: facts.proof.counts,
+        ranges_scanned: facts.proof.ranges,
+        nodes: nodes.collect(),
+        key_nodes_erased: issued.erased_on.iter().map(name).collect(),
+        disks_outstanding: outstanding(state, facts, issued),
+        audit_heads: issued.heads.to_vec(),
+        not_scanned: former_disks.chain(NEVER_SCANNED.map(String::from)).collect(),
+    })
+}
+
+fn destroyed_version(state: &State, tenant: TenantId, version: KeyVersion) -> DestroyedVersion {
+    let record = state.tenants[&tenant].versions[&version].clone();
+    let revoked = record.revoked.unwrap_or_default();
+    let ordered = record.destroy.unwrap_or_default().ordered;
+    DestroyedVersion {
+        version,
+        fingerprint: record.fingerprint.to_string(),
+        created_at: record.created_at,
+        revoked_at: revoked.time,
+        revoked_by: revoked.actor,
+        destruction_ordered_at: ordered.time,
+        destruction_ordered_by: ordered.actor,
+    }
+}
+
+fn outstanding(state: &State, facts: &Destroyed, issued: &Issued) -> Vec<OutstandingDisk> {
+    let evicted = facts.evicted.iter().map(|id| (id, "evicted, and has not confirmed its erasure"));
+    let silent =
+        issued.unconfirmed.iter().map(|id| (id, "has not confirmed that the key file is erased"));
+    let disk = |(id, reason): (&NodeId, &str)| {
+        let node = &state.view.nodes[id];
+        OutstandingDisk { node: node.name.clone(), kind: node.kind, reason: reason.into() }
+    };
+    evicted.chain(silent).map(disk).collect()
+}
+
+/// Newest first.
+pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<CertificateSummary> {
+    let summary = |serial: &u64| {
+        let facts = &state.destructions[serial];
+        let outstanding = facts.evicted.len() + facts.issued.as_ref()?.unconfirmed.len();
+        Some(CertificateSummary {
+            serial: *serial,
+            tenant: state.view.tenants[&facts.tenant].name.clone(),
+            versions: facts.versions.clone(),
+            destroyed_at: facts.destroyed_at,
+            disks_outstanding: outstanding as u32,
+        })
+    };
+    let serials = tenants.iter().flat_map(|tenant| &state.tenants[tenant].destructions);
+    let mut summaries: Vec<_> = serials.filter_map(summary).collect();
+    summaries.sort_by_key(|summary| std::cmp::Reverse(summary.serial));
+    summaries
+}

@@ -1,0 +1,79 @@
+//! The state as operators see it. Nothing here decides anything.
+
+mod blockers;
+mod certificate;
+mod nodes;
+mod tenants;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_proto::control::{NodeLoad, SweepProgress};
+use keyfall_types::{Incarnation, NodeId, TenantId, Timestamp};
+
+pub use certificate::{certificate, certificate_summaries};
+pub use tenants::{access_keys, key_change, keys};
+
+use crate::state::State;
+
+/// The state, with what only the leader has heard.
+pub struct Reporter {
+    pub state: State,
+    pub now: Timestamp,
+    pub leader: NodeId,
+    pub loads: BTreeMap<NodeId, Arc<NodeLoad>>,
+    pub silences: BTreeMap<NodeId, Duration>,
+    /// Control's own.
+    pub voters: BTreeSet<(NodeId, Incarnation)>,
+}
+
+impl Reporter {
+    fn name(&self, node: NodeId) -> &str {
+        &self.state.view.nodes[&node].name
+    }
+
+    fn silence(&self, node: NodeId) -> Duration {
+        self.silences.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Sooner than its lease runs out, so that advice names the real trouble.
+    fn seems_down(&self, node: NodeId) -> bool {
+        !self.state.is_up(node) || self.silence(node) > self.state.view.settings.lease * 3 / 5
+    }
+
+    fn live_loads(&self) -> impl Iterator<Item = &NodeLoad> {
+        self.loads.iter().filter(|(node, _)| self.state.is_up(**node)).map(|(_, load)| &**load)
+    }
+
+    fn worst_p99_us(&self) -> u32 {
+        self.live_loads().map(|load| load.foreground_p99_us).max().unwrap_or(0)
+    }
+
+    fn progress(&self, node: NodeId, tenant: TenantId) -> Option<&SweepProgress> {
+        let sweeps = &self.loads.get(&node)?.sweeps;
+        sweeps.iter().find(|(id, _)| *id == tenant).map(|(_, progress)| progress)
+    }
+
+    /// By tenant, on the member nodes that have yet to report a clean disk.
+    fn bytes_left(&self) -> BTreeMap<TenantId, u64> {
+        let mut left = BTreeMap::new();
+        for (id, node) in self.state.storage_members() {
+            for (tenant, progress) in self.loads.get(&id).iter().flat_map(|load| &load.sweeps) {
+                if self
+                    .state
+                    .jobs
+                    .get(tenant)
+                    .is_some_and(|job| !job.has_report(id, node.incarnation))
+                {
+                    *left.entry(*tenant).or_default() += progress.bytes_left;
+                }
+            }
+        }
+        left
+    }
+}
+
+fn count(items: impl Iterator) -> u32 {
+    items.count().try_into().unwrap_or(u32::MAX)
+}

@@ -1,0 +1,111 @@
+//! The nodes, and the cluster as a whole.
+
+use std::collections::BTreeMap;
+
+use keyfall_proto::operator::{ClusterStatus, NodeInfo, NodeState};
+use keyfall_proto::view::{COPIES, Group, Membership, NodeKind};
+use keyfall_types::NodeId;
+
+use super::{Reporter, count};
+use crate::state::{DepartureStage, Reason};
+
+#[derive(Clone, Copy, Default)]
+struct GroupCounts {
+    all: u32,
+    unfilled: u32,
+    moving: u32,
+}
+
+impl Reporter {
+    pub fn nodes(&self) -> Vec<NodeInfo> {
+        let mut counts = BTreeMap::<_, GroupCounts>::new();
+        for group in self.state.view.groups.values() {
+            for member in group.members {
+                let counts = counts.entry(member.node).or_default();
+                counts.all += 1;
+                counts.unfilled += u32::from(!member.filled);
+            }
+            for node in group.moving.iter().flat_map(|step| [step.from, step.to]) {
+                counts.entry(node).or_default().moving += 1;
+            }
+        }
+        let ids = self.state.view.nodes.keys();
+        ids.map(|id| self.node(*id, counts.get(id).copied().unwrap_or_default())).collect()
+    }
+
+    fn node(&self, id: NodeId, groups: GroupCounts) -> NodeInfo {
+        let (node, state) = (self.state.view.nodes[&id].clone(), self.node_state(id));
+        let load = self.loads.get(&id).cloned().unwrap_or_default();
+        let is_leaving = matches!(state, NodeState::Draining | NodeState::Evicting);
+        let votes =
+            node.kind != NodeKind::KeyVoter || self.voters.contains(&(id, node.incarnation));
+        let is_whole = groups.unfilled + groups.moving == 0 && !self.state.has_ranges_to_mend(id);
+        NodeInfo {
+            id,
+            state,
+            up: node.up,
+            settled: !self.seems_down(id) && votes && is_whole && !is_leaving,
+            silent_s: self.silence(id).as_secs(),
+            incarnation: node.incarnation.0,
+            groups: groups.all,
+            groups_unfilled: groups.unfilled,
+            ranges: self.state.directory.ranges_on(id),
+            stored_bytes: load.stored_bytes,
+            free_bytes: load.free_bytes,
+            foreground_p99_us: load.foreground_p99_us,
+            sweep_bytes_per_s: load.sweep_bytes_per_s,
+            blockers: if is_leaving { self.departure_blockers(id) } else { Vec::new() },
+            name: node.name,
+            kind: node.kind,
+            address: node.address,
+            zone: node.zone,
+        }
+    }
+
+    fn node_state(&self, id: NodeId) -> NodeState {
+        let is_empty = self.state.directory.ranges_on(id) == 0;
+        match self.state.nodes[&id]
+            .departure
+            .as_ref()
+            .map(|leaving| (leaving.reason, leaving.stage))
+        {
+            Some((Reason::Drain, DepartureStage::Verified)) if is_empty => NodeState::Drained,
+            Some((Reason::Drain, _)) => NodeState::Draining,
+            Some(_) => NodeState::Evicting,
+            None if self.state.view.nodes[&id].membership == Membership::Evicted => {
+                NodeState::Evicted
+            }
+            None => NodeState::Member,
+        }
+    }
+
+    pub fn cluster_status(&self) -> ClusterStatus {
+        let (state, view) = (&self.state, &self.state.view);
+        let nodes = |storage: bool| {
+            let members = view.nodes.values().filter(|node| node.membership != Membership::Evicted);
+            members.filter(move |node| (node.kind == NodeKind::Storage) == storage)
+        };
+        let is_degraded =
+            |group: &&Group| group.witnesses().filter(|n| state.is_up(*n)).count() < COPIES;
+        let deadlines =
+            state.jobs.keys().filter_map(|id| view.tenants[id].job).map(|job| job.deadline);
+        ClusterStatus {
+            time: self.now,
+            leader: self.name(self.leader).into(),
+            storage_nodes: count(nodes(true)),
+            storage_nodes_up: count(nodes(true).filter(|node| node.up)),
+            key_nodes: count(nodes(false)),
+            key_nodes_up: count(nodes(false).filter(|node| node.up)),
+            groups: view.groups.len() as u32,
+            groups_moving: count(view.groups.values().filter(|group| group.moving.is_some())),
+            groups_degraded: count(view.groups.values().filter(is_degraded)),
+            ranges: state.directory.range_count() as u32,
+            tenants: view.tenants.len() as u32,
+            jobs_open: (state.jobs.len() + state.uncertified.len()) as u32,
+            jobs_past_deadline: count(deadlines.filter(|deadline| *deadline < self.now)),
+            bytes_left: self.bytes_left().values().sum(),
+            sweep_bytes_per_s: self.live_loads().map(|load| load.sweep_bytes_per_s).sum(),
+            foreground_p99_us: self.worst_p99_us(),
+        }
+    }
+}

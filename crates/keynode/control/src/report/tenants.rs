@@ -1,0 +1,228 @@
+//! Tenants, their keys and their jobs.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use keyfall_proto::control::SweepProgress;
+use keyfall_proto::operator::{
+    AccessKeyInfo, DryRunReport, KeyChange, KeyInfo, NodeSweep, Order, Phase, TenantStatus,
+    TenantSummary,
+};
+use keyfall_proto::view::{COPIES, KeyState};
+use keyfall_types::{JobId, NodeId, SurveyId, TenantId, Timestamp};
+
+use super::certificate::sum_totals;
+use super::{Reporter, count};
+use crate::state::{Destroyed, DiskReport, Stage, State};
+
+/// For an estimate before any job has been timed.
+const ASSUMED_NODE_BYTES_PER_S: u64 = 200_000_000;
+/// The time of a smaller sweep says little about the rate.
+const LEAST_BYTES_FOR_A_RATE: u64 = 256 << 20;
+
+type Reports = Vec<(NodeId, DiskReport)>;
+type Sweeps = Vec<(NodeId, SweepProgress)>;
+
+pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
+    let versions = state.tenants[&id].versions.iter();
+    let infos = versions.map(|(version, record)| KeyInfo {
+        version: *version,
+        state: state.view.tenants[&id].key_state(*version).unwrap_or(KeyState::Active),
+        fingerprint: record.fingerprint.to_string(),
+        created_at: record.created_at,
+        revoked_at: record.revoked.as_ref().map(|act| act.time),
+        destroy_at: record.destroy.as_ref().map(|order| order.not_before.max(order.ordered.time)),
+        destroyed_at: record.destroyed_at,
+    });
+    infos.collect()
+}
+
+/// Oldest first.
+pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
+    let info = |(access_key, created_at): &(String, Timestamp)| AccessKeyInfo {
+        access_key: access_key.clone(),
+        rights: state.view.access_keys[access_key].rights,
+        created_at: *created_at,
+        revision: state.view.revision,
+    };
+    state.tenants[&id].access_keys.iter().map(info).collect()
+}
+
+pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {
+    let tenant = &state.view.tenants[&id];
+    KeyChange {
+        tenant: tenant.name.clone(),
+        active_version: tenant.active,
+        revoked_versions: tenant.revoked_versions().collect(),
+        job: latest_job(state, id).map(|(job, _)| job),
+        attached: !state.tenants[&id].has_obeyed(order),
+    }
+}
+
+fn last_destruction(state: &State, id: TenantId) -> Option<&Destroyed> {
+    Some(&state.destructions[state.tenants[&id].destructions.last()?])
+}
+
+fn latest_job(state: &State, id: TenantId) -> Option<(JobId, Timestamp)> {
+    let open = state.jobs.get(&id).map(|job| (job.id, job.started_at));
+    open.or_else(|| last_destruction(state, id).map(|facts| (facts.job, facts.started_at)))
+}
+
+fn newest_certificate(state: &State, id: TenantId) -> Option<u64> {
+    state.tenants[&id]
+        .destructions
+        .iter()
+        .rfind(|serial| !state.uncertified.contains(serial))
+        .copied()
+}
+
+fn phase(state: &State, id: TenantId) -> Phase {
+    match (state.jobs.get(&id).map(|job| job.stage), last_destruction(state, id)) {
+        (Some(Stage::Sweeping), _) => Phase::Sweeping,
+        (Some(Stage::Proven(_)), _) if state.destruction_gaps(id).is_empty() => Phase::Proven,
+        (Some(_), _) => Phase::Verifying,
+        (None, Some(facts)) if facts.issued.is_some() => Phase::Done,
+        (None, Some(_)) => Phase::Erasing,
+        (None, None) => Phase::Idle,
+    }
+}
+
+fn mean_rate(report: &DiskReport, started_at: Timestamp) -> u64 {
+    let elapsed = report.time.since(started_at).max(Duration::from_millis(1));
+    (report.totals.bytes as f64 / elapsed.as_secs_f64()) as u64
+}
+
+impl Reporter {
+    pub fn tenants(&self) -> Vec<TenantSummary> {
+        let bytes_left = self.bytes_left();
+        let summary = |(name, id): (&String, &TenantId)| {
+            let tenant = &self.state.view.tenants[id];
+            TenantSummary {
+                tenant: name.clone(),
+                phase: phase(&self.state, *id),
+                active_version: tenant.active,
+                revoked_versions: tenant.revoked_versions().collect(),
+                paused: tenant.steering.paused,
+                bytes_left: bytes_left.get(id).copied().unwrap_or(0),
+                certificate: newest_certificate(&self.state, *id),
+            }
+        };
+        self.state.tenant_names.iter().map(summary).collect()
+    }
+
+    pub fn tenant_status(&self, id: TenantId) -> TenantStatus {
+        let (state, tenant) = (&self.state, &self.state.view.tenants[&id]);
+        let (job, started_at) = latest_job(state, id).unzip();
+        let (reports, sweeping) = self.disks(id);
+        let nodes = self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default());
+        let finished = sum_totals(reports.iter().map(|(_, report)| report));
+        let sum = |figure: fn(&SweepProgress) -> u64| {
+            sweeping.iter().map(|(_, p)| figure(p)).sum::<u64>()
+        };
+        let slowest = nodes.first().and_then(|node| node.seconds_left);
+        let seconds_left = slowest.filter(|_| !tenant.steering.paused);
+        let end = self.now.plus(Duration::from_secs(seconds_left.unwrap_or(0)));
+        let revoked = keys(state, id).into_iter().filter(|key| key.state == KeyState::Revoked);
+        let phase = phase(state, id);
+        TenantStatus {
+            tenant: tenant.name.clone(),
+            phase,
+            job,
+            active_version: tenant.active,
+            revoked_versions: tenant.revoked_versions().collect(),
+            steering: tenant.steering,
+            rotate_every_s: state.tenants[&id].rotate_every_s,
+            started_at,
+            deadline: tenant.job.map(|job| job.deadline),
+            destroy_at: revoked.filter_map(|key| key.destroy_at).min(),
+            bytes_left: sum(|progress| progress.bytes_left),
+            copies_left: sum(|progress| progress.copies_left),
+            bytes_done: finished.bytes + sum(|progress| progress.bytes_done),
+            copies_done: finished.copies + sum(|progress| progress.copies_done),
+            key_calls: finished.key_calls + sum(|progress| progress.key_calls),
+            bytes_per_s: nodes.iter().filter(|node| !node.clean).map(|node| node.bytes_per_s).sum(),
+            seconds_left,
+            deadline_at_risk: phase < Phase::Proven
+                && tenant.job.is_some_and(|job| end > job.deadline),
+            foreground_p99_us: self.worst_p99_us(),
+            nodes_clean: count(reports.iter()),
+            nodes_total: count(nodes.iter()),
+            nodes,
+            blockers: self.destruction_blockers(id),
+            certificate: newest_certificate(state, id),
+        }
+    }
+
+    /// The nodes that have reported a clean disk, and those that have not.
+    fn disks(&self, id: TenantId) -> (Reports, Sweeps) {
+        let Some(job) = self.state.jobs.get(&id) else {
+            let reports = last_destruction(&self.state, id).map(|facts| facts.reports.clone());
+            return (reports.unwrap_or_default(), Vec::new());
+        };
+        let progress = |node| (node, self.progress(node, id).cloned().unwrap_or_default());
+        let reports = job.reports.iter().map(|(node, report)| (*node, *report));
+        (reports.collect(), self.state.unreported(job).map(progress).collect())
+    }
+
+    fn node_sweeps(
+        &self,
+        reports: &Reports,
+        sweeping: &Sweeps,
+        started_at: Timestamp,
+    ) -> Vec<NodeSweep> {
+        let clean = reports.iter().map(|(node, report)| NodeSweep {
+            node: self.name(*node).into(),
+            clean: true,
+            bytes_left: 0,
+            bytes_done: report.totals.bytes,
+            bytes_per_s: mean_rate(report, started_at),
+            seconds_left: Some(0),
+        });
+        let unclean = sweeping.iter().map(|(node, progress)| {
+            let load = self.loads.get(node).filter(|_| !self.seems_down(*node));
+            let bytes_per_s = load.map_or(0, |load| load.sweep_bytes_per_s);
+            NodeSweep {
+                node: self.name(*node).into(),
+                clean: false,
+                bytes_left: progress.bytes_left,
+                bytes_done: progress.bytes_done,
+                bytes_per_s,
+                seconds_left: (bytes_per_s > 0).then(|| progress.bytes_left.div_ceil(bytes_per_s)),
+            }
+        });
+        let mut nodes: Vec<_> = unclean.chain(clean).collect();
+        let left = |node: &NodeSweep| Reverse(node.seconds_left.unwrap_or(u64::MAX));
+        nodes.sort_by_key(|node| (node.clean, left(node), node.bytes_per_s));
+        nodes
+    }
+
+    /// The slowest node's rate in the latest job that was large enough to time.
+    fn measured_rate(&self) -> Option<u64> {
+        self.state.destructions.values().rev().find_map(|facts| {
+            let timed =
+                facts.reports.iter().filter(|(_, r)| r.totals.bytes >= LEAST_BYTES_FOR_A_RATE);
+            timed.map(|(_, report)| mean_rate(report, facts.started_at)).min()
+        })
+    }
+
+    pub fn dry_run(&self, id: TenantId, survey: SurveyId) -> DryRunReport {
+        let (tenant, survey) = (&self.state.view.tenants[&id], self.state.surveys.get(&survey));
+        let data = survey.map(|survey| survey.counts()).unwrap_or_default();
+        let measured = self.measured_rate();
+        let limit = tenant.steering.limit_bytes_per_s.unwrap_or(u64::MAX);
+        let node_bytes_per_s = measured.unwrap_or(ASSUMED_NODE_BYTES_PER_S).clamp(1, limit);
+        let bytes_to_rewrite = data.bytes * COPIES as u64;
+        let nodes = u64::from(count(self.state.staying_storage()).max(1));
+        DryRunReport {
+            tenant: tenant.name.clone(),
+            versions: tenant.live_keys.keys().copied().collect(),
+            data,
+            counted_all: survey.is_some_and(|survey| survey.has_passed()),
+            bytes_to_rewrite,
+            estimated_seconds: (bytes_to_rewrite / nodes).div_ceil(node_bytes_per_s).max(1),
+            node_bytes_per_s,
+            rate_measured: measured.is_some(),
+            blockers: self.foreseen_blockers(id),
+        }
+    }
+}

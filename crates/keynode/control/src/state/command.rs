@@ -1,0 +1,171 @@
+//! What control's log holds. Add variants only at the end: the log outlives a release.
+
+use keyfall_proto::audit::{ChainHead, OperatorAction};
+use keyfall_proto::catalog::RangeDescriptor;
+use keyfall_proto::control::{GroupFilled, SurveyFinding};
+use keyfall_proto::lease::{ClusterId, Register, Registered, Renewal, StopCleanly};
+use keyfall_proto::operator::{Destruction, NodeChange, Order, Steer};
+use keyfall_proto::settings::Genesis;
+use keyfall_proto::view::{COPIES, Move, Rights};
+use keyfall_types::{
+    Fingerprint, GroupEpoch, GroupId, Incarnation, KeyVersion, NodeId, Revision, SurveyId, TenantId,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Nothing,
+    Found {
+        cluster: ClusterId,
+        genesis: Genesis,
+    },
+
+    // From nodes.
+    Register(NodeId, Register),
+    Renew(Vec<(NodeId, Renewal)>),
+    Stop(NodeId, StopCleanly),
+    GroupFilled(NodeId, GroupFilled),
+    DiskErased(NodeId, Incarnation),
+    Ranges(Vec<RangeDescriptor>),
+    Findings(Vec<SurveyFinding>),
+
+    // From operators.
+    CreateTenants {
+        order: Order,
+        credential_key: Option<Fingerprint>,
+        tenants: Vec<NewTenant>,
+    },
+    AddAccessKey {
+        order: Order,
+        tenant: TenantId,
+        access_key: String,
+        rights: Rights,
+    },
+    RevokeAccessKey {
+        order: Order,
+        tenant: TenantId,
+        access_key: String,
+    },
+    ChangeKeys {
+        order: Order,
+        change: KeyOrder,
+        tenants: Vec<(TenantId, Option<FreshKey>)>,
+    },
+    ScheduleRotation {
+        order: Order,
+        tenants: Vec<TenantId>,
+        every_s: Option<u64>,
+    },
+    Steer {
+        order: Order,
+        tenants: Vec<TenantId>,
+        steer: Steer,
+    },
+    Destroy {
+        order: Order,
+        tenant: TenantId,
+        versions: Vec<KeyVersion>,
+        when: Destruction,
+    },
+    ChangeNode {
+        order: Order,
+        node: NodeId,
+        change: NodeChange,
+    },
+    /// Has the catalog count a tenant's data, for a dry run.
+    Count(TenantId),
+    EndCount(SurveyId),
+
+    // From the leader.
+    /// These nodes' leases ran out after this many renewals.
+    Expire(Vec<(NodeId, u64)>),
+    Plan(Vec<Step>),
+    /// Every node has stored the fences of `revision`, or lost its lease.
+    Fenced {
+        tenants: Vec<TenantId>,
+        revision: Revision,
+    },
+    /// A scheduled destruction of these tenants' keys has come due.
+    Advance(Vec<TenantId>),
+    Certify {
+        serials: Vec<u64>,
+        heads: Vec<ChainHead>,
+    },
+    Audit(OperatorAction),
+    /// The audit holds this many of all actions so far.
+    Recorded(u64),
+}
+
+impl Command {
+    pub(super) fn is_order(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateTenants { .. }
+                | Self::AddAccessKey { .. }
+                | Self::RevokeAccessKey { .. }
+                | Self::ChangeKeys { .. }
+                | Self::ScheduleRotation { .. }
+                | Self::Steer { .. }
+                | Self::Destroy { .. }
+                | Self::ChangeNode { .. }
+        )
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewTenant {
+    pub id: TenantId,
+    pub name: String,
+    pub fingerprint: Fingerprint,
+    pub access_key: String,
+}
+
+/// A key that a majority of voters already holds (rule 5).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FreshKey {
+    pub version: KeyVersion,
+    pub fingerprint: Fingerprint,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyOrder {
+    Rotate,
+    /// Empty for every version so far.
+    Revoke(Vec<KeyVersion>),
+    Reprotect {
+        again: bool,
+    },
+}
+
+/// What the planner proposes. A step that no longer fits the state is skipped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    AddGroups { first: GroupId, members: Vec<[NodeId; COPIES]> },
+    StartMove(GroupId, GroupEpoch, Move),
+    AbortMove(GroupId, GroupEpoch),
+    EvictSilent(NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Registered(Registered),
+    /// Whether each renewal was granted.
+    Renewed {
+        revision: Revision,
+        granted: Vec<bool>,
+    },
+    Counting(SurveyId),
+}
+
+impl Outcome {
+    /// Fills in the revision, which is known only once the command has run.
+    pub(super) fn at(mut self, now: Revision) -> Self {
+        if let Self::Registered(Registered { revision, .. }) | Self::Renewed { revision, .. } =
+            &mut self
+        {
+            *revision = now;
+        }
+        self
+    }
+}

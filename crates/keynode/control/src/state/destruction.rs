@@ -1,0 +1,249 @@
+//! Destroying key versions on proof (rules 4 and 5), and keeping the facts for a certificate.
+
+use std::sync::Arc;
+
+use keyfall_proto::audit::ChainHead;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{Destruction, Order};
+use keyfall_proto::view::{KeyState, NodeKind};
+use keyfall_types::{JobId, KeyVersion, NodeId, Revision, SurveyId, TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{About, DestroyOrder, DiskReport, Proof, Stage, State, invalid};
+
+/// Each holds a report from every node, so they cannot all be kept. The audit keeps every act.
+const CERTIFICATES_KEPT_PER_TENANT: usize = 100;
+
+/// What a destruction or a departure still lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gap {
+    DiskUnreported(NodeId),
+    Unverified(SurveyId),
+    KeyNotHeld(NodeId),
+    /// Too few would remain without this one.
+    TooFewNodes(NodeId),
+    /// A group cannot be rebuilt while this member is down or unfilled.
+    NeededAsSource(NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Destroyed {
+    pub tenant: TenantId,
+    pub job: JobId,
+    pub versions: Vec<KeyVersion>,
+    pub active: KeyVersion,
+    pub started_at: Timestamp,
+    pub fenced_at: Option<Timestamp>,
+    pub proof: Proof,
+    pub destroyed_at: Timestamp,
+    pub revision: Revision,
+    pub reports: Vec<(NodeId, DiskReport)>,
+    /// Evicted since the oldest of the versions was made, and not known to be clean.
+    pub evicted: Vec<NodeId>,
+    /// Came back with an empty disk in that time.
+    pub disks_replaced: Vec<NodeId>,
+    pub issued: Option<Issued>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issued {
+    pub time: Timestamp,
+    pub erased_on: Vec<NodeId>,
+    pub unconfirmed: Vec<NodeId>,
+    pub heads: Arc<Vec<ChainHead>>,
+}
+
+impl State {
+    /// Empty exactly when the tenant's revoked versions may be destroyed.
+    pub fn destruction_gaps(&self, tenant: TenantId) -> Vec<Gap> {
+        let Some(job) = self.jobs.get(&tenant) else { return Vec::new() };
+        let mut gaps: Vec<_> = self.unreported(job).map(Gap::DiskUnreported).collect();
+        if let Stage::Verifying(survey) = job.stage {
+            gaps.push(Gap::Unverified(survey));
+        }
+        gaps.extend(self.key_gaps(self.tenants[&tenant].active().created_revision));
+        gaps
+    }
+
+    /// The new key must be on a majority of voters, and on every reachable one (rule 5).
+    pub fn key_gaps(&self, made: Revision) -> impl Iterator<Item = Gap> {
+        let (holding, lacking): (Vec<_>, Vec<_>) =
+            self.view.key_voters().partition(|voter| self.nodes[voter].keys.held >= made);
+        let on_majority = holding.len() > lacking.len();
+        lacking
+            .into_iter()
+            .filter(move |voter| !on_majority || self.is_up(*voter))
+            .map(Gap::KeyNotHeld)
+    }
+
+    fn complete_proof(&self, tenant: TenantId) -> Option<Proof> {
+        match self.jobs.get(&tenant)?.stage {
+            Stage::Proven(proof) if self.destruction_gaps(tenant).is_empty() => Some(proof),
+            _ => None,
+        }
+    }
+
+    pub(super) fn order_destruction(
+        &mut self,
+        order: &Order,
+        id: TenantId,
+        chosen: &[KeyVersion],
+        when: Destruction,
+    ) -> ControlResult<()> {
+        let versions = self.revoked_among(id, chosen)?;
+        if versions.is_empty() {
+            return match when {
+                Destruction::Cancel => invalid("those versions are destroyed already, for good"),
+                Destruction::Now | Destruction::At(_) => Ok(()),
+            };
+        }
+        let refused = when == Destruction::Now && self.complete_proof(id).is_none();
+        for version in versions {
+            let about = About::Key(id, version);
+            let not_before = match when {
+                Destruction::Now if refused => {
+                    self.audit(&order.actor, "destroy-refused", about, "the proof is incomplete");
+                    continue;
+                }
+                Destruction::Now => Some(self.now),
+                Destruction::At(time) => {
+                    self.audit(&order.actor, "schedule-destroy", about, time.to_string());
+                    Some(time)
+                }
+                Destruction::Cancel => {
+                    self.audit(&order.actor, "cancel-destroy", about, "");
+                    None
+                }
+            };
+            let destroy =
+                not_before.map(|not_before| DestroyOrder { ordered: self.act(order), not_before });
+            self.record_mut(id).versions[&version].destroy = destroy;
+        }
+        if refused {
+            return Err(ControlError::Blocked(Vec::new()));
+        }
+        self.advance_jobs([id]);
+        Ok(())
+    }
+
+    /// Those of `chosen`, or of all, that are revoked. None if they are destroyed already.
+    fn revoked_among(&self, id: TenantId, chosen: &[KeyVersion]) -> ControlResult<Vec<KeyVersion>> {
+        let tenant = self.check_tenant(id)?;
+        self.check_versions(id, chosen)?;
+        if let Some(version) = chosen.iter().find(|version| !tenant.is_fenced(**version)) {
+            return invalid(format!(
+                "version {version} is not revoked; run `keyfall key revoke` first"
+            ));
+        }
+        let mut states =
+            self.tenants[&id].versions.keys().map(|version| tenant.key_state(*version));
+        if states.all(|state| state < Some(KeyState::Revoked)) {
+            return invalid("no version is revoked; run `keyfall key revoke` first");
+        }
+        let is_chosen = |version: &KeyVersion| chosen.is_empty() || chosen.contains(version);
+        Ok(tenant.revoked_versions().filter(is_chosen).collect())
+    }
+
+    /// Leaves alone a destruction that is scheduled already.
+    pub(super) fn destroy_on_proof(&mut self, order: &Order, id: TenantId) {
+        for version in self.view.tenants[&id].revoked_versions().collect::<Vec<_>>() {
+            if self.tenants[&id].versions[&version].destroy.is_none() {
+                self.audit(&order.actor, "reprotect", About::Key(id, version), "destroy on proof");
+                let destroy = DestroyOrder { ordered: self.act(order), not_before: Timestamp(0) };
+                self.record_mut(id).versions[&version].destroy = Some(destroy);
+            }
+        }
+    }
+
+    /// The revoked versions that are to be destroyed by `now`.
+    pub fn due_versions(&self, id: TenantId, now: Timestamp) -> Vec<KeyVersion> {
+        let order = |version: &KeyVersion| self.tenants[&id].versions[version].destroy.as_ref();
+        let is_due =
+            |version: &KeyVersion| order(version).is_some_and(|order| order.not_before <= now);
+        self.view.tenants[&id].revoked_versions().filter(is_due).collect()
+    }
+
+    /// The only place where a key version is destroyed.
+    pub(super) fn destroy_due_versions(&mut self, id: TenantId) {
+        let versions = self.due_versions(id, self.now);
+        if versions.is_empty() {
+            return;
+        }
+        let Some(proof) = self.complete_proof(id) else { return };
+        let serial = self.keep_facts(id, &versions, proof);
+        for version in versions {
+            let now = self.now;
+            let record = &mut self.record_mut(id).versions[&version];
+            record.destroyed_at = Some(now);
+            let actor = record.destroy.clone().unwrap_or_default().ordered.actor;
+            self.audit(&actor, "destroy", About::Key(id, version), format!("certificate {serial}"));
+            self.tenant_mut(id).live_keys.remove(&version);
+        }
+        if self.view.tenants[&id].revoked_versions().next().is_none() {
+            self.tenant_mut(id).job = None;
+            self.jobs.remove(&id);
+        }
+    }
+
+    fn keep_facts(&mut self, id: TenantId, versions: &[KeyVersion], proof: Proof) -> u64 {
+        let job = &self.jobs[&id];
+        let made = Some(self.tenants[&id].versions[&versions[0]].created_revision);
+        let evicted = self.nodes.iter().filter(|(node, record)| {
+            record.unerased_since >= made && !job.reports.contains_key(node)
+        });
+        let disks_replaced = self.nodes.iter().filter(|(_, record)| record.disk_replaced >= made);
+        let facts = Destroyed {
+            tenant: id,
+            job: job.id,
+            versions: versions.to_vec(),
+            active: self.view.tenants[&id].active,
+            started_at: job.started_at,
+            fenced_at: job.fenced_at,
+            proof,
+            destroyed_at: self.now,
+            revision: self.next_revision(),
+            reports: job.reports.iter().map(|(node, report)| (*node, *report)).collect(),
+            evicted: evicted.map(|(node, _)| *node).collect(),
+            disks_replaced: disks_replaced.map(|(node, _)| *node).collect(),
+            issued: None,
+        };
+        self.last_serial += 1;
+        let serial = self.last_serial;
+        self.destructions.insert(serial, Arc::new(facts));
+        self.uncertified.insert(serial);
+        let serials = &mut self.record_mut(id).destructions;
+        serials.push(serial);
+        if serials.len() > CERTIFICATES_KEPT_PER_TENANT {
+            let oldest = serials.remove(0);
+            self.destructions.remove(&oldest);
+            self.uncertified.remove(&oldest);
+        }
+        serial
+    }
+
+    /// Every key node that is not evicted, with the revision up to which it has erased.
+    pub fn erasures(&self) -> Vec<(NodeId, Revision)> {
+        let records = self.nodes.iter().filter(|(id, record)| {
+            self.view.nodes[*id].kind != NodeKind::Storage && record.unerased_since.is_none()
+        });
+        records.map(|(id, record)| (*id, record.keys.erased)).collect()
+    }
+
+    pub(super) fn certify(&mut self, serials: &[u64], heads: Vec<ChainHead>) {
+        for head in &heads {
+            if self.certified_heads.get(&head.chain).is_none_or(|old| old.entries < head.entries) {
+                self.certified_heads.insert(head.chain.clone(), head.clone());
+            }
+        }
+        let (heads, erasures) = (Arc::new(heads), self.erasures());
+        for serial in serials.iter().filter(|serial| self.uncertified.remove(*serial).is_some()) {
+            let facts = Arc::make_mut(&mut self.destructions[serial]);
+            let those = |erased: bool| {
+                let matching = erasures.iter().filter(|(_, at)| (*at >= facts.revision) == erased);
+                matching.map(|(node, _)| *node).collect()
+            };
+            let (erased_on, unconfirmed, heads) = (those(true), those(false), heads.clone());
+            facts.issued = Some(Issued { time: self.now, erased_on, unconfirmed, heads });
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Placement groups: their moves (rule 10) and their refills (rule 11).
+
+use std::collections::BTreeSet;
+
+use keyfall_proto::control::{ControlResult, GroupFilled};
+use keyfall_proto::view::{COPIES, Group, GroupMember, Membership, Move, NodeKind};
+use keyfall_types::{GroupEpoch, GroupId, NodeId};
+
+use super::{State, Step, invalid};
+
+impl State {
+    pub fn groups_kept_on(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &Group)> {
+        let groups = self.view.groups.iter().map(|(id, group)| (*id, group));
+        groups.filter(move |(_, group)| group.is_kept_on(node))
+    }
+
+    pub fn next_group(&self) -> GroupId {
+        self.view.groups.get_max().map(|(id, _)| *id).unwrap_or_default().next()
+    }
+
+    pub(super) fn take_step(&mut self, step: Step) {
+        match step {
+            Step::AddGroups { first, members } => self.add_groups(first, &members),
+            Step::StartMove(id, epoch, step) => {
+                let fits = |group: &Group| {
+                    group.moving.is_none()
+                        && group.has_member(step.from)
+                        && !group.has_member(step.to)
+                };
+                if self.takes_groups(step.to) && self.group_at(id, epoch).is_some_and(fits) {
+                    self.change_group(id).moving = Some(step);
+                }
+            }
+            Step::AbortMove(id, epoch) => {
+                if self.group_at(id, epoch).is_some() {
+                    self.change_group(id).moving = None;
+                }
+            }
+            Step::EvictSilent(node) => self.evict_silent(node),
+        }
+    }
+
+    fn takes_groups(&self, node: NodeId) -> bool {
+        let node = self.view.nodes.get(&node);
+        node.is_some_and(|node| {
+            (node.kind, node.membership) == (NodeKind::Storage, Membership::Member)
+        })
+    }
+
+    fn group_at(&self, id: GroupId, epoch: GroupEpoch) -> Option<&Group> {
+        self.view.groups.get(&id).filter(|group| group.epoch == epoch)
+    }
+
+    fn change_group(&mut self, id: GroupId) -> &mut Group {
+        let group = &mut self.view.groups[&id];
+        group.epoch = group.epoch.next();
+        group
+    }
+
+    fn add_groups(&mut self, first: GroupId, groups: &[[NodeId; COPIES]]) {
+        let fits = |nodes: &[NodeId; COPIES]| {
+            BTreeSet::from(*nodes).len() == COPIES && nodes.iter().all(|n| self.takes_groups(*n))
+        };
+        if first == self.next_group() && groups.iter().all(fits) {
+            self.cohorts.push(first);
+            for nodes in groups {
+                let members = nodes.map(|node| GroupMember { node, filled: true });
+                let group = Group { epoch: GroupEpoch(1), members, moving: None };
+                self.view.groups.insert(self.next_group(), group);
+            }
+        }
+    }
+
+    pub(super) fn group_filled(&mut self, node: NodeId, filled: &GroupFilled) -> ControlResult<()> {
+        let id = filled.group;
+        if self.view.nodes.get(&node).is_none_or(|node| node.incarnation != filled.incarnation) {
+            return invalid("the node has a newer incarnation");
+        }
+        if self.view.groups.get(&id).is_some_and(|group| group.witnesses().any(|n| n == node)) {
+            return Ok(());
+        }
+        let Some(group) = self.group_at(id, filled.epoch).filter(|group| group.is_kept_on(node))
+        else {
+            return invalid(format!("group {id} has changed since epoch {}", filled.epoch));
+        };
+        let replaced = match group.moving {
+            Some(Move { from, to }) if to == node => {
+                self.change_group(id).moving = None;
+                from
+            }
+            _ => node,
+        };
+        for member in self.view.groups[&id].members.iter_mut().filter(|m| m.node == replaced) {
+            *member = GroupMember { node, filled: true };
+        }
+        if replaced != node {
+            self.left_group(replaced, id);
+        }
+        Ok(())
+    }
+
+    /// The node may have lost anything, so nothing that it said or was sent counts any more.
+    pub(super) fn unfill(&mut self, node: NodeId) {
+        self.abort_moves_to(node);
+        for id in self.groups_kept_on(node).map(|(id, _)| id).collect::<Vec<_>>() {
+            for member in self.change_group(id).members.iter_mut().filter(|m| m.node == node) {
+                member.filled = false;
+            }
+        }
+    }
+
+    pub(super) fn abort_moves_to(&mut self, node: NodeId) {
+        let arriving = self.groups_kept_on(node).filter(|(_, group)| !group.has_member(node));
+        for id in arriving.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.change_group(id).moving = None;
+        }
+    }
+}

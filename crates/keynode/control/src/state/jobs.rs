@@ -1,0 +1,161 @@
+//! A job gathers the two proofs of rule 4: first every disk's, then the catalog's.
+
+use imbl::OrdMap;
+use keyfall_proto::catalog::Span;
+use keyfall_proto::control::{SurveyCounts, SweepTotals};
+use keyfall_proto::lease::CleanReport;
+use keyfall_proto::view::{Job, MAJORITY, Survey};
+use keyfall_types::{Incarnation, JobId, NodeId, Revision, SurveyId, TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{State, SurveyPurpose};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub incarnation: Incarnation,
+    pub time: Timestamp,
+    pub totals: SweepTotals,
+}
+
+/// What the catalog confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof {
+    pub verified_at: Timestamp,
+    pub counts: SurveyCounts,
+    pub ranges: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Sweeping,
+    Verifying(SurveyId),
+    Proven(Proof),
+}
+
+/// Its evidence is about all of the tenant's revoked versions together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobRecord {
+    pub id: JobId,
+    pub started_at: Timestamp,
+    /// Of the latest revocation.
+    pub revoked_revision: Revision,
+    pub fenced_at: Option<Timestamp>,
+    pub reports: OrdMap<NodeId, DiskReport>,
+    pub stage: Stage,
+}
+
+impl JobRecord {
+    pub fn has_report(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        self.reports.get(&node).is_some_and(|report| report.incarnation == incarnation)
+    }
+}
+
+impl State {
+    /// A further revocation joins the open job, whose evidence then starts afresh.
+    pub(super) fn open_job(&mut self, tenant: TenantId) {
+        let (id, started_at) = if let Some(job) = self.jobs.get(&tenant) {
+            let earlier = (job.id, job.started_at);
+            self.void_catalog_proof(tenant);
+            earlier
+        } else {
+            self.last_job += 1;
+            let deadline = self.now.plus(self.view.settings.job_deadline);
+            self.tenant_mut(tenant).job = Some(Job { id: JobId(self.last_job), deadline });
+            (JobId(self.last_job), self.now)
+        };
+        let (revoked_revision, reports) = (self.next_revision(), OrdMap::new());
+        let stage = Stage::Sweeping;
+        let job = JobRecord { id, started_at, revoked_revision, fenced_at: None, reports, stage };
+        self.jobs.insert(tenant, job);
+    }
+
+    pub(super) fn fenced(&mut self, tenants: &[TenantId], revision: Revision) {
+        for tenant in tenants {
+            if let Some(job) =
+                self.jobs.get_mut(tenant).filter(|job| job.revoked_revision <= revision)
+            {
+                job.fenced_at.get_or_insert(self.now);
+            }
+        }
+    }
+
+    pub(super) fn accept_disk_report(&mut self, node: NodeId, report: &CleanReport) -> bool {
+        let Some(job) = self.jobs.get_mut(&report.tenant) else { return false };
+        let incarnation = self.view.nodes[&node].incarnation;
+        let mut revoked = self.view.tenants[&report.tenant].revoked_versions();
+        let counts = report.fenced >= job.revoked_revision
+            && revoked.all(|version| report.versions.contains(&version))
+            && !job.has_report(node, incarnation);
+        if counts {
+            job.reports
+                .insert(node, DiskReport { incarnation, time: self.now, totals: report.totals });
+        }
+        counts
+    }
+
+    pub(super) fn void_disk_reports(&mut self, node: NodeId) {
+        for tenant in self.jobs.keys().copied().collect::<Vec<_>>() {
+            self.jobs[&tenant].reports.remove(&node);
+        }
+    }
+
+    /// A witness has lost its disk, so what it confirmed may be gone.
+    pub(super) fn void_catalog_proofs(&mut self) {
+        for tenant in self.jobs.keys().copied().collect::<Vec<_>>() {
+            self.void_catalog_proof(tenant);
+        }
+    }
+
+    fn void_catalog_proof(&mut self, tenant: TenantId) {
+        let stage = std::mem::replace(&mut self.jobs[&tenant].stage, Stage::Sweeping);
+        if let Stage::Verifying(survey) = stage {
+            self.end_survey(survey);
+        }
+    }
+
+    pub(super) fn job_verified(&mut self, tenant: TenantId, survey: SurveyId) {
+        if let Some(survey) = self.end_survey(survey) {
+            let (counts, ranges) = (survey.counts(), survey.range_count());
+            self.jobs[&tenant].stage =
+                Stage::Proven(Proof { verified_at: self.now, counts, ranges });
+        }
+    }
+
+    pub fn proven_jobs(&self) -> Vec<TenantId> {
+        let proven = self.jobs.iter().filter(|(_, job)| matches!(job.stage, Stage::Proven(_)));
+        proven.map(|(tenant, _)| *tenant).collect()
+    }
+
+    /// The member storage nodes whose disks are not known to be clean.
+    pub fn unreported<'a>(&'a self, job: &'a JobRecord) -> impl Iterator<Item = NodeId> + 'a {
+        let members = self.storage_members();
+        members.filter(|(id, node)| !job.has_report(*id, node.incarnation)).map(|(id, _)| id)
+    }
+
+    /// Takes whatever step the evidence now allows.
+    pub(super) fn advance_jobs(&mut self, tenants: impl IntoIterator<Item = TenantId>) {
+        let mut members = None;
+        for tenant in tenants {
+            let Some(job) = self.jobs.get(&tenant) else { continue };
+            // Counting first spares a walk over all nodes for each report but the last.
+            let members = *members.get_or_insert_with(|| self.storage_members().count());
+            match job.stage {
+                _ if job.reports.len() < members => {}
+                Stage::Sweeping if self.unreported(job).next().is_none() => self.verify(tenant),
+                Stage::Proven(_) => self.destroy_due_versions(tenant),
+                Stage::Sweeping | Stage::Verifying(_) => {}
+            }
+        }
+    }
+
+    fn verify(&mut self, tenant: TenantId) {
+        let survey = Survey {
+            span: Span::of_tenant(tenant),
+            groups: None,
+            copies_needed: MAJORITY as u8,
+            accepts_revoked: false,
+        };
+        let survey = self.start_survey(SurveyPurpose::Destruction(tenant), survey);
+        self.jobs[&tenant].stage = Stage::Verifying(survey);
+    }
+}

@@ -1,0 +1,200 @@
+//! The replicated state machine.
+//!
+//! The same commands give the same state on every replica. A command's time is recorded for people
+//! and says when a schedule is due, but never makes anything safe.
+
+mod command;
+mod departures;
+mod destruction;
+mod directory;
+mod genesis;
+mod groups;
+mod jobs;
+mod nodes;
+mod surveys;
+mod tenants;
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet, Vector};
+use keyfall_proto::audit::{ChainHead, OperatorAction};
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::lease::ClusterId;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{GroupId, KeyVersion, NodeId, Revision, SurveyId, TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+pub use command::{Command, FreshKey, KeyOrder, NewTenant, Outcome, Step};
+pub use departures::{Departure, DepartureStage, Reason};
+pub use destruction::{Destroyed, Gap, Issued};
+pub use directory::Directory;
+pub use genesis::check_genesis;
+pub use jobs::{DiskReport, JobRecord, Proof, Stage};
+pub use nodes::NodeRecord;
+pub use surveys::{SurveyPurpose, SurveyRecord};
+pub use tenants::{Act, DestroyOrder, TenantRecord, VersionRecord};
+
+/// Past this many unrecorded actions, operators must wait for the audit.
+const MAX_UNRECORDED_ACTIONS: usize = 200_000;
+
+/// Cheap to clone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    /// The part that every node copies.
+    pub view: ClusterView,
+    /// `None` until the cluster is founded.
+    pub cluster: Option<ClusterId>,
+    /// The last revision that changed a tenant or an access key. Nodes acknowledge those.
+    pub fence_revision: Revision,
+    pub nodes: OrdMap<NodeId, NodeRecord>,
+    /// The first group of each batch that was made at one time, and so holds like shares of data.
+    pub cohorts: Vec<GroupId>,
+    pub directory: Directory,
+    pub tenants: OrdMap<TenantId, Arc<TenantRecord>>,
+    pub tenant_names: OrdMap<String, TenantId>,
+    pub jobs: OrdMap<TenantId, JobRecord>,
+    pub surveys: OrdMap<SurveyId, SurveyRecord>,
+    /// By certificate serial.
+    pub destructions: OrdMap<u64, Arc<Destroyed>>,
+    /// Destructions that wait for the key nodes to confirm their erasure.
+    pub uncertified: OrdSet<u64>,
+    /// The furthest head of each audit chain that any certificate names.
+    pub certified_heads: OrdMap<String, ChainHead>,
+    /// Actions that the audit may not have yet. They outlast a change of leader here.
+    pub unrecorded: Vector<OperatorAction>,
+    /// How many actions came before those in `unrecorded`.
+    pub recorded: u64,
+    last_job: u64,
+    last_survey: u64,
+    last_serial: u64,
+    /// The time of the latest command.
+    pub now: Timestamp,
+}
+
+impl State {
+    /// A refused command changes nothing, except that the refusal may be audited.
+    pub fn apply(&mut self, time: Timestamp, command: Command) -> ControlResult<Outcome> {
+        self.now = time;
+        let before = self.view.clone();
+        let outcome = self.dispatch(command);
+        let view = &mut self.view;
+        let fences_changed =
+            !view.tenants.ptr_eq(&before.tenants) || !view.access_keys.ptr_eq(&before.access_keys);
+        if fences_changed
+            || !view.nodes.ptr_eq(&before.nodes)
+            || !view.groups.ptr_eq(&before.groups)
+            || !view.surveys.ptr_eq(&before.surveys)
+        {
+            view.revision = view.revision.next();
+        }
+        if fences_changed {
+            self.fence_revision = view.revision;
+        }
+        outcome.map(|outcome| outcome.at(view.revision))
+    }
+
+    fn dispatch(&mut self, command: Command) -> ControlResult<Outcome> {
+        if command.is_order() && self.unrecorded.len() > MAX_UNRECORDED_ACTIONS {
+            let why = "the audit is not being written; check the key nodes' disks and logs";
+            return Err(ControlError::Unavailable(why.into()));
+        }
+        match command {
+            Command::Nothing => {}
+            Command::Found { cluster, genesis } => self.found(cluster, &genesis)?,
+            _ if self.cluster.is_none() => return Err(ControlError::NotLeader(None)),
+            Command::Register(node, request) => {
+                return self.register(node, request).map(Outcome::Registered);
+            }
+            Command::Renew(renewals) => return Ok(self.renew(renewals)),
+            Command::Stop(node, stop) => self.stop(node, &stop),
+            Command::Expire(nodes) => self.expire(&nodes),
+            Command::GroupFilled(node, filled) => self.group_filled(node, &filled)?,
+            Command::DiskErased(node, incarnation) => self.disk_erased(node, incarnation)?,
+            Command::Ranges(ranges) => self.report_ranges(ranges),
+            Command::Findings(findings) => self.report_findings(findings),
+            Command::Plan(steps) => steps.into_iter().for_each(|step| self.take_step(step)),
+            Command::CreateTenants { order, credential_key, tenants } => {
+                self.create_tenants(&order, credential_key, tenants)?;
+            }
+            Command::AddAccessKey { order, tenant, access_key, rights } => {
+                self.add_access_key(&order, tenant, access_key, rights)?;
+            }
+            Command::RevokeAccessKey { order, tenant, access_key } => {
+                self.revoke_access_key(&order, tenant, &access_key)?;
+            }
+            Command::ChangeKeys { order, change, tenants } => {
+                self.change_keys(&order, &change, &tenants)?;
+            }
+            Command::ScheduleRotation { order, tenants, every_s } => {
+                self.schedule_rotation(&order, &tenants, every_s)?;
+            }
+            Command::Steer { order, tenants, steer } => self.steer(&order, &tenants, steer)?,
+            Command::Destroy { order, tenant, versions, when } => {
+                self.order_destruction(&order, tenant, &versions, when)?;
+            }
+            Command::ChangeNode { order, node, change } => {
+                self.change_node(&order, node, change)?
+            }
+            Command::Fenced { tenants, revision } => self.fenced(&tenants, revision),
+            Command::Advance(tenants) => self.advance_jobs(tenants),
+            Command::Certify { serials, heads } => self.certify(&serials, heads),
+            Command::Count(tenant) => return Ok(Outcome::Counting(self.start_count(tenant))),
+            Command::EndCount(survey) => self.end_count(survey),
+            Command::Audit(action) => self.unrecorded.push_back(action),
+            Command::Recorded(count) => self.forget_recorded(count),
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// The revision that the running command makes, if it changes the view.
+    fn next_revision(&self) -> Revision {
+        self.view.revision.next()
+    }
+
+    fn audit(&mut self, actor: &str, action: &str, about: About, detail: impl Into<String>) {
+        let (tenant, version) = match about {
+            About::Cluster => (None, None),
+            About::Tenant(tenant) => (Some(tenant), None),
+            About::Key(tenant, version) => (Some(tenant), Some(version)),
+        };
+        let (actor, action, detail) = (actor.into(), action.into(), detail.into());
+        let time = self.now;
+        self.unrecorded.push_back(OperatorAction { time, actor, action, tenant, version, detail });
+    }
+
+    fn forget_recorded(&mut self, count: u64) {
+        while self.recorded < count && self.unrecorded.pop_front().is_some() {
+            self.recorded += 1;
+        }
+    }
+}
+
+/// The actor of whatever the cluster does by itself.
+pub const CLUSTER_ACTOR: &str = "cluster";
+
+#[derive(Clone, Copy)]
+enum About {
+    Cluster,
+    Tenant(TenantId),
+    Key(TenantId, KeyVersion),
+}
+
+fn invalid<T>(why: impl Into<String>) -> ControlResult<T> {
+    Err(ControlError::Invalid(why.into()))
+}
+
+/// Names go into logs, pages and command lines.
+fn check_name(what: &str, name: &str) -> ControlResult<()> {
+    const MAX_NAME_BYTES: usize = 128;
+    if name.is_empty()
+        || name.len() > MAX_NAME_BYTES
+        || name.starts_with('-')
+        || name.chars().any(char::is_control)
+    {
+        return invalid(format!(
+            "a {what} name needs 1 to {MAX_NAME_BYTES} bytes, no control character and no \
+             leading dash; choose another"
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,238 @@
+//! Starts, incarnations and leases (rule 11).
+
+use std::collections::BTreeSet;
+
+use keyfall_proto::catalog::Position;
+use keyfall_proto::control::{ControlError, ControlResult, KeyReport};
+use keyfall_proto::lease::{DiskMark, Register, Registered, Renewal, StopCleanly};
+use keyfall_proto::settings::Founder;
+use keyfall_proto::view::{Membership, Node, NodeKind};
+use keyfall_types::{DiskCounter, Incarnation, NodeId, Revision, Start, TenantId};
+use serde::{Deserialize, Serialize};
+
+use super::{About, CLUSTER_ACTOR, Departure, Outcome, State, check_name, invalid};
+
+/// What control knows of a node beyond the view.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    /// The highest that the present incarnation has sent.
+    pub counter: DiskCounter,
+    /// Counts granted renewals, so that an expiry names the lease that it saw run out.
+    pub renewals: u64,
+    /// The nonce of the present start, and the answer that it got.
+    registration: Option<(u64, Registered)>,
+    /// The present start gets no more leases.
+    pub(super) closed: bool,
+    stopped_cleanly: bool,
+    pub keys: KeyReport,
+    pub departure: Option<Departure>,
+    /// When it was evicted, until it has erased its disk.
+    pub unerased_since: Option<Revision>,
+    /// When its disk was last found empty or old.
+    pub disk_replaced: Option<Revision>,
+    /// Where the ranges start that had a voter on that disk, and their generations then.
+    ranges_to_mend: Vec<(Position, u64)>,
+    /// It was sent away while running, so erasing its disk does not make it a member again.
+    pub stays_out: bool,
+}
+
+impl State {
+    pub fn node_named(&self, name: &str) -> ControlResult<NodeId> {
+        let found = self.view.nodes.iter().find(|(_, node)| node.name == name);
+        found.map(|(id, _)| *id).ok_or_else(|| {
+            ControlError::NotFound(format!("no node is named {name:?}; see `keyfall node list`"))
+        })
+    }
+
+    /// The storage nodes whose disks a proof must cover: all but the evicted.
+    pub fn storage_members(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.view.nodes.iter().map(|(id, node)| (*id, node)).filter(|(_, node)| {
+            node.kind == NodeKind::Storage && node.membership != Membership::Evicted
+        })
+    }
+
+    /// The storage nodes that may be given groups and ranges.
+    pub fn staying_storage(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.storage_members().filter(|(_, node)| node.membership == Membership::Member)
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.view.nodes.get(&node).is_some_and(|node| node.up)
+    }
+
+    /// Whether a range has not changed its voters since the node's present incarnation began.
+    pub fn has_ranges_to_mend(&self, node: NodeId) -> bool {
+        self.nodes[&node].ranges_to_mend.iter().any(|(start, generation)| {
+            self.directory
+                .onward_from(start)
+                .next()
+                .is_some_and(|now| now.generation <= *generation)
+        })
+    }
+
+    pub(super) fn add_node(&mut self, Founder { id, name, kind, address, zone }: Founder) {
+        let (incarnation, start, membership) = (Incarnation::FIRST, Start(0), Membership::Member);
+        let node = Node { name, kind, address, zone, incarnation, start, membership, up: false };
+        self.view.nodes.insert(id, node);
+        self.nodes.insert(id, NodeRecord::default());
+    }
+
+    pub(super) fn register(&mut self, id: NodeId, request: Register) -> ControlResult<Registered> {
+        let earlier = self.nodes.get(&id).and_then(|record| record.registration);
+        if let Some((_, answer)) = earlier.filter(|(nonce, _)| *nonce == request.nonce) {
+            return Ok(answer);
+        }
+        self.check_registration(id, &request)?;
+        let Register { nonce, name, kind, address, zone, disk } = request;
+        if !self.nodes.contains_key(&id) {
+            self.audit(CLUSTER_ACTOR, "node-join", About::Cluster, &name);
+            self.add_node(Founder { id, name, kind, address: address.clone(), zone: zone.clone() });
+        }
+        if !self.is_same_disk(id, disk) {
+            self.begin_incarnation(id, disk);
+        }
+        let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
+        (node.address, node.zone, node.start) = (address, zone, node.start.next());
+        let answer = Registered {
+            disk: DiskMark {
+                cluster: self.cluster.unwrap_or_default(),
+                incarnation: node.incarnation,
+                counter: disk.map(|mark| mark.counter).unwrap_or_default(),
+                trusted: true,
+            },
+            start: node.start,
+            stopped_cleanly: std::mem::take(&mut record.stopped_cleanly),
+            revision: Revision::default(),
+            time: self.now,
+        };
+        (record.registration, record.closed) = (Some((nonce, answer)), false);
+        Ok(answer)
+    }
+
+    fn check_registration(&self, id: NodeId, request: &Register) -> ControlResult<()> {
+        check_name("node", &request.name)?;
+        if request.disk.is_some_and(|mark| Some(mark.cluster) != self.cluster) {
+            return invalid(
+                "this data directory belongs to another cluster; check `key_nodes`, or if the key \
+                 nodes have lost their disks, restore them from a backup",
+            );
+        }
+        match self.view.nodes.get(&id) {
+            None if self.node_named(&request.name).is_ok() => {
+                invalid(format!("another node is named {:?}; choose a new name", request.name))
+            }
+            Some(node) if (&node.name, node.kind) != (&request.name, request.kind) => {
+                let Node { name, kind, .. } = node;
+                invalid(format!(
+                    "this certificate belongs to {name:?} ({kind:?}); check the config"
+                ))
+            }
+            Some(node)
+                if node.kind != NodeKind::Storage && node.membership != Membership::Member =>
+            {
+                invalid("this key node was evicted; erase its disk, and add it as a new node")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn is_same_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {
+        let (node, record) = (&self.view.nodes[&id], &self.nodes[&id]);
+        disk.map_or(node.start == Start(0), |mark| {
+            mark.trusted
+                && mark.incarnation == node.incarnation
+                && mark.counter >= record.counter
+                && record.unerased_since.is_none()
+        })
+    }
+
+    fn begin_incarnation(&mut self, id: NodeId, disk: Option<DiskMark>) {
+        let revision = self.next_revision();
+        let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
+        let on_disk = disk.map(|mark| mark.incarnation).unwrap_or_default();
+        node.incarnation = node.incarnation.max(on_disk).next();
+        record.counter = disk.map(|mark| mark.counter).unwrap_or_default();
+        (record.keys, record.stopped_cleanly) = (KeyReport::default(), false);
+        if disk.is_none() {
+            record.disk_replaced = Some(revision);
+        }
+        let ranges = self.directory.onward_from(&Position::default());
+        let ranges = ranges.filter(|range| range.voters.contains(&id));
+        record.ranges_to_mend = ranges.map(|r| (r.span.start.clone(), r.generation)).collect();
+        let was_witness = node.kind == NodeKind::Storage && node.membership != Membership::Evicted;
+        let detail = format!("{}, incarnation {}", node.name, node.incarnation);
+        self.audit(CLUSTER_ACTOR, "node-new-disk", About::Cluster, detail);
+        self.void_disk_reports(id);
+        if was_witness {
+            self.unfill(id);
+            self.void_catalog_proofs();
+            self.void_departure_surveys();
+        }
+    }
+
+    pub(super) fn renew(&mut self, renewals: Vec<(NodeId, Renewal)>) -> Outcome {
+        let mut reported = BTreeSet::new();
+        let keys_reported = renewals.iter().any(|(_, renewal)| renewal.keys.is_some());
+        let granted =
+            renewals.into_iter().map(|(id, renewal)| self.renew_one(id, renewal, &mut reported));
+        let granted = granted.collect();
+        if keys_reported {
+            reported.extend(self.proven_jobs());
+        }
+        self.advance_jobs(reported);
+        Outcome::Renewed { revision: Revision::default(), granted }
+    }
+
+    fn renew_one(
+        &mut self,
+        id: NodeId,
+        renewal: Renewal,
+        reported: &mut BTreeSet<TenantId>,
+    ) -> bool {
+        if !self.is_present_start(id, renewal.start) || self.nodes[&id].closed {
+            return false;
+        }
+        let record = &mut self.nodes[&id];
+        record.counter = record.counter.max(renewal.counter);
+        record.renewals += 1;
+        if let Some(KeyReport { held, erased }) = renewal.keys {
+            record.keys.held = record.keys.held.max(held);
+            record.keys.erased = record.keys.erased.max(erased);
+        }
+        if !self.is_up(id) {
+            self.view.nodes[&id].up = true;
+            self.forgive_silence(id);
+        }
+        for report in renewal.clean {
+            if self.accept_disk_report(id, &report) {
+                reported.insert(report.tenant);
+            }
+        }
+        true
+    }
+
+    fn is_present_start(&self, id: NodeId, start: Start) -> bool {
+        self.view.nodes.get(&id).is_some_and(|node| node.start == start)
+    }
+
+    pub(super) fn stop(&mut self, id: NodeId, stop: &StopCleanly) {
+        if self.is_present_start(id, stop.start) {
+            let record = &mut self.nodes[&id];
+            record.counter = record.counter.max(stop.counter);
+            (record.closed, record.stopped_cleanly) = (true, true);
+            let renewals = record.renewals;
+            self.expire(&[(id, renewals)]);
+        }
+    }
+
+    pub(super) fn expire(&mut self, leases: &[(NodeId, u64)]) {
+        for (id, renewals) in leases {
+            if self.is_up(*id) && self.nodes[id].renewals == *renewals {
+                self.view.nodes[id].up = false;
+            }
+        }
+        self.advance_departures();
+        // A key node that is no longer reachable need not hold the new key (rule 5).
+        self.advance_jobs(self.proven_jobs());
+    }
+}

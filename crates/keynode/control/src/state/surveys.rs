@@ -1,0 +1,139 @@
+//! Collecting what the catalog's ranges find.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use keyfall_proto::catalog::{Position, Span};
+use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
+use keyfall_proto::view::Survey;
+use keyfall_types::{NodeId, SurveyId, TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::State;
+
+const MAX_LACKING_PER_RANGE: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SurveyPurpose {
+    Destruction(TenantId),
+    Departure(NodeId),
+    /// A dry run. It stays until its caller has read it.
+    Count {
+        started_at: Timestamp,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurveyRecord {
+    pub purpose: SurveyPurpose,
+    span: Span,
+    /// By where they start. Ranges only split, so any two spans are apart or one inside the other.
+    findings: OrdMap<Position, SurveyFinding>,
+}
+
+fn encloses(outer: &Span, inner: &Span) -> bool {
+    outer.intersect(inner).as_ref() == Some(inner)
+}
+
+impl SurveyRecord {
+    fn add(&mut self, mut finding: SurveyFinding) {
+        let Some(span) = finding.span.intersect(&self.span) else { return };
+        let first = self.findings.get_prev(&span.start).map_or(&span.start, |(start, _)| start);
+        let overlapping: Vec<_> = (self.findings.range(first.clone()..).map(|(_, old)| old))
+            .take_while(|old| span.end.as_ref().is_none_or(|end| old.span.start < *end))
+            .filter(|old| old.span.intersect(&span).is_some())
+            .collect();
+        // A range that found nothing lacking will not report again, so no late report may undo it.
+        let undoes = |old: &&SurveyFinding| {
+            old.lacking.is_empty() && !(finding.lacking.is_empty() && encloses(&span, &old.span))
+        };
+        if overlapping.iter().any(undoes) {
+            return;
+        }
+        for start in overlapping.iter().map(|old| old.span.start.clone()).collect::<Vec<_>>() {
+            self.findings.remove(&start);
+        }
+        finding.lacking.truncate(MAX_LACKING_PER_RANGE);
+        self.findings.insert(span.start.clone(), SurveyFinding { span, ..finding });
+    }
+
+    /// Whether findings with nothing lacking cover the whole span, with no gap (rule 4).
+    pub fn has_passed(&self) -> bool {
+        let mut reached = Some(&self.span.start);
+        for finding in self.findings.values() {
+            if reached != Some(&finding.span.start) || !finding.lacking.is_empty() {
+                return false;
+            }
+            reached = finding.span.end.as_ref();
+        }
+        reached == self.span.end.as_ref()
+    }
+
+    pub fn range_count(&self) -> u64 {
+        self.findings.len() as u64
+    }
+
+    pub fn counts(&self) -> SurveyCounts {
+        let add = |sum: SurveyCounts, part: SurveyCounts| SurveyCounts {
+            chunks: sum.chunks + part.chunks,
+            bytes: sum.bytes + part.bytes,
+            versions: sum.versions + part.versions,
+            held_versions: sum.held_versions + part.held_versions,
+            held_bytes: sum.held_bytes + part.held_bytes,
+        };
+        self.findings.values().map(|finding| finding.counts).fold(SurveyCounts::default(), add)
+    }
+
+    pub fn lacking(&self) -> impl Iterator<Item = &LackingChunk> {
+        self.findings.values().flat_map(|finding| &finding.lacking)
+    }
+}
+
+impl State {
+    pub(super) fn start_survey(&mut self, purpose: SurveyPurpose, survey: Survey) -> SurveyId {
+        self.last_survey += 1;
+        let id = SurveyId(self.last_survey);
+        let record = SurveyRecord { purpose, span: survey.span.clone(), findings: OrdMap::new() };
+        self.surveys.insert(id, record);
+        self.view.surveys.insert(id, Arc::new(survey));
+        id
+    }
+
+    pub(super) fn end_survey(&mut self, id: SurveyId) -> Option<SurveyRecord> {
+        let record = self.surveys.remove(&id)?;
+        self.view.surveys.remove(&id);
+        Some(record)
+    }
+
+    pub(super) fn start_count(&mut self, tenant: TenantId) -> SurveyId {
+        let span = Span::of_tenant(tenant);
+        let survey = Survey { span, groups: None, copies_needed: 0, accepts_revoked: true };
+        self.start_survey(SurveyPurpose::Count { started_at: self.now }, survey)
+    }
+
+    pub(super) fn end_count(&mut self, id: SurveyId) {
+        let purpose = self.surveys.get(&id).map(|record| record.purpose);
+        if let Some(SurveyPurpose::Count { .. }) = purpose {
+            self.end_survey(id);
+        }
+    }
+
+    pub(super) fn report_findings(&mut self, findings: Vec<SurveyFinding>) {
+        let mut proven = Vec::new();
+        for finding in findings {
+            let id = finding.survey;
+            let Some(record) = self.surveys.get_mut(&id) else { continue };
+            record.add(finding);
+            match record.purpose {
+                _ if !record.has_passed() => {}
+                SurveyPurpose::Destruction(tenant) => {
+                    self.job_verified(tenant, id);
+                    proven.push(tenant);
+                }
+                SurveyPurpose::Departure(node) => self.departure_verified(node, id),
+                SurveyPurpose::Count { .. } => {}
+            }
+        }
+        self.advance_jobs(proven);
+    }
+}

@@ -1,0 +1,345 @@
+//! Tenants, their access keys, and the rotation and revocation of their keys.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{Order, Steer};
+use keyfall_proto::view::{AccessKey, LiveKey, Rights, Steering, Tenant};
+use keyfall_types::{Fingerprint, KeyVersion, Revision, TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{About, FreshKey, KeyOrder, NewTenant, State, check_name, invalid};
+
+const MAX_ACCESS_KEYS: usize = 100;
+/// How far back a retried order is recognised.
+const REMEMBERED_ORDERS: usize = 64;
+
+/// Who did something, and when.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Act {
+    pub actor: String,
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DestroyOrder {
+    pub ordered: Act,
+    pub not_before: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRecord {
+    pub fingerprint: Fingerprint,
+    pub created_at: Timestamp,
+    pub created_revision: Revision,
+    /// The id of the order that made it.
+    pub order: u64,
+    pub revoked: Option<Act>,
+    pub destroy: Option<DestroyOrder>,
+    pub destroyed_at: Option<Timestamp>,
+}
+
+/// What control knows of a tenant beyond the view.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantRecord {
+    pub versions: OrdMap<KeyVersion, VersionRecord>,
+    /// When each was made, oldest first.
+    pub access_keys: Vec<(String, Timestamp)>,
+    /// The latest few, so that revoking one again is no error.
+    revoked_access_keys: Vec<String>,
+    pub rotate_every_s: Option<u64>,
+    /// The active version that the last revocation of every version made.
+    clean_start: Option<KeyVersion>,
+    /// Whether a reprotection made `clean_start`, or attached to the job that did.
+    reprotected: bool,
+    /// The serials of its destructions, oldest first.
+    pub destructions: Vec<u64>,
+}
+
+impl TenantRecord {
+    pub fn active(&self) -> &VersionRecord {
+        &self.versions.get_max().expect("a tenant is made with a key").1
+    }
+
+    /// Whether `order` made one of the versions.
+    pub fn has_obeyed(&self, order: &Order) -> bool {
+        self.versions.values().rev().take(REMEMBERED_ORDERS).any(|key| key.order == order.id)
+    }
+}
+
+impl State {
+    pub fn tenant_named(&self, name: &str) -> ControlResult<TenantId> {
+        self.tenant_names.get(name).copied().ok_or_else(|| {
+            ControlError::NotFound(format!(
+                "no tenant is named {name:?}; see `keyfall tenant list`"
+            ))
+        })
+    }
+
+    pub(super) fn check_tenant(&self, id: TenantId) -> ControlResult<&Tenant> {
+        let tenant = self.view.tenants.get(&id).map(Arc::as_ref);
+        tenant.ok_or_else(|| ControlError::NotFound(format!("there is no tenant {id}")))
+    }
+
+    pub(super) fn tenant_mut(&mut self, id: TenantId) -> &mut Tenant {
+        Arc::make_mut(&mut self.view.tenants[&id])
+    }
+
+    pub(super) fn record_mut(&mut self, id: TenantId) -> &mut TenantRecord {
+        Arc::make_mut(&mut self.tenants[&id])
+    }
+
+    pub(super) fn act(&self, order: &Order) -> Act {
+        Act { actor: order.actor.clone(), time: self.now }
+    }
+
+    pub fn newest_key_revision(&self) -> Revision {
+        self.tenants
+            .values()
+            .map(|record| record.active().created_revision)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Those of `names` that no tenant has yet.
+    pub fn new_tenant_names<'a>(&self, names: &'a [String]) -> ControlResult<BTreeSet<&'a String>> {
+        names.iter().try_for_each(|name| check_name("tenant", name))?;
+        Ok(names.iter().filter(|name| !self.tenant_names.contains_key(*name)).collect())
+    }
+
+    pub(super) fn create_tenants(
+        &mut self,
+        order: &Order,
+        credential_key: Option<Fingerprint>,
+        tenants: Vec<NewTenant>,
+    ) -> ControlResult<()> {
+        tenants.iter().try_for_each(|tenant| check_name("tenant", &tenant.name))?;
+        for NewTenant { id, name, fingerprint, access_key } in tenants {
+            if self.tenant_names.contains_key(&name) || self.tenants.contains_key(&id) {
+                continue;
+            }
+            self.view.credential_key = self.view.credential_key.or(credential_key);
+            self.audit(&order.actor, "create-tenant", About::Key(id, KeyVersion::FIRST), "");
+            self.tenant_names.insert(name.clone(), id);
+            let (active, steering) = (KeyVersion::FIRST, Steering::default());
+            let tenant = Tenant { name, active, live_keys: BTreeMap::new(), job: None, steering };
+            self.view.tenants.insert(id, Arc::new(tenant));
+            self.tenants.insert(id, Arc::default());
+            self.add_version(order, id, FreshKey { version: active, fingerprint });
+            self.add_access_key(
+                order,
+                id,
+                access_key,
+                Rights { write: true, release_locks: true },
+            )?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_access_key(
+        &mut self,
+        order: &Order,
+        tenant: TenantId,
+        access_key: String,
+        rights: Rights,
+    ) -> ControlResult<()> {
+        self.check_tenant(tenant)?;
+        match self.view.access_keys.get(&access_key) {
+            Some(existing) if existing.tenant == tenant => return Ok(()),
+            Some(_) => return invalid("that access key is taken; try again"),
+            None if self.tenants[&tenant].access_keys.len() >= MAX_ACCESS_KEYS => {
+                return invalid(format!(
+                    "a tenant may have {MAX_ACCESS_KEYS} access keys; revoke one"
+                ));
+            }
+            None => {}
+        }
+        let now = self.now;
+        self.audit(&order.actor, "add-access-key", About::Tenant(tenant), &access_key);
+        self.record_mut(tenant).access_keys.push((access_key.clone(), now));
+        self.view.access_keys.insert(access_key, AccessKey { tenant, rights });
+        Ok(())
+    }
+
+    pub(super) fn revoke_access_key(
+        &mut self,
+        order: &Order,
+        tenant: TenantId,
+        access_key: &str,
+    ) -> ControlResult<()> {
+        self.check_tenant(tenant)?;
+        let record = &self.tenants[&tenant];
+        if record.revoked_access_keys.iter().any(|revoked| revoked == access_key) {
+            return Ok(());
+        }
+        // A typing error must not pass for a revocation.
+        if !record.access_keys.iter().any(|(id, _)| id == access_key) {
+            let why = format!("the tenant has no access key {access_key:?}; list its access keys");
+            return Err(ControlError::NotFound(why));
+        }
+        self.audit(&order.actor, "revoke-access-key", About::Tenant(tenant), access_key);
+        let record = self.record_mut(tenant);
+        record.access_keys.retain(|(id, _)| id != access_key);
+        record.revoked_access_keys.insert(0, access_key.into());
+        record.revoked_access_keys.truncate(MAX_ACCESS_KEYS);
+        self.view.access_keys.remove(access_key);
+        Ok(())
+    }
+
+    /// The version that `change` would make, if any. Its key must be prepared before the command.
+    pub fn version_to_prepare(
+        &self,
+        order: &Order,
+        change: &KeyOrder,
+        id: TenantId,
+    ) -> ControlResult<Option<KeyVersion>> {
+        let (tenant, record) = (self.check_tenant(id)?, &self.tenants[&id]);
+        let acts = match change {
+            _ if record.has_obeyed(order) => false,
+            KeyOrder::Rotate | KeyOrder::Reprotect { again: true } => true,
+            KeyOrder::Revoke(versions) => {
+                self.check_versions(id, versions)?;
+                versions.is_empty() || versions.iter().any(|version| !tenant.is_fenced(*version))
+            }
+            KeyOrder::Reprotect { again: false } => {
+                record.clean_start != Some(tenant.active)
+                    || !(record.reprotected || tenant.job.is_some())
+            }
+        };
+        Ok(acts.then(|| tenant.active.next()))
+    }
+
+    pub(super) fn check_versions(
+        &self,
+        id: TenantId,
+        versions: &[KeyVersion],
+    ) -> ControlResult<()> {
+        match versions.iter().find(|version| !self.tenants[&id].versions.contains_key(version)) {
+            Some(version) => Err(ControlError::NotFound(format!(
+                "tenant {:?} has no key version {version}; see `keyfall key list`",
+                self.view.tenants[&id].name
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn change_keys(
+        &mut self,
+        order: &Order,
+        change: &KeyOrder,
+        tenants: &[(TenantId, Option<FreshKey>)],
+    ) -> ControlResult<()> {
+        let mut checked = BTreeMap::new();
+        for (id, fresh) in tenants {
+            let needed = self.version_to_prepare(order, change, *id)?;
+            if needed.is_some() && needed != fresh.map(|fresh| fresh.version) {
+                // Another order came between the preparation and this. The caller starts again.
+                return Err(ControlError::NotLeader(None));
+            }
+            checked.insert(*id, needed.and(*fresh));
+        }
+        for (id, fresh) in &checked {
+            match (change, *fresh) {
+                (KeyOrder::Rotate, Some(fresh)) => {
+                    self.audit(&order.actor, "rotate", About::Key(*id, fresh.version), "");
+                    self.add_version(order, *id, fresh);
+                }
+                (KeyOrder::Revoke(versions), Some(fresh)) => {
+                    self.revoke(order, *id, versions, fresh)
+                }
+                (_, Some(fresh)) => self.revoke(order, *id, &[], fresh),
+                (_, None) => {}
+            }
+            if let KeyOrder::Reprotect { .. } = change {
+                self.record_mut(*id).reprotected = true;
+                self.destroy_on_proof(order, *id);
+            }
+        }
+        self.advance_jobs(checked.into_keys());
+        Ok(())
+    }
+
+    fn add_version(
+        &mut self,
+        order: &Order,
+        id: TenantId,
+        FreshKey { version, fingerprint }: FreshKey,
+    ) {
+        let record = VersionRecord {
+            fingerprint,
+            created_at: self.now,
+            created_revision: self.next_revision(),
+            order: order.id,
+            revoked: None,
+            destroy: None,
+            destroyed_at: None,
+        };
+        self.record_mut(id).versions.insert(version, record);
+        let tenant = self.tenant_mut(id);
+        tenant.active = version;
+        tenant.live_keys.insert(version, LiveKey { fingerprint, revoked: false });
+    }
+
+    fn revoke(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
+        let live = self.view.tenants[&id].live_keys.iter().filter(|(_, key)| !key.revoked);
+        let (revoked, spared): (Vec<_>, Vec<_>) = live
+            .map(|(version, _)| *version)
+            .partition(|version| chosen.is_empty() || chosen.contains(version));
+        for version in revoked {
+            let detail = format!("version {} is now active", fresh.version);
+            self.audit(&order.actor, "revoke", About::Key(id, version), detail);
+            self.record_mut(id).versions[&version].revoked = Some(self.act(order));
+            self.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.revoked = true);
+        }
+        let record = self.record_mut(id);
+        (record.clean_start, record.reprotected) =
+            (spared.is_empty().then_some(fresh.version), false);
+        self.add_version(order, id, fresh);
+        self.open_job(id);
+    }
+
+    pub(super) fn schedule_rotation(
+        &mut self,
+        order: &Order,
+        tenants: &[TenantId],
+        every_s: Option<u64>,
+    ) -> ControlResult<()> {
+        tenants.iter().try_for_each(|id| self.check_tenant(*id).map(drop))?;
+        if every_s == Some(0) {
+            return invalid("the time between rotations must be a second or more");
+        }
+        let detail = every_s.map_or("never".into(), |seconds| format!("every {seconds} s"));
+        for id in tenants {
+            self.audit(&order.actor, "schedule-rotation", About::Tenant(*id), &detail);
+            self.record_mut(*id).rotate_every_s = every_s;
+        }
+        Ok(())
+    }
+
+    pub(super) fn steer(
+        &mut self,
+        order: &Order,
+        tenants: &[TenantId],
+        steer: Steer,
+    ) -> ControlResult<()> {
+        tenants.iter().try_for_each(|id| self.check_tenant(*id).map(drop))?;
+        let (action, detail) = match steer {
+            Steer::Pause => ("sweep-pause", String::new()),
+            Steer::Resume => ("sweep-resume", String::new()),
+            Steer::Limit(None) => ("sweep-limit", "none".into()),
+            Steer::Limit(Some(0)) => return invalid("to stop a sweep, use `keyfall sweep pause`"),
+            Steer::Limit(Some(limit)) => ("sweep-limit", format!("{limit} bytes/s on each node")),
+        };
+        for id in tenants {
+            self.audit(&order.actor, action, About::Tenant(*id), &detail);
+            let steering = &mut self.tenant_mut(*id).steering;
+            match steer {
+                Steer::Pause | Steer::Resume => steering.paused = steer == Steer::Pause,
+                Steer::Limit(limit) => steering.limit_bytes_per_s = limit,
+            }
+        }
+        Ok(())
+    }
+}
