@@ -245,6 +245,23 @@ paths:
       responses:
         "200": { description: How many Raft replicas were waiting, content: { application/json: { schema: { type: object, properties: { replicas: { type: integer } } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/rotate-root-keys:
+    post:
+      summary: Have every key node seal its key files under a new root key, and erase the old one
+      responses:
+        "200":
+          description: One for each key node, with either `rotated` or `error`
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    node: { type: string }
+                    rotated: { type: [object, "null"], properties: { fingerprint: { type: string }, key_files: { type: integer } } }
+                    error: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Error" }
 
 components:
   securitySchemes:

@@ -87,6 +87,9 @@ enum Command {
     /// Renew node certificates, or replace the CA
     #[command(subcommand)]
     Pki(setup::pki::Command),
+    /// Replace the keys that seal the key nodes' files
+    #[command(subcommand)]
+    RootKey(operate::root_key::Command),
     /// Who may use the admin API
     #[command(subcommand)]
     AdminToken(setup::tokens::Command),
@@ -121,6 +124,7 @@ fn run(command: Command, session: &Session) -> Result<()> {
         Command::Join(args) => setup::hosts::join(args, out),
         Command::Server(args) => server::run(session.config.clone(), &args),
         Command::Pki(command) => wait(setup::pki::run(command, out)),
+        Command::RootKey(command) => wait(operate::root_key::run(command, session)),
         Command::AdminToken(command) => setup::tokens::run(command, out),
         Command::Bench(args) => wait_on_all_cores(operate::bench::run(*args, session)),
         Command::Completions { shell } => {

@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::author::{Author, copies_needed};
+use crate::backup::audit_dir;
 use crate::entry::{Counted, Filed, Release, file_action, node_name};
 use crate::frame::Tip;
 use crate::library::Library;
@@ -50,7 +51,7 @@ struct Inner {
 impl Audit {
     /// Keeps its files in `audit` under `data_dir`.
     pub async fn start(net: Net, member: Member, data_dir: &Path) -> io::Result<Self> {
-        Self::start_on(net, member, Arc::new(RealDisk::new(&data_dir.join("audit"))?)).await
+        Self::start_on(net, member, Arc::new(RealDisk::new(&audit_dir(data_dir))?)).await
     }
 
     pub async fn start_on(net: Net, member: Member, disk: Arc<dyn Disk>) -> io::Result<Self> {

@@ -5,6 +5,7 @@
 
 mod audit;
 mod author;
+mod backup;
 pub mod certificate;
 mod copy;
 mod entry;
@@ -15,4 +16,5 @@ mod peers;
 mod verify;
 
 pub use audit::Audit;
+pub use backup::copy_chains;
 pub use entry::{Counted, Release};

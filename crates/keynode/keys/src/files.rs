@@ -3,6 +3,7 @@
 //! A name always has the same contents, so a file is written in place and no draft is left behind.
 
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -38,6 +39,10 @@ pub fn read_key_file(
     let KeyFile { name, sealed } = KeyFile::decode(bytes)?;
     let unseal = |root: &RootKey| root.unseal(name.tenant, name.version, name.fingerprint, &sealed);
     Ok((name, roots.all().iter().find_map(unseal).ok_or(FormatError::Damaged)?))
+}
+
+pub(crate) fn keys_dir(data_dir: &Path) -> PathBuf {
+    data_dir.join("keys")
 }
 
 pub(crate) fn file_name(name: &KeyName, root: &RootKey) -> String {

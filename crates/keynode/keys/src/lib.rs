@@ -3,6 +3,7 @@
 //! The ring starts before control, since a key node votes only once it holds every live key
 //! (rule 5). The service starts once the node is a member, and answers only under its lease.
 
+mod backup;
 mod exchange;
 mod files;
 mod ring;
@@ -10,6 +11,7 @@ mod root;
 mod roster;
 mod service;
 
+pub use backup::{CopiedKeys, KeyPlace, copy_keys};
 pub use files::read_key_file;
 pub use ring::KeyRing;
 pub use root::{RootKeys, create_root_key};

@@ -18,7 +18,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::files::{KeyFiles, file_name};
+use crate::files::{KeyFiles, file_name, keys_dir};
 use crate::root::RootKeys;
 use crate::roster::{KeyName, Roster};
 
@@ -71,7 +71,7 @@ impl KeyRing {
     /// Keeps its files in `keys` under `data_dir`.
     pub async fn open(net: Net, data_dir: &Path, root_key: &Path) -> io::Result<Self> {
         let roots = RootKeys::load(root_key)?;
-        let disk = RealDisk::new(&data_dir.join("keys"))?;
+        let disk = RealDisk::new(&keys_dir(data_dir))?;
         if root_key.canonicalize()?.starts_with(data_dir.canonicalize()?) {
             let (key, dir) = (root_key.display(), data_dir.display());
             let text =

@@ -7,6 +7,7 @@ pub mod key;
 pub mod node;
 mod progress;
 pub mod reprotect;
+pub mod root_key;
 pub mod status;
 pub mod sweep;
 pub mod tenant;

@@ -1,6 +1,7 @@
 //! The API's JSON, where it differs from the messages of `keyfall_proto::operator`.
 
 use keyfall_proto::audit::AuditLine;
+use keyfall_proto::keys::RootKeyRotated;
 use keyfall_proto::operator::{Blocker, Tenants};
 use keyfall_types::{KeyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -144,6 +145,14 @@ pub struct ChangeNode {
 pub struct Skipped {
     /// How many Raft replicas were waiting.
     pub replicas: u32,
+}
+
+/// Has either `rotated` or `error`.
+#[derive(Serialize, Deserialize)]
+pub struct RootKeyRotation {
+    pub node: String,
+    pub rotated: Option<RootKeyRotated>,
+    pub error: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

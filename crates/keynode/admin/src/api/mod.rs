@@ -4,6 +4,7 @@ pub mod bodies;
 mod caller;
 mod error;
 mod evidence;
+mod key_nodes;
 mod keys;
 mod nodes;
 mod tenants;
@@ -45,6 +46,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/nodes", get(nodes::list))
         .route("/nodes/{node}/change", post(nodes::change))
         .route("/nodes/{node}/skip-recovery", post(nodes::skip_recovery))
+        .route("/rotate-root-keys", post(key_nodes::rotate_root_keys))
         .fallback(error::no_such_route)
         .layer(middleware::from_fn_with_state((node, Arc::new(tokens)), caller::authenticate))
         .layer(middleware::map_response(error::rejections_as_json))

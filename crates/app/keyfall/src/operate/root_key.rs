@@ -1,0 +1,28 @@
+//! `keyfall root-key`: the keys that seal each key node's key files.
+
+use anyhow::{Result, ensure};
+use keyfall_admin::bodies::RootKeyRotation;
+
+use super::Session;
+use crate::output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Give every key node a new root key, and erase the old one. Nothing stops meanwhile
+    Rotate,
+}
+
+pub async fn run(Command::Rotate: Command, session: &Session) -> Result<()> {
+    let rotations: Vec<RootKeyRotation> = session.api()?.post("/rotate-root-keys", &()).await?;
+    let row = |RootKeyRotation { node, rotated, error }: &RootKeyRotation| match rotated {
+        Some(rotated) => [node.clone(), rotated.fingerprint.clone(), rotated.key_files.to_string()],
+        None => [node.clone(), format!("NOT ROTATED: {}", output::list(error)), String::new()],
+    };
+    let head = ["NODE", "NEW ROOT KEY'S FINGERPRINT", "KEY FILES"];
+    session.out.report(&rotations, || output::table(head, rotations.iter().map(row)))?;
+    ensure!(
+        rotations.iter().all(|rotation| rotation.rotated.is_some()),
+        "some key nodes may still have their old root key; run this again once they are back"
+    );
+    Ok(())
+}

@@ -1,0 +1,201 @@
+//! A dev cluster of real processes, driven through the `keyfall` binary as an operator would.
+
+// Each test file uses its own part of this.
+#![allow(dead_code)]
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use keyfall_s3_client::{Client, Credentials, Endpoint};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Only ends a test that hangs; it says nothing about speed.
+const PATIENCE: Duration = Duration::from_secs(90);
+/// Room for 13 nodes. The first port of a block is held as its lock.
+const PORTS_PER_CLUSTER: u16 = 40;
+const PORT_BLOCKS: u16 = 12;
+const DEFAULT_FIRST_PORT: u16 = 24_000;
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub pid: Option<i32>,
+    pub data_dir: PathBuf,
+    pub s3_url: Option<String>,
+}
+
+impl Node {
+    /// Holds the config, the identity and the root key.
+    pub fn dir(&self) -> &Path {
+        self.data_dir.parent().unwrap()
+    }
+
+    pub fn config_path(&self) -> PathBuf {
+        self.dir().join("keyfall.toml")
+    }
+}
+
+/// Dropping it kills the nodes. After a failure their files and logs stay.
+pub struct Cluster {
+    dir: TempDir,
+    _ports: TcpListener,
+}
+
+impl Cluster {
+    /// Three key nodes, and this many storage nodes.
+    pub fn up(nodes: u16) -> Self {
+        Self::up_with(&format!("--nodes {nodes}"))
+    }
+
+    /// `options` go to `keyfall dev up`.
+    pub fn up_with(options: &str) -> Self {
+        let ports = eventually("free ports", reserve_ports);
+        let first_port = ports.local_addr().unwrap().port() + 1;
+        let cluster = Self { dir: TempDir::with_prefix("keyfall-test-").unwrap(), _ports: ports };
+        cluster.dev(&format!("up --port {first_port} {options}"));
+        cluster
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// Runs in the cluster's folder. `line` is split at white space.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_keyfall"));
+        command.args(line.split_whitespace()).current_dir(self.dir());
+        command.env("KEYFALL_CONFIG", self.dir().join("admin.toml"));
+        command
+    }
+
+    /// Returns the exit code, and all that was printed.
+    pub fn try_run(&self, line: &str) -> (i32, String) {
+        let Output { status, stdout, stderr } = self.command(line).output().unwrap();
+        (status.code().unwrap_or(-1), String::from_utf8_lossy(&[stdout, stderr].concat()).into())
+    }
+
+    /// Must succeed. Returns the standard output.
+    pub fn run(&self, line: &str) -> String {
+        let Output { status, stdout, stderr } = self.command(line).output().unwrap();
+        let [stdout, stderr] =
+            [stdout, stderr].map(|text| String::from_utf8_lossy(&text).into_owned());
+        assert!(status.success(), "`keyfall {line}` gave {status}:\n{stdout}{stderr}");
+        stdout
+    }
+
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{line} --json"))).unwrap()
+    }
+
+    pub fn json_lines(&self, line: &str) -> Vec<Value> {
+        let text = self.run(&format!("{line} --json"));
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    /// Such as `down`, `up`, `start NAME` or `stop NAME --kill`.
+    pub fn dev(&self, line: &str) -> String {
+        self.run(&format!("dev {line} --dir ."))
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        serde_json::from_str(&self.dev("nodes --json")).unwrap()
+    }
+
+    pub fn storage_nodes(&self) -> Vec<Node> {
+        self.nodes().into_iter().filter(|node| node.role == "storage").collect()
+    }
+
+    pub fn key_nodes(&self) -> Vec<Node> {
+        self.nodes().into_iter().filter(|node| node.role == "key").collect()
+    }
+
+    pub fn wait_until_all_are_up(&self) {
+        let all_up =
+            |nodes: &Value| nodes.as_array().unwrap().iter().all(|node| node["up"] == true);
+        eventually("every node's lease", || Some(self.json("node list")).filter(all_up));
+    }
+
+    /// Sends `signal` to the node's present process: `STOP` freezes it, and `CONT` wakes it.
+    pub fn signal(&self, name: &str, signal: Signal) {
+        let pid = self.nodes().iter().find(|node| node.name == name).and_then(|node| node.pid);
+        kill_process(Pid::from_raw(pid.expect("the node is down")).unwrap(), signal).unwrap();
+    }
+
+    /// Creates the tenant, and returns a client for each storage node.
+    pub fn tenant(&self, name: &str) -> Vec<Client> {
+        let keys = self.json(&format!("tenant create {name}"));
+        let [access, secret] =
+            ["access_key", "secret_key"].map(|field| keys[field].as_str().unwrap());
+        let client = |node: Node| {
+            Client::new(
+                Endpoint::new(&node.s3_url.unwrap()).unwrap(),
+                Credentials::new(access, secret),
+            )
+        };
+        self.storage_nodes().into_iter().map(client).collect()
+    }
+
+    /// The state of each of the tenant's key versions, from the first.
+    pub fn key_states(&self, tenant: &str) -> Vec<String> {
+        let keys = self.json(&format!("key list {tenant}"));
+        keys.as_array().unwrap().iter().map(|key| key["state"].as_str().unwrap().into()).collect()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let listed = self.command("dev nodes --dir . --json").output().ok();
+        let nodes =
+            listed.and_then(|listed| serde_json::from_slice::<Vec<Node>>(&listed.stdout).ok());
+        for node in nodes.into_iter().flatten() {
+            self.try_run(&format!("dev stop {} --kill --dir .", node.name));
+        }
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("the cluster's files and logs are in {}", self.dir().display());
+        }
+    }
+}
+
+/// `KEYFALL_TEST_PORT` moves the ports that tests use.
+fn reserve_ports() -> Option<TcpListener> {
+    let first =
+        std::env::var("KEYFALL_TEST_PORT").map_or(DEFAULT_FIRST_PORT, |port| port.parse().unwrap());
+    let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+    (0..PORT_BLOCKS).map(|block| first + block * PORTS_PER_CLUSTER).find_map(|start| {
+        bind(start)
+            .filter(|_| (start + 1..start + PORTS_PER_CLUSTER).all(|port| bind(port).is_some()))
+    })
+}
+
+/// Polls until `look` finds something.
+pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Every file under `dir`, at any depth.
+pub fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+pub fn copy_dir(from: &Path, to: &Path) {
+    for file in files_under(from) {
+        let target = to.join(file.strip_prefix(from).unwrap());
+        std::fs::create_dir_all(target.parent().unwrap()).unwrap();
+        std::fs::copy(file, target).unwrap();
+    }
+}

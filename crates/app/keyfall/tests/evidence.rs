@@ -1,0 +1,96 @@
+//! What an auditor can check after a job.
+
+mod common;
+
+use std::fs;
+use std::path::PathBuf;
+
+use common::{Cluster, Node, eventually};
+use serde_json::{Value, json};
+
+async fn after_a_job() -> Cluster {
+    let cluster = Cluster::up(3);
+    let s3 = cluster.tenant("acme").remove(0);
+    s3.create_bucket("data").await.unwrap();
+    s3.put("data", "key", "some bytes".into()).await.unwrap();
+    cluster.run("reprotect acme --yes");
+    cluster
+}
+
+fn chain_file(node: &Node, chain: &str) -> PathBuf {
+    node.data_dir.join(format!("audit/{chain}.chain"))
+}
+
+/// Splits a chain's file into its entries.
+fn entries(mut bytes: Vec<u8>) -> Vec<Vec<u8>> {
+    let mut entries = Vec::new();
+    while let Some(length) = bytes.first_chunk().map(|length| u32::from_le_bytes(*length)) {
+        entries.push(bytes.drain(..length as usize + 40).collect());
+    }
+    entries
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_verifies_offline_unless_it_was_changed() {
+    let cluster = after_a_job().await;
+    let certificate = cluster.json("certificate show acme");
+    cluster.dev("down");
+    let verify = |certificate: &Value| {
+        fs::write(cluster.dir().join("certificate.json"), certificate.to_string()).unwrap();
+        cluster.try_run("certificate verify certificate.json --ca ca.pem").0
+    };
+    assert_eq!(verify(&certificate), 0);
+    for (field, value) in [
+        ("/tenant", json!("other")),
+        ("/versions/0/version", json!(2)),
+        ("/nodes", json!([])),
+        ("/audit_heads/0/entries", json!(0)),
+        ("/signature", json!(null)),
+    ] {
+        let mut changed = certificate.clone();
+        *changed.pointer_mut(field).unwrap() = value;
+        assert_eq!(verify(&changed), 1, "{field}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_verify_names_a_changed_or_removed_entry() {
+    let cluster = after_a_job().await;
+    let is_revocation = |line: &Value| line["action"] == "revoke";
+    let line = eventually("the entry", || {
+        cluster.json_lines("audit list acme").into_iter().find(is_revocation)
+    });
+    let (chain, number) =
+        (line["chain"].as_str().unwrap(), line["entry"].as_u64().unwrap() as usize);
+    cluster.run("audit verify");
+    let nodes = cluster.key_nodes();
+
+    type Change = fn(&mut Vec<Vec<u8>>, usize);
+    let changes: [(Change, &str); 2] = [
+        (|entries, at| entries[at][20] ^= 1, "was altered"),
+        (|entries, at| drop(entries.remove(at)), "missing"),
+    ];
+    for (change, verdict) in changes {
+        let file = chain_file(&nodes[1], chain);
+        let mut entries = entries(fs::read(&file).unwrap());
+        change(&mut entries, number - 1);
+        fs::write(file, entries.concat()).unwrap();
+        let (code, said) = cluster.try_run("audit verify");
+        let named = format!("on {}, entry {number} of chain {chain}", nodes[1].name);
+        assert!(code == 1 && said.contains(&named) && said.contains(verdict), "{code}: {said}");
+        cluster.run("audit verify --repair");
+        cluster.run("audit verify");
+    }
+
+    // With the same cut on every voter, only the certificate still knows better.
+    cluster.dev("down");
+    for file in nodes.iter().map(|node| chain_file(node, chain)) {
+        fs::write(&file, entries(fs::read(&file).unwrap())[..number - 1].concat()).unwrap();
+    }
+    cluster.dev("up");
+    let (code, said) = cluster.try_run("audit verify --repair");
+    assert!(
+        code == 1 && said.contains(&format!("entry {number} of chain {chain}")),
+        "{code}: {said}"
+    );
+}

@@ -1,0 +1,58 @@
+//! Looking after the key nodes: their root keys.
+
+use std::time::Duration;
+
+use axum::Json;
+use futures::future::join_all;
+use keyfall_proto::audit::{OperatorAction, RecordActions};
+use keyfall_proto::keys::{KeyError, RotateRootKey};
+use keyfall_proto::view::Node;
+use keyfall_types::Timestamp;
+
+use super::bodies::{ApiError, RootKeyRotation};
+use super::caller::Caller;
+use super::error::Answer;
+
+const ROTATE_TIMEOUT: Duration = Duration::from_mins(1);
+const RECORD_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub async fn rotate_root_keys(caller: Caller) -> Answer<Vec<RootKeyRotation>> {
+    let view = caller.member()?.view();
+    let net = &caller.node.net;
+    let rotate = async |id, node: Node| {
+        let rotated = match node.up {
+            true => net
+                .call(id, RotateRootKey, ROTATE_TIMEOUT)
+                .await
+                .map_err(KeyError::unavailable)
+                .flatten(),
+            false => Err(KeyError::unavailable("the node is down")),
+        };
+        let error = rotated.as_ref().err().map(|error| match error {
+            KeyError::Unavailable(cause) => cause.clone(),
+            other => other.to_string(),
+        });
+        RootKeyRotation { node: node.name, rotated: rotated.ok(), error }
+    };
+    let calls: Vec<_> = view.key_nodes().map(|(id, node)| rotate(id, node.clone())).collect();
+    let rotations = join_all(calls).await;
+    let detail = |rotation: &RootKeyRotation| {
+        Some(format!("{}, now {}", rotation.node, rotation.rotated.as_ref()?.fingerprint))
+    };
+    record(&caller, "rotate-root-key", rotations.iter().filter_map(detail).collect()).await?;
+    Ok(Json(rotations))
+}
+
+async fn record(caller: &Caller, action: &str, details: Vec<String>) -> Result<(), ApiError> {
+    let entry = |detail| OperatorAction {
+        time: Timestamp::now(),
+        actor: caller.order.actor.clone(),
+        action: action.into(),
+        tenant: None,
+        version: None,
+        detail,
+    };
+    caller
+        .keys(RecordActions { actions: details.into_iter().map(entry).collect() }, RECORD_TIMEOUT)
+        .await
+}

@@ -1,0 +1,44 @@
+//! Copying chains between a key node and a backup. Both keep them in `audit`.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use keyfall_disk::{Access, Disk, RealDisk};
+
+use crate::copy::{CHAIN_SUFFIX, ChainCopy};
+use crate::frame::PIECE_BYTES;
+
+pub(crate) fn audit_dir(data_dir: &Path) -> PathBuf {
+    data_dir.join("audit")
+}
+
+/// Adds the entries that `to` lacks, checking each, and returns how many it then has. Blocks.
+/// `from` is only read, so its node may be running.
+pub fn copy_chains(from: &Path, to: &Path) -> io::Result<u64> {
+    let source = RealDisk::read_only(&audit_dir(from))?;
+    let target: Arc<dyn Disk> = Arc::new(RealDisk::new(&audit_dir(to))?);
+    let present = target.list()?;
+    let (mut entries, mut piece) = (0, vec![0; PIECE_BYTES]);
+    for name in source.list()? {
+        let Some(chain) = name.strip_suffix(CHAIN_SUFFIX) else { continue };
+        let copy = match present.contains(&name) {
+            true => ChainCopy::open(target.clone(), chain.into())?,
+            false => ChainCopy::empty(target.clone(), chain.into()),
+        };
+        let file = source.open(&name, Access::Cached)?;
+        loop {
+            let offset = copy.tip().bytes;
+            let read = file.read_at(&mut piece, offset)?;
+            let explain =
+                |error| format!("audit chain {chain}: {error}; run `keyfall audit verify`");
+            if copy.append(offset, &piece[..read]).map_err(explain).map_err(io::Error::other)?
+                == offset
+            {
+                break;
+            }
+        }
+        entries += copy.tip().entries;
+    }
+    Ok(entries)
+}
