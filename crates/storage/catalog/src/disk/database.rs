@@ -11,7 +11,7 @@ use keyfall_types::Incarnation;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{damage, keys};
+use super::{damage, keys, recovery};
 
 const CACHE_BYTES: u64 = 32 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
@@ -57,6 +57,7 @@ pub struct Batch {
 impl Database {
     pub fn open(dir: &Path, mark_path: PathBuf, incarnation: Incarnation) -> io::Result<Self> {
         let saved = Mark::load(&mark_path)?.filter(|mark| mark.incarnation == incarnation);
+        recovery::prepare(dir)?;
         let engine = fjall::Database::builder(dir)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
@@ -81,6 +82,11 @@ impl Database {
 
     pub fn batch(&self) -> Batch {
         Batch { writes: self.engine.batch(), keyspace: self.keyspace.clone() }
+    }
+
+    /// Reads every row, and so checks every block's checksum.
+    pub fn verify(&self) -> io::Result<()> {
+        self.keyspace.iter().try_for_each(|row| unpack(row).map(drop))
     }
 
     /// Makes every committed batch durable.
@@ -148,11 +154,108 @@ fn explain(error: fjall::Error) -> io::Error {
     use fjall::{Error, LsmError};
     match error {
         Error::Io(error) | Error::Storage(LsmError::Io(error)) => match error.kind() {
-            io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound => damage(error),
+            // The last is what the kernel says to an offset read from a damaged file.
+            io::ErrorKind::UnexpectedEof
+            | io::ErrorKind::NotFound
+            | io::ErrorKind::InvalidInput => damage(error),
             _ => error,
         },
         Error::Poisoned => io::Error::other("a write to the catalog failed; is the disk full?"),
         Error::Locked => io::Error::other("another process has the catalog open; stop it first"),
         other => damage(other),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::super::is_damage;
+    use super::*;
+
+    const ROWS: u32 = 400;
+
+    fn open(dir: &Path) -> io::Result<Database> {
+        Database::open(&dir.join("rows"), dir.join("mark"), Incarnation::FIRST)
+    }
+
+    fn key(number: u32) -> Vec<u8> {
+        format!("r{number:05}").into_bytes()
+    }
+
+    /// Half of the rows end up in a table, and half only in the journal.
+    fn fill(dir: &Path) {
+        let database = open(dir).unwrap();
+        for number in 0..ROWS {
+            let mut batch = database.batch();
+            batch.put(&key(number), &number.to_le_bytes());
+            batch.commit().unwrap();
+            if number == ROWS / 2 {
+                database.keyspace.rotate_memtable_and_wait().unwrap();
+            }
+        }
+        database.sync().unwrap();
+    }
+
+    fn is_whole(dir: &Path) -> io::Result<bool> {
+        let database = open(dir)?;
+        database.verify()?;
+        let view = database.view();
+        let holds = |n: u32| Ok(view.get(&key(n))?.is_some_and(|row| row[..] == n.to_le_bytes()));
+        (0..ROWS).try_fold(true, |whole, number| holds(number).map(|held: bool| whole && held))
+    }
+
+    fn contents(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+        let of = |path: PathBuf| {
+            if path.is_dir() {
+                contents(&path)
+            } else {
+                vec![(path.clone(), fs::read(path).unwrap())]
+            }
+        };
+        fs::read_dir(dir).unwrap().flat_map(|entry| of(entry.unwrap().path())).collect()
+    }
+
+    #[test]
+    fn rule_11_a_flipped_bit_is_harmless_or_reported_as_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = &dir.path().join("node");
+        fill(dir);
+        assert!(is_whole(dir).unwrap());
+        let files = contents(dir);
+        for (victim, bytes) in &files {
+            // The last bytes of the journal take in a whole batch, with its number.
+            let end = bytes.len().saturating_sub(if victim.ends_with("0.jnl") { 140 } else { 0 });
+            for at in (0..end).step_by(end / 30 + 1).chain(end..bytes.len()) {
+                fs::remove_dir_all(dir).unwrap();
+                for (path, bytes) in &files {
+                    fs::create_dir_all(path.parent().unwrap()).unwrap();
+                    fs::write(path, bytes).unwrap();
+                }
+                let mut flipped = bytes.clone();
+                flipped[at] ^=
+                    1 << if flipped[at] == 0 { at % 8 } else { flipped[at].ilog2() as usize };
+                fs::write(victim, flipped).unwrap();
+                let outcome = is_whole(dir);
+                let is_safe = outcome.as_ref().map_or_else(is_damage, |whole| *whole);
+                assert!(is_safe, "byte {at} of {}: {outcome:?}", victim.display());
+            }
+        }
+    }
+
+    #[test]
+    fn a_hole_in_what_was_never_synced_is_not_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        fill(dir.path());
+        let mut batch = open(dir.path()).unwrap().batch();
+        batch.put(b"unsynced", &[7; 1000]);
+        batch.commit().unwrap();
+        let journal = dir.path().join("rows/0.jnl");
+        let mut bytes = fs::read(&journal).unwrap();
+        let end = bytes.len();
+        assert_eq!(bytes[end - 500], 7);
+        bytes[end - 500..end - 100].fill(0);
+        fs::write(journal, bytes).unwrap();
+        assert!(is_whole(dir.path()).unwrap());
     }
 }

@@ -5,6 +5,7 @@
 
 mod database;
 mod keys;
+mod recovery;
 mod replica;
 mod replicas;
 mod rows;

@@ -17,7 +17,7 @@ use tokio_util::task::TaskTracker;
 use super::database::Batch;
 use super::keys::{self, Litter, Shelf};
 use super::replica::{Birth, Header};
-use super::{Database, Replica, damage};
+use super::{Database, Replica, damage, is_damage};
 use crate::machine::ledger::Ledger;
 use crate::machine::{Child, Range};
 
@@ -185,8 +185,13 @@ impl Replicas {
         self.failure.wait().await
     }
 
-    pub fn failure(&self) -> Option<&io::Error> {
-        self.failure.get()
+    /// After a failure: would a restart meet it again? fjall does not say why a compaction stopped
+    /// it, so its files are read to tell a bad block from a full disk.
+    pub async fn is_damaged(self: &Arc<Self>) -> bool {
+        let Some(failure) = self.failure.get() else { return false };
+        let home = self.clone();
+        is_damage(failure)
+            || self.blocking(move || home.database.verify()).await.is_err_and(|e| is_damage(&e))
     }
 
     /// Waits for disk work under way, and lets go of the replicas so that the database can close.

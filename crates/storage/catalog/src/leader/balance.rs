@@ -48,6 +48,7 @@ pub async fn keep_leaders_even(server: &Server) {
     loop {
         sleep(jittered(TICK)).await;
         let mine = burden(server);
+        server.office.metrics.observe(server.all_hosted().len(), mine);
         calm_ticks += 1;
         let changed = std::mem::replace(&mut before, mine).ranges != mine.ranges;
         if mine.ranges > 1 && (changed || mine.busy_ranges > 1 || calm_ticks >= TICKS_WHEN_CALM) {

@@ -4,6 +4,7 @@
 mod balance;
 mod cuts;
 mod garbage;
+mod metrics;
 mod reports;
 mod shaping;
 mod survey;
@@ -35,6 +36,7 @@ pub struct Office {
     /// Ranges that are splitting or changing voters, whose leadership is best left alone.
     reshaping: Mutex<BTreeSet<RangeId>>,
     members: voters::MemberCount,
+    metrics: metrics::Metrics,
     moves: Semaphore,
     /// Long scans take turns, so that they leave a core to the foreground (rule 12).
     long_scans: Semaphore,
@@ -50,6 +52,7 @@ impl Default for Office {
             findings: Outbox::default(),
             reshaping: Mutex::default(),
             members: voters::MemberCount::default(),
+            metrics: metrics::Metrics::default(),
             moves: Semaphore::new(4),
             long_scans: Semaphore::new(1),
             small_batches: Semaphore::new(16),
@@ -60,6 +63,7 @@ impl Default for Office {
 
 pub async fn run_office(server: Arc<Server>) {
     let (office, member) = (&server.office, &server.member);
+    office.metrics.register(&mut member.metrics().lock());
     tokio::join!(
         office.descriptors.deliver(member, |ranges| ReportRanges { ranges }),
         office.findings.deliver(member, |findings| ReportSurveys { findings }),

@@ -138,6 +138,7 @@ impl Shaper<'_> {
         let split = Split { at, child, founders, left_bytes, right_bytes, scatter };
         self.hosted.commit(&Order::Split(split)).await?;
         tracing::info!(range = %self.hosted.replica.id(), %child, by_load = scatter, "split a range");
+        self.server.office.metrics.splits.inc();
         *self.history.lock() = History::default();
         self.placer.ask_soon();
         Ok(())

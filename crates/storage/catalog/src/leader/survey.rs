@@ -20,7 +20,7 @@ use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::view::{Survey, changes};
 use keyfall_types::{SurveyId, Timestamp};
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::witnesses::find_lacking;
 use crate::disk::Reader;
@@ -36,10 +36,6 @@ const MAX_DOUBTS: usize = 8192;
 const LACKING_REPORTED: usize = 16;
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_secs(4);
-/// A clean finding is sent again while its survey lasts, in case control dropped it for an
-/// overlapping one from before a split.
-const FIRST_REPEAT: Duration = Duration::from_secs(3);
-const LONGEST_REPEAT: Duration = Duration::from_mins(1);
 
 pub async fn answer_surveys(server: &Server, hosted: &Hosted) -> Infallible {
     let mut views = server.member.watch();
@@ -78,6 +74,11 @@ struct Surveyor<'a> {
     survey: Arc<Survey>,
 }
 
+enum Answered {
+    Finally,
+    ScanAgain,
+}
+
 /// A chunk that had too few good copies.
 struct Doubt {
     owner: Owner,
@@ -97,20 +98,21 @@ struct Scanned {
 impl Surveyor<'_> {
     async fn run(self) {
         let mut retry = FIRST_RETRY;
-        while overlap(self.hosted, &self.survey).is_some() {
-            if let Err(error) = self.answer().await {
-                tracing::debug!(survey = %self.id, %error, "the survey starts again");
-                sleep(retry).await;
-                retry = (retry * 2).min(LONGEST_RETRY);
+        loop {
+            match self.answer().await {
+                Ok(Answered::Finally) => return,
+                Ok(Answered::ScanAgain) => {}
+                Err(error) => {
+                    tracing::debug!(survey = %self.id, %error, "the survey starts again");
+                    sleep(retry).await;
+                    retry = (retry * 2).min(LONGEST_RETRY);
+                }
             }
         }
     }
 
-    /// Returns when the range has to be scanned again.
-    async fn answer(&self) -> Result<(), Declined> {
-        let Some(mut scanned) = self.scan().await? else { return Ok(()) };
-        let span = Some(scanned.span.clone());
-        let is_split = || overlap(self.hosted, &self.survey) != span;
+    async fn answer(&self) -> Result<Answered, Declined> {
+        let Some(mut scanned) = self.scan().await? else { return Ok(Answered::Finally) };
         let mut retry = Duration::ZERO;
         while !scanned.doubts.is_empty() {
             // The first pass only drops what was deleted during the scan, which is no blocker.
@@ -120,26 +122,17 @@ impl Surveyor<'_> {
             }
             retry = (retry * 2).clamp(FIRST_RETRY, LONGEST_RETRY);
             let reader = self.hosted.current().await?;
-            if is_split() {
-                return Ok(());
+            if reader.span().intersect(&self.survey.span).as_ref() != Some(&scanned.span) {
+                return Ok(Answered::ScanAgain);
             }
             scanned.doubts = self.recheck(&reader, scanned.doubts).await?;
         }
         if scanned.overflowed {
-            return Ok(());
+            return Ok(Answered::ScanAgain);
         }
-        let mut repeat = FIRST_REPEAT;
-        loop {
-            self.report(&scanned);
-            let due = Instant::now() + repeat;
-            while Instant::now() < due {
-                sleep(FIRST_REPEAT).await;
-                if is_split() {
-                    return Ok(());
-                }
-            }
-            repeat = (repeat * 2).min(LONGEST_REPEAT);
-        }
+        // It holds for the whole span that was scanned, even if the range has split since.
+        self.report(&scanned);
+        Ok(Answered::Finally)
     }
 
     async fn scan(&self) -> Result<Option<Scanned>, Declined> {
@@ -206,7 +199,6 @@ impl Surveyor<'_> {
 
     /// The doubts that are still live in `reader`, and still lacking.
     async fn recheck(&self, reader: &Reader, doubts: Vec<Doubt>) -> Result<Vec<Doubt>, Declined> {
-        let bounds = reader.span().clone();
         let live = reader.scan(move |rows| {
             let mut live: Vec<Extent> = Vec::new();
             for Doubt { owner, chunk, .. } in doubts {
@@ -215,10 +207,7 @@ impl Surveyor<'_> {
                     None => live.push(Extent { owner, chunks: vec![chunk] }),
                 }
             }
-            live.retain(|extent| {
-                !bounds.contains(&extent.owner.object.position())
-                    || extents::is_live(rows, &extent.owner)
-            });
+            live.retain(|extent| extents::is_live(rows, &extent.owner));
             live
         });
         Ok(self.check(&live.await?).await)

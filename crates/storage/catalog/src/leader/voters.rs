@@ -101,7 +101,7 @@ fn exists(view: &ClusterView, replica: ReplicaId) -> bool {
     })
 }
 
-/// True if the range is now on exactly `nodes`.
+/// True if the range was on exactly `nodes` already. After a change, control may want another.
 async fn move_to(group: &Group, view: &ClusterView, nodes: &[NodeId]) -> Result<bool, RaftError> {
     let status = group.status();
     let is_wanted = |replica: &ReplicaId| nodes.contains(&replica.node) && exists(view, *replica);
@@ -121,11 +121,12 @@ async fn move_to(group: &Group, view: &ClusterView, nodes: &[NodeId]) -> Result<
 
     let complete = ready.len() == nodes.len();
     let voters = next_voters(view, &status.voters, ready, nodes.len());
-    if voters != status.voters {
+    let changes = voters != status.voters;
+    if changes {
         tracing::info!(range = group.key().0, ?nodes, complete, "changing a range's voters");
         group.change_voters(voters).await?;
     }
-    Ok(complete)
+    Ok(complete && !changes)
 }
 
 /// The `ready` replicas, and as many of the present voters as it takes to have `count`.

@@ -103,7 +103,7 @@ impl Ranges {
             cause = self.server.host.failed() => cause,
             error = self.replicas.failed() => error.to_string(),
         };
-        if self.replicas.failure().is_some_and(disk::is_damage) {
+        if self.replicas.is_damaged().await {
             distrust_disk(&self.server.member).await;
         }
         cause
