@@ -95,7 +95,7 @@ impl Group {
     }
 
     /// On the leader: makes exactly these members the voters. Former voters leave the group.
-    /// After an error the change may be half done; calling again finishes it.
+    /// After an error the change may still take effect.
     pub async fn change_voters(&self, voters: BTreeSet<ReplicaId>) -> Result<(), RaftError> {
         self.0.change_voters(voters).await
     }

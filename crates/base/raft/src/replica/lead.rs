@@ -155,6 +155,14 @@ impl Replica {
         .await
     }
 
+    /// Finishes a change of voters that was left half done, which owners cannot see.
+    pub(super) async fn finish_change(self: Arc<Self>) -> Result<(), RaftError> {
+        self.change_members(|members, _| {
+            Ok((members.configs.get(1).cloned().map(Change::ReplaceAllVoters), ()))
+        })
+        .await
+    }
+
     pub async fn remove(self: &Arc<Self>, replica: ReplicaId) -> Result<(), RaftError> {
         self.change_members(|members, _| {
             let only = BTreeSet::from([replica]);

@@ -258,6 +258,9 @@ impl Replica {
         let mut timers = self.current_timers();
         if timers.leading().is_some() {
             self.tick_as_leader(&mut timers);
+            if is_due(self.key.0) && timers.members.configs.len() > 1 {
+                self.spawn(Self::finish_change);
+            }
         } else {
             let idle_probe_due = timers.leader.is_some_and(|leader| is_due(leader.node.0.into()));
             self.tick_as_follower(&mut timers, idle_probe_due);

@@ -37,6 +37,19 @@ async fn a_learner_is_filled_promoted_and_can_lead() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_change_of_voters_that_is_left_half_done_finishes() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.start(4).await;
+    let voters = [founder(1), founder(2), add_learner(&cluster, 4, 1).await];
+    let leader = cluster.group(1);
+    tokio::select! {
+        result = leader.change_voters(voters.into()) => panic!("too soon: {result:?}"),
+        () = async { _ = leader.watch().wait_for(|status| status.voters.len() == 4).await } => {}
+    }
+    eventually("the old voter has left", || leader.status().voters == voters.into()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stranger_cannot_be_made_a_voter() {
     let cluster = Cluster::of(3).await;
     let result = cluster.group(1).change_voters([founder(1), founder(9)].into()).await;
