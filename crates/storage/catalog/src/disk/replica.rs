@@ -193,7 +193,9 @@ impl Replica {
             replies.push(encode(&outcomes));
             children.extend(child);
         }
-        range.set_voters(applied.index(), &applied.voters());
+        if applied.voters() != header.applied.voters() {
+            range.change_voters(applied.index(), &applied.voters());
+        }
 
         let mut batch = home.database.batch();
         rows.write_to(&mut batch)?;

@@ -134,18 +134,16 @@ impl Range {
         (outcomes, None)
     }
 
-    /// Notes who the voters are as of `index`.
-    pub fn set_voters(&mut self, index: u64, voters: &[ReplicaId]) {
-        let mut nodes: Vec<NodeId> = voters.iter().map(|voter| voter.node).collect();
-        nodes.dedup();
-        let descriptor = &mut self.shape.descriptor;
-        let same = nodes.len() == descriptor.voters.len()
-            && nodes.iter().all(|node| descriptor.voters.contains(node));
-        if !same {
-            descriptor.voters = nodes;
-            descriptor.generation = self.shape.first_generation + index;
-            self.shape.scatter = false;
+    /// Notes that the voters, in order, changed at `index`.
+    pub fn change_voters(&mut self, index: u64, voters: &[ReplicaId]) {
+        // While a node's new disk takes over from its old one, the node has two voters. Control takes
+        // the next generation to mean that this is over.
+        if voters.windows(2).any(|pair| pair[0].node == pair[1].node) {
+            return;
         }
+        self.shape.descriptor.voters = voters.iter().map(|voter| voter.node).collect();
+        self.shape.descriptor.generation = self.shape.first_generation + index;
+        self.shape.scatter = false;
     }
 
     fn commit(

@@ -82,9 +82,9 @@ async fn rule_11_a_database_that_lost_synced_writes_is_replaced_from_peers() {
     cluster.change_view(|view| view.nodes[&victim].incarnation.0 += 1);
     cluster.start_node(victim).await.unwrap();
     assert!(!cluster.data_dir(victim).join("catalog/1").exists());
-    eventually("a new replica", || !cluster.ranges_on(victim).is_empty()).await;
-    // The range can move only by the new replica's vote once another node is gone.
-    sleep(Duration::from_secs(3)).await;
+    let voting = || cluster.ranges_on(victim).iter().any(|range| range.generation > 1);
+    eventually("a new voter", voting).await;
+    // With another node gone, nothing commits without it.
     cluster.kill(NodeId(1)).await;
     put(&cluster.catalog, "after").await;
     assert_eq!(newest(&cluster.catalog, "many-000199").await, stored[199].version);
