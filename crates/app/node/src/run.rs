@@ -1,0 +1,78 @@
+//! A node's life, from its first socket to its last.
+
+use anyhow::Result;
+use keyfall_admin::Admin;
+use keyfall_member::MemberConfig;
+use keyfall_proto::view::NodeKind;
+use tokio_util::sync::CancellationToken;
+
+use crate::key::KeyParts;
+use crate::storage::StorageParts;
+use crate::{Identities, NodeConfig};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Stopped,
+    /// The process must start afresh, as a new incarnation if its disk cannot be trusted.
+    Restart,
+}
+
+/// The parts of one kind of node.
+pub(crate) trait Parts: Sized {
+    async fn start(config: &NodeConfig, identities: &Identities) -> Result<Self>;
+    fn member(&self) -> &keyfall_member::Member;
+    /// Resolves, with the cause, if a part can acknowledge nothing more.
+    async fn failed(&self) -> String;
+    async fn stop(self);
+}
+
+/// Runs the node until `shutdown`, which makes it stop cleanly.
+pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit> {
+    match config.kind {
+        NodeKind::Storage => run_as::<StorageParts>(config, shutdown).await,
+        NodeKind::KeyVoter | NodeKind::KeyLearner => run_as::<KeyParts>(config, shutdown).await,
+    }
+}
+
+async fn run_as<P: Parts>(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit> {
+    let identities = Identities::listen(&config).await?;
+    let admin = Admin::start(&config.name, config.admin.clone(), identities.net.clone()).await?;
+    let Some(parts) = shutdown.run_until_cancelled(P::start(&config, &identities)).await else {
+        return Ok(Exit::Stopped);
+    };
+    let parts = parts?;
+    let member = parts.member().clone();
+    admin.attach(member.clone());
+    tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
+    tokio::select! {
+        () = shutdown.cancelled() => {}
+        () = member.superseded() => {
+            tracing::warn!("control no longer knows this start of the node; restarting");
+            return Ok(Exit::Restart);
+        }
+        cause = parts.failed() => {
+            tracing::error!(cause, "a part of the node failed; restarting");
+            return Ok(Exit::Restart);
+        }
+    }
+    parts.stop().await;
+    tracing::info!("stopped");
+    Ok(Exit::Stopped)
+}
+
+impl From<&NodeConfig> for MemberConfig {
+    fn from(config: &NodeConfig) -> Self {
+        Self {
+            data_dir: config.data_dir.clone(),
+            name: config.name.clone(),
+            kind: config.kind,
+            address: config.advertise.clone(),
+            zone: config.zone.clone(),
+            key_nodes: config
+                .key_nodes
+                .iter()
+                .map(|node| (node.id, node.address.clone()))
+                .collect(),
+        }
+    }
+}
