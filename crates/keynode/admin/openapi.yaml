@@ -262,6 +262,12 @@ paths:
                     rotated: { type: [object, "null"], properties: { fingerprint: { type: string }, key_files: { type: integer } } }
                     error: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
+  /v1/backup:
+    post:
+      summary: Control's state, for `keyfall backup create`. It holds no key and no secret
+      responses:
+        "200": { description: The state, content: { application/json: { schema: { type: object, properties: { control: { type: string, contentEncoding: base64 } } } } } }
+        default: { $ref: "#/components/responses/Error" }
 
 components:
   securitySchemes:

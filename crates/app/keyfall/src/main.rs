@@ -90,6 +90,9 @@ enum Command {
     /// Replace the keys that seal the key nodes' files
     #[command(subcommand)]
     RootKey(operate::root_key::Command),
+    /// Back up and restore the key nodes
+    #[command(subcommand)]
+    Backup(operate::backup::Command),
     /// Who may use the admin API
     #[command(subcommand)]
     AdminToken(setup::tokens::Command),
@@ -125,6 +128,7 @@ fn run(command: Command, session: &Session) -> Result<()> {
         Command::Server(args) => server::run(session.config.clone(), &args),
         Command::Pki(command) => wait(setup::pki::run(command, out)),
         Command::RootKey(command) => wait(operate::root_key::run(command, session)),
+        Command::Backup(command) => wait(operate::backup::run(command, session)),
         Command::AdminToken(command) => setup::tokens::run(command, out),
         Command::Bench(args) => wait_on_all_cores(operate::bench::run(*args, session)),
         Command::Completions { shell } => {

@@ -143,7 +143,7 @@ async fn the_leaked_key_opens_everything_before_the_job_and_nothing_after() {
     cluster.dev(&format!("stop {}", key_node.name));
     copy_dir(&key_node.data_dir, old_disk.path());
     cluster.dev(&format!("start {}", key_node.name));
-    cluster.wait_until_all_are_up();
+    cluster.wait_until_settled();
 
     cluster.run("reprotect acme --yes");
 

@@ -155,7 +155,7 @@ async fn a_gateway_that_slept_through_the_revocation_stores_nothing_under_the_ol
             assert_eq!(s3[1].get("data", &key, None).await.unwrap().body, body(&key));
         }
     }
-    cluster.wait_until_all_are_up();
+    cluster.wait_until_settled();
     write_objects(&s3[0], "new").await;
     assert_eq!(under_first_key(&cluster).len(), 3 * OBJECTS);
 }

@@ -424,7 +424,12 @@ pub struct SkipRecovery {
     pub order: Order,
 }
 
+/// Control's whole state, encoded for a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackUpControl;
+
 requests! {
+    BackUpControl => ControlResult<bytes::Bytes>, "operator.back-up", Background, [Key];
     CreateTenants => ControlResult<Vec<CreatedTenant>>, "operator.create-tenants", Background, [Key];
     AddAccessKey => ControlResult<AccessKeyInfo>, "operator.add-access-key", Background, [Key];
     ListAccessKeys => ControlResult<Vec<AccessKeyInfo>>, "operator.access-keys", Background, [Key];

@@ -12,4 +12,4 @@ pub mod planner;
 pub mod report;
 pub mod state;
 
-pub use driver::{Control, ControlConfig, StartError};
+pub use driver::{Control, ControlConfig, StartError, stage_restore};

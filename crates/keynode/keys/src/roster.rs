@@ -33,6 +33,11 @@ impl Format for Roster {
     const VERSION: u16 = 1;
 }
 
+/// The keys that a key node must hold in this view.
+pub fn live_keys(view: &ClusterView) -> Vec<KeyName> {
+    Roster::of(view).live_keys().collect()
+}
+
 impl Roster {
     pub fn of(view: &ClusterView) -> Self {
         let versions = |tenant: &Tenant| {

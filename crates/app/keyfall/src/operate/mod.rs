@@ -1,6 +1,7 @@
 //! Commands that go through the admin API.
 
 pub mod audit;
+pub mod backup;
 pub mod bench;
 pub mod certificate;
 pub mod key;

@@ -115,10 +115,11 @@ impl Cluster {
         self.nodes().into_iter().filter(|node| node.role == "key").collect()
     }
 
-    pub fn wait_until_all_are_up(&self) {
-        let all_up =
-            |nodes: &Value| nodes.as_array().unwrap().iter().all(|node| node["up"] == true);
-        eventually("every node's lease", || Some(self.json("node list")).filter(all_up));
+    /// Until every node is up, and holds all that it should.
+    pub fn wait_until_settled(&self) {
+        let settled =
+            |nodes: &Value| nodes.as_array().unwrap().iter().all(|node| node["settled"] == true);
+        eventually("the nodes to settle", || Some(self.json("node list")).filter(settled));
     }
 
     /// Sends `signal` to the node's present process: `STOP` freezes it, and `CONT` wakes it.

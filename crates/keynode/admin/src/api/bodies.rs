@@ -147,6 +147,12 @@ pub struct Skipped {
     pub replicas: u32,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct ControlBackup {
+    /// In base64. It holds no key and no secret.
+    pub control: String,
+}
+
 /// Has either `rotated` or `error`.
 #[derive(Serialize, Deserialize)]
 pub struct RootKeyRotation {

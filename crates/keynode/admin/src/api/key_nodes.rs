@@ -1,15 +1,17 @@
-//! Looking after the key nodes: their root keys.
+//! Looking after the key nodes: root keys and backups.
 
 use std::time::Duration;
 
 use axum::Json;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::join_all;
 use keyfall_proto::audit::{OperatorAction, RecordActions};
 use keyfall_proto::keys::{KeyError, RotateRootKey};
+use keyfall_proto::operator::BackUpControl;
 use keyfall_proto::view::Node;
 use keyfall_types::Timestamp;
 
-use super::bodies::{ApiError, RootKeyRotation};
+use super::bodies::{ApiError, ControlBackup, RootKeyRotation};
 use super::caller::Caller;
 use super::error::Answer;
 
@@ -41,6 +43,12 @@ pub async fn rotate_root_keys(caller: Caller) -> Answer<Vec<RootKeyRotation>> {
     };
     record(&caller, "rotate-root-key", rotations.iter().filter_map(detail).collect()).await?;
     Ok(Json(rotations))
+}
+
+pub async fn back_up_control(caller: Caller) -> Answer<ControlBackup> {
+    let Json(state) = caller.control(BackUpControl).await?;
+    record(&caller, "backup", vec![String::new()]).await?;
+    Ok(Json(ControlBackup { control: BASE64_STANDARD.encode(state) }))
 }
 
 async fn record(caller: &Caller, action: &str, details: Vec<String>) -> Result<(), ApiError> {

@@ -47,6 +47,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/nodes/{node}/change", post(nodes::change))
         .route("/nodes/{node}/skip-recovery", post(nodes::skip_recovery))
         .route("/rotate-root-keys", post(key_nodes::rotate_root_keys))
+        .route("/backup", post(key_nodes::back_up_control))
         .fallback(error::no_such_route)
         .layer(middleware::from_fn_with_state((node, Arc::new(tokens)), caller::authenticate))
         .layer(middleware::map_response(error::rejections_as_json))

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::replica::Renewals;
+use super::restore::Staged;
 use super::service::Service;
 use crate::planner::{self, Ages};
 use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, SurveyPurpose};
@@ -65,7 +66,7 @@ impl Ages for Timings {
 }
 
 impl Service {
-    pub async fn do_chores(self: Arc<Self>, genesis: Option<Genesis>) {
+    pub async fn do_chores(self: Arc<Self>, genesis: Option<Genesis>, staged: Option<Arc<Staged>>) {
         loop {
             let Ok(group) = self.group() else {
                 sleep(PAUSE_AFTER_FAILURE / 4).await;
@@ -81,16 +82,20 @@ impl Service {
             tracing::info!(term, "this node leads control");
             tokio::select! {
                 _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
-                () = self.lead(genesis.as_ref()) => {}
+                () = self.lead(genesis.as_ref(), staged.as_deref()) => {}
             }
         }
     }
 
-    async fn lead(&self, genesis: Option<&Genesis>) {
+    async fn lead(&self, genesis: Option<&Genesis>, staged: Option<&Staged>) {
         while self.read().await.is_err() {
             let found = |genesis| Command::Found { cluster: ClusterId(rand::random()), genesis };
             let command = genesis.cloned().map_or(Command::Nothing, found);
-            if self.commit(command).await.is_err() || genesis.is_none() {
+            let committed = match staged {
+                Some(staged) => self.restore(staged).await,
+                None => self.commit(command).await,
+            };
+            if committed.is_err() || genesis.is_none() {
                 sleep(PAUSE_AFTER_FAILURE).await;
             }
         }

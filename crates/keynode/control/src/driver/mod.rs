@@ -12,6 +12,7 @@ mod orders;
 mod placements;
 mod questions;
 mod replica;
+mod restore;
 mod service;
 mod voters;
 
@@ -29,6 +30,8 @@ use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::directories::Directories;
+use self::restore::Staged;
+pub use self::restore::stage_restore;
 use self::service::Service;
 use self::voters::IsVoter;
 use crate::state::check_genesis;
@@ -69,6 +72,7 @@ struct Shared {
     net: Net,
     config: ControlConfig,
     directories: Directories,
+    staged: Option<Arc<Staged>>,
     views: watch::Sender<Arc<ClusterView>>,
     failure: watch::Sender<Option<String>>,
     stopped: CancellationToken,
@@ -76,15 +80,17 @@ struct Shared {
 
 impl Control {
     /// Opens this node's replica and serves control's calls. Waits for no other node.
-    pub async fn start(net: Net, config: ControlConfig) -> Result<Self, StartError> {
+    pub async fn start(net: Net, mut config: ControlConfig) -> Result<Self, StartError> {
         if let Some(genesis) = &config.genesis {
             check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
         }
+        let staged = Staged::load(&config.member.data_dir)?.map(Arc::new);
+        config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
         config.member.key_nodes.iter().for_each(|(id, address)| net.set_address(*id, address));
         let directories = Directories::new(&config.member.data_dir);
         let has_peers = config.member.key_nodes.iter().any(|(id, _)| *id != net.me());
         let (views, failure, stopped) = Default::default();
-        let shared = Arc::new(Shared { net, config, directories, views, failure, stopped });
+        let shared = Arc::new(Shared { net, config, directories, staged, views, failure, stopped });
         let opened = match Service::open(&shared, shared.directories.find_or_begin()?).await {
             Err(OpenError::Corrupt(why)) if has_peers => {
                 tracing::error!(
@@ -115,6 +121,9 @@ impl Control {
             member = Member::join(shared.net.clone(), shared.config.member.clone()) => member?,
             never = warn_while_recovering(&service) => never,
         };
+        if shared.staged.is_some() {
+            Staged::discard(&shared.config.member.data_dir)?;
+        }
         if member.incarnation() == service.incarnation {
             service.confirm_incarnation();
         } else {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_disk::Format;
 use keyfall_net::Peer;
 use keyfall_proto::certificate::Certificate;
 use keyfall_proto::control::{ControlError, ControlResult};
@@ -13,7 +14,7 @@ use tokio::time::timeout;
 use super::orders::tenant_ids;
 use super::service::Service;
 use crate::report::{self, Reporter};
-use crate::state::{Command, Outcome};
+use crate::state::{Backup, Command, Outcome};
 
 const COUNT_WAIT: Duration = Duration::from_secs(20);
 
@@ -21,6 +22,11 @@ impl Service {
     pub fn serve_questions(self: &Arc<Self>) {
         self.handle(Self::dry_run);
         self.handle(Self::certificate);
+        self.handle(|service, _, BackUpControl| async move {
+            let backup = Backup(service.read().await?);
+            let encoded = tokio::task::spawn_blocking(move || backup.encode().into()).await;
+            encoded.map_err(|error| ControlError::Unavailable(error.to_string()))
+        });
         self.handle(|service, _, ListKeys { tenant }| async move {
             let state = service.read().await?;
             Ok(report::keys(&state, state.tenant_named(&tenant)?))

@@ -111,7 +111,7 @@ impl Service {
         service.serve_peers();
         service.spawn(service.clone().commit_renewals(queue));
         service.spawn(service.clone().learn_addresses());
-        service.spawn(service.clone().do_chores(config.genesis.clone()));
+        service.spawn(service.clone().do_chores(config.genesis.clone(), shared.staged.clone()));
         Ok(service)
     }
 

@@ -94,6 +94,9 @@ pub enum Command {
     Audit(OperatorAction),
     /// The audit holds this many of all actions so far.
     Recorded(u64),
+
+    /// In place of `Found`.
+    Restore(super::BackupPiece),
 }
 
 impl Command {

@@ -11,6 +11,7 @@ mod genesis;
 mod groups;
 mod jobs;
 mod nodes;
+mod restore;
 mod surveys;
 mod tenants;
 
@@ -21,7 +22,7 @@ use keyfall_proto::audit::{ChainHead, OperatorAction};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::ClusterId;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{GroupId, KeyVersion, NodeId, Revision, SurveyId, TenantId, Timestamp};
+use keyfall_types::{GroupId, KeyVersion, NodeId, Revision, Start, SurveyId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use command::{Command, FreshKey, KeyOrder, NewTenant, Outcome, Step};
@@ -31,6 +32,7 @@ pub use directory::Directory;
 pub use genesis::check_genesis;
 pub use jobs::{DiskReport, JobRecord, Proof, Stage};
 pub use nodes::NodeRecord;
+pub use restore::{Backup, BackupPiece};
 pub use surveys::{SurveyPurpose, SurveyRecord};
 pub use tenants::{Act, DestroyOrder, TenantRecord, VersionRecord};
 
@@ -67,6 +69,10 @@ pub struct State {
     last_job: u64,
     last_survey: u64,
     last_serial: u64,
+    /// The pieces of a backup that have arrived so far.
+    restoring: Vec<u8>,
+    /// After a restore, every start is above this.
+    least_start: Start,
     /// The time of the latest command.
     pub now: Timestamp,
 }
@@ -101,6 +107,7 @@ impl State {
         match command {
             Command::Nothing => {}
             Command::Found { cluster, genesis } => self.found(cluster, &genesis)?,
+            Command::Restore(piece) => self.restore(piece)?,
             _ if self.cluster.is_none() => return Err(ControlError::NotLeader(None)),
             Command::Register(node, request) => {
                 return self.register(node, request).map(Outcome::Registered);

@@ -23,7 +23,7 @@ pub struct NodeRecord {
     registration: Option<(u64, Registered)>,
     /// The present start gets no more leases.
     pub(super) closed: bool,
-    stopped_cleanly: bool,
+    pub(super) stopped_cleanly: bool,
     pub keys: KeyReport,
     pub departure: Option<Departure>,
     /// When it was evicted, until it has erased its disk.
@@ -92,7 +92,8 @@ impl State {
             self.begin_incarnation(id, disk);
         }
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
-        (node.address, node.zone, node.start) = (address, zone, node.start.next());
+        (node.address, node.zone, node.start) =
+            (address, zone, node.start.max(self.least_start).next());
         let answer = Registered {
             disk: DiskMark {
                 cluster: self.cluster.unwrap_or_default(),
@@ -150,7 +151,9 @@ impl State {
         let revision = self.next_revision();
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
         let on_disk = disk.map(|mark| mark.incarnation).unwrap_or_default();
-        node.incarnation = node.incarnation.max(on_disk).next();
+        // A disk is ahead of control only after a restore. Its Raft replicas are then still good.
+        let is_ahead = on_disk > node.incarnation && disk.is_some_and(|mark| mark.trusted);
+        node.incarnation = if is_ahead { on_disk } else { node.incarnation.max(on_disk).next() };
         record.counter = disk.map(|mark| mark.counter).unwrap_or_default();
         (record.keys, record.stopped_cleanly) = (KeyReport::default(), false);
         if disk.is_none() {

@@ -1,0 +1,147 @@
+//! `keyfall backup`: a folder with a key node's keys, audit chains and control's state.
+//!
+//! Keys are read from the node's own files, so an admin token alone never yields them.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use keyfall_admin::bodies::ControlBackup;
+use keyfall_audit::copy_chains;
+use keyfall_control::state::Backup;
+use keyfall_disk::Format;
+use keyfall_keys::{KeyPlace, copy_keys, create_root_key, live_keys};
+use keyfall_node::NodeConfig;
+use keyfall_proto::view::NodeKind;
+use serde_json::json;
+
+use super::Session;
+use crate::exit;
+
+const CONTROL_FILE: &str = "control.state";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a backup, or bring one up to date and erase its destroyed keys. Run on a voter's host
+    Create(Places),
+    /// Put a backup's keys and audit on a stopped key node. Keys that it knows as destroyed stay out
+    Restore {
+        #[command(flatten)]
+        places: Places,
+        /// Control's state too. Only if every voter has lost its disk; run it for each of them
+        #[arg(long)]
+        control: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Places {
+    /// The backup's folder
+    dir: PathBuf,
+    /// The keyfall.toml of a voting key node on this host
+    #[arg(long, value_name = "FILE")]
+    node: PathBuf,
+    /// Seals the backup's keys, and is made if it is missing. Keep it apart from the backup
+    #[arg(long, value_name = "FILE")]
+    backup_key: PathBuf,
+}
+
+impl Places {
+    /// The node's data directory and root key.
+    fn of_node(&self) -> Result<(PathBuf, PathBuf)> {
+        let config = NodeConfig::load(&self.node)?;
+        let root_key = config.root_key.filter(|_| config.kind == NodeKind::KeyVoter);
+        let wrong =
+            || exit::usage(format!("{} is no voting key node; give one's config", config.name));
+        Ok((config.data_dir, root_key.ok_or_else(wrong)?))
+    }
+
+    fn backup(&self) -> KeyPlace<'_> {
+        KeyPlace { dir: &self.dir, sealing_key: &self.backup_key }
+    }
+}
+
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    match command {
+        Command::Create(places) => create(&places, session).await,
+        Command::Restore { places, control } => restore(&places, control, session).await,
+    }
+}
+
+async fn create(places: &Places, session: &Session) -> Result<()> {
+    let (data_dir, root_key) = places.of_node()?;
+    let dir = std::path::absolute(&places.dir)?;
+    if std::path::absolute(&places.backup_key)?.starts_with(&dir) || dir.starts_with(&data_dir) {
+        return Err(exit::usage("keep the backup key, the backup and the data directory apart"));
+    }
+    // Control's state comes first, so that the keys and the audit are no older than it.
+    let answer: ControlBackup = session.api()?.post("/backup", &()).await?;
+    let backup = Backup::decode(&BASE64_STANDARD.decode(answer.control)?)?;
+    if let Some(earlier) = load_control(&dir)? {
+        ensure!(
+            earlier.0.cluster == backup.0.cluster,
+            "{} is another cluster's backup; give another folder",
+            dir.display()
+        );
+    }
+    create_root_key(&places.backup_key)?;
+    let keys =
+        copy_keys(KeyPlace { dir: &data_dir, sealing_key: &root_key }, places.backup()).await?;
+    ensure!(
+        live_keys(&backup.0.view).iter().all(|key| keys.copied.contains(key)),
+        "this node lacks a key, or one was destroyed just now; check that the node is up, and run this again"
+    );
+    let entries = copy_chains(&data_dir, &dir)?;
+    backup.save(&dir.join(CONTROL_FILE))?;
+    let (count, erased) = (keys.copied.len(), keys.erased);
+    session.out.report(&json!({ "keys": count, "erased_keys": erased, "audit_entries": entries }), || {
+        format!(
+            "{} holds {count} keys, {entries} audit entries and control's state. Destroyed keys erased from it: {erased}.\n\
+             It keeps a key that is destroyed later until you run this again, so do that after each change of keys.",
+            dir.display()
+        )
+    })
+}
+
+async fn restore(places: &Places, control: bool, session: &Session) -> Result<()> {
+    let (data_dir, root_key) = places.of_node()?;
+    let unfinished =
+        || format!("{} holds no finished backup; check the path", places.dir.display());
+    let backup = load_control(&places.dir)?.with_context(unfinished)?;
+    if let Some(mark) = keyfall_member::read_disk_mark(&data_dir)? {
+        ensure!(
+            Some(mark.cluster) == backup.0.cluster,
+            "that backup is another cluster's; check the path"
+        );
+        ensure!(
+            !control,
+            "{} has been in use; --control needs an empty data directory",
+            data_dir.display()
+        );
+    }
+    // A node that runs would go on writing to the same audit files.
+    let listen = NodeConfig::load(&places.node)?.listen;
+    let _port = std::net::TcpListener::bind(listen)
+        .with_context(|| format!("cannot use the node's address {listen}; stop the node first"))?;
+    create_root_key(&root_key)?;
+    let keys =
+        copy_keys(places.backup(), KeyPlace { dir: &data_dir, sealing_key: &root_key }).await?;
+    let entries = copy_chains(&places.dir, &data_dir)?;
+    if control {
+        keyfall_control::stage_restore(&data_dir, &backup)?;
+    }
+    let (count, refused) = (keys.copied.len(), keys.refused);
+    let next = if control {
+        "Do the same for every voter, then start them all."
+    } else {
+        "Start the node."
+    };
+    session.out.report(&json!({ "keys": count, "destroyed_keys": refused, "audit_entries": entries }), || {
+        format!("Restored {count} keys and {entries} audit entries. Destroyed keys left out: {refused}.\n{next}")
+    })
+}
+
+fn load_control(dir: &Path) -> Result<Option<Backup>> {
+    let path = dir.join(CONTROL_FILE);
+    Backup::load(&path).with_context(|| format!("cannot read {}", path.display()))
+}

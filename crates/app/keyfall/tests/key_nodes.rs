@@ -1,0 +1,163 @@
+//! Looking after the key nodes: root keys, backups, lost disks and crashes.
+
+mod common;
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use common::{Cluster, Node, copy_dir, eventually, files_under};
+use keyfall_keys::{RootKeys, read_key_file};
+use keyfall_node::NodeConfig;
+use keyfall_s3_client::Client;
+
+async fn with_an_object() -> (Cluster, Vec<Client>) {
+    let cluster = Cluster::up(3);
+    let s3 = cluster.tenant("acme");
+    s3[0].create_bucket("data").await.unwrap();
+    write(&s3[0], "first").await;
+    (cluster, s3)
+}
+
+async fn write(s3: &Client, key: &str) {
+    s3.put("data", key, key.repeat(1000).into()).await.unwrap();
+}
+
+async fn read(s3: &Client, key: &str) {
+    assert_eq!(s3.get("data", key, None).await.unwrap().body, key.repeat(1000));
+}
+
+fn root_key(node: &Node) -> PathBuf {
+    NodeConfig::load(&node.config_path()).unwrap().root_key.unwrap()
+}
+
+fn lose_disk_and_root_key(node: &Node) {
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    fs::remove_file(root_key(node)).unwrap();
+}
+
+fn backup(verb: &str, dir: &str, node: &Node) -> String {
+    format!("backup {verb} {dir} --node {} --backup-key backup.key", node.config_path().display())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_rotation_the_old_root_keys_open_nothing() {
+    let (cluster, s3) = with_an_object().await;
+    let nodes = cluster.key_nodes();
+    let old_roots: Vec<_> =
+        nodes.iter().map(|node| RootKeys::load(&root_key(node)).unwrap()).collect();
+    let opened_by_old_roots = || {
+        let files = files_under(cluster.dir()).into_iter().filter_map(|file| fs::read(file).ok());
+        files
+            .filter(|bytes| old_roots.iter().any(|root| read_key_file(bytes, root).is_ok()))
+            .count()
+    };
+    assert!(opened_by_old_roots() > 0);
+    cluster.run("root-key rotate");
+    assert_eq!(opened_by_old_roots(), 0);
+    read(&s3[1], "first").await;
+    write(&s3[2], "second").await;
+    let audit = cluster.json_lines("audit list");
+    assert_eq!(audit.iter().filter(|line| line["action"] == "rotate-root-key").count(), 3);
+
+    cluster.dev("down");
+    cluster.dev("up");
+    read(&s3[0], "second").await;
+    cluster.dev(&format!("stop {}", nodes[2].name));
+    let (code, said) = cluster.try_run("root-key rotate");
+    assert!(code == 1 && said.contains("NOT ROTATED"), "{code}: {said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_brings_back_lost_keys_but_no_destroyed_one() {
+    let (cluster, s3) = with_an_object().await;
+    let nodes = cluster.key_nodes();
+    cluster.run("key rotate acme");
+    eventually("a whole backup", || {
+        (cluster.try_run(&backup("create", "old", &nodes[0])).0 == 0).then_some(())
+    });
+    copy_dir(&cluster.dir().join("old"), &cluster.dir().join("fresh"));
+    cluster.run("key revoke acme --version 1 --yes");
+    cluster.run("key destroy acme --wait --yes");
+    assert_eq!(cluster.json(&backup("create", "fresh", &nodes[0]))["erased_keys"], 1);
+    let (code, said) = cluster.try_run(&backup("restore", "old", &nodes[1]));
+    assert!(code == 1 && said.contains("stop the node first"), "{code}: {said}");
+
+    cluster.dev("down");
+    for node in &nodes {
+        fs::remove_file(root_key(node)).unwrap();
+        keyfall_keys::create_root_key(&root_key(node)).unwrap();
+    }
+    assert_eq!(cluster.json(&backup("restore", "old", &nodes[1]))["destroyed_keys"], 1);
+    cluster.dev("up");
+    read(&s3[1], "first").await;
+    write(&s3[2], "second").await;
+    assert_eq!(cluster.key_states("acme")[0], "destroyed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_replaces_every_key_node() {
+    let (cluster, s3) = with_an_object().await;
+    let nodes = cluster.key_nodes();
+    cluster.run("reprotect acme --yes");
+    cluster.run(&backup("create", "backup", &nodes[0]));
+    // The backup knows neither of these starts nor of this write.
+    cluster.dev("down");
+    cluster.dev("up");
+    write(&s3[0], "second").await;
+
+    for node in &nodes {
+        cluster.dev(&format!("stop {} --kill", node.name));
+        lose_disk_and_root_key(node);
+    }
+    cluster.dev("down");
+    for node in &nodes {
+        cluster.run(&format!("{} --control", backup("restore", "backup", node)));
+    }
+    cluster.dev("up");
+    write(&s3[0], "third").await;
+    assert_eq!(cluster.json("certificate show acme")["versions"][0]["version"], 1);
+    cluster.run("audit verify");
+    cluster.run("reprotect acme --again --yes");
+    assert_eq!(cluster.key_states("acme"), ["destroyed", "destroyed", "active"]);
+    for key in ["first", "second", "third"] {
+        read(&s3[1], key).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rule_5_every_written_chunk_keeps_its_key_while_key_nodes_crash_and_lose_disks() {
+    let (cluster, s3) = with_an_object().await;
+    let done = AtomicBool::new(false);
+    let runtime = tokio::runtime::Handle::current();
+    let rotate_and_write = || {
+        let keys = (0..).map(|number| format!("key{number}"));
+        let written = keys.take_while(|_| !done.load(Ordering::Relaxed)).inspect(|key| {
+            cluster.run("key rotate acme");
+            runtime.block_on(write(&s3[0], key));
+        });
+        written.collect::<Vec<_>>()
+    };
+    let harm = || {
+        for (turn, node) in cluster.key_nodes().iter().cycle().take(6).enumerate() {
+            cluster.dev(&format!("stop {} --kill", node.name));
+            if turn % 2 == 1 {
+                fs::remove_dir_all(&node.data_dir).unwrap();
+            }
+            cluster.dev(&format!("start {}", node.name));
+            cluster.wait_until_settled();
+        }
+    };
+    let written = std::thread::scope(|scope| {
+        let (writer, harmed) = (scope.spawn(rotate_and_write), scope.spawn(harm).join());
+        done.store(true, Ordering::Relaxed);
+        harmed.and(writer.join()).unwrap()
+    });
+    cluster.dev("down");
+    cluster.dev("up");
+    assert!(!written.is_empty());
+    for key in &written {
+        read(&s3[1], key).await;
+    }
+    cluster.run("audit verify");
+}
