@@ -59,8 +59,6 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Grows the file to `size` with zeroes, taking the space now.
     fn allocate(&self, size: u64) -> io::Result<()>;
-    /// Lets the page cache forget these bytes.
-    fn uncache(&self, offset: u64, len: u64);
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_parts_at(&mut [IoSlice::new(bytes)], offset)

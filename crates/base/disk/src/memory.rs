@@ -402,8 +402,6 @@ impl File for MemoryFile {
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.disk.lock_to_change()?.grow(self.inode, size as usize)
     }
-
-    fn uncache(&self, _: u64, _: u64) {}
 }
 
 #[cfg(test)]

@@ -2,7 +2,6 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, IoSlice, IoSliceMut};
-use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -190,10 +189,6 @@ impl File for RealFile {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         Ok(rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size)?)
-    }
-
-    fn uncache(&self, offset: u64, len: u64) {
-        rustix::fs::fadvise(&self.file, offset, NonZeroU64::new(len), Advice::DontNeed).ok();
     }
 }
 

@@ -4,10 +4,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use keyfall_disk::{Access, File, Queue};
+use bytes::{BufMut, Bytes};
+use keyfall_disk::{Access, AlignedBuffer, BLOCK_BYTES, File, Queue};
 use keyfall_proto::store::StoreError;
 use tokio::sync::oneshot;
 
@@ -24,16 +25,18 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 const MAX_UNSEALED_BYTES: usize = 1 << 30;
 /// What a record counts for at least in that total, which then bounds the footers in memory too.
 const MIN_RECORD_WEIGHT: usize = 4096;
-/// A sync is cheaper if the file need not grow, so a busy segment of small records is zeroed ahead.
-static ZEROES: [u8; 512 << 10] = [0; _];
+const KEPT_BUFFERS: usize = 4;
+const DIRECT_BYTES: usize = 32 << 10;
+/// A batch may pass its limit by one record.
+const DIRECT_BUFFER_BYTES: usize = MAX_BATCH_BYTES + (2 << 20);
 const SMALL_BATCH_BYTES: usize = 64 << 10;
 const BUSY_SEGMENT_RECORDS: usize = 64;
 
 pub struct Append {
     pub head: Head,
     pub body: Bytes,
-    /// False for a repair, which should not push clients' data out of the page cache (rule 12).
-    pub keep_cached: bool,
+    /// False for a repair.
+    pub is_clients: bool,
     pub pass: Pass,
     pub done: oneshot::Sender<Result<(), StoreError>>,
 }
@@ -42,6 +45,8 @@ pub struct Append {
 pub struct Appenders {
     by_key: BTreeMap<SegmentKey, Appender>,
     unsealed_bytes: usize,
+    spare_buffers: Vec<AlignedBuffer>,
+    buffers_were_used: bool,
 }
 
 #[derive(Default)]
@@ -63,6 +68,29 @@ struct OpenSegment {
     records: Vec<Listed>,
 }
 
+impl OpenSegment {
+    /// A sync is cheaper if the file need not grow, so a busy segment of small writes is zeroed ahead.
+    fn zeroes_to_follow(&mut self, written: Range<usize>) -> &'static [u8] {
+        static ZEROES: [u8; 512 << 10] = [0; _];
+        let is_busy = self.records.len() >= BUSY_SEGMENT_RECORDS;
+        let is_small =
+            written.len() <= SMALL_BATCH_BYTES && self.len < self.records.len() * DIRECT_BYTES / 2;
+        if !is_busy || !is_small || written.end <= self.zeroed_len {
+            return &[];
+        }
+        let zeroes = &ZEROES[..ZEROES.len().min(written.end / 2)];
+        self.zeroed_len = written.end + zeroes.len();
+        zeroes
+    }
+}
+
+/// Fresh page cache costs more CPU than all else in a large write, and repairs should not push
+/// clients' data out of it (rule 12). Small records are cached: a read from disk costs them most.
+fn access_for(batch: &[Append], bytes: usize) -> Access {
+    let cached_records = batch.iter().filter(|append| append.is_clients).count();
+    if bytes >= DIRECT_BYTES * cached_records.max(1) { Access::Direct } else { Access::Cached }
+}
+
 impl Appender {
     fn take_batch(&mut self, max_bytes: usize) -> Vec<Append> {
         let mut bytes = 0;
@@ -77,6 +105,12 @@ impl Appender {
 }
 
 impl Appenders {
+    /// Gives up the buffers, or all but a few if any was used since the last call.
+    pub fn shrink(&mut self) -> Vec<AlignedBuffer> {
+        let kept = if std::mem::take(&mut self.buffers_were_used) { KEPT_BUFFERS } else { 0 };
+        self.spare_buffers.split_off(kept.min(self.spare_buffers.len()))
+    }
+
     fn set_weight(&mut self, key: SegmentKey, weight: usize) -> &mut Appender {
         let appender = self.by_key.get_mut(&key).expect("only its job removes an appender");
         self.unsealed_bytes = self.unsealed_bytes - appender.weight + weight;
@@ -199,7 +233,6 @@ impl Shared {
                 return Err(error);
             }
         };
-        segment.len = records.last().expect("a batch is not empty").entry.end();
         let mut ledger = self.ledger.lock();
         ledger.set_file_bytes(segment.name.id, segment.len as u64);
         records.iter().for_each(|record| ledger.install(record.group, record.entry));
@@ -214,35 +247,55 @@ impl Shared {
         batch: &[Append],
         bytes: usize,
     ) -> io::Result<Vec<Listed>> {
-        let is_new = segment.len == 0;
+        let (is_new, access) = (segment.len == 0, access_for(batch, bytes));
         let mut file_header = Vec::new();
         if is_new {
             self.disk.create(&segment.name.file_name(), Access::Cached)?;
             file_header = frame(&self.header_of(segment.name));
         }
-        let file = self.cached_file(segment.name)?;
-        let start = segment.len + file_header.len();
-        let (heads, records) = lay_out(segment, start, batch);
+        // A direct batch shares no block with another, so the page cache never has a stale one.
+        let unit = if access == Access::Direct { BLOCK_BYTES } else { 1 };
+        let start = segment.len.next_multiple_of(unit);
+        let (heads, records) = lay_out(segment, start + file_header.len(), batch);
+        let end = (start + file_header.len() + bytes).next_multiple_of(unit);
         let mut parts = vec![IoSlice::new(&file_header)];
         for (head, append) in heads.iter().zip(batch) {
             parts.extend([IoSlice::new(head), IoSlice::new(&append.body)]);
         }
-        let end = start + bytes;
-        let is_busy = segment.records.len() >= BUSY_SEGMENT_RECORDS;
-        if is_busy && bytes <= SMALL_BATCH_BYTES && end > segment.zeroed_len {
-            let zeroes = &ZEROES[..ZEROES.len().min(end / 2)];
-            parts.push(IoSlice::new(zeroes));
-            segment.zeroed_len = end + zeroes.len();
-        }
-        file.write_parts_at(&mut parts, segment.len as u64)?;
+        let file = match access {
+            Access::Direct => self.write_direct(segment.name, &parts, start..end)?,
+            Access::Cached => {
+                parts.push(IoSlice::new(segment.zeroes_to_follow(start..end)));
+                let file = self.cached_file(segment.name)?;
+                file.write_parts_at(&mut parts, start as u64)?;
+                file
+            }
+        };
         file.sync()?;
         if is_new {
             self.disk.sync_dir()?;
         }
-        if !batch.iter().any(|append| append.keep_cached) {
-            file.uncache(start as u64, bytes as u64);
-        }
+        segment.len = end;
         Ok(records)
+    }
+
+    fn write_direct(
+        &self,
+        name: SegmentName,
+        parts: &[IoSlice<'_>],
+        span: Range<usize>,
+    ) -> io::Result<Arc<dyn File>> {
+        let spare = self.appenders.lock().spare_buffers.pop();
+        let mut buffer = spare.unwrap_or_else(|| AlignedBuffer::new(DIRECT_BUFFER_BYTES));
+        let mut room = &mut buffer[..span.len()];
+        parts.iter().for_each(|part| room.put_slice(part));
+        room.fill(0);
+        let file = self.disk.open(&name.file_name(), Access::Direct)?;
+        file.write_at(&buffer[..span.len()], span.start as u64)?;
+        let mut appenders = self.appenders.lock();
+        appenders.spare_buffers.push(buffer);
+        appenders.buffers_were_used = true;
+        Ok(file)
     }
 
     /// A segment without its footer is only slower to load, so a failure here stops nothing.

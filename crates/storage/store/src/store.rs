@@ -118,7 +118,7 @@ impl Store {
         let key = SegmentKey::of(&head.header);
         let pass = self.0.door.enter(Entrant { key, from_outside, bytes })?;
         let (began, (done, outcome)) = (Instant::now(), oneshot::channel());
-        self.0.append(Append { head, body: record.ciphertext, keep_cached: is_client, pass, done });
+        self.0.append(Append { head, body: record.ciphertext, is_clients: is_client, pass, done });
         let outcome = outcome.await.expect("the appender answers every record");
         if is_client {
             self.0.pacer.record_disk_wait(began.elapsed());
@@ -319,6 +319,8 @@ impl Shared {
         let tended = self.run(Queue::Writes, move |shared| {
             let free_bytes = shared.space.tend(stored_bytes);
             shared.save_drops();
+            // Freed here, once the lock is released.
+            let _unused_buffers = shared.appenders.lock().shrink();
             free_bytes
         });
         let free_bytes = tended.await.unwrap_or(0);

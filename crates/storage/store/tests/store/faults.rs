@@ -18,7 +18,9 @@ async fn acknowledged_records_outlast_power_cuts_and_a_torn_tail_is_no_damage() 
         for life in 0..3 {
             node.disk.stop_after((seed * 7 + u64::from(life) * 31) % 200);
             for number in life * 1000..life * 1000 + 100 {
-                let record = record(number, 1, (number as usize * 977 + seed as usize) % 6000);
+                // Some are large enough to be written direct.
+                let max_len = if number % 8 == 0 { 60_000 } else { 6000 };
+                let record = record(number, 1, (number as usize * 977 + seed as usize) % max_len);
                 acknowledged.extend(node.put(&record).await.map(|()| record));
             }
             node = Node::start(node.disk.power_loss(seed), view(1)).await;
