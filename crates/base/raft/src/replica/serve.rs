@@ -92,7 +92,7 @@ impl Replica {
     }
 
     /// Calls can overtake each other. Waiting for the earlier one is cheaper than a conflict.
-    async fn await_log(&self, next_index: u64) {
+    pub(super) async fn await_log(&self, next_index: u64) {
         let is_there = || self.log.read().last().next_index() >= next_index;
         let arrival = async {
             loop {

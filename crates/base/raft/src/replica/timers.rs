@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::metrics::RaftServerMetrics;
 use openraft::raft::AppendEntriesRequest;
@@ -212,15 +213,18 @@ impl Replica {
     pub(super) fn learn(self: &Arc<Self>, leader: ReplicaId, Commit { term, upto }: Commit) {
         let vote = Vote::new_committed(term, leader);
         let is_news = upto.is_some_and(|id| id.index > *self.progress.applied_index.borrow());
-        if (is_news || self.vote() != vote) && self.log.read().contains(upto) {
-            let request = AppendEntriesRequest {
-                vote,
-                prev_log_id: upto,
-                entries: vec![],
-                leader_commit: upto,
-            };
-            self.spawn(|replica| async move { replica.raft.append_entries(request).await });
+        if !is_news && self.vote() == vote {
+            return;
         }
+        self.spawn(|replica| async move {
+            // The entry may be on its way, in an append that was sent before the commit.
+            replica.await_log(upto.next_index()).await;
+            if replica.log.read().contains(upto) {
+                let (prev_log_id, leader_commit, entries) = (upto, upto, Vec::new());
+                let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
+                _ = replica.raft.append_entries(request).await;
+            }
+        });
     }
 
     /// Asks every voter whether it leads.

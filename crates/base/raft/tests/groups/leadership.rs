@@ -36,7 +36,9 @@ async fn a_follower_names_the_leader_and_reads_what_was_committed() {
     cluster.network.set_delay(Duration::ZERO, Duration::from_millis(20));
     for number in 0..50 {
         cluster.commit(number.to_string()).await;
+        let began = Instant::now();
         cluster.group(2).read_barrier().await.unwrap();
+        assert!(began.elapsed() < Duration::from_millis(120), "it waited for a probe");
         assert_eq!(cluster.commands(2, GROUP).last().unwrap(), &number.to_string());
     }
 }
