@@ -19,7 +19,7 @@ conditional writes. Under faults many writes have no answer, and each of those m
 
 A search that runs out of budget is reported as undecided, which fails the run.
 
-**How we know that it can fail.** Unit tests give it 26 bad histories, each of which passes without its last event, and
+**How we know that it can fail.** Unit tests give it 28 bad histories, each of which passes without its last event, and
 compare it with brute force on 20,000 random ones. Its first real subject was MinIO 2025-01-20 (one process, no faults,
 two recorders, 9,625 operations): 15 of 1,097 keys failed. Two were read through. In one, an `If-Match` write succeeded
 concurrently with the delete of that object and survived it; in the other, two concurrent deletes were given the same marker id.

@@ -165,7 +165,7 @@ impl Drop for Cluster {
 }
 
 /// `KEYFALL_TEST_PORT` moves the ports that tests use.
-fn reserve_ports() -> Option<TcpListener> {
+pub fn reserve_ports() -> Option<TcpListener> {
     let first =
         std::env::var("KEYFALL_TEST_PORT").map_or(DEFAULT_FIRST_PORT, |port| port.parse().unwrap());
     let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();

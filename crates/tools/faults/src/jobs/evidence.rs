@@ -121,7 +121,7 @@ pub async fn check_certificate(context: &Context<'_>, tenant: &str, versions: &[
     }
 }
 
-fn certified_versions(signed: &serde_json::Value) -> Vec<u32> {
-    let versions = signed["certificate"]["versions"].as_array().into_iter().flatten();
+fn certified_versions(certificate: &serde_json::Value) -> Vec<u32> {
+    let versions = certificate["versions"].as_array().into_iter().flatten();
     versions.filter_map(|entry| entry["version"].as_u64()).map(|version| version as u32).collect()
 }

@@ -63,6 +63,7 @@ impl<'a> Job<'a> {
 
         let destroyed = Destroyed::new(tenant, &job.versions, samples);
         destroyed.check_disks(context).await?;
+        context.note(format!("searched the disks for {} samples", destroyed.samples()));
         evidence::check_certificate(context, tenant, &job.versions).await;
         let mut report = context.report.lock();
         report.jobs += 1;

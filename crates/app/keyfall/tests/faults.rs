@@ -1,0 +1,33 @@
+//! A short round of the fault run, with faults that need no root. `docs/testing.md` has the long one.
+
+mod common;
+
+use clap::Parser;
+use keyfall_faults::round::{Options, Round};
+use tokio_util::sync::CancellationToken;
+
+#[derive(Parser)]
+struct Line {
+    #[command(flatten)]
+    options: Options,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_through_a_short_fault_run() {
+    let ports = common::eventually("free ports", common::reserve_ports);
+    let mut dir = tempfile::TempDir::with_prefix("keyfall-faults-").unwrap();
+    let faults = "kill,stop,freeze,empty-disk,old-disk,restart-all";
+    let line = format!("run --duration 20s --clients 10 --rate 300 --faults {faults}");
+    let round = Round {
+        options: Line::parse_from(line.split(' ')).options,
+        keyfall: env!("CARGO_BIN_EXE_keyfall").into(),
+        dir: dir.path().join("round"),
+        seed: 1,
+        port: ports.local_addr().unwrap().port() + 1,
+        isolated: false,
+    };
+    let report = round.run(&CancellationToken::new()).await.unwrap();
+    dir.disable_cleanup(!report.passed());
+    assert!(report.passed(), "{report}The evidence is in {}", round.dir.display());
+    assert!(report.operations > 0 && report.jobs > 0 && !report.faults.is_empty(), "{report}");
+}
