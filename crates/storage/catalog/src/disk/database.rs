@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use fjall::config::PartitioningPolicy;
 use fjall::{KeyspaceCreateOptions, PersistMode, Readable};
 use keyfall_disk::Format;
 use keyfall_types::Incarnation;
@@ -17,8 +18,8 @@ const CACHE_BYTES: u64 = 32 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 /// The least that fjall allows.
 const JOURNAL_BYTES: u64 = 64 << 20;
-/// One flushes while the other compacts, so that a long compaction does not halt writes.
-const WORKER_THREADS: usize = 2;
+/// With more, fjall's first worker spins for as long as another compacts.
+const WORKER_THREADS: usize = 1;
 const OPEN_FILES: usize = 256;
 
 /// Counts syncs. It is written to the database before each sync and to a file of its own after, as
@@ -66,7 +67,6 @@ impl Database {
             .manual_journal_persist(true)
             .open()
             .map_err(explain)?;
-        let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
         let keyspace = engine.keyspace("catalog", options).map_err(explain)?;
         let stored = keyspace.get(keys::MARK).map_err(explain)?;
         let syncs = stored.map(|row| Mark::decode(&row)).transpose()?.map_or(0, |mark| mark.syncs);
@@ -99,6 +99,15 @@ impl Database {
         self.engine.persist(PersistMode::SyncData).map_err(explain)?;
         mark.save(&self.mark_path)
     }
+}
+
+fn options() -> KeyspaceCreateOptions {
+    // A whole table's filter or index is too large for a shard of the cache, and would be read from
+    // its file again for every lookup.
+    KeyspaceCreateOptions::default()
+        .max_memtable_size(MEMTABLE_BYTES)
+        .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+        .index_block_partitioning_policy(PartitioningPolicy::all(true))
 }
 
 impl View {
