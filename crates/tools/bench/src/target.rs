@@ -17,19 +17,32 @@ pub struct Tenant {
     pub secret_key: String,
 }
 
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Answer {
+    One(Tenant),
+    Several(Vec<Tenant>),
+}
+
 impl Tenant {
-    /// Reads a file of one or more JSON objects.
+    /// Reads a file of JSON objects, or arrays of them.
     pub fn read_all(path: &Path) -> Result<Vec<Self>> {
         let text =
             std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         let advice = || {
             format!("{} should hold the output of `keyfall tenant create --json`", path.display())
         };
-        let tenants: Result<Vec<Self>, _> =
+        let tenants: Result<Vec<Answer>, _> =
             serde_json::Deserializer::from_slice(&text).into_iter().collect();
         // serde's own message may quote a secret.
-        let tenants =
-            tenants.map_err(|error| anyhow::anyhow!("{}; see line {}", advice(), error.line()))?;
+        let tenants = tenants.ok().with_context(advice)?;
+        let tenants: Vec<Self> = tenants
+            .into_iter()
+            .flat_map(|answer| match answer {
+                Answer::One(tenant) => vec![tenant],
+                Answer::Several(tenants) => tenants,
+            })
+            .collect();
         ensure!(!tenants.is_empty(), advice());
         Ok(tenants)
     }

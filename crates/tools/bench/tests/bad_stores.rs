@@ -9,6 +9,8 @@ use clap::Parser;
 use keyfall_bench::{Args, Jobs, Progress};
 use parking_lot::Mutex;
 
+const KEYS: &str = r#"{"access_key": "a", "secret_key": "s"}"#;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
     None,
@@ -59,7 +61,7 @@ async fn bench(flaw: Flaw, options: &str) -> Result<(), String> {
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(serve)).into_future());
 
     let credentials = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&credentials, r#"{"access_key": "a", "secret_key": "s"}"#.repeat(3)).unwrap();
+    std::fs::write(&credentials, format!("{KEYS}\n[{KEYS}, {KEYS}]")).unwrap();
     let line = format!(
         "bench run --endpoint http://{address} --preload --objects 50 --size 5KB --held 0 --duration 1s"
     );

@@ -84,8 +84,10 @@ pub async fn execute(command: &mut Command) -> Result<Outcome> {
     let output = output
         .with_context(|| format!("{line} hangs"))?
         .with_context(|| format!("cannot run {line}"))?;
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    let last_lines: Vec<&str> = stderr.lines().rev().take(4).collect();
+    let printed =
+        [&output.stdout[output.stdout.len().saturating_sub(600)..], &output.stderr].concat();
+    let printed = String::from_utf8_lossy(&printed);
+    let last_lines: Vec<&str> = printed.lines().rev().take(4).collect();
     let said = last_lines.into_iter().rev().collect::<Vec<_>>().join(" | ");
     let description = format!("{line} ended with {}: {said}", output.status);
     Ok(Outcome { code: output.status.code(), stdout: output.stdout, description })

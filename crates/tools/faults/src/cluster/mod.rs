@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use keyfall_s3_client::{Client, Credentials, Endpoint, Method, Request};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
@@ -26,6 +27,7 @@ pub struct Node {
     pub pid: Option<i32>,
     pub data_dir: PathBuf,
     pub s3_url: Option<String>,
+    pub admin_url: String,
     pub log: PathBuf,
     /// From 1, in order of joining.
     #[serde(skip)]
@@ -114,6 +116,19 @@ impl Cluster {
     pub async fn membership(&self, node: &Node) -> Result<Membership> {
         let members: Vec<Membership> = self.cli.json("node list").await?;
         members.into_iter().find(|member| member.name == node.name).context("`node list` lacks it")
+    }
+
+    /// Until this succeeds after a start, `node list` may still describe the node's previous life.
+    pub async fn confirm_ready(&self, node: &Node) -> Result<()> {
+        let endpoint =
+            Endpoint::with_ca(&node.admin_url, Some(&std::fs::read(self.cli.dir.join("ca.pem"))?))?;
+        let client =
+            Client::new(endpoint, Credentials::new("", "")).with_timeout(Duration::from_secs(2));
+        client
+            .send(Request::new(Method::GET, "readyz", ""))
+            .await
+            .context("it is not ready")
+            .map(drop)
     }
 
     /// Does nothing if the node is running.

@@ -32,11 +32,13 @@ pub async fn run(context: &Context<'_>) -> Destroyed {
                     .cli
                     .json::<serde_json::Value>(&format!("status {tenant}"))
                     .await;
-                let status =
-                    status.map(|status| format!("{} {}", status["phase"], status["blockers"]));
+                let status = status.map_or_else(
+                    |_| "unknown".into(),
+                    |status| format!("{} {}", status["phase"], status["blockers"]),
+                );
                 context.find(
                     Problem::Stuck,
-                    format!("the job for {tenant}: {error:#}; status {status:?}"),
+                    format!("the job for {tenant}: {error:#}; status {status}"),
                 );
                 context.winding_down.cancel();
             }

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::Kind;
 use crate::cluster::network::{self, Cut};
-use crate::cluster::{Node, disk};
+use crate::cluster::{Node, Role, disk};
 use crate::context::Context;
 
 const CLOCK_OFFSETS: [&str; 8] = ["+90", "-90", "+14m", "-14m", "+3h", "-3h", "+400d", "-400d"];
@@ -62,6 +62,12 @@ pub async fn inject(
         }
         Kind::Evict => {
             cluster.kill(node).await?;
+            // A node that is evicted while it counts as running stays out when it returns.
+            let is_down = async || {
+                ensure!(!cluster.membership(node).await?.up, "it counts as up");
+                Ok(())
+            };
+            context.eventually("the node to count as down", is_down).await?;
             change_membership(context, node, "evict", "evicted").await?;
         }
         Kind::Grow => {
@@ -143,6 +149,11 @@ async fn flip_bits(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Re
     sleep(draw_outage(rng)).await;
     context.cluster.kill(node).await?;
     super::recover(context, node, Kind::Kill).await?;
+    if node.role == Role::Key {
+        // A damaged chain looks like tampering, so only an operator may replace it.
+        let repair = async || context.cluster.cli.run("audit verify --repair").await;
+        context.eventually("the audit to be repaired", repair).await?;
+    }
     // Only a sweep is sure to read every copy, and to mend the damaged ones.
     crate::jobs::await_sweep_of_every_tenant(context).await;
     Ok(())

@@ -152,6 +152,7 @@ async fn recover(context: &Context<'_>, node: &Node, kind: Kind) -> Result<()> {
     let must_settle = kind.loses_data() || matches!(kind, Kind::Drain | Kind::FullDisk);
     let attempt = async || {
         cluster.start(node).await?;
+        cluster.confirm_ready(node).await?;
         if let Some(url) = &node.s3_url {
             ensure!(context.recorder.is_served_by(url).await, "it does not serve S3");
         }
@@ -197,7 +198,7 @@ pub async fn supervise(context: &Context<'_>) {
                 context.note(format!(
                     "{} ended by itself; starting it: {:?}",
                     node.name,
-                    context.cluster.start(&node).await
+                    context.cluster.start(&node).await.map_err(|error| error.to_string())
                 ));
             }
         }
