@@ -44,3 +44,13 @@ Idle, with 30 replicas on each of 50 nodes: 1.0% and 1.3% of a core a node, in t
 
 **Price.** openraft accepts a write only within 250 ms of a quorum's acknowledgement, so the first write to an idle group
 pays for one round of heartbeats. An idle group that no one asks for takes up to 2 s to notice a frozen leader.
+
+**On real processes.** Five storage and three key nodes, dev profile, on a host with a load of about 100. `keyfall bench` sent
+600 reads/s and 200 writes/s of 4 KiB to the other nodes for 9 s. One run each; no error and no wrong answer in any.
+
+| Longest request | SIGKILL | SIGSTOP | SIGTERM |
+|---|---|---|---|
+| The storage node that led most ranges | 328 ms | 737 ms | 96 ms |
+| Control's leader | 65 ms | 139 ms | 279 ms |
+
+The last figure is unexplained; control's handover itself took 5 ms. One range with little traffic took 1.1 s to replace its frozen leader.

@@ -42,6 +42,7 @@ impl Replica {
         loop {
             let error = tokio::select! {
                 biased;
+                () = self.stopped.cancelled() => None,
                 result = timeout(self.ticks(COMMIT_TIMEOUT_TICKS), write()) => match result {
                     Ok(Ok(written)) => return Ok(written),
                     Ok(Err(error)) => error.into_api_error(),

@@ -16,8 +16,20 @@ use crate::wire::{Answer, Commit, Message, Refusal, Reply};
 
 impl Replica {
     pub async fn serve(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
+        tokio::select! {
+        biased;
+                   () = self.stopped.cancelled() => Err(Refusal::UnknownReplica),
+                   answer = self.dispatch(from, message) => answer,
+               }
+    }
+
+    async fn dispatch(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
         match message {
-            Message::Survey { shun } => self.testify(shun).await,
+            Message::Survey { shun } => {
+                // It is back, and should not still be shunned when it is next asked to lead.
+                self.spawn(|replica| async move { replica.seek_pardon(from).await });
+                self.testify(shun).await
+            }
             Message::Renounce => self.renounce().await,
             _ if self.standing() == Standing::Recovering => {
                 // Its own list of members may be empty, or so old that none of them is left.

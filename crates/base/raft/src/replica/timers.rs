@@ -114,7 +114,8 @@ impl Replica {
                 if leads { Role::Leading(Leading::default()) } else { Role::leaderless() };
         }
         let since = metrics.membership_config.log_id().map(engine::position);
-        if since != timers.members.since {
+        // The first metrics are blank.
+        if since.is_some() && since != timers.members.since {
             changed = true;
             timers.members = Arc::new(engine::members(&metrics.membership_config));
         }
@@ -239,8 +240,10 @@ impl Replica {
     /// A group's first election. A founder that comes late must not depose anyone.
     pub fn campaign_first(self: &Arc<Self>) {
         self.spawn(|replica| async move {
+            let late =
+                replica.standing() == Standing::Recovering || replica.vote().leader_id.term > 0;
             _ = replica.status.subscribe().wait_for(|status| !status.recovering).await;
-            replica.campaign(replica.vote().leader_id.term > 0).await;
+            replica.campaign(late).await;
         });
     }
 
