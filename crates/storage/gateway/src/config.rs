@@ -22,6 +22,7 @@ pub(crate) const MAX_METADATA_BYTES: usize = 8 << 10;
 pub(crate) const MAX_XML_BYTES: u64 = 4 << 20;
 /// A signed `aws-chunked` chunk is held whole until its signature is checked.
 pub(crate) const MAX_SIGNED_CHUNK_BYTES: u64 = 1 << 20;
+pub(crate) const MAX_PRESIGNED_SECONDS: u32 = 7 * 24 * 3600;
 /// Entries in a page of any listing, and keys in one `DeleteObjects`.
 pub(crate) const MAX_PAGE: i32 = 1000;
 

@@ -91,7 +91,10 @@ impl<'a> Writer<'a> {
     fn delete_key(&mut self, commit: &Commit) -> Outcome {
         let current = history::current(self.rows, &self.at);
         if self.bucket.versioning != Versioning::Never {
-            if let Some(latest) = history::latest(self.rows, &self.at) {
+            if !commit.conditions.is_empty() {
+                let Some(latest) = history::latest(self.rows, &self.at) else {
+                    return Ok(self.report(None));
+                };
                 check_conditions(&commit.conditions, &latest)?;
             }
             return Ok(self.push(current, None, commit));
@@ -182,7 +185,8 @@ impl<'a> Writer<'a> {
         }
         let version = Version { sequence, id, modified: self.clock.now, object };
         history::push(self.rows, &self.at, current.as_ref(), &version);
-        self.report(Some(&version))
+        // S3 names no version when it stores an object under the null id.
+        self.report(Some(&version).filter(|_| id != VersionId::NULL || version.object.is_none()))
     }
 
     /// No lock is in the way: a bucket with Object Lock always has versioning enabled.

@@ -82,7 +82,16 @@ pub(super) fn delete_marker_error(marker: &Version, asked_by_id: bool) -> S3Erro
     set(&mut headers, "x-amz-delete-marker", "true");
     set(&mut headers, "x-amz-version-id", version_text(marker.id));
     set(&mut headers, "last-modified", http_date(marker.modified));
-    let mut error = refused(refusal);
+    with_headers(refused(refusal), headers)
+}
+
+pub(super) fn no_version_error() -> S3Error {
+    let mut headers = HeaderMap::new();
+    set(&mut headers, "x-amz-delete-marker", "false");
+    with_headers(refused(Refusal::NoSuchKey), headers)
+}
+
+pub(super) fn with_headers(mut error: S3Error, headers: HeaderMap) -> S3Error {
     error.set_headers(headers);
     error
 }

@@ -6,7 +6,8 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use http::{HeaderMap, HeaderValue};
+use http::header::CONTENT_RANGE;
+use http::{HeaderMap, HeaderValue, StatusCode};
 use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use parking_lot::Mutex;
@@ -14,10 +15,10 @@ use s3s::dto::{
     self, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectInput, GetObjectOutput,
     HeadObjectInput, HeadObjectOutput, StreamingBlob,
 };
-use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
+use s3s::{HttpResponse, S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::conditions::{ReadConditions, Verdict};
-use super::convert::{self, set, text_header, with_checksum};
+use super::convert::{self, set, text_header, with_checksum, with_headers};
 use super::{Caller, Reply, attributes, lock};
 use crate::budget::Share;
 use crate::error::refused;
@@ -68,7 +69,7 @@ impl Caller {
     ) -> Reply<GetObjectOutput> {
         let read = read_of!(self, request.input);
         let name = read.name.clone();
-        let (mut headers, selected) = self.describe(read, &request.headers, Wanted::Chunks).await?;
+        let (headers, selected) = self.describe(read, &request.headers, Wanted::Chunks).await?;
         let size = selected.bytes.end - selected.bytes.start;
         // A slice keeps its whole chunk in memory.
         let whole_chunks =
@@ -76,10 +77,6 @@ impl Caller {
         let buffers = Arc::new(self.buffers(data::window_bytes(size.max(whole_chunks))).await?);
         let bytes = data::download(&self.backend, name, selected).await?;
         let output = GetObjectOutput {
-            // s3s chooses the status by this.
-            content_range: headers
-                .remove("content-range")
-                .and_then(|text| Some(text.to_str().ok()?.into())),
             body: Some(StreamingBlob::wrap(ResponseBody { bytes: Mutex::new(bytes), buffers })),
             ..Default::default()
         };
@@ -149,7 +146,7 @@ impl Caller {
         });
         let page_size = convert::page_size(input.max_parts)?;
         let parts = || parts_page(&object, &found.manifest, input.part_number_marker, page_size);
-        Ok(S3Response::new(GetObjectAttributesOutput {
+        let mut response = S3Response::new(GetObjectAttributesOutput {
             checksum,
             e_tag: convert::etag(object.etag).filter(|_| asks("ETag")),
             last_modified: convert::date(found.version.modified),
@@ -158,7 +155,27 @@ impl Caller {
             storage_class: asks("StorageClass").then(|| dto::StorageClass::from_static("STANDARD")),
             version_id: convert::shown_version(&found),
             ..Default::default()
-        }))
+        });
+        response.extensions.insert(BareEtag);
+        Ok(response)
+    }
+}
+
+/// Marks the one answer in which S3 does not quote the ETag.
+#[derive(Clone)]
+struct BareEtag;
+
+/// Says what s3s's types cannot.
+pub(crate) fn amend_response(response: &mut HttpResponse) {
+    // s3s ignores the status that a read asks for.
+    if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
+        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+    }
+    if response.extensions().get::<BareEtag>().is_some()
+        && let Some(xml) = response.body().bytes()
+    {
+        let xml = String::from_utf8_lossy(&xml).replace("<ETag>\"", "<ETag>");
+        *response.body_mut() = xml.replace("\"</ETag>", "</ETag>").into();
     }
 }
 
@@ -175,11 +192,6 @@ fn selection(range: Option<dto::Range>, part_number: Option<i32>) -> S3Result<Se
 fn is_same(validator: &str, object: &Object, found: &Found) -> bool {
     validator.trim_matches('"') == object.etag.to_string()
         || validator == convert::http_date(found.version.modified)
-}
-
-fn with_headers(mut error: S3Error, headers: HeaderMap) -> S3Error {
-    error.set_headers(headers);
-    error
 }
 
 fn unsatisfiable(selection: Selection, size: u64) -> S3Error {

@@ -17,7 +17,7 @@ mod tags;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use keyfall_objects::{BucketName, Found, Query, Wanted};
+use keyfall_objects::{BucketName, Found, Query, Refusal, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::Rights;
 use keyfall_types::TenantId;
@@ -25,9 +25,10 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 
 pub(crate) use self::convert::number_header;
+pub(crate) use self::get::amend_response;
 
 use crate::budget::Share;
-use crate::data::Backend;
+use crate::data::{Backend, Failure};
 
 type Reply<T> = S3Result<S3Response<T>>;
 
@@ -76,7 +77,13 @@ impl Caller {
         bytes: Wanted,
     ) -> S3Result<(keyfall_objects::Object, Found)> {
         let version = convert::parse_version(version)?;
-        let mut found: Found = self.backend.read(Query::Version { name, version, bytes }).await?;
+        let mut found: Found =
+            match self.backend.read(Query::Version { name, version, bytes }).await {
+                Err(Failure::Refused(Refusal::NoSuchKey)) => {
+                    return Err(convert::no_version_error());
+                }
+                outcome => outcome?,
+            };
         match found.version.object.take() {
             Some(object) => Ok((object, found)),
             None => Err(convert::delete_marker_error(&found.version, version.is_some())),

@@ -196,7 +196,11 @@ fn checksum_kind(headers: &HeaderMap) -> S3Result<Option<ChecksumKind>> {
 }
 
 /// The uploaded parts that the client lists.
-fn choose(uploaded: &[Part], listed: Vec<CompletedPart>) -> S3Result<Vec<&Part>> {
+fn choose(uploaded: &[Part], mut listed: Vec<CompletedPart>) -> S3Result<Vec<&Part>> {
+    // A client that sent a part twice may list it twice. The later entry counts.
+    listed.reverse();
+    listed.dedup_by_key(|part| part.part_number);
+    listed.reverse();
     if listed.is_empty() {
         return Err(s3_error!(MalformedXML, "List at least one part."));
     }

@@ -23,8 +23,10 @@ impl Backend {
         bucket: &BucketName,
         change: HomeChange,
     ) -> Result<Option<Home>, Failure> {
-        let home = self.write_in(bucket, Command::Home(bucket.clone(), change)).await?;
-        self.settle(bucket, home).await
+        let home: Home = self.write_in(bucket, Command::Home(bucket.clone(), change)).await?;
+        let created = home.created;
+        // By then another client may have made a new bucket of the same name.
+        Ok(self.settle(bucket, home).await?.filter(|settled| settled.created == created))
     }
 
     /// The homes from `from` on. A bucket that was being deleted comes with no home.

@@ -8,7 +8,7 @@ use http::{HeaderName, HeaderValue, Method};
 use s3s::host::{S3Host, VirtualHost};
 use s3s::{S3Error, S3Result, s3_error};
 
-use crate::config::MAX_HEAD_BYTES;
+use crate::config::{MAX_HEAD_BYTES, MAX_PRESIGNED_SECONDS};
 use crate::error::lacking;
 
 /// Headers that ask for something that Keyfall lacks, by the start of their names.
@@ -42,6 +42,7 @@ pub(super) fn check(head: &mut Parts) -> S3Result {
     let uri = head.uri.clone();
     let parameters: Parameters = parameters(&uri).collect();
     check_signature_coverage(head, &parameters)?;
+    check_lifetime(&parameters)?;
     adopt_query_headers(head, &parameters)?;
     refuse_lacking(head)
 }
@@ -99,6 +100,19 @@ fn check_signature_coverage(head: &Parts, parameters: &Parameters) -> S3Result {
         .filter(|name| *name != "x-amz-content-sha256")
         .find(|name| !signed.split(';').any(|signed| signed == *name));
     unsigned.map_or(Ok(()), |name| Err(s3_error!(AccessDenied, "The {name} header is not signed.")))
+}
+
+/// s3s would honour a presigned URL for any length of time.
+fn check_lifetime(parameters: &Parameters) -> S3Result {
+    let mut lifetimes = parameters.iter().filter(|(name, _)| name == "X-Amz-Expires");
+    let allowed = |text: &str| text.parse().is_ok_and(|s| (1..=MAX_PRESIGNED_SECONDS).contains(&s));
+    if !lifetimes.all(|(_, seconds)| allowed(seconds)) {
+        return Err(s3_error!(
+            AccessDenied,
+            "A presigned URL lasts from one second to seven days."
+        ));
+    }
+    Ok(())
 }
 
 fn version_2() -> S3Error {
@@ -183,6 +197,16 @@ mod tests {
         assert!(with("host;x-amz-object-lock-legal-hold").is_ok());
         assert_eq!(with("host;x-amz-object-lock-legal").unwrap_err(), "AccessDenied");
         assert_eq!(with("x-amz-object-lock-legal-hold").unwrap_err(), "AccessDenied");
+    }
+
+    #[test]
+    fn a_presigned_url_lasts_a_week_at_most() {
+        let lasting =
+            |seconds| checked("GET", &format!("{PRESIGNED}&X-Amz-Expires={seconds}"), &[]);
+        assert_eq!(
+            [-7, 0, 1, 604_800, 604_801].map(|s| lasting(s).is_ok()),
+            [false, false, true, true, false]
+        );
     }
 
     #[test]

@@ -10,9 +10,9 @@ mod patience;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE};
-use http::{HeaderValue, Method, Request, StatusCode};
-use hyper::body::Incoming;
+use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, EXPECT};
+use http::{HeaderValue, Method, Request};
+use hyper::body::{Body as _, Incoming};
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
 use prometheus_client::metrics::counter::Counter;
@@ -65,6 +65,10 @@ impl Front {
     async fn handle(&self, request: Request<Incoming>) -> HttpResponse {
         let started = Instant::now();
         let is_head = request.method() == Method::HEAD;
+        // hyper sends no `100 Continue` for an empty body. The AWS CLI then keeps this answer's status
+        // for the next upload on the connection, whatever becomes of that one.
+        let skips_continue =
+            request.body().is_end_stream() && request.headers().contains_key(EXPECT);
         let exchange = Exchange::new(request.body());
         let outcome = self.route(request, &exchange).await;
         let mut state = exchange.lock();
@@ -73,14 +77,11 @@ impl Front {
         if status.as_u16() >= 400 {
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
         }
-        if state.body_unread {
-            // What is left of the body would be taken for the next request.
+        if state.body_unread || skips_continue {
             headers.insert(CONNECTION, HeaderValue::from_static("close"));
         }
         let sent_bytes = api::number_header(headers, CONTENT_LENGTH.as_str()).filter(|_| !is_head);
-        if is_head && status == StatusCode::OK && headers.contains_key(CONTENT_RANGE) {
-            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
-        }
+        api::amend_response(&mut response);
         if state.is_timed && sent_bytes.unwrap_or(0).max(state.received_bytes) <= SMALL_BYTES {
             // A slow client says nothing about this node's load.
             let latency = started.elapsed().saturating_sub(state.waited_for_client);

@@ -1,0 +1,83 @@
+"""A node with tight limits, against clients that are slow, idle or greedy."""
+
+from __future__ import annotations
+
+import http.client
+import os
+import re
+import shutil
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import ExitStack, closing
+from typing import TYPE_CHECKING
+
+import pytest
+
+import raw
+from cluster import MIB, Cluster, Tenant
+
+if TYPE_CHECKING:
+    from mypy_boto3_s3 import S3Client
+
+CONNECTIONS = 40
+LIMITS = f"""[s3.limits]
+connections = {CONNECTIONS}
+buffer_memory = "32 MiB"
+client_timeout = "10s"
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with Cluster.running(tmp_path_factory.mktemp("tight") / "cluster", tls=False) as running:
+        for path in running.directory.glob("nodes/*/keyfall.toml"):
+            if "[s3]" in (config := path.read_text()):
+                path.write_text(re.sub(r"\[s3\.limits\][^[]*", "", config) + LIMITS)
+        running.restart()
+        yield running
+    shutil.rmtree(running.directory)
+
+
+def stalled_upload(tenant: Tenant) -> http.client.HTTPConnection:
+    connection = raw.connect(tenant)
+    headers = raw.sign(tenant, "PUT", "/data/stalled", {"Content-Length": str(100 * MIB)})
+    connection.request("PUT", "/data/stalled", b"only the start", headers)
+    return connection
+
+
+def code_of(connection: http.client.HTTPConnection) -> str | None:
+    with closing(connection):
+        response = connection.getresponse()
+        return raw.Answer(response.status, response.read()).code
+
+
+def test_a_greedy_tenant_is_slowed_down_and_another_is_served(tenant: Tenant, s3: S3Client) -> None:
+    modest, body = tenant.cluster.new_tenant(), os.urandom(MIB)
+    modest.client().create_bucket(Bucket="data")
+    with ThreadPoolExecutor(20) as pool:
+        answers = as_completed([pool.submit(code_of, stalled_upload(tenant)) for _ in range(20)])
+        assert next(answers).result() == "SlowDown"
+        assert raw.send_signed(modest, "PUT", "/data/a", body=body).status == 200
+        assert raw.send_signed(modest, "GET", "/data/a").body == body
+        assert {answer.result() for answer in answers} == {"SlowDown", "RequestTimeout"}
+    # The stalled uploads have given their memory back.
+    s3.put_object(Bucket="data", Key="a", Body=body * 8)
+
+
+@pytest.mark.usefixtures("s3")
+def test_idle_connections_make_room_for_a_working_one(tenant: Tenant) -> None:
+    with ExitStack() as stack:
+        idle = [stack.enter_context(closing(raw.connect(tenant))) for _ in range(2 * CONNECTIONS)]
+        for connection in idle:
+            connection.connect()
+        assert raw.send_signed(tenant, "GET", "/data").status == 200
+        assert idle[0].sock.recv(1) == b""
+        # The newest is still open, so it was not the timeout that made room.
+        idle[-1].request("GET", "/data", headers=raw.sign(tenant, "GET", "/data"))
+        assert idle[-1].getresponse().status == 200
+
+
+def test_a_client_that_never_finishes_its_headers_is_dropped(tenant: Tenant) -> None:
+    with closing(raw.connect(tenant)) as connection:
+        connection.send(b"GET / HTTP/1.1\r\nHost: ")
+        assert connection.sock.recv(100) == b""

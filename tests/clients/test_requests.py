@@ -1,0 +1,148 @@
+"""Unusual requests work, and bad ones are refused and leave nothing behind."""
+
+from __future__ import annotations
+
+import base64
+import hashlib
+import os
+import zlib
+from contextlib import closing
+from typing import TYPE_CHECKING, Any
+
+import pytest
+
+import raw
+from cluster import MIB, Tenant, refused
+
+if TYPE_CHECKING:
+    from mypy_boto3_s3 import S3Client
+
+
+def encoded(digest: bytes) -> str:
+    return base64.b64encode(digest).decode()
+
+
+def crc32(body: bytes) -> str:
+    return encoded(zlib.crc32(body).to_bytes(4))
+
+
+def in_one_chunk(body: bytes, checksum: str) -> bytes:
+    trailer = f"x-amz-checksum-crc32:{checksum}\r\n" if checksum else ""
+    return b"%x\r\n%s\r\n0\r\n%s\r\n" % (len(body), body, trailer.encode())
+
+
+def streaming(size: int, form: str = "STREAMING-UNSIGNED-PAYLOAD-TRAILER") -> raw.Headers:
+    return {
+        "X-Amz-Content-SHA256": form,
+        "Content-Encoding": "aws-chunked",
+        "X-Amz-Trailer": "x-amz-checksum-crc32",
+        "X-Amz-Decoded-Content-Length": str(size),
+    }
+
+
+WRONG_MD5 = {"Content-MD5": encoded(hashlib.md5(b"other").digest())}
+WRONG_SHA256 = {"X-Amz-Content-SHA256": hashlib.sha256(b"other").hexdigest()}
+SIGNED_CHUNKS = streaming(4, "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER")
+CHUNK_SIGNATURE = b";chunk-signature=" + b"0" * 64 + b"\r\n"
+DELETE_KEPT = b"<Delete><Object><Key>kept</Key></Object></Delete>"
+NEW = "PUT /data/new"
+
+REFUSALS: list[tuple[str, str, raw.Headers, bytes]] = [
+    ("BadDigest", NEW, WRONG_MD5, b"body"),
+    ("BadDigest", NEW, {"x-amz-checksum-crc32": crc32(b"other")}, b"body"),
+    ("BadDigest", NEW, streaming(4), in_one_chunk(b"body", crc32(b"other"))),
+    ("BadDigest", "POST /data?delete", WRONG_MD5, DELETE_KEPT),
+    ("XAmzContentSHA256Mismatch", NEW, WRONG_SHA256, b"body"),
+    ("XAmzContentSHA256Mismatch", "POST /data?delete", WRONG_SHA256, DELETE_KEPT),
+    ("InvalidRequest", NEW, streaming(4), in_one_chunk(b"body", "")),
+    ("IncompleteBody", NEW, streaming(5), in_one_chunk(b"body", crc32(b"body"))),
+    ("IncompleteBody", NEW, streaming(3), in_one_chunk(b"body", crc32(b"bod"))),
+    ("SignatureDoesNotMatch", NEW, SIGNED_CHUNKS, b"4" + CHUNK_SIGNATURE + b"body\r\n"),
+    # Past a limit. The announced bytes never come, so a server that waited for them would hang.
+    ("EntityTooLarge", NEW, {"Content-Length": str((5 << 30) + 1)}, b""),
+    ("MaxMessageLengthExceeded", "POST /data?delete", {"Content-Length": str(5 * MIB)}, b""),
+    (
+        "InvalidRequest",
+        NEW,
+        SIGNED_CHUNKS | {"Content-Length": "9999"},
+        b"200000" + CHUNK_SIGNATURE,
+    ),
+    ("KeyTooLongError", "PUT /data/" + "k" * 1025, {}, b""),
+    ("MetadataTooLarge", NEW, {"x-amz-meta-long": "v" * 8192}, b""),
+    ("RequestHeaderSectionTooLarge", NEW, {"x-padding": "v" * 33_000}, b""),
+    ("InvalidArgument", f"{NEW}?partNumber=10001&uploadId={'0' * 32}", {}, b""),
+    ("MalformedXML", "POST /data?delete", {}, b"<Delete>" * 50_000),
+    # What Keyfall lacks.
+    ("NotImplemented", NEW, {"x-amz-acl": "public-read"}, b""),
+    ("NotImplemented", NEW, {"x-amz-grant-read": "id=someone"}, b""),
+    ("NotImplemented", NEW, {"x-amz-server-side-encryption-customer-algorithm": "AES256"}, b""),
+    ("NotImplemented", NEW, {"x-amz-checksum-xxhash3": "AAAAAAAAAAA="}, b""),
+    ("NotImplemented", "POST /data", {"Content-Type": "multipart/form-data; boundary=b"}, b"--b"),
+    ("NotImplemented", "PUT /data?policy", {}, b"{}"),
+    ("NotImplemented", "GET /data?unheard-of", {}, b""),
+    ("NotImplemented", "DELETE /data/kept?retention", {}, b""),
+    ("NotImplemented", "PUT /data/kept?uploadId=1", {}, b"part"),
+]
+
+
+def test_bad_requests_are_refused_and_change_nothing(tenant: Tenant, s3: S3Client) -> None:
+    s3.put_object(Bucket="data", Key="kept", Body=b"kept")
+    before = s3.list_object_versions(Bucket="data")["Versions"]
+    for code, request, headers, body in REFUSALS:
+        method, target = request.split()
+        answer = raw.send_signed(tenant, method, target, headers, body)
+        assert answer.code == code, f"{request[:40]} with {list(headers)}: {answer}"
+    after = s3.list_object_versions(Bucket="data")
+    assert after["Versions"] == before
+    assert "DeleteMarkers" not in after
+
+
+def test_unsigned_and_version_2_requests_are_refused(tenant: Tenant, s3: S3Client) -> None:
+    assert raw.send(tenant, "GET", "/data").code == "AccessDenied"
+    version_2 = s3.generate_presigned_url("list_objects", {"Bucket": "data"})
+    assert b"signature_version=" in raw.send(tenant, "GET", version_2).body
+
+
+def test_a_large_body_may_come_as_one_unsigned_chunk(tenant: Tenant, s3: S3Client) -> None:
+    body = os.urandom(20 * MIB)
+    framed = in_one_chunk(body, crc32(body))
+    assert raw.send_signed(tenant, "PUT", "/data/a", streaming(len(body)), framed).status == 200
+    answer = s3.get_object(Bucket="data", Key="a")
+    assert answer["ChecksumCRC32"] == crc32(body)
+    assert "ContentEncoding" not in answer
+    assert answer["Body"].read() == body
+    assert "ChecksumCRC32" not in s3.get_object(Bucket="data", Key="a", Range="bytes=1-2")
+
+
+def test_an_upload_that_breaks_off_makes_no_object(tenant: Tenant, s3: S3Client) -> None:
+    connection = raw.connect(tenant)
+    headers = raw.sign(tenant, "PUT", "/data/a", {"Content-Length": str(8 * MIB)})
+    connection.request("PUT", "/data/a", os.urandom(5 * MIB), headers)
+    connection.close()
+    tenant.reprotect()
+    with refused("NoSuchKey"):
+        s3.get_object(Bucket="data", Key="a")
+
+
+@pytest.mark.usefixtures("s3")
+def test_a_connection_ends_with_an_upload_that_got_no_100_continue(tenant: Tenant) -> None:
+    """The AWS CLI would take this answer's status for that of its next upload."""
+    with closing(raw.connect(tenant)) as connection:
+        headers = raw.sign(tenant, "PUT", "/data/a") | {"Expect": "100-continue"}
+        connection.request("PUT", "/data/a", b"", headers)
+        response = connection.getresponse()
+        assert (response.status, response.will_close) == (200, True)
+
+
+def test_a_bucket_can_be_named_by_its_host(tenant: Tenant, s3: S3Client) -> None:
+    s3.put_object(Bucket="data", Key="folder/a", Body=b"found")
+    assert raw.send_signed(tenant, "GET", "/folder/a", {"Host": "data.localhost"}).body == b"found"
+
+
+@pytest.mark.parametrize(
+    "asked", [{}, {"ServerSideEncryption": "aws:kms", "SSEKMSKeyId": "alias/any"}]
+)
+def test_encryption_is_reported_as_it_was_asked_for(s3: S3Client, asked: dict[str, Any]) -> None:
+    expected = {"ServerSideEncryption": "AES256"} | asked
+    assert expected.items() <= s3.put_object(Bucket="data", Key="a", **asked).items()
+    assert expected.items() <= s3.head_object(Bucket="data", Key="a").items()
