@@ -290,3 +290,26 @@ pub struct Survey {
     /// Whether a copy under a revoked key counts. It does for an eviction during a job.
     pub accepts_revoked: bool,
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// A missed change is a missed fence, and only maps of many leaves can hide one.
+        #[test]
+        fn changes_finds_every_change_between_maps_that_share_nodes(
+            size in 0..3000u32,
+            edits in vec((0..3100u32, any::<Option<u8>>()), 0..40),
+        ) {
+            let old: OrdMap<u32, u8> = (0..size).map(|key| (key, 0)).collect();
+            let (mut new, mut copy) = (old.clone(), old.clone());
+            apply_changes(&mut new, &edits);
+            apply_changes(&mut copy, &collect_changes(&old, &new));
+            prop_assert!(copy.iter().eq(new.iter()));
+        }
+    }
+}

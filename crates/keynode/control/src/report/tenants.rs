@@ -72,7 +72,7 @@ fn newest_certificate(state: &State, id: TenantId) -> Option<u64> {
     state.tenants[&id]
         .destructions
         .iter()
-        .rfind(|serial| !state.uncertified.contains(serial))
+        .rfind(|serial| !state.uncertified.contains(*serial))
         .copied()
 }
 

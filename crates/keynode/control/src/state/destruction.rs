@@ -189,7 +189,7 @@ impl State {
         let job = &self.jobs[&id];
         let made = Some(self.tenants[&id].versions[&versions[0]].created_revision);
         let evicted = self.nodes.iter().filter(|(node, record)| {
-            record.unerased_since >= made && !job.reports.contains_key(node)
+            record.unerased_since >= made && !job.reports.contains_key(*node)
         });
         let disks_replaced = self.nodes.iter().filter(|(_, record)| record.disk_replaced >= made);
         let facts = Destroyed {

@@ -216,7 +216,7 @@ impl State {
         id: TenantId,
         versions: &[KeyVersion],
     ) -> ControlResult<()> {
-        match versions.iter().find(|version| !self.tenants[&id].versions.contains_key(version)) {
+        match versions.iter().find(|version| !self.tenants[&id].versions.contains_key(*version)) {
             Some(version) => Err(ControlError::NotFound(format!(
                 "tenant {:?} has no key version {version}; see `keyfall key list`",
                 self.view.tenants[&id].name

@@ -1,0 +1,231 @@
+//! Real control and real members on a simulated network. Key nodes are 1 to 3, storage from 11.
+//! The key service, the audit, the custodian and the catalog are played by a few lines each.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{fs, io};
+
+use async_trait::async_trait;
+use keyfall_control::{Control, ControlConfig};
+use keyfall_member::{FenceKeeper, Member, MemberConfig};
+use keyfall_net::memory::Network;
+use keyfall_net::{Net, Request, Role};
+use keyfall_proto::audit::{AuditHeads, OperatorAction, RecordActions};
+use keyfall_proto::control::{ControlResult, KeyReport, ReportSurveys, SurveyFinding};
+use keyfall_proto::keys::PrepareKeys;
+use keyfall_proto::operator::*;
+use keyfall_proto::settings::{Founder, Genesis};
+use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_types::{Fingerprint, NodeId, RangeId, Revision};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+pub const LEASE: Duration = Duration::from_secs(5);
+pub const KEY_NODES: [u32; 3] = [1, 2, 3];
+pub const STORAGE: [u32; 3] = [11, 12, 13];
+/// Of simulated time.
+const PATIENCE: Duration = Duration::from_mins(1);
+
+/// A node's fences, which a test can keep it from storing.
+#[derive(Default)]
+pub struct Fences {
+    pub stored: Mutex<Revision>,
+    pub jammed: AtomicBool,
+}
+
+#[async_trait]
+impl FenceKeeper for Fences {
+    async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
+        if self.jammed.load(Ordering::Relaxed) {
+            return Err(io::Error::other("jammed"));
+        }
+        *self.stored.lock() = view.revision;
+        Ok(())
+    }
+}
+
+pub struct Node {
+    pub net: Net,
+    pub fences: Arc<Fences>,
+    /// Of a key node: whether it has its key files.
+    pub holds_keys: Arc<AtomicBool>,
+    member: watch::Receiver<Option<Member>>,
+    task: JoinHandle<()>,
+}
+
+pub struct Cluster {
+    pub network: Network,
+    pub nodes: BTreeMap<u32, Node>,
+    pub audit: Arc<Mutex<Vec<OperatorAction>>>,
+    root: tempfile::TempDir,
+}
+
+fn founder(id: u32) -> Founder {
+    let kind = if id < 10 { NodeKind::KeyVoter } else { NodeKind::Storage };
+    let name = format!("node-{id}");
+    Founder { id: NodeId(id), kind, address: name.clone(), zone: name.clone(), name }
+}
+
+impl Cluster {
+    /// Running, with the tenant "acme".
+    pub async fn new() -> Self {
+        let network = Network::new(0);
+        network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
+        let root = tempfile::tempdir().unwrap();
+        let mut cluster = Self { network, nodes: BTreeMap::new(), audit: Arc::default(), root };
+        KEY_NODES.into_iter().chain(STORAGE).for_each(|id| cluster.start(id));
+        cluster.settle().await;
+        cluster.call(CreateTenants { order: order(), names: vec!["acme".into()] }).await.unwrap();
+        cluster
+    }
+
+    pub fn data_dir(&self, id: u32) -> PathBuf {
+        self.root.path().join(id.to_string())
+    }
+
+    pub fn start(&mut self, id: u32) {
+        let Founder { name, kind, address, zone, .. } = founder(id);
+        let key_nodes = KEY_NODES.map(|id| (NodeId(id), founder(id).address)).to_vec();
+        let config = MemberConfig { data_dir: self.data_dir(id), name, kind, address, zone, key_nodes };
+        let net = self.network.join(NodeId(id), if id < 10 { Role::Key } else { Role::Storage });
+        serve_keys(&net, self.audit.clone());
+        let (fences, holds_keys) = (Arc::<Fences>::default(), Arc::new(AtomicBool::new(true)));
+        let (joined, member) = watch::channel(None);
+        let task = tokio::spawn(run(net.clone(), config, fences.clone(), holds_keys.clone(), joined));
+        self.nodes.insert(id, Node { net, fences, holds_keys, member, task });
+    }
+
+    pub async fn crash(&mut self, id: u32) {
+        let node = self.nodes.remove(&id).unwrap();
+        self.network.crash(NodeId(id));
+        node.member.borrow().iter().for_each(Member::abandon);
+        node.task.abort();
+        _ = node.task.await;
+        // Lets its last writes land before a test touches its files.
+        sleep(Duration::from_millis(10)).await;
+    }
+
+    pub fn has_joined(&self, id: u32) -> bool {
+        self.nodes[&id].member.borrow().is_some()
+    }
+
+    pub async fn member(&self, id: u32) -> Member {
+        let mut member = self.nodes[&id].member.clone();
+        let joined = timeout(PATIENCE, member.wait_for(Option::is_some)).await;
+        joined.unwrap_or_else(|_| panic!("node {id} never joined")).unwrap().clone().unwrap()
+    }
+
+    pub async fn call<R, T>(&self, request: R) -> ControlResult<T>
+    where
+        R: Request<Reply = ControlResult<T>> + Clone,
+    {
+        self.member(*self.nodes.keys().next().unwrap()).await.call_control(request).await
+    }
+
+    pub async fn leader(&self) -> u32 {
+        self.call(GetClusterStatus).await.unwrap().leader["node-".len()..].parse().unwrap()
+    }
+
+    pub async fn is_settled(&self, id: u32) -> bool {
+        let incarnation = self.member(id).await.incarnation().0;
+        let nodes = self.call(ListNodes).await.unwrap_or_default();
+        nodes.iter().any(|node| (node.id.0, node.incarnation) == (id, incarnation) && node.settled)
+    }
+
+    /// Waits until every running node has a lease, and every running key node a vote.
+    pub async fn settle(&self) {
+        for id in self.nodes.keys() {
+            eventually(async || self.member(*id).await.has_lease() && self.is_settled(*id).await).await;
+        }
+    }
+
+    pub async fn finish_job(&self) {
+        let status = || self.call(GetTenantStatus { tenant: "acme".into() });
+        eventually(async || status().await.is_ok_and(|status| status.phase == Phase::Done)).await;
+    }
+
+    pub async fn reprotect(&self) -> ControlResult<Vec<KeyChange>> {
+        self.call(Reprotect { order: order(), tenants: Tenants::All, again: true }).await
+    }
+}
+
+pub fn order() -> Order {
+    Order::by("olga")
+}
+
+pub async fn eventually(condition: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !condition().await {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.expect("it never happened");
+}
+
+pub fn copy_tree(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            copy_tree(&entry.path(), &to.join(entry.file_name()));
+        } else {
+            fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+        }
+    }
+}
+
+fn serve_keys(net: &Net, audit: Arc<Mutex<Vec<OperatorAction>>>) {
+    net.handle(|_, PrepareKeys { versions }| async move { Ok(vec![Fingerprint::default(); versions.len()]) });
+    net.handle(|_, AuditHeads| async { Ok(Vec::new()) });
+    net.handle(move |_, RecordActions { actions }| {
+        audit.lock().extend(actions);
+        async { Ok(()) }
+    });
+}
+
+async fn run(
+    net: Net,
+    config: MemberConfig,
+    fences: Arc<Fences>,
+    holds_keys: Arc<AtomicBool>,
+    joined: watch::Sender<Option<Member>>,
+) {
+    let (member, control) = if config.kind == NodeKind::Storage {
+        (Member::join(net, config).await.unwrap(), None)
+    } else {
+        let nodes = KEY_NODES.into_iter().chain(STORAGE).map(founder).collect();
+        let genesis = Some(Genesis { nodes, ..Genesis::default() });
+        let gate = holds_keys.clone();
+        let may_vote = Arc::new(move || gate.load(Ordering::Relaxed));
+        let control = Control::start(net, ControlConfig { member: config, genesis, may_vote }).await.unwrap();
+        (control.join().await.unwrap(), Some(control))
+    };
+    member.add_fence_keeper(fences);
+    member.start_renewing();
+    joined.send_replace(Some(member.clone()));
+    let mut views = member.watch();
+    loop {
+        let view = views.borrow_and_update().clone();
+        if control.is_none() {
+            give_evidence(&member, &view).await;
+        } else if holds_keys.load(Ordering::Relaxed) {
+            member.report_keys(KeyReport { held: view.revision, erased: view.revision });
+        }
+        _ = timeout(Duration::from_secs(1), views.changed()).await;
+    }
+}
+
+async fn give_evidence(member: &Member, view: &ClusterView) {
+    for (id, tenant) in view.tenants.iter().filter(|(_, tenant)| tenant.job.is_some()) {
+        member.report_clean(*id, tenant.revoked_versions().collect(), Default::default());
+    }
+    for (survey, span) in view.surveys.iter().map(|(id, survey)| (*id, survey.span.clone())) {
+        let (counts, lacking) = Default::default();
+        let findings = vec![SurveyFinding { survey, range: RangeId(1), span, counts, lacking }];
+        _ = member.call_control(ReportSurveys { findings }).await;
+    }
+}

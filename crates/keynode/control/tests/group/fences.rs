@@ -1,0 +1,112 @@
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use keyfall_proto::control::ControlError;
+use keyfall_proto::operator::*;
+use keyfall_types::{KeyVersion, NodeId};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, LEASE, eventually, order};
+
+/// P3: whoever has a lease now has stored the fence.
+async fn assert_fence_holds(cluster: &Cluster, version: KeyVersion) {
+    for (id, node) in &cluster.nodes {
+        let member = cluster.member(*id).await;
+        let view = member.view();
+        let knows = view.tenants.values().all(|tenant| tenant.is_fenced(version));
+        let stored = !node.fences.jammed.load(Ordering::Relaxed) && *node.fences.stored.lock() > Default::default();
+        assert!(!member.has_lease() || (knows && stored), "node {id} may still use the key");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_runs_to_its_certificate_without_waiting_for_any_timer() {
+    let cluster = Cluster::new().await;
+    let began = Instant::now();
+    cluster.reprotect().await.unwrap();
+    assert_fence_holds(&cluster, KeyVersion(1)).await;
+    cluster.finish_job().await;
+    assert!(began.elapsed() < Duration::from_millis(200), "{:?}", began.elapsed());
+    let certificate = cluster.call(GetCertificate { tenant: "acme".into(), serial: None }).await.unwrap();
+    assert_eq!((certificate.nodes.len(), certificate.key_nodes_erased.len()), (3, 3));
+    assert!(certificate.disks_outstanding.is_empty() && certificate.fenced_at.is_some());
+    let actions: Vec<_> = cluster.audit.lock().iter().map(|entry| entry.action.clone()).collect();
+    assert_eq!(actions, ["create-tenant", "add-access-key", "revoke", "reprotect", "destroy"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_1_revocation_outwaits_a_node_that_is_cut_off() {
+    let cluster = Cluster::new().await;
+    cluster.network.isolate(NodeId(12));
+    let began = Instant::now();
+    cluster.reprotect().await.unwrap();
+    assert_fence_holds(&cluster, KeyVersion(1)).await;
+    assert!(began.elapsed() < LEASE + Duration::from_secs(1));
+    let (tenant, versions, when) = ("acme".into(), Vec::new(), Destruction::Now);
+    let refusal = cluster.call(DestroyKeys { order: order(), tenant, versions, when }).await;
+    let Err(ControlError::Blocked(blockers)) = refusal else { panic!("{refusal:?}") };
+    assert_eq!((&*blockers[0].kind, blockers[0].node.as_deref()), ("node-down", Some("node-12")));
+    cluster.network.heal();
+    cluster.finish_job().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_1_a_node_that_cannot_store_the_fence_loses_its_lease_though_it_renews() {
+    let cluster = Cluster::new().await;
+    cluster.nodes[&12].fences.jammed.store(true, Ordering::Relaxed);
+    cluster.reprotect().await.unwrap();
+    for _ in 0..20 {
+        assert_fence_holds(&cluster, KeyVersion(1)).await;
+        sleep(LEASE / 10).await;
+    }
+    let status = cluster.call(GetTenantStatus { tenant: "acme".into() }).await.unwrap();
+    assert_eq!((status.phase, status.nodes_clean), (Phase::Sweeping, 2));
+    cluster.nodes[&12].fences.jammed.store(false, Ordering::Relaxed);
+    cluster.finish_job().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_leader_costs_revocation_one_lease_and_nobody_else_theirs() {
+    let cluster = Cluster::new().await;
+    let leader = cluster.leader().await;
+    let others: Vec<_> = cluster.nodes.keys().copied().filter(|id| *id != leader).collect();
+    let admin = cluster.member(others[0]).await;
+    cluster.network.isolate(NodeId(leader));
+    let began = Instant::now();
+    let revoke = admin.call_control(RevokeKeys { order: order(), tenants: Tenants::All, versions: Vec::new() });
+    let watch_leases = async {
+        loop {
+            for id in &others {
+                assert!(cluster.member(*id).await.has_lease(), "node {id} lost its lease");
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let changes = tokio::select! { reply = revoke => reply.unwrap(), never = watch_leases => never };
+    assert!(began.elapsed() < LEASE + Duration::from_secs(1), "{:?}", began.elapsed());
+    assert_eq!(changes[0].active_version, KeyVersion(2));
+    assert_fence_holds(&cluster, KeyVersion(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_stopped_cleanly_holds_up_no_revocation() {
+    let mut cluster = Cluster::new().await;
+    cluster.member(11).await.stop_cleanly().await;
+    cluster.crash(11).await;
+    let began = Instant::now();
+    cluster.reprotect().await.unwrap();
+    assert!(began.elapsed() < LEASE / 10);
+    cluster.start(11);
+    assert!(cluster.member(11).await.stopped_cleanly());
+    cluster.finish_job().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_schedule_rotates_keys_by_itself() {
+    let cluster = Cluster::new().await;
+    cluster.call(ScheduleRotation { order: order(), tenants: Tenants::All, every_s: Some(1) }).await.unwrap();
+    // Schedules follow the wall clock, which is not simulated.
+    std::thread::sleep(Duration::from_millis(1100));
+    let keys = || cluster.call(ListKeys { tenant: "acme".into() });
+    eventually(async || keys().await.unwrap().len() > 1).await;
+}

@@ -1,0 +1,137 @@
+use std::fs;
+use std::sync::atomic::Ordering;
+
+use keyfall_proto::operator::*;
+use keyfall_types::{Incarnation, NodeId};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, KEY_NODES, LEASE, STORAGE, copy_tree, eventually, order};
+
+/// Control still knows the tenant, and can run a job without the key node `spare`.
+async fn assert_works_without(cluster: &mut Cluster, spare: u32) {
+    cluster.settle().await;
+    cluster.crash(spare).await;
+    assert_eq!(cluster.reprotect().await.unwrap().len(), 1);
+    cluster.finish_job().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_outlasts_a_crash_of_everything() {
+    let mut cluster = Cluster::new().await;
+    cluster.crash(13).await;
+    cluster.reprotect().await.unwrap();
+    for id in [1, 2, 3, 11, 12] {
+        cluster.crash(id).await;
+    }
+    STORAGE.into_iter().chain(KEY_NODES).for_each(|id| cluster.start(id));
+    cluster.finish_job().await;
+    assert_eq!(cluster.member(1).await.incarnation(), Incarnation::FIRST);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_each_key_node_in_turn_comes_back_empty() {
+    let mut cluster = Cluster::new().await;
+    for id in KEY_NODES {
+        cluster.crash(id).await;
+        fs::remove_dir_all(cluster.data_dir(id)).unwrap();
+        cluster.start(id);
+        cluster.settle().await;
+        assert_eq!(cluster.member(id).await.incarnation(), Incarnation(2));
+    }
+    assert_works_without(&mut cluster, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_wiped_founders_never_found_a_second_cluster() {
+    let mut cluster = Cluster::new().await;
+    for id in KEY_NODES {
+        cluster.crash(id).await;
+    }
+    for id in [1, 2] {
+        fs::remove_dir_all(cluster.data_dir(id)).unwrap();
+        cluster.start(id);
+    }
+    sleep(LEASE * 4).await;
+    cluster.start(3);
+    sleep(LEASE * 4).await;
+    assert!(KEY_NODES.iter().all(|id| !cluster.has_joined(*id)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_5_a_wiped_key_node_gets_its_vote_only_with_its_keys() {
+    let mut cluster = Cluster::new().await;
+    cluster.crash(3).await;
+    fs::remove_dir_all(cluster.data_dir(3)).unwrap();
+    cluster.start(3);
+    cluster.nodes[&3].holds_keys.store(false, Ordering::Relaxed);
+    sleep(LEASE * 4).await;
+    assert!(cluster.member(3).await.has_lease() && !cluster.is_settled(3).await);
+    cluster.nodes[&3].holds_keys.store(true, Ordering::Relaxed);
+    assert_works_without(&mut cluster, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_control_lives_on_when_every_voter_has_an_old_counter() {
+    let mut cluster = Cluster::new().await;
+    let marks = KEY_NODES.map(|id| cluster.data_dir(id).join("member"));
+    let old = marks.clone().map(|mark| fs::read(mark).unwrap());
+    sleep(LEASE).await;
+    for id in KEY_NODES {
+        cluster.crash(id).await;
+    }
+    marks.into_iter().zip(old).for_each(|(mark, old)| fs::write(mark, old).unwrap());
+    KEY_NODES.into_iter().for_each(|id| cluster.start(id));
+    assert_eq!(cluster.member(2).await.incarnation(), Incarnation(2));
+    assert_works_without(&mut cluster, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_key_node_with_an_old_or_damaged_disk_is_replaced() {
+    let mut cluster = Cluster::new().await;
+    let (disk, copy) = (cluster.data_dir(1), cluster.data_dir(99));
+    copy_tree(&disk, &copy);
+    sleep(LEASE).await;
+    cluster.crash(1).await;
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(copy, &disk).unwrap();
+    cluster.start(1);
+    cluster.settle().await;
+    cluster.crash(1).await;
+    fs::write(disk.join("control/2/state"), "damaged").unwrap();
+    cluster.start(1);
+    assert_eq!(cluster.member(1).await.incarnation(), Incarnation(3));
+    assert_works_without(&mut cluster, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_node_is_replaced_by_a_new_one_even_if_it_leads() {
+    let mut cluster = Cluster::new().await;
+    cluster.start(4);
+    cluster.settle().await;
+    let leader = cluster.leader().await;
+    let evict = ChangeNode { order: order(), node: format!("node-{leader}"), change: NodeChange::Evict };
+    assert_eq!(cluster.call(evict).await.unwrap().state, NodeState::Evicted);
+    cluster.member(leader).await.superseded().await;
+    cluster.crash(leader).await;
+    sleep(LEASE).await;
+    let spare = KEY_NODES.into_iter().find(|id| *id != leader).unwrap();
+    assert_works_without(&mut cluster, spare).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_two_restarted_voters_wait_for_the_third_or_an_audited_override() {
+    let mut cluster = Cluster::new().await;
+    for id in KEY_NODES {
+        cluster.crash(id).await;
+    }
+    [1, 2].into_iter().for_each(|id| cluster.start(id));
+    sleep(LEASE * 4).await;
+    assert!(!cluster.has_joined(1));
+    for id in [1, 2] {
+        let skip = cluster.nodes[&1].net.call(NodeId(id), SkipRecovery { order: order() }, LEASE);
+        assert_eq!(skip.await, Ok(1));
+    }
+    cluster.settle().await;
+    let overrides = || cluster.audit.lock().iter().filter(|entry| entry.action == "skip-recovery").count();
+    eventually(async || overrides() == 2).await;
+}

@@ -1,0 +1,5 @@
+//! Control on Raft, with members that hold leases. All times are simulated.
+
+mod cluster;
+mod fences;
+mod key_nodes;

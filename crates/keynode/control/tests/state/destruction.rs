@@ -1,0 +1,179 @@
+use std::time::Duration;
+
+use keyfall_control::report;
+use keyfall_control::state::{Command, Gap, KeyOrder};
+use keyfall_proto::catalog::{ObjectName, Span};
+use keyfall_proto::control::{ControlError, LackingChunk, SurveyFinding};
+use keyfall_proto::lease::CleanReport;
+use keyfall_proto::operator::{Destruction, NodeChange};
+use keyfall_proto::view::KeyState::{Active, Destroyed, Revoked};
+use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision};
+
+use crate::world::{KEY_NODES, TENANT, World, finding, order};
+
+/// A reprotection that lacks only the catalog's proof.
+fn swept() -> World {
+    let mut world = World::new(5);
+    world.reprotect();
+    world.report_keys(&KEY_NODES);
+    world.report_clean(&world.live_storage());
+    world
+}
+
+fn halves() -> (ObjectName, Span, Span) {
+    let name = ObjectName { tenant: TENANT, bucket: "b".into(), key: "middle".into() };
+    let left = Span { end: Some(name.position()), ..Span::everything() };
+    let right = Span { start: name.position(), end: None };
+    (name, left, right)
+}
+
+#[test]
+fn rule_4_any_one_unreported_disk_blocks_destruction() {
+    for silent in 11..16 {
+        let mut world = World::new(5);
+        world.reprotect();
+        world.kill(silent);
+        world.prove();
+        assert_eq!(world.state.destruction_gaps(TENANT), [Gap::DiskUnreported(NodeId(silent))]);
+        assert!(matches!(world.destroy(Destruction::Now), Err(ControlError::Blocked(_))));
+        assert_eq!(world.state.unrecorded.last().unwrap().action, "destroy-refused");
+        world.start(silent);
+        world.prove();
+        assert_eq!(world.key_states(), [Destroyed, Active]);
+    }
+}
+
+#[test]
+fn rule_4_a_report_from_before_the_fence_does_not_count() {
+    let mut world = World::new(3);
+    world.reprotect();
+    let early = CleanReport { fenced: Revision(1), ..world.clean_report() };
+    world.renew(11, vec![early], None);
+    assert!(world.state.destruction_gaps(TENANT).contains(&Gap::DiskUnreported(NodeId(11))));
+}
+
+#[test]
+fn rule_4_findings_must_cover_the_whole_span_and_lack_nothing() {
+    let mut world = swept();
+    let (survey, (object, left, right)) = (world.survey(), halves());
+    let lacking = vec![LackingChunk { chunk: ChunkId::default(), object, good_copies: 1 }];
+    let failed = SurveyFinding { lacking, ..finding(survey, right.clone()) };
+    for finding in [finding(survey, left.clone()), finding(survey, left), failed] {
+        world.apply(Command::Findings(vec![finding])).unwrap();
+        assert_eq!(world.key_states(), [Revoked, Active]);
+    }
+    world.apply(Command::Findings(vec![finding(survey, right)])).unwrap();
+    assert_eq!(world.key_states(), [Destroyed, Active]);
+    assert_eq!(world.state.destructions[&1].proof.counts.chunks, 20);
+}
+
+#[test]
+fn rule_4_a_node_that_joins_during_the_survey_must_report_too() {
+    let mut world = swept();
+    world.start(16);
+    world.pass_surveys();
+    assert_eq!(world.key_states(), [Revoked, Active]);
+    world.report_clean(&[16]);
+    assert_eq!(world.key_states(), [Destroyed, Active]);
+}
+
+#[test]
+fn rule_4_a_second_revocation_needs_fresh_evidence() {
+    let mut world = swept();
+    let (first_report, first_survey) = (world.clean_report(), world.survey());
+    world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+    world.report_keys(&KEY_NODES);
+    let late = CleanReport { fenced: world.state.view.revision, ..first_report };
+    world.live_storage().into_iter().for_each(|id| _ = world.renew(id, vec![late.clone()], None));
+    world.apply(Command::Findings(vec![finding(first_survey, Span::everything())])).unwrap();
+    assert_eq!(world.state.destruction_gaps(TENANT).len(), 5);
+    world.prove();
+    assert_eq!(world.key_states(), [Destroyed, Destroyed, Active]);
+}
+
+#[test]
+fn rule_11_an_old_disk_voids_its_report_and_the_finished_survey() {
+    let mut world = World::new(5);
+    world.revoke();
+    let old_disk = world.disks[&12];
+    world.prove();
+    assert_eq!(world.state.destruction_gaps(TENANT), []);
+    world.disks.insert(12, old_disk);
+    world.start(12);
+    assert_eq!(world.state.destruction_gaps(TENANT), [Gap::DiskUnreported(NodeId(12))]);
+    world.report_clean(&[12]);
+    assert_eq!(world.state.destruction_gaps(TENANT), [Gap::Unverified(world.survey())]);
+    world.pass_surveys();
+    world.destroy(Destruction::Now).unwrap();
+    assert_eq!(world.key_states(), [Destroyed, Active]);
+}
+
+#[test]
+fn rule_5_the_new_key_is_on_every_reachable_voter_and_on_most() {
+    let mut world = World::new(3);
+    world.reprotect();
+    world.report_clean(&world.live_storage());
+    world.pass_surveys();
+    world.report_keys(&[1]);
+    world.kill(2);
+    world.kill(3);
+    assert_eq!(world.key_states(), [Revoked, Active], "one voter of three is no majority");
+    world.start(3);
+    world.report_keys(&[2]);
+    assert_eq!(world.state.destruction_gaps(TENANT), [Gap::KeyNotHeld(NodeId(3))]);
+    world.kill(3);
+    assert_eq!(world.key_states(), [Destroyed, Active]);
+}
+
+#[test]
+fn a_scheduled_destruction_waits_for_its_time_and_can_be_cancelled() {
+    let mut world = World::new(3);
+    world.revoke();
+    let due = world.now.plus(Duration::from_hours(1));
+    world.destroy(Destruction::At(due)).unwrap();
+    world.prove();
+    world.destroy(Destruction::Cancel).unwrap();
+    world.now = due;
+    world.apply(Command::Advance(vec![TENANT])).unwrap();
+    assert_eq!(world.key_states(), [Revoked, Active]);
+    world.destroy(Destruction::At(due.plus(Duration::from_secs(1)))).unwrap();
+    world.now = due.plus(Duration::from_secs(1));
+    world.apply(Command::Advance(vec![TENANT])).unwrap();
+    assert_eq!(world.key_states(), [Destroyed, Active]);
+    assert!(world.destroy(Destruction::Now).is_ok() && world.destroy(Destruction::Cancel).is_err());
+}
+
+#[test]
+fn only_the_chosen_revoked_versions_are_destroyed() {
+    let mut world = World::new(3);
+    assert!(matches!(world.destroy(Destruction::Now), Err(ControlError::Invalid(_))));
+    world.revoke();
+    world.revoke();
+    world.prove();
+    let mut destroy = |version| {
+        let (versions, when) = (vec![KeyVersion(version)], Destruction::Now);
+        world.apply(Command::Destroy { order: order(), tenant: TENANT, versions, when })
+    };
+    assert!(destroy(3).is_err() && destroy(4).is_err() && destroy(2).is_ok());
+    assert_eq!(world.key_states(), [Revoked, Destroyed, Active]);
+}
+
+#[test]
+fn the_certificate_names_every_disk_that_has_not_confirmed() {
+    let mut world = World::new(5);
+    world.kill(15);
+    world.reprotect();
+    world.prove();
+    world.change_node(15, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    world.pass_surveys();
+    world.report_keys(&[1, 2]);
+    assert_eq!(report::certificate(&world.state, 1), None);
+    world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+    let certificate = report::certificate(&world.state, 1).unwrap();
+    let outstanding: Vec<_> = certificate.disks_outstanding.iter().map(|disk| &disk.node).collect();
+    assert_eq!(outstanding, ["node-15", "node-3"]);
+    assert_eq!(certificate.key_nodes_erased, ["node-1", "node-2"]);
+    assert_eq!((certificate.nodes.len(), certificate.rewritten.bytes), (4, 400));
+    assert_eq!(certificate.versions[0].revoked_by, "olga");
+}

@@ -1,0 +1,74 @@
+use keyfall_control::state::{Command, FreshKey, KeyOrder};
+use keyfall_proto::control::ControlError;
+use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
+use keyfall_types::{Fingerprint, KeyVersion};
+
+use crate::world::{TENANT, World, order};
+
+#[test]
+fn rotation_retires_and_revocation_spares_what_it_does_not_name() {
+    let mut world = World::new(3);
+    world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    assert_eq!(world.key_states(), [Retired, Active]);
+    assert!(world.state.jobs.is_empty());
+    for _ in 0..2 {
+        world.change_keys(order(), KeyOrder::Revoke(vec![KeyVersion(1)])).unwrap();
+        assert_eq!(world.key_states(), [Revoked, Retired, Active]);
+    }
+    assert!(world.change_keys(order(), KeyOrder::Revoke(vec![KeyVersion(9)])).is_err());
+    world.reprotect();
+    assert_eq!(world.key_states(), [Revoked, Revoked, Revoked, Active]);
+}
+
+#[test]
+fn a_retried_order_acts_once() {
+    for change in [KeyOrder::Rotate, KeyOrder::Revoke(Vec::new()), KeyOrder::Reprotect { again: true }] {
+        let (mut world, order) = (World::new(3), order());
+        world.change_keys(order.clone(), change.clone()).unwrap();
+        world.change_keys(order, change).unwrap();
+        assert_eq!(world.key_states().len(), 2);
+    }
+}
+
+#[test]
+fn reprotect_attaches_to_a_running_or_finished_job_unless_told_again() {
+    let mut world = World::new(3);
+    world.revoke();
+    world.reprotect();
+    assert_eq!(world.key_states(), [Revoked, Active]);
+    world.prove();
+    world.reprotect();
+    assert_eq!(world.key_states(), [Destroyed, Active]);
+    world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+    assert_eq!(world.key_states(), [Destroyed, Revoked, Active]);
+}
+
+#[test]
+fn rule_5_a_key_prepared_for_another_version_is_never_used() {
+    let mut world = World::new(3);
+    world.revoke();
+    let stale = FreshKey { version: KeyVersion(2), fingerprint: Fingerprint([9; 16]) };
+    let (before, tenants) = (world.state.clone(), vec![(TENANT, Some(stale))]);
+    assert!(world.apply(Command::ChangeKeys { order: order(), change: KeyOrder::Rotate, tenants }).is_err());
+    assert_eq!(world.state, before);
+}
+
+#[test]
+fn revoking_an_access_key_is_safe_to_repeat_but_a_wrong_name_is_an_error() {
+    let mut world = World::new(3);
+    let mut revoke = |id: &str| {
+        world.apply(Command::RevokeAccessKey { order: order(), tenant: TENANT, access_key: id.into() })
+    };
+    assert!(matches!(revoke("KYE"), Err(ControlError::NotFound(_))));
+    assert!(revoke("KEY").is_ok() && revoke("KEY").is_ok());
+    assert!(world.state.view.access_keys.is_empty());
+}
+
+#[test]
+fn tenant_names_that_could_forge_a_log_line_or_an_option_are_refused() {
+    let state = World::new(3).state;
+    for name in ["", "a\nb", "--all", &"x".repeat(129)] {
+        assert!(state.new_tenant_names(&[name.into()]).is_err(), "{name:?}");
+    }
+    assert_eq!(state.new_tenant_names(&["acme".into(), "<b>é".into()]).unwrap().len(), 1);
+}

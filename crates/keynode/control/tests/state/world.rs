@@ -1,0 +1,239 @@
+//! A cluster whose nodes do only what a test tells them. Key nodes are 1 to 3, storage from 11.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keyfall_control::planner::{self, Ages};
+use keyfall_control::state::{Command, FreshKey, KeyOrder, NewTenant, Outcome, State};
+use keyfall_proto::catalog::{RangeDescriptor, Span};
+use keyfall_proto::control::{
+    ControlResult, GroupFilled, KeyReport, SurveyCounts, SurveyFinding, SweepTotals,
+};
+use keyfall_proto::lease::{CleanReport, ClusterId, DiskMark, Register, Registered, Renewal};
+use keyfall_proto::operator::{Destruction, NodeChange, Order};
+use keyfall_proto::settings::{Founder, Genesis};
+use keyfall_proto::view::{ClusterView, KeyState, NodeKind, ViewUpdate};
+use keyfall_types::*;
+
+pub const TENANT: TenantId = TenantId(7);
+pub const KEY_NODES: [u32; 3] = [1, 2, 3];
+
+pub struct World {
+    pub state: State,
+    pub now: Timestamp,
+    pub disks: BTreeMap<u32, DiskMark>,
+    /// How long every node that is down has been silent, and every move has run.
+    pub waited: Duration,
+    zones: u32,
+    /// Kept by deltas alone, and compared after every command.
+    copy: ClusterView,
+}
+
+impl Ages for World {
+    fn silence(&self, _: NodeId) -> Duration {
+        self.waited
+    }
+
+    fn move_age(&self, _: GroupId) -> Duration {
+        self.waited
+    }
+}
+
+impl World {
+    /// Every node is up and in a zone of its own, and `TENANT` exists.
+    pub fn new(storage: u32) -> Self {
+        Self::in_zones(storage, u32::MAX)
+    }
+
+    pub fn in_zones(storage: u32, zones: u32) -> Self {
+        let (state, disks, waited, copy) = Default::default();
+        let mut world = Self { state, now: Timestamp(1000), disks, waited, zones, copy };
+        let ids = || KEY_NODES.into_iter().chain(11..11 + storage);
+        let genesis = Genesis { nodes: ids().map(|id| world.founder(id)).collect(), ..Genesis::default() };
+        world.apply(Command::Found { cluster: ClusterId(1), genesis }).unwrap();
+        ids().for_each(|id| _ = world.start(id));
+        let (name, access_key) = ("acme".into(), "KEY".into());
+        let tenants = vec![NewTenant { id: TENANT, name, fingerprint: Fingerprint::default(), access_key }];
+        world.apply(Command::CreateTenants { order: order(), credential_key: None, tenants }).unwrap();
+        world.report_keys(&KEY_NODES);
+        world
+    }
+
+    fn founder(&self, id: u32) -> Founder {
+        let kind = if id < 10 { NodeKind::KeyVoter } else { NodeKind::Storage };
+        let zone = format!("zone-{}", id % self.zones);
+        Founder { id: NodeId(id), name: format!("node-{id}"), kind, address: String::new(), zone }
+    }
+
+    pub fn apply(&mut self, command: Command) -> ControlResult<Outcome> {
+        let before = self.state.view.clone();
+        let outcome = self.state.apply(self.now, command);
+        let update = match before.revision {
+            Revision(0) => ViewUpdate::Whole(self.state.view.clone()),
+            _ => ViewUpdate::Delta(self.state.view.delta_since(&before)),
+        };
+        if before.revision != self.state.view.revision {
+            self.copy = self.copy.updated(&update).unwrap();
+        }
+        assert!(self.copy == self.state.view, "the view changed without its revision or its delta");
+        outcome
+    }
+
+    pub fn registration(&self, id: u32) -> Register {
+        let Founder { name, kind, address, zone, .. } = self.founder(id);
+        Register { nonce: rand::random(), name, kind, address, zone, disk: self.disks.get(&id).copied() }
+    }
+
+    /// Registers with whatever `disks` holds for the node, and renews.
+    pub fn start(&mut self, id: u32) -> Registered {
+        let outcome = self.apply(Command::Register(NodeId(id), self.registration(id)));
+        let Ok(Outcome::Registered(registered)) = outcome else { panic!("{outcome:?}") };
+        self.disks.insert(id, registered.disk);
+        assert!(self.renew(id, Vec::new(), None));
+        registered
+    }
+
+    pub fn wipe(&mut self, id: u32) -> Registered {
+        self.disks.remove(&id);
+        self.start(id)
+    }
+
+    pub fn renew(&mut self, id: u32, clean: Vec<CleanReport>, keys: Option<KeyReport>) -> bool {
+        let disk = self.disks.get_mut(&id).unwrap();
+        disk.counter = disk.counter.next();
+        let (start, counter) = (self.state.view.nodes[&NodeId(id)].start, disk.counter);
+        let renewal = Renewal { start, counter, clean, keys };
+        let outcome = self.apply(Command::Renew(vec![(NodeId(id), renewal)]));
+        matches!(outcome, Ok(Outcome::Renewed { granted, .. }) if granted == [true])
+    }
+
+    pub fn kill(&mut self, id: u32) {
+        let renewals = self.state.nodes[&NodeId(id)].renewals;
+        self.apply(Command::Expire(vec![(NodeId(id), renewals)])).unwrap();
+    }
+
+    pub fn live_storage(&self) -> Vec<u32> {
+        self.state.storage_members().filter(|(_, node)| node.up).map(|(id, _)| id.0).collect()
+    }
+
+    pub fn change_keys(&mut self, order: Order, change: KeyOrder) -> ControlResult<Outcome> {
+        let version = self.state.version_to_prepare(&order, &change, TENANT)?;
+        let fresh = version.map(|version| FreshKey { version, fingerprint: Fingerprint::default() });
+        self.apply(Command::ChangeKeys { order, change, tenants: vec![(TENANT, fresh)] })
+    }
+
+    pub fn revoke(&mut self) {
+        self.change_keys(order(), KeyOrder::Revoke(Vec::new())).unwrap();
+    }
+
+    pub fn reprotect(&mut self) {
+        self.change_keys(order(), KeyOrder::Reprotect { again: false }).unwrap();
+    }
+
+    pub fn destroy(&mut self, when: Destruction) -> ControlResult<Outcome> {
+        self.apply(Command::Destroy { order: order(), tenant: TENANT, versions: Vec::new(), when })
+    }
+
+    pub fn change_node(&mut self, id: u32, change: NodeChange) -> ControlResult<Outcome> {
+        self.apply(Command::ChangeNode { order: order(), node: NodeId(id), change })
+    }
+
+    pub fn key_states(&self) -> Vec<KeyState> {
+        keyfall_control::report::keys(&self.state, TENANT).iter().map(|key| key.state).collect()
+    }
+
+    pub fn clean_report(&self) -> CleanReport {
+        let versions = self.state.view.tenants[&TENANT].revoked_versions().collect();
+        let totals = SweepTotals { bytes: 100, copies: 1, key_calls: 1 };
+        CleanReport { tenant: TENANT, versions, fenced: self.state.view.revision, totals }
+    }
+
+    pub fn report_clean(&mut self, nodes: &[u32]) {
+        nodes.iter().for_each(|id| assert!(self.renew(*id, vec![self.clean_report()], None)));
+    }
+
+    pub fn report_keys(&mut self, nodes: &[u32]) {
+        let report = KeyReport { held: self.state.view.revision, erased: self.state.view.revision };
+        nodes.iter().for_each(|id| assert!(self.renew(*id, Vec::new(), Some(report))));
+    }
+
+    pub fn survey(&self) -> SurveyId {
+        self.state.view.surveys.get_max().expect("a survey runs").0
+    }
+
+    pub fn pass_surveys(&mut self) {
+        let findings = self.state.view.surveys.keys().map(|id| finding(*id, Span::everything()));
+        self.apply(Command::Findings(findings.collect())).unwrap();
+    }
+
+    /// Gives all the evidence that the live nodes can.
+    pub fn prove(&mut self) {
+        self.report_keys(&KEY_NODES);
+        self.report_clean(&self.live_storage());
+        self.pass_surveys();
+    }
+
+    pub fn fill(&mut self, group: GroupId, node: NodeId) -> ControlResult<Outcome> {
+        let epoch = self.state.view.groups[&group].epoch;
+        let incarnation = self.state.view.nodes[&node].incarnation;
+        self.apply(Command::GroupFilled(node, GroupFilled { group, epoch, incarnation }))
+    }
+
+    pub fn plan(&mut self) -> usize {
+        let steps = planner::plan(&self.state, self);
+        let count = steps.len();
+        self.apply(Command::Plan(steps)).unwrap();
+        count
+    }
+
+    /// Plans and finishes moves until there are none. Returns how many there were.
+    pub fn settle_groups(&mut self) -> usize {
+        let mut moves = 0;
+        for _ in 0..1000 {
+            let steps = self.plan();
+            let groups = self.state.view.groups.clone();
+            let moving: Vec<_> = groups.iter().filter_map(|(id, group)| Some((*id, group.moving?.to))).collect();
+            assert!(moving.len() * 3 <= groups.len(), "most groups must stay open for writes");
+            if steps + moving.len() == 0 {
+                return moves;
+            }
+            moves += moving.len();
+            moving.into_iter().for_each(|(group, node)| _ = self.fill(group, node).unwrap());
+        }
+        panic!("the moves never end");
+    }
+
+    pub fn ranges(&self) -> Vec<RangeDescriptor> {
+        self.state.directory.onward_from(&Default::default()).cloned().collect()
+    }
+
+    pub fn settle_ranges(&mut self) {
+        for _ in 0..1000 {
+            let state = &self.state;
+            let misplaced = self.ranges().into_iter().find_map(|range| {
+                let load = |node| state.directory.ranges_on(node);
+                let voters = planner::place_range(state, &range.voters, load, |node| state.is_up(node));
+                let generation = range.generation + 1;
+                (voters != range.voters).then_some(RangeDescriptor { voters, generation, ..range })
+            });
+            let Some(range) = misplaced else { return };
+            self.apply(Command::Ranges(vec![range])).unwrap();
+        }
+        panic!("the ranges never settle");
+    }
+
+    pub fn finish_departures(&mut self) {
+        self.settle_groups();
+        self.settle_ranges();
+        self.pass_surveys();
+    }
+}
+
+pub fn order() -> Order {
+    Order::by("olga")
+}
+
+pub fn finding(survey: SurveyId, span: Span) -> SurveyFinding {
+    let counts = SurveyCounts { chunks: 10, ..SurveyCounts::default() };
+    SurveyFinding { survey, range: RangeId(1), span, counts, lacking: Vec::new() }
+}
