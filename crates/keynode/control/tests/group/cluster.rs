@@ -91,12 +91,14 @@ impl Cluster {
     pub fn start(&mut self, id: u32) {
         let Founder { name, kind, address, zone, .. } = founder(id);
         let key_nodes = KEY_NODES.map(|id| (NodeId(id), founder(id).address)).to_vec();
-        let config = MemberConfig { data_dir: self.data_dir(id), name, kind, address, zone, key_nodes };
+        let config =
+            MemberConfig { data_dir: self.data_dir(id), name, kind, address, zone, key_nodes };
         let net = self.network.join(NodeId(id), if id < 10 { Role::Key } else { Role::Storage });
         serve_keys(&net, self.audit.clone());
         let (fences, holds_keys) = (Arc::<Fences>::default(), Arc::new(AtomicBool::new(true)));
         let (joined, member) = watch::channel(None);
-        let task = tokio::spawn(run(net.clone(), config, fences.clone(), holds_keys.clone(), joined));
+        let task =
+            tokio::spawn(run(net.clone(), config, fences.clone(), holds_keys.clone(), joined));
         self.nodes.insert(id, Node { net, fences, holds_keys, member, task });
     }
 
@@ -140,7 +142,8 @@ impl Cluster {
     /// Waits until every running node has a lease, and every running key node a vote.
     pub async fn settle(&self) {
         for id in self.nodes.keys() {
-            eventually(async || self.member(*id).await.has_lease() && self.is_settled(*id).await).await;
+            eventually(async || self.member(*id).await.has_lease() && self.is_settled(*id).await)
+                .await;
         }
     }
 
@@ -179,7 +182,9 @@ pub fn copy_tree(from: &Path, to: &Path) {
 }
 
 fn serve_keys(net: &Net, audit: Arc<Mutex<Vec<OperatorAction>>>) {
-    net.handle(|_, PrepareKeys { versions }| async move { Ok(vec![Fingerprint::default(); versions.len()]) });
+    net.handle(|_, PrepareKeys { versions }| async move {
+        Ok(vec![Fingerprint::default(); versions.len()])
+    });
     net.handle(|_, AuditHeads| async { Ok(Vec::new()) });
     net.handle(move |_, RecordActions { actions }| {
         audit.lock().extend(actions);
@@ -201,7 +206,8 @@ async fn run(
         let genesis = Some(Genesis { nodes, ..Genesis::default() });
         let gate = holds_keys.clone();
         let may_vote = Arc::new(move || gate.load(Ordering::Relaxed));
-        let control = Control::start(net, ControlConfig { member: config, genesis, may_vote }).await.unwrap();
+        let control =
+            Control::start(net, ControlConfig { member: config, genesis, may_vote }).await.unwrap();
         (control.join().await.unwrap(), Some(control))
     };
     member.add_fence_keeper(fences);

@@ -14,7 +14,8 @@ async fn assert_fence_holds(cluster: &Cluster, version: KeyVersion) {
         let member = cluster.member(*id).await;
         let view = member.view();
         let knows = view.tenants.values().all(|tenant| tenant.is_fenced(version));
-        let stored = !node.fences.jammed.load(Ordering::Relaxed) && *node.fences.stored.lock() > Default::default();
+        let stored = !node.fences.jammed.load(Ordering::Relaxed)
+            && *node.fences.stored.lock() > Default::default();
         assert!(!member.has_lease() || (knows && stored), "node {id} may still use the key");
     }
 }
@@ -27,7 +28,8 @@ async fn a_job_runs_to_its_certificate_without_waiting_for_any_timer() {
     assert_fence_holds(&cluster, KeyVersion(1)).await;
     cluster.finish_job().await;
     assert!(began.elapsed() < Duration::from_millis(200), "{:?}", began.elapsed());
-    let certificate = cluster.call(GetCertificate { tenant: "acme".into(), serial: None }).await.unwrap();
+    let certificate =
+        cluster.call(GetCertificate { tenant: "acme".into(), serial: None }).await.unwrap();
     assert_eq!((certificate.nodes.len(), certificate.key_nodes_erased.len()), (3, 3));
     assert!(certificate.disks_outstanding.is_empty() && certificate.fenced_at.is_some());
     let actions: Vec<_> = cluster.audit.lock().iter().map(|entry| entry.action.clone()).collect();
@@ -73,7 +75,11 @@ async fn a_frozen_leader_costs_revocation_one_lease_and_nobody_else_theirs() {
     let admin = cluster.member(others[0]).await;
     cluster.network.isolate(NodeId(leader));
     let began = Instant::now();
-    let revoke = admin.call_control(RevokeKeys { order: order(), tenants: Tenants::All, versions: Vec::new() });
+    let revoke = admin.call_control(RevokeKeys {
+        order: order(),
+        tenants: Tenants::All,
+        versions: Vec::new(),
+    });
     let watch_leases = async {
         loop {
             for id in &others {
@@ -82,7 +88,8 @@ async fn a_frozen_leader_costs_revocation_one_lease_and_nobody_else_theirs() {
             sleep(Duration::from_millis(20)).await;
         }
     };
-    let changes = tokio::select! { reply = revoke => reply.unwrap(), never = watch_leases => never };
+    let changes =
+        tokio::select! { reply = revoke => reply.unwrap(), never = watch_leases => never };
     assert!(began.elapsed() < LEASE + Duration::from_secs(1), "{:?}", began.elapsed());
     assert_eq!(changes[0].active_version, KeyVersion(2));
     assert_fence_holds(&cluster, KeyVersion(1)).await;
@@ -104,7 +111,10 @@ async fn a_node_that_stopped_cleanly_holds_up_no_revocation() {
 #[tokio::test(start_paused = true)]
 async fn a_schedule_rotates_keys_by_itself() {
     let cluster = Cluster::new().await;
-    cluster.call(ScheduleRotation { order: order(), tenants: Tenants::All, every_s: Some(1) }).await.unwrap();
+    cluster
+        .call(ScheduleRotation { order: order(), tenants: Tenants::All, every_s: Some(1) })
+        .await
+        .unwrap();
     // Schedules follow the wall clock, which is not simulated.
     std::thread::sleep(Duration::from_millis(1100));
     let keys = || cluster.call(ListKeys { tenant: "acme".into() });

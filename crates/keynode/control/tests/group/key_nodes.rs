@@ -109,7 +109,8 @@ async fn a_key_node_is_replaced_by_a_new_one_even_if_it_leads() {
     cluster.start(4);
     cluster.settle().await;
     let leader = cluster.leader().await;
-    let evict = ChangeNode { order: order(), node: format!("node-{leader}"), change: NodeChange::Evict };
+    let evict =
+        ChangeNode { order: order(), node: format!("node-{leader}"), change: NodeChange::Evict };
     assert_eq!(cluster.call(evict).await.unwrap().state, NodeState::Evicted);
     cluster.member(leader).await.superseded().await;
     cluster.crash(leader).await;
@@ -132,6 +133,7 @@ async fn rule_11_two_restarted_voters_wait_for_the_third_or_an_audited_override(
         assert_eq!(skip.await, Ok(1));
     }
     cluster.settle().await;
-    let overrides = || cluster.audit.lock().iter().filter(|entry| entry.action == "skip-recovery").count();
+    let overrides =
+        || cluster.audit.lock().iter().filter(|entry| entry.action == "skip-recovery").count();
     eventually(async || overrides() == 2).await;
 }

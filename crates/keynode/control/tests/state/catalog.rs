@@ -17,7 +17,11 @@ fn the_directory_follows_a_split_in_any_order_and_never_has_a_gap() {
         for index in order {
             world.apply(Command::Ranges(vec![reports[index].clone()])).unwrap();
             let ranges = world.ranges();
-            assert!(ranges.windows(2).all(|pair| pair[0].span.end.as_ref() == Some(&pair[1].span.start)));
+            assert!(
+                ranges
+                    .windows(2)
+                    .all(|pair| pair[0].span.end.as_ref() == Some(&pair[1].span.start))
+            );
             for node in (11..17).map(NodeId) {
                 let listed = ranges.iter().filter(|range| range.voters.contains(&node)).count();
                 assert_eq!(world.state.directory.ranges_on(node) as usize, listed);

@@ -22,7 +22,9 @@ fn rotation_retires_and_revocation_spares_what_it_does_not_name() {
 
 #[test]
 fn a_retried_order_acts_once() {
-    for change in [KeyOrder::Rotate, KeyOrder::Revoke(Vec::new()), KeyOrder::Reprotect { again: true }] {
+    for change in
+        [KeyOrder::Rotate, KeyOrder::Revoke(Vec::new()), KeyOrder::Reprotect { again: true }]
+    {
         let (mut world, order) = (World::new(3), order());
         world.change_keys(order.clone(), change.clone()).unwrap();
         world.change_keys(order, change).unwrap();
@@ -49,7 +51,11 @@ fn rule_5_a_key_prepared_for_another_version_is_never_used() {
     world.revoke();
     let stale = FreshKey { version: KeyVersion(2), fingerprint: Fingerprint([9; 16]) };
     let (before, tenants) = (world.state.clone(), vec![(TENANT, Some(stale))]);
-    assert!(world.apply(Command::ChangeKeys { order: order(), change: KeyOrder::Rotate, tenants }).is_err());
+    assert!(
+        world
+            .apply(Command::ChangeKeys { order: order(), change: KeyOrder::Rotate, tenants })
+            .is_err()
+    );
     assert_eq!(world.state, before);
 }
 
@@ -57,7 +63,11 @@ fn rule_5_a_key_prepared_for_another_version_is_never_used() {
 fn revoking_an_access_key_is_safe_to_repeat_but_a_wrong_name_is_an_error() {
     let mut world = World::new(3);
     let mut revoke = |id: &str| {
-        world.apply(Command::RevokeAccessKey { order: order(), tenant: TENANT, access_key: id.into() })
+        world.apply(Command::RevokeAccessKey {
+            order: order(),
+            tenant: TENANT,
+            access_key: id.into(),
+        })
     };
     assert!(matches!(revoke("KYE"), Err(ControlError::NotFound(_))));
     assert!(revoke("KEY").is_ok() && revoke("KEY").is_ok());

@@ -34,7 +34,8 @@ fn rule_11_a_clean_stop_counts_once_and_only_for_the_disk_that_made_it() {
     let stop = |world: &mut World| {
         let disk = world.disks.get_mut(&11).unwrap();
         disk.counter = disk.counter.next();
-        let stop = StopCleanly { start: world.state.view.nodes[&NodeId(11)].start, counter: disk.counter };
+        let stop =
+            StopCleanly { start: world.state.view.nodes[&NodeId(11)].start, counter: disk.counter };
         world.apply(Command::Stop(NodeId(11), stop)).unwrap();
     };
     stop(&mut world);
@@ -50,10 +51,13 @@ fn rule_11_a_clean_stop_counts_once_and_only_for_the_disk_that_made_it() {
 #[test]
 fn rule_11_a_new_incarnation_is_no_witness_until_it_is_refilled() {
     let (mut world, node) = (World::new(5), NodeId(11));
-    let (group, epoch) = world.state.groups_kept_on(node).map(|(id, g)| (id, g.epoch)).next().unwrap();
+    let (group, epoch) =
+        world.state.groups_kept_on(node).map(|(id, g)| (id, g.epoch)).next().unwrap();
     let incarnation = world.wipe(11).disk.incarnation;
     let is_witness = |world: &World| world.state.view.groups[&group].witnesses().any(|n| n == node);
-    assert!(world.apply(Command::GroupFilled(node, GroupFilled { group, epoch, incarnation })).is_err());
+    assert!(
+        world.apply(Command::GroupFilled(node, GroupFilled { group, epoch, incarnation })).is_err()
+    );
     assert!(!is_witness(&world));
     world.fill(group, node).unwrap();
     assert!(is_witness(&world));

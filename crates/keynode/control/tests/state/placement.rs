@@ -25,7 +25,8 @@ fn unevenness(world: &World) -> usize {
 
 fn assert_zones_apart(world: &World) {
     for group in world.state.view.groups.values() {
-        let zones: BTreeSet<_> = group.nodes().map(|node| &world.state.view.nodes[&node].zone).collect();
+        let zones: BTreeSet<_> =
+            group.nodes().map(|node| &world.state.view.nodes[&node].zone).collect();
         assert_eq!(zones.len(), 3);
     }
 }
@@ -72,7 +73,9 @@ fn growing_and_shrinking_keeps_every_cohort_even() {
         world.finish_departures();
         assert_eq!(unevenness(&world), 1);
         assert!((20 * 20..=20 * 30).contains(&(world.state.view.groups.len() * 3)));
-        assert!(world.state.staying_storage().all(|(id, _)| world.state.directory.ranges_on(id) == 1));
+        assert!(
+            world.state.staying_storage().all(|(id, _)| world.state.directory.ranges_on(id) == 1)
+        );
         (11..21).for_each(|id| _ = world.change_node(id, NodeChange::Drain).unwrap());
         world.finish_departures();
         assert!(unevenness(&world) <= 1);
@@ -98,7 +101,9 @@ fn zones_stay_apart_through_growth_and_come_apart_when_there_are_enough() {
     let mut world = World::in_zones(4, 2);
     let mut newcomer = world.registration(15);
     newcomer.zone = "third".into();
-    let Ok(keyfall_control::state::Outcome::Registered(registered)) = world.apply(Command::Register(NodeId(15), newcomer)) else {
+    let Ok(keyfall_control::state::Outcome::Registered(registered)) =
+        world.apply(Command::Register(NodeId(15), newcomer))
+    else {
         panic!("refused");
     };
     world.disks.insert(15, registered.disk);

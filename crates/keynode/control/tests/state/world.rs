@@ -49,12 +49,16 @@ impl World {
         let (state, disks, waited, copy) = Default::default();
         let mut world = Self { state, now: Timestamp(1000), disks, waited, zones, copy };
         let ids = || KEY_NODES.into_iter().chain(11..11 + storage);
-        let genesis = Genesis { nodes: ids().map(|id| world.founder(id)).collect(), ..Genesis::default() };
+        let genesis =
+            Genesis { nodes: ids().map(|id| world.founder(id)).collect(), ..Genesis::default() };
         world.apply(Command::Found { cluster: ClusterId(1), genesis }).unwrap();
         ids().for_each(|id| _ = world.start(id));
         let (name, access_key) = ("acme".into(), "KEY".into());
-        let tenants = vec![NewTenant { id: TENANT, name, fingerprint: Fingerprint::default(), access_key }];
-        world.apply(Command::CreateTenants { order: order(), credential_key: None, tenants }).unwrap();
+        let tenants =
+            vec![NewTenant { id: TENANT, name, fingerprint: Fingerprint::default(), access_key }];
+        world
+            .apply(Command::CreateTenants { order: order(), credential_key: None, tenants })
+            .unwrap();
         world.report_keys(&KEY_NODES);
         world
     }
@@ -81,7 +85,14 @@ impl World {
 
     pub fn registration(&self, id: u32) -> Register {
         let Founder { name, kind, address, zone, .. } = self.founder(id);
-        Register { nonce: rand::random(), name, kind, address, zone, disk: self.disks.get(&id).copied() }
+        Register {
+            nonce: rand::random(),
+            name,
+            kind,
+            address,
+            zone,
+            disk: self.disks.get(&id).copied(),
+        }
     }
 
     /// Registers with whatever `disks` holds for the node, and renews.
@@ -118,7 +129,8 @@ impl World {
 
     pub fn change_keys(&mut self, order: Order, change: KeyOrder) -> ControlResult<Outcome> {
         let version = self.state.version_to_prepare(&order, &change, TENANT)?;
-        let fresh = version.map(|version| FreshKey { version, fingerprint: Fingerprint::default() });
+        let fresh =
+            version.map(|version| FreshKey { version, fingerprint: Fingerprint::default() });
         self.apply(Command::ChangeKeys { order, change, tenants: vec![(TENANT, fresh)] })
     }
 
@@ -192,7 +204,8 @@ impl World {
         for _ in 0..1000 {
             let steps = self.plan();
             let groups = self.state.view.groups.clone();
-            let moving: Vec<_> = groups.iter().filter_map(|(id, group)| Some((*id, group.moving?.to))).collect();
+            let moving: Vec<_> =
+                groups.iter().filter_map(|(id, group)| Some((*id, group.moving?.to))).collect();
             assert!(moving.len() * 3 <= groups.len(), "most groups must stay open for writes");
             if steps + moving.len() == 0 {
                 return moves;
@@ -212,7 +225,8 @@ impl World {
             let state = &self.state;
             let misplaced = self.ranges().into_iter().find_map(|range| {
                 let load = |node| state.directory.ranges_on(node);
-                let voters = planner::place_range(state, &range.voters, load, |node| state.is_up(node));
+                let voters =
+                    planner::place_range(state, &range.voters, load, |node| state.is_up(node));
                 let generation = range.generation + 1;
                 (voters != range.voters).then_some(RangeDescriptor { voters, generation, ..range })
             });
