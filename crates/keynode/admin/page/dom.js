@@ -50,8 +50,7 @@ export const badge = (text, tone) => element("span", { className: `badge ${tone}
  * Sets what is between backticks as a command.
  * @param {string} text
  */
-export const withCommands = (text) =>
-  text.split("`").map((part, i) => (i % 2 ? element("code", {}, part) : part));
+export const withCommands = (text) => text.split("`").map((part, i) => (i % 2 ? element("code", {}, part) : part));
 
 /** @param {number} count */
 export function bytes(count) {

@@ -64,7 +64,11 @@ function chart(job) {
   const extend = (samples, value) => [...samples.filter((s) => timeMs - s.timeMs < WINDOW_MS), { timeMs, value }];
   history.rate = extend(history.rate, job.phase === "sweeping" ? job.bytes_per_s : 0);
   history.latency = extend(history.latency, job.foreground_p99_us / 1000);
-  drawChart("rate-chart", history.rate, { title: "Sweep, all nodes", format: (rate) => `${bytes(rate)}/s`, leastTop: 1e6 });
+  drawChart("rate-chart", history.rate, {
+    title: "Sweep, all nodes",
+    format: (rate) => `${bytes(rate)}/s`,
+    leastTop: 1e6,
+  });
   drawChart("latency-chart", history.latency, {
     title: `Foreground p99, worst node (target ${LATENCY_TARGET_MS} ms)`,
     format: (ms) => `${Number(ms.toFixed(1))} ms`,
@@ -121,7 +125,7 @@ async function refresh() {
   const error = await load(overtaken).catch((/** @type {unknown} */ error) => error);
   if (overtaken()) return;
   showTrouble(error);
-  if (sessionStorage.getItem(TOKEN) !== null) timer = setTimeout(refresh, REFRESH_MS);
+  if (sessionStorage.getItem(TOKEN) !== null) timer = window.setTimeout(refresh, REFRESH_MS);
 }
 
 byId("sign-in").addEventListener("submit", (event) => {

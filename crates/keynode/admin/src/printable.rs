@@ -82,7 +82,7 @@ fn totals(c: &Certificate) -> Section {
         (
             "Verified",
             format!(
-                "{} chunks, {}, of {} object versions, in {} catalog ranges",
+                "{} chunks, {}, of {} object versions, by a scan of {} catalog range(s)",
                 data.chunks,
                 size(data.bytes),
                 data.versions,

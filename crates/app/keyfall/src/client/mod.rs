@@ -78,6 +78,11 @@ impl Api {
             "{}: list the key nodes in `endpoints`",
             path.display()
         );
+        anyhow::ensure!(
+            !config.token.trim().is_empty(),
+            "{}: `token` is empty; see `keyfall admin-token add`",
+            path.display()
+        );
         let authorization = format!("Bearer {}", config.token.trim()).try_into();
         Ok(Self {
             https: Https::new(&Trust::load(&path.with_file_name("").join(config.ca))?)?,

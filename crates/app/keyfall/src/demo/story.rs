@@ -131,7 +131,7 @@ impl Story<'_> {
         let refusal = self.order_destruction().await;
         let blocker =
             operate::blockers_of(&refusal).and_then(|all| all.iter().find(|b| names_victim(b)));
-        self.narrator.note(&output::list(blocker.map(operate::describe)))?;
+        self.narrator.note(&operate::describe(blocker).concat())?;
         self.narrator
             .check(blocker.is_some(), &format!("destruction is refused, and {VICTIM} is named"))
     }

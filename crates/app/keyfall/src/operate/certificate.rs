@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use keyfall_admin::printable;
 use keyfall_net::pki::Trust;
 use keyfall_proto::certificate::Certificate;
@@ -94,7 +94,7 @@ fn verify(file: &Path, ca: &Path, out: Output) -> Result<()> {
         std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     let verified =
         keyfall_audit::certificate::verify(json.trim_start_matches('\u{feff}'), &Trust::load(ca)?)
-            .with_context(|| format!("{} is NOT a valid certificate", file.display()))?;
+            .map_err(|cause| anyhow!("{} is NOT a valid certificate: {cause}. Check --ca, and use the file just as `keyfall certificate show --json` printed it", file.display()))?;
     let text = text(&verified.contents)?;
     let signer = verified.signer.node;
     out.report(

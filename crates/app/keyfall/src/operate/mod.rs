@@ -47,9 +47,8 @@ impl Session {
         if self.out.json {
             output::print(serde_json::json!({ "blockers": blockers }))?;
         }
-        let lines: String =
-            blockers.iter().map(|blocker| format!("\n  {}", describe(blocker))).collect();
-        Err(exit::not_safe_yet(format!("{what} is not safe yet:{lines}")))
+        let lines = describe(blockers).join("\n  ");
+        Err(exit::not_safe_yet(format!("{what} is not safe yet:\n  {lines}")))
     }
 }
 
@@ -58,10 +57,16 @@ pub fn blockers_of<T>(result: &Result<T>) -> Option<&[Blocker]> {
     (error.code == ErrorCode::NotSafeYet).then_some(&error.blockers[..])
 }
 
-pub fn describe(blocker: &Blocker) -> String {
-    let Blocker { kind, node, object, advice } = blocker;
-    let subject: String = node.iter().chain(object).map(|name| format!(" {name}")).collect();
-    output::plain(&format!("[{kind}{subject}] {advice}"))
+/// One line for each kind of trouble and its advice, naming every node or object that it concerns.
+pub fn describe<'a>(blockers: impl IntoIterator<Item = &'a Blocker>) -> Vec<String> {
+    let blockers: Vec<_> = blockers.into_iter().collect();
+    let line = |alike: &[&Blocker]| {
+        let subjects =
+            output::list(alike.iter().flat_map(|one| one.node.iter().chain(&one.object)));
+        let label = format!("{} {subjects}", alike[0].kind);
+        output::plain(&format!("[{}] {}", label.trim_end(), alike[0].advice))
+    };
+    blockers.chunk_by(|a, b| (&a.kind, &a.advice) == (&b.kind, &b.advice)).map(line).collect()
 }
 
 /// One or more tenants, or all.

@@ -101,7 +101,7 @@ async fn change(name: &str, action: NodeAction, wait: bool, session: &Session) -
     while wait && under_way(&node) {
         let mut lines =
             vec![format!("{} groups and {} ranges left to move", node.groups, node.ranges)];
-        lines.extend(node.blockers.iter().map(describe));
+        lines.extend(describe(&node.blockers));
         let left = node.groups + node.ranges;
         let (title, state) =
             (format!("{name}: {}", output::word(&node.state)), node.blockers.len().to_string());
@@ -140,8 +140,8 @@ fn table(nodes: &[NodeInfo]) -> String {
         ]
     };
     let head = ["NAME", "KIND", "ADDRESS", "ZONE", "STATE", "UP", "GROUPS", "STORED", "FREE"];
-    let blockers = nodes
-        .iter()
-        .flat_map(|n| n.blockers.iter().map(|b| format!("\n{} waits: {}", n.name, describe(b))));
+    let blockers = nodes.iter().flat_map(|n| {
+        describe(&n.blockers).into_iter().map(|line| format!("\n{} waits: {line}", n.name))
+    });
     output::table(head, nodes.iter().map(row)) + &blockers.collect::<String>()
 }

@@ -7,6 +7,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_admin::bodies::{Reprotect, Which};
 use keyfall_proto::operator::{DryRunReport, KeyChange, Phase, TenantStatus, TenantSummary};
+use keyfall_types::Timestamp;
 
 use super::progress::{self, Progress};
 use super::{Session, TenantsArg, certificate, describe, key, patiently, status, versions};
@@ -15,6 +16,8 @@ use crate::exit;
 use crate::output::{self, Output, bytes};
 
 const DRY_RUNS_AT_ONCE: usize = 32;
+/// Also covers a difference between this machine's clock and the cluster's.
+const WORTH_WAITING: Duration = Duration::from_mins(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -99,24 +102,27 @@ fn announce(changes: &[KeyChange]) {
     }
 }
 
-pub async fn finish_one(api: &Api, tenant: &str) -> Result<TenantStatus> {
-    let ended = |status: &TenantStatus| status.phase == Phase::Done || is_cancelled(status);
+async fn finish_one(api: &Api, tenant: &str) -> Result<TenantStatus> {
+    let ended = |status: &TenantStatus| status.phase == Phase::Done || is_put_off(status);
     let status = progress::follow(api, tenant, &mut Progress::new(), ended).await?;
-    refuse_if_cancelled(&status)?;
+    refuse_if_put_off(&status)?;
     Ok(status)
 }
 
-fn is_cancelled(status: &TenantStatus) -> bool {
-    status.phase == Phase::Proven && status.destroy_at.is_none()
+/// Someone cancelled the destruction, or scheduled it for later.
+fn is_put_off(status: &TenantStatus) -> bool {
+    status.phase == Phase::Proven
+        && status.destroy_at.is_none_or(|time| time.since(Timestamp::now()) > WORTH_WAITING)
 }
 
-fn refuse_if_cancelled(status: &TenantStatus) -> Result<()> {
-    if !is_cancelled(status) {
+fn refuse_if_put_off(status: &TenantStatus) -> Result<()> {
+    if !is_put_off(status) {
         return Ok(());
     }
+    let how = status.destroy_at.map_or("was cancelled".into(), |time| format!("is set for {time}"));
     Err(exit::not_safe_yet(format!(
-        "the data of {0} is rewritten, but its key's destruction was cancelled; \
-         `keyfall key destroy {0}` finishes the job",
+        "the data of {0} is rewritten, but its key's destruction {how}; \
+         `keyfall key destroy {0}` finishes the job now",
         status.tenant
     )))
 }
@@ -134,7 +140,7 @@ async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()
             break tenants;
         };
         let furthest = patiently(async || status::of(api, &furthest.tenant).await).await?;
-        refuse_if_cancelled(&furthest)?;
+        refuse_if_put_off(&furthest)?;
         let (done, left) =
             (tenants.len() - open.len(), open.iter().map(|job| job.bytes_left).sum());
         let title = format!("{done} of {} tenants done, {} left", tenants.len(), bytes(left));
@@ -178,7 +184,7 @@ async fn dry_run(api: &Api, tenants: &TenantsArg, out: Output) -> Result<()> {
     }
 }
 
-pub fn describe_dry_run(r: &DryRunReport) -> String {
+fn describe_dry_run(r: &DryRunReport) -> String {
     let (data, rate) = (&r.data, bytes(r.node_bytes_per_s));
     let basis = if r.rate_measured { "as in an earlier job" } else { "assumed" };
     let mut lines = vec![
@@ -212,6 +218,6 @@ pub fn describe_dry_run(r: &DryRunReport) -> String {
     if r.blockers.is_empty() {
         lines.push("Blockers  none".into());
     }
-    lines.extend(r.blockers.iter().map(|blocker| format!("Blocker   {}", describe(blocker))));
+    lines.extend(describe(&r.blockers).iter().map(|line| format!("Blocker   {line}")));
     lines.join("\n  ")
 }

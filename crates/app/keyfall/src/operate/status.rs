@@ -113,10 +113,9 @@ pub fn details(s: &TenantStatus) -> Vec<String> {
         s.rotate_every_s
             .map(|age| format!("The key rotates every {}", duration(Duration::from_secs(age)))),
     );
-    lines.extend(
-        obstacles(s).take(BLOCKERS_SHOWN).map(|blocker| format!("Blocked: {}", describe(blocker))),
-    );
-    if let more @ 1.. = obstacles(s).count().saturating_sub(BLOCKERS_SHOWN) {
+    let blocked = describe(obstacles(s));
+    lines.extend(blocked.iter().take(BLOCKERS_SHOWN).map(|line| format!("Blocked: {line}")));
+    if let more @ 1.. = blocked.len().saturating_sub(BLOCKERS_SHOWN) {
         lines.push(format!("and {more} more: keyfall status {tenant} --json"));
     }
     lines

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use keyfall_net::pki::{Authority, Trust};
 use keyfall_node::{TRUST_FILE, identity_file, read_toml};
-use keyfall_proto::settings::{Founder, Genesis};
+use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 
 use super::bundle::{self, Bundle, GENESIS_FILE, IDENTITY_DIR, create_private_dir, write_toml};
@@ -77,7 +77,7 @@ impl ClusterDir {
         let authority = Authority::generate()?;
         authority.save(&cluster.authority_path())?;
         authority.trust().save(&cluster.trust_path())?;
-        let genesis = genesis(&cluster.inventory);
+        let genesis = cluster.inventory.genesis();
         for node in &cluster.inventory.nodes {
             let genesis = (node.kind == NodeKind::KeyVoter).then(|| genesis.clone());
             cluster
@@ -191,20 +191,6 @@ impl ClusterDir {
             admins: (!node.is_storage()).then(|| self.inventory.admins.clone()),
             genesis,
         })
-    }
-}
-
-fn genesis(inventory: &Inventory) -> Genesis {
-    let founder = |node: &NodeEntry| Founder {
-        id: node.id,
-        name: node.name.clone(),
-        kind: node.kind,
-        address: node.address(node.peer_port()),
-        zone: node.zone.clone(),
-    };
-    Genesis {
-        settings: inventory.settings.clone(),
-        nodes: inventory.nodes.iter().map(founder).collect(),
     }
 }
 

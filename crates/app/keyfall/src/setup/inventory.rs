@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::Result;
 use keyfall_admin::Admins;
-use keyfall_proto::settings::Settings;
+use keyfall_proto::settings::{Founder, Genesis, Settings};
 use keyfall_proto::view::{COPIES, NodeKind};
 use keyfall_types::NodeId;
 use rustls::pki_types::ServerName;
@@ -172,7 +172,18 @@ impl Inventory {
                 zones.len()
             )));
         }
-        Ok(())
+        keyfall_control::state::check_genesis(&self.genesis()).map_err(|why| usage(why.to_string()))
+    }
+
+    pub fn genesis(&self) -> Genesis {
+        let founder = |node: &NodeEntry| Founder {
+            id: node.id,
+            name: node.name.clone(),
+            kind: node.kind,
+            address: node.address(node.peer_port()),
+            zone: node.zone.clone(),
+        };
+        Genesis { settings: self.settings.clone(), nodes: self.nodes.iter().map(founder).collect() }
     }
 }
 

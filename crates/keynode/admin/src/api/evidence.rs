@@ -69,13 +69,32 @@ pub async fn certificates(
 
 pub async fn audit(caller: Caller, Query(page): Query<Page>) -> Answer<AuditEntries> {
     let cursor = page.cursor.parse().map_err(|cause| ApiError::new(ErrorCode::Invalid, cause))?;
-    let limit = page.limit.unwrap_or(MAX_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
-    let tenant = match page.tenant {
-        Some(name) => Some(tenant_id(&caller, name).await?),
-        None => None,
-    };
+    let (tenant, limit) = page.scope(&caller).await?;
     let page = caller.keys(ListAudit { tenant, cursor, limit }, LIST_TIMEOUT).await?;
     Ok(Json(AuditEntries { entries: page.lines, next: page.next.map(|next| next.to_string()) }))
+}
+
+pub async fn newest_audit(caller: Caller, Query(page): Query<Page>) -> Answer<AuditEntries> {
+    let (tenant, limit) = page.scope(&caller).await?;
+    let (mut entries, mut next) = (Vec::new(), Some(Default::default()));
+    while let Some(cursor) = next {
+        let list = ListAudit { tenant, cursor, limit: MAX_PAGE_ENTRIES };
+        let page = caller.keys(list, LIST_TIMEOUT).await?;
+        entries.splice(..0, page.lines.into_iter().rev());
+        entries.truncate(limit as usize);
+        next = page.next;
+    }
+    Ok(Json(AuditEntries { entries, next: None }))
+}
+
+impl Page {
+    async fn scope(self, caller: &Caller) -> Result<(Option<TenantId>, u32), ApiError> {
+        let limit = self.limit.unwrap_or(MAX_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
+        match self.tenant {
+            Some(name) => Ok((Some(tenant_id(caller, name).await?), limit)),
+            None => Ok((None, limit)),
+        }
+    }
 }
 
 async fn tenant_id(caller: &Caller, name: String) -> Result<TenantId, ApiError> {

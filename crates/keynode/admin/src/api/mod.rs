@@ -42,6 +42,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/sweep", post(keys::steer))
         .route("/certificates", get(evidence::certificates))
         .route("/audit", get(evidence::audit))
+        .route("/audit/newest", get(evidence::newest_audit))
         .route("/audit/verify", post(evidence::verify_audit))
         .route("/nodes", get(nodes::list))
         .route("/nodes/{node}/change", post(nodes::change))

@@ -1,0 +1,195 @@
+//! The admin API over HTTPS, against its OpenAPI description.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use keyfall_net::pki::Trust;
+use serde_json::{Value, json};
+
+use crate::common::Cluster;
+use crate::{assert_says, fill};
+
+struct Http {
+    tls: Arc<rustls::ClientConfig>,
+    address: String,
+    /// Whole header lines.
+    headers: String,
+}
+
+impl Http {
+    fn to(cluster: &Cluster, node: &str, with_token: bool) -> Self {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(Trust::load(&cluster.dir().join("ca.pem")).unwrap().roots())
+            .with_no_client_auth();
+        let nodes = cluster.json("dev nodes --dir .");
+        let url =
+            &nodes.as_array().unwrap().iter().find(|n| n["name"] == node).unwrap()["admin_url"];
+        let config: Value = keyfall_node::read_toml(&cluster.dir().join("admin.toml")).unwrap();
+        let token = if with_token { config["token"].as_str().unwrap() } else { "wrong" };
+        Self {
+            tls: Arc::new(tls),
+            address: url.as_str().unwrap().replace("https://", ""),
+            headers: format!("authorization: Bearer {token}\r\ncontent-type: application/json\r\n"),
+        }
+    }
+
+    fn send(&self, method: &str, path: &str, body: &str) -> (u16, String) {
+        let session =
+            rustls::ClientConnection::new(self.tls.clone(), "127.0.0.1".try_into().unwrap());
+        let mut stream =
+            rustls::StreamOwned::new(session.unwrap(), TcpStream::connect(&self.address).unwrap());
+        let (headers, length) = (&self.headers, body.len());
+        let head = format!("{method} {path} HTTP/1.1\r\nhost: x\r\nconnection: close\r\n{headers}");
+        stream
+            .write_all(format!("{head}content-length: {length}\r\n\r\n{body}").as_bytes())
+            .unwrap();
+        let mut answer = Vec::new();
+        // A refusal may close the connection abruptly, after the whole answer.
+        let _ = stream.read_to_end(&mut answer);
+        let answer = String::from_utf8(answer).unwrap();
+        (answer[9..12].parse().unwrap(), answer.split_once("\r\n\r\n").unwrap().1.into())
+    }
+
+    fn description(&self) -> Value {
+        serde_norway::from_str(&self.send("GET", "/openapi.yaml", "").1).unwrap()
+    }
+}
+
+fn resolve<'a>(document: &'a Value, part: &'a Value) -> &'a Value {
+    part["$ref"].as_str().map_or(part, |link| document.pointer(&link[1..]).expect(link))
+}
+
+/// Stricter than JSON Schema: an object must have exactly the properties that are described.
+fn assert_conforms(document: &Value, schema: &Value, value: &Value, at: &str) {
+    let schema = resolve(document, schema);
+    if let Some(choices) = schema["enum"].as_array() {
+        return assert!(choices.contains(value), "{at}: {value} is not in {choices:?}");
+    }
+    let kind = match value {
+        Value::Null => "null",
+        Value::Bool(_) => "boolean",
+        Value::Number(_) => "integer",
+        Value::String(_) => "string",
+        Value::Array(items) => {
+            items.iter().for_each(|item| assert_conforms(document, &schema["items"], item, at));
+            "array"
+        }
+        Value::Object(fields) => {
+            let described = schema["properties"].as_object().into_iter().flatten();
+            for name in fields.keys().chain(described.map(|(name, _)| name)) {
+                let field = fields.get(name).unwrap_or_else(|| panic!("{at}.{name} is missing"));
+                assert_conforms(
+                    document,
+                    &schema["properties"][name],
+                    field,
+                    &format!("{at}.{name}"),
+                );
+            }
+            "object"
+        }
+    };
+    let allowed = &schema["type"];
+    let fits =
+        allowed == kind || allowed.as_array().is_some_and(|kinds| kinds.contains(&json!(kind)));
+    assert!(fits, "{at}: described as {allowed}, but is {value}");
+}
+
+fn operations(document: &Value) -> impl Iterator<Item = (String, &String)> {
+    document["paths"].as_object().unwrap().iter().flat_map(|(route, item)| {
+        let methods = item.as_object().unwrap().keys().filter(|key| *key != "parameters");
+        methods.map(move |method| (method.to_uppercase(), route))
+    })
+}
+
+fn path_for(route: &str) -> String {
+    route.replace("{tenant}", "acme").replace("{node}", "storage-1").replace("{access_key}", "NONE")
+}
+
+#[tokio::test]
+async fn answers_match_the_description() {
+    let cluster = Cluster::up(3);
+    fill(&cluster.tenant("acme")[0]).await;
+    let http = Http::to(&cluster, "key-2", true);
+    let document = http.description();
+    let check = |method: &str, route: &str, body: Value, expected: u16| {
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        let (status, answer) = http.send(method, &path_for(route), &body);
+        assert_eq!(status, expected, "{method} {route}: {answer}");
+        let responses = &document["paths"][route][method.to_lowercase()]["responses"];
+        let response = responses.get(status.to_string()).unwrap_or(&responses["default"]);
+        match resolve(&document, response)["content"].get("application/json") {
+            Some(json) => assert_conforms(
+                &document,
+                &json["schema"],
+                &serde_json::from_str(&answer).unwrap(),
+                route,
+            ),
+            None => assert_eq!(status, 200, "{route} describes no such answer"),
+        }
+    };
+    let acme = json!({ "tenants": ["acme"] });
+    check("POST", "/v1/tenants", json!({ "names": ["acme", "other"] }), 200);
+    check(
+        "POST",
+        "/v1/tenants/{tenant}/access-keys",
+        json!({ "write": true, "release_locks": false }),
+        200,
+    );
+    check("POST", "/v1/rotate", json!({ "tenants": "all" }), 200);
+    check("POST", "/v1/schedule-rotation", json!({ "tenants": "all", "every_s": 86_400 }), 200);
+    check("POST", "/v1/sweep", json!({ "tenants": ["acme"], "action": "pause" }), 200);
+    check("POST", "/v1/revoke", acme.clone(), 200);
+    check("GET", "/v1/tenants/{tenant}", Value::Null, 200);
+    check("POST", "/v1/tenants/{tenant}/destroy", json!({}), 409);
+    check("POST", "/v1/tenants/{tenant}/destroy", json!({ "when": "2099-01-01T00:00:00Z" }), 200);
+    check("POST", "/v1/sweep", json!({ "tenants": ["acme"], "action": "resume" }), 200);
+    check("POST", "/v1/reprotect", acme, 200);
+    assert_says(
+        cluster.try_run("reprotect acme --yes"),
+        3,
+        &["is set for 2099", "key destroy acme"],
+    );
+    check("POST", "/v1/tenants/{tenant}/destroy", json!({}), 200);
+    cluster.run("reprotect acme --yes");
+    check("POST", "/v1/audit/verify", json!({}), 200);
+    check("POST", "/v1/nodes/{node}/change", json!({ "action": "evict" }), 409);
+    check("POST", "/v1/nodes/{node}/skip-recovery", Value::Null, 200);
+    check("POST", "/v1/revoke", json!({ "tenants": ["acme"], "version": [1] }), 422);
+    check("POST", "/v1/revoke", json!({ "tenants": "acme" }), 422);
+    check("POST", "/v1/revoke", json!({ "tenants": ["acne"] }), 404);
+    for (method, route) in operations(&document).filter(|(method, _)| method == "GET") {
+        check(&method, route, Value::Null, 200);
+    }
+}
+
+#[test]
+fn the_api_needs_a_token_and_a_repeated_order_applies_once() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    let stranger = Http::to(&cluster, "key-1", false);
+    for (method, route) in operations(&stranger.description()) {
+        let (status, answer) = stranger.send(&method, &path_for(route), "");
+        assert_eq!(status, if route.starts_with("/v1/") { 401 } else { 200 }, "{route}");
+        assert!(!answer.contains("acme"), "{route}: {answer}");
+    }
+    let storage = Http::to(&cluster, "storage-1", true);
+    assert_eq!(storage.send("GET", "/v1/status", "").0, 404);
+
+    let metrics = storage.send("GET", "/metrics", "").1 + &stranger.send("GET", "/metrics", "").1;
+    let alerts = include_str!("../../../../../deploy/alerts.yaml");
+    let words = alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
+    for metric in words.filter(|word| word.starts_with("keyfall_")) {
+        assert!(metrics.contains(&format!("\n{metric} ")), "an alert uses {metric}:\n{metrics}");
+    }
+
+    for node in ["key-1", "key-3"] {
+        let mut http = Http::to(&cluster, node, true);
+        http.headers += "idempotency-key: once\r\n";
+        assert_eq!(http.send("POST", "/v1/rotate", r#"{"tenants": ["acme"]}"#).0, 200);
+    }
+    assert_eq!(cluster.key_states("acme"), ["retired", "active"]);
+}

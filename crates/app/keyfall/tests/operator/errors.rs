@@ -1,0 +1,144 @@
+//! Each error names its cause and the next step. None of these needs a running cluster.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::assert_says;
+
+fn keyfall(dir: &Path, line: &str) -> (i32, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keyfall"));
+    command.args(line.split_whitespace()).current_dir(dir).env_remove("KEYFALL_CONFIG");
+    let output = command.output().unwrap();
+    (
+        output.status.code().unwrap(),
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+    )
+}
+
+const HOSTS: &str =
+    "--key 127.0.0.1,127.0.0.1,127.0.0.1 --storage 127.0.0.1@a 127.0.0.1@b 127.0.0.1@c";
+
+/// Makes a cluster's files in `c`, with the first storage node listening for peers on `peer_port`.
+fn founded(peer_port: u16) -> TempDir {
+    let dir = TempDir::new().unwrap();
+    let line = format!("init --dir c {HOSTS} --data-dir data --port {}", peer_port - 1);
+    assert_says(keyfall(dir.path(), &line), 0, &["storage-1", "keyfall join"]);
+    dir
+}
+
+/// A port whose owner hangs up on every caller.
+fn taken_port() -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    port
+}
+
+fn edit(path: &Path, change: impl FnOnce(String) -> String) {
+    fs::write(path, change(fs::read_to_string(path).unwrap())).unwrap();
+}
+
+#[test]
+fn a_busy_port_is_named_and_dev_leaves_nothing_behind() {
+    let port = taken_port();
+    let dir = founded(port);
+    let server = keyfall(dir.path(), "server --config c/nodes/storage-1/keyfall.toml");
+    assert_says(server, 1, &[&port.to_string(), "in use", "change `listen`"]);
+    let dev = keyfall(dir.path(), &format!("dev up --dir d --port {port}"));
+    assert_says(dev, 1, &[&port.to_string(), "in use", "--port"]);
+    assert!(!dir.path().join("d").exists());
+}
+
+#[test]
+fn files_saved_on_windows_are_read_and_an_unreachable_cluster_is_named() {
+    let port = taken_port();
+    let dir = founded(port);
+    let admin =
+        format!("endpoints = [\"https://127.0.0.1:{port}\"]\nca = \"ca.pem\"\ntoken = \"t\"\n");
+    fs::write(dir.path().join("c/admin.toml"), admin).unwrap();
+    for file in ["c/admin.toml", "c/nodes/storage-1/keyfall.toml"] {
+        edit(&dir.path().join(file), |text| format!("\u{feff}{}", text.replace('\n', "\r\n")));
+    }
+    let status = keyfall(dir.path(), "status --config c/admin.toml");
+    assert_says(status, 1, &["cannot reach any key node", &port.to_string(), "are running"]);
+    let server = keyfall(dir.path(), "server --config c/nodes/storage-1/keyfall.toml");
+    assert_says(server, 1, &["cannot listen"]);
+}
+
+#[test]
+fn a_wrong_config_is_named_with_its_line_and_without_its_secret() {
+    let dir = founded(taken_port());
+    let run = |line| keyfall(dir.path(), line);
+    assert_says(run("status"), 2, &["--config", "KEYFALL_CONFIG"]);
+    assert_says(
+        run("status --config none.toml"),
+        1,
+        &["none.toml", "No such file", "keyfall init"],
+    );
+    assert_says(run("status --config c/nodes/key-1/keyfall.toml"), 1, &["admin.toml"]);
+
+    edit(&dir.path().join("c/admin.toml"), |text| text.trim_end().trim_end_matches('"').into());
+    let (code, text) = run("status --config c/admin.toml");
+    assert!(!text.contains("kfa_"), "{text}");
+    assert_says((code, text), 1, &["admin.toml, line 3"]);
+
+    let config = dir.path().join("c/nodes/storage-1/keyfall.toml");
+    edit(&config, |text| text.replace("zone =", "zoen ="));
+    assert_says(
+        run("server --config c/nodes/storage-1/keyfall.toml"),
+        1,
+        &["line 3", "zoen", "`zone`"],
+    );
+    edit(&config, |text| text.replace("zoen =", "zone =").replace("\"data\"", "\".\""));
+    assert_says(run("server --config c/nodes/storage-1/keyfall.toml"), 1, &["inside `data_dir`"]);
+}
+
+#[test]
+fn a_cluster_that_could_not_keep_its_promises_is_not_made() {
+    let dir = founded(taken_port());
+    let run = |line: &str| keyfall(dir.path(), line);
+    assert_says(run("dev up --dir d --nodes 2"), 2, &["3 failure domains"]);
+    assert_says(run("dev up --dir d --key-nodes 2"), 2, &["3 or 5"]);
+    assert_says(run("dev up --dir d --port 65530"), 2, &["--port"]);
+    assert_says(run("dev up --dir d --set leese=1s"), 2, &["leese", "`lease`"]);
+    assert_says(run("dev up --dir d --set lease=0s"), 2, &["lease"]);
+    assert_says(run(&format!("init --dir d {HOSTS} ../up=127.0.0.1")), 2, &["cannot be a name"]);
+    assert!(!dir.path().join("d").exists());
+
+    let ca = fs::read(dir.path().join("c/ca.key")).unwrap();
+    assert_says(run(&format!("init --dir c {HOSTS}")), 1, &["already holds a cluster", "node add"]);
+    assert_eq!(fs::read(dir.path().join("c/ca.key")).unwrap(), ca);
+    assert_says(run("dev start storage-9 --dir c"), 1, &["storage-9", "storage-1"]);
+    assert_says(run("dev nodes --dir d"), 1, &["holds no cluster", "dev up"]);
+}
+
+#[test]
+fn joining_again_keeps_the_root_key_and_the_edited_config() {
+    let dir = founded(taken_port());
+    let run = |line: &str| keyfall(dir.path(), line);
+    let token = |name| run(&format!("node token {name} --dir c")).1;
+    assert_says(run(&format!("join {} --dir h", token("key-1"))), 0, &["keyfall server"]);
+    edit(&dir.path().join("h/keyfall.toml"), |text| text + "# mine\n");
+    let files =
+        || ["h/root.key", "h/keyfall.toml"].map(|file| fs::read(dir.path().join(file)).unwrap());
+    let before = files();
+    assert_says(run(&format!("join {} --dir h", token("key-1"))), 0, &["SIGHUP"]);
+    assert_says(
+        run(&format!("join {} --dir h", token("key-2"))),
+        1,
+        &["belongs to the node key-1"],
+    );
+    assert_says(run(&format!("join {} --dir h", &token("key-1")[..500])), 1, &["node token"]);
+    assert_eq!(files(), before);
+}
+
+#[test]
+fn inspect_refuses_a_missing_folder() {
+    let dir = TempDir::new().unwrap();
+    assert_says(keyfall(dir.path(), "inspect nowhere"), 1, &["nowhere", "data_dir"]);
+    assert!(!dir.path().join("nowhere").exists());
+}

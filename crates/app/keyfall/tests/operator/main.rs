@@ -1,0 +1,39 @@
+//! The command line and the admin API, as an operator or a script meets them.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod api;
+mod commands;
+mod credentials;
+mod errors;
+
+use keyfall_s3_client::Client;
+
+const BUCKET: &str = "files";
+const OBJECTS: usize = 20;
+
+fn body(number: usize) -> bytes::Bytes {
+    vec![number as u8; 1000 + number].into()
+}
+
+async fn fill(client: &Client) {
+    client.create_locked_bucket(BUCKET).await.unwrap();
+    for number in 0..OBJECTS {
+        client.put_held(BUCKET, &number.to_string(), body(number)).await.unwrap();
+    }
+}
+
+async fn assert_filled(client: &Client) {
+    for number in 0..OBJECTS {
+        assert_eq!(client.get(BUCKET, &number.to_string(), None).await.unwrap().body, body(number));
+    }
+}
+
+#[track_caller]
+fn assert_says((code, text): (i32, String), expected_code: i32, phrases: &[&str]) {
+    assert_eq!(code, expected_code, "{text}");
+    for phrase in phrases {
+        assert!(text.contains(phrase), "{phrase:?} is not in:\n{text}");
+    }
+}

@@ -1,0 +1,111 @@
+// Drives the status page in headless Chromium, against a dev cluster with a job under way.
+//
+// KEYFALL names the binary, CHROMIUM the browser and KEYFALL_TEST_PORT the first port.
+// With SCREENSHOT set, saves a picture of the page there.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const binary = process.env.KEYFALL ?? join(import.meta.dirname, "../../../../target/debug/keyfall");
+const dir = mkdtempSync(join(tmpdir(), "keyfall-page-"));
+const env = { ...process.env, KEYFALL_CONFIG: join(dir, "admin.toml") };
+const MARKUP = "<img src=x onerror=alert(1)>";
+
+/** @param {string} line */
+const keyfall = (line) => execFileSync(binary, line.split(" "), { cwd: dir, env, encoding: "utf8", stdio: "pipe" });
+
+/** @type {import("playwright-core").Browser} */
+let browser;
+/** @type {{name: string, admin_url: string, s3_url?: string}[]} */
+let nodes;
+
+before(async () => {
+  nodes = JSON.parse(keyfall(`dev up --dir . --nodes 9 --port ${process.env.KEYFALL_TEST_PORT ?? 25000} --json`));
+  keyfall("tenant create acme globex initech umbrella");
+  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
+});
+
+after(async () => {
+  await browser?.close();
+  keyfall("dev down --dir .");
+  rmSync(dir, { recursive: true });
+});
+
+/** @param {string} [token] */
+async function signIn(token = readFileSync(env.KEYFALL_CONFIG, "utf8").match(/kfa_\w+/)?.[0]) {
+  // The browser does not have this cluster's own CA.
+  const context = await browser.newContext({ ignoreHTTPSErrors: true, viewport: { width: 1360, height: 860 } });
+  context.setDefaultTimeout(90_000);
+  const page = await context.newPage();
+  page.on("pageerror", assert.ifError);
+  await page.goto(nodes.find(({ name }) => name === "key-1")?.admin_url ?? "");
+  await page.getByLabel("Admin token").fill(token ?? "");
+  await page.getByRole("button", { name: "Sign in" }).click();
+  return page;
+}
+
+test("a wrong token shows nothing of the cluster", async () => {
+  const page = await signIn("wrong");
+  await page.getByText("the admin token is unknown").waitFor();
+  assert.doesNotMatch(await page.content(), /globex|storage-1/);
+});
+
+test("a job is shown from its sweep, through a blocker, to its certificate", async (t) => {
+  writeFileSync(join(dir, "acme.json"), keyfall("tenant create acme --json"));
+  const target = `--endpoint ${nodes[0]?.s3_url} --credentials acme.json --objects 600`;
+  keyfall(`bench preload ${target}`);
+  const load = spawn(binary, `bench run ${target} --reads 60 --writes 5 --duration 10m`.split(" "), {
+    cwd: dir,
+    stdio: "ignore",
+  });
+  t.after(() => load.kill());
+  keyfall("reprotect acme --yes");
+  keyfall("sweep limit acme 1MB");
+  const page = await signIn();
+  await page.getByRole("link", { name: "acme" }).click();
+  await page.locator("#job").getByText("Version 2 is active").waitFor();
+  keyfall("reprotect acme --again --no-wait --yes");
+  await page.locator("#job").getByText("Rewriting the data under version 2").waitFor();
+  await page.locator("#rate-chart figcaption").getByText("MB/s").waitFor();
+
+  keyfall("dev stop storage-7 --kill --dir .");
+  await page.locator("#blockers code").getByText("keyfall node evict storage-7").waitFor();
+  assert.match(await page.locator(".node.bad").innerText(), /storage-7\s+down/);
+  await page.locator("#audit").getByText("custodian-unwrap").first().waitFor();
+  if (process.env.SCREENSHOT)
+    await page.waitForTimeout(12_000).then(() => page.screenshot({ path: process.env.SCREENSHOT, fullPage: true }));
+
+  keyfall("dev start storage-7 --dir .");
+  keyfall("sweep limit acme none");
+  await page.locator("#job").getByText("Version 3 is active").waitFor();
+  await page.getByRole("button", { name: "JSON" }).nth(1).waitFor();
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "JSON" }).first().click(),
+  ]);
+  assert.match(keyfall(`certificate verify ${await download.path()} --ca ca.pem`), /^Valid/);
+  const [printable] = await Promise.all([
+    page.context().waitForEvent("page"),
+    page.getByRole("button", { name: "Print" }).first().click(),
+  ]);
+  await printable.getByText("Key version 2 of tenant acme is destroyed").waitFor();
+});
+
+test("names stay text", async () => {
+  const page = await signIn();
+  await page.route("**/v1/tenants/*", async (route) => {
+    const status = await (await route.fetch()).json();
+    const blockers = [{ kind: "no-good-copy", node: null, object: MARKUP, advice: `\`${MARKUP}\`` }];
+    await route.fulfill({ json: { ...status, tenant: MARKUP, blockers } });
+  });
+  await page.locator("#blockers strong").getByText(MARKUP).waitFor();
+  await page.locator("#job h2").getByText(MARKUP).waitFor();
+  assert.equal(await page.locator("img").count(), 0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
