@@ -6,10 +6,11 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use common::{Cluster, Node, copy_dir, eventually, files_under};
+use common::{Cluster, Node, copy_dir, files_under};
+use futures::StreamExt;
 use keyfall_keys::{RootKeys, read_key_file};
 use keyfall_node::NodeConfig;
-use keyfall_s3_client::Client;
+use keyfall_s3_client::{Client, Credentials, Endpoint, Method, Request};
 
 async fn with_an_object() -> (Cluster, Vec<Client>) {
     let cluster = Cluster::up(3);
@@ -72,13 +73,9 @@ async fn after_a_rotation_the_old_root_keys_open_nothing() {
 async fn a_backup_brings_back_lost_keys_but_no_destroyed_one() {
     let (cluster, s3) = with_an_object().await;
     let nodes = cluster.key_nodes();
-    cluster.run("key rotate acme");
-    eventually("a whole backup", || {
-        (cluster.try_run(&backup("create", "old", &nodes[0])).0 == 0).then_some(())
-    });
+    cluster.run(&backup("create", "old", &nodes[0]));
     copy_dir(&cluster.dir().join("old"), &cluster.dir().join("fresh"));
-    cluster.run("key revoke acme --version 1 --yes");
-    cluster.run("key destroy acme --wait --yes");
+    cluster.run("reprotect acme --yes");
     assert_eq!(cluster.json(&backup("create", "fresh", &nodes[0]))["erased_keys"], 1);
     let (code, said) = cluster.try_run(&backup("restore", "old", &nodes[1]));
     assert!(code == 1 && said.contains("stop the node first"), "{code}: {said}");
@@ -89,6 +86,7 @@ async fn a_backup_brings_back_lost_keys_but_no_destroyed_one() {
         keyfall_keys::create_root_key(&root_key(node)).unwrap();
     }
     assert_eq!(cluster.json(&backup("restore", "old", &nodes[1]))["destroyed_keys"], 1);
+    cluster.run(&backup("restore", "fresh", &nodes[1]));
     cluster.dev("up");
     read(&s3[1], "first").await;
     write(&s3[2], "second").await;
@@ -160,4 +158,39 @@ async fn rule_5_every_written_chunk_keeps_its_key_while_key_nodes_crash_and_lose
         read(&s3[1], key).await;
     }
     cluster.run("audit verify");
+}
+
+/// The calls that the key nodes have taken, from their metrics.
+async fn key_calls(cluster: &Cluster) -> u64 {
+    let ca = fs::read(cluster.dir().join("ca.pem")).unwrap();
+    let mut calls = 0;
+    for node in cluster.key_nodes() {
+        let admin = Client::new(
+            Endpoint::with_ca(&node.admin_url, Some(&ca)).unwrap(),
+            Credentials::new("", ""),
+        );
+        let page = admin.send(Request::new(Method::GET, "metrics", "")).await.unwrap().body;
+        let mut lines = std::str::from_utf8(&page).unwrap().lines();
+        let count = lines.find_map(|line| line.strip_prefix("keyfall_key_calls_total "));
+        calls += count.unwrap().parse::<u64>().unwrap();
+    }
+    calls
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_need_few_key_calls_and_a_listing_none() {
+    let (cluster, s3) = with_an_object().await;
+    let s3 = &s3[0];
+    let writes = (0..999).map(|number| async move { write(s3, &number.to_string()).await });
+    futures::stream::iter(writes).buffer_unordered(32).count().await;
+    let for_writes = key_calls(&cluster).await;
+    assert!(for_writes < 250, "{for_writes} calls for 1,000 writes");
+    // A restart ends every refill that is under way, and empties every cache.
+    cluster.dev("down");
+    cluster.dev("up");
+    s3.list("data", "none").await.expect("the first request fetches the access key's secret");
+    let before = key_calls(&cluster).await;
+    assert_eq!(s3.list("data", "").await.unwrap().len(), 1000);
+    // The fetch of the secret may have been hedged to the two other key nodes.
+    assert!(key_calls(&cluster).await <= before + 2);
 }

@@ -11,7 +11,7 @@ use keyfall_proto::keys::{
 };
 use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision, TenantId};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 /// A node takes turns among this many key nodes, so that a hedge finds a warm connection.
 const NEAR: usize = 3;
@@ -20,6 +20,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(8);
 const LEAST_HEDGE: Duration = Duration::from_millis(8);
 const MOST_HEDGE: Duration = Duration::from_millis(250);
+const MOST_BULK_HEDGE: Duration = Duration::from_secs(2);
 const FIRST_ROUND: Duration = Duration::from_millis(700);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
@@ -50,6 +51,25 @@ struct Rota {
     /// With whether each is up. Starts at a place that depends on this node, to spread the load.
     key_nodes: Vec<(NodeId, bool)>,
     turn: usize,
+    /// The smoothed time that an answer takes, for foreground and for bulk calls.
+    usual: [Duration; 2],
+}
+
+impl Rota {
+    /// Follows the usual time, so that callers do not double the work of busy key nodes.
+    fn hedge_delay(&self, route: Route) -> Duration {
+        let late = self.usual[usize::from(route.bulk)] * 4;
+        if route.bulk {
+            late.clamp(MOST_HEDGE, MOST_BULK_HEDGE)
+        } else {
+            late.clamp(LEAST_HEDGE, MOST_HEDGE)
+        }
+    }
+
+    fn handle_answer(&mut self, route: Route, took: Duration) {
+        let usual = &mut self.usual[usize::from(route.bulk)];
+        *usual = (*usual * 7 + took) / 8;
+    }
 }
 
 impl Router {
@@ -147,36 +167,37 @@ impl Router {
         let started = Instant::now();
         let mut pause = FIRST_PAUSE;
         loop {
-            let (candidates, latency) = self.candidates(route.avoid);
-            let delay =
-                if route.bulk { MOST_HEDGE } else { (latency * 4).clamp(LEAST_HEDGE, MOST_HEDGE) };
+            let delay = self.rota.lock().hedge_delay(route);
             let attempt = |node| {
-                let answer = ask(node);
-                async {
+                let (asked, answer) = (Instant::now(), ask(node));
+                async move {
                     match answer.await {
                         Err(KeyError::Unavailable(cause)) => Err(cause),
-                        answer => Ok(answer),
+                        answer => Ok((answer, asked.elapsed())),
                     }
                 }
             };
             // If the others refuse for a moment, a frozen node must not hold up the next round.
-            let limit = started.elapsed().max(FIRST_ROUND);
-            let round = tokio::time::timeout(limit, hedge(candidates, delay, attempt));
+            let limit = started.elapsed().max(FIRST_ROUND).max(delay * 3);
+            let round = timeout(limit, hedge(self.candidates(route.avoid), delay, attempt));
             let causes = match round.await {
-                Ok(Ok(answer)) => return answer,
+                Ok(Ok((answer, took))) => {
+                    self.rota.lock().handle_answer(route, took);
+                    return answer;
+                }
                 Ok(Err(causes)) => causes.join("; "),
                 Err(_) => "no answer in time".into(),
             };
             if started.elapsed() >= PATIENCE {
                 return Err(KeyError::Unavailable(causes));
             }
-            tokio::time::sleep(pause).await;
+            sleep(pause).await;
             pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
 
-    /// The key nodes in the order to try, and the least latency among them.
-    fn candidates(&self, avoid: Option<NodeId>) -> (Vec<NodeId>, Duration) {
+    /// The key nodes in the order to try: silent and slow ones last.
+    fn candidates(&self, avoid: Option<NodeId>) -> Vec<NodeId> {
         let mut nodes = self.next_turn();
         // A cluster with a single key node has nothing to check it against.
         if nodes.len() > 1 {
@@ -188,7 +209,7 @@ impl Router {
         let measured = judged.iter().filter(|(_, silent, latency)| !silent && !latency.is_zero());
         let least = measured.take(NEAR).map(|(.., latency)| *latency).min().unwrap_or_default();
         judged.sort_by_key(|(_, silent, latency)| (*silent, *latency > least * 3 + LEAST_HEDGE));
-        (judged.into_iter().map(|(node, ..)| node).collect(), least)
+        judged.into_iter().map(|(node, ..)| node).collect()
     }
 
     fn next_turn(&self) -> Vec<(NodeId, bool)> {

@@ -1,5 +1,6 @@
 //! The client against three fake key nodes on a simulated network and clock.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -7,7 +8,7 @@ use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
 use keyfall_member::{FakeHandle, Member};
 use keyfall_net::memory::Network;
 use keyfall_net::{Net, Role};
-use keyfall_proto::keys::{Envelope, KeyError, Keys, Mint, Purpose};
+use keyfall_proto::keys::{Envelope, KeyError, Keys, Mint, Purpose, Unwrap};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{ChunkId, KeyVersion, NodeId, TenantId};
 use tokio::time::{Instant, sleep};
@@ -168,4 +169,37 @@ async fn the_custodian_asks_again_for_every_read() {
     }
     let released = rig.services.iter().map(|service| service.custodian_unwraps(Purpose::Read));
     assert_eq!(released.sum::<u64>(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_service_capped_at_100_calls_a_second_still_serves_1000_cold_reads_a_second() {
+    let rig = Rig::new();
+    let turnstile = Arc::new(tokio::sync::Mutex::new(()));
+    for net in &rig.key_nets {
+        let turnstile = turnstile.clone();
+        net.handle(move |_, asked: Unwrap| {
+            let turnstile = turnstile.clone();
+            async move {
+                let _turn = turnstile.lock().await;
+                sleep(Duration::from_millis(10)).await;
+                let key = FakeKeyService::tenant_key(TENANT, KeyVersion::FIRST);
+                let keys =
+                    asked.envelopes.iter().map(|e| key.unwrap(e.chunk, &e.wrapped)).collect();
+                Ok(Keys { keys, revision: asked.revision })
+            }
+        });
+    }
+    let read = |at_ms| {
+        let keys = rig.keys.clone();
+        tokio::spawn(async move {
+            sleep(Duration::from_millis(at_ms)).await;
+            let asked = Instant::now();
+            keys.unwrap(envelope()).await.unwrap();
+            asked.elapsed()
+        })
+    };
+    let mut simulated_waits = try_join_all((0..20_000).map(read)).await.unwrap();
+    simulated_waits.sort_unstable();
+    let p99 = simulated_waits[19_800];
+    assert!(p99 < Duration::from_millis(50), "{p99:?}");
 }

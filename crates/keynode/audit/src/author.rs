@@ -172,7 +172,10 @@ impl Author {
                         continue;
                     }
                 }
-                Err(cause) if pause == FIRST_PAUSE => tracing::info!(cause, "audit entries wait"),
+                // Once for each outage, and not for a peer that is only a moment late in starting.
+                Err(cause) if (LONGEST_PAUSE / 2..LONGEST_PAUSE).contains(&pause) => {
+                    tracing::warn!(cause, "a key node does not take audit entries");
+                }
                 Err(_) => {}
             }
             sleep(pause).await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_audit::Audit;
-use keyfall_disk::{Disk, MemoryDisk};
+use keyfall_disk::{Disk, Format, MemoryDisk};
 use keyfall_key_client::FakeKeyService;
 use keyfall_keys::{KeyRing, KeyService, RootKeys, create_root_key, read_key_file};
 use keyfall_member::{FakeHandle, Member};
@@ -378,4 +378,35 @@ async fn a_root_key_that_is_missing_malformed_or_among_the_data_is_refused() {
     assert!(refusal().await.contains("inside the data directory"));
     std::fs::write(&path, "hunter2").unwrap();
     assert!(refusal().await.contains("not a Keyfall root key"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_a_full_disk_starts_erases_and_catches_up_later() {
+    let mut rig = Rig::new().await;
+    rig.key_disks[2].set_capacity(0);
+    rig.destroy_first_version().await;
+    rig.restart(2, MemoryDisk::crash).await;
+    sleep(SETTLE).await;
+    assert!(!rig.versions_on(2).contains(&1) && !rig.nodes[&2].0.may_vote());
+    rig.key_disks[2].set_capacity(1 << 30);
+    sleep(SETTLE).await;
+    assert_eq!((rig.versions_on(2), rig.nodes[&2].0.may_vote()), (vec![2], true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_file_of_a_later_release_is_refused_and_left_alone() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Later(String);
+    impl Format for Later {
+        const MAGIC: [u8; 4] = *b"KFKY";
+        const VERSION: u16 = 2;
+    }
+    let rig = Rig::new().await;
+    let disk: Arc<dyn Disk> = Arc::new(rig.key_disks[0].image());
+    let (name, later) = (disk.list().unwrap().remove(0), Later("one more field".into()).encode());
+    disk.replace_file(&name, &later).unwrap();
+    let net = rig.network.join(NodeId(4), Role::Key);
+    let refusal = KeyRing::open_on(net, disk.clone(), rig.root_keys(0)).await.err().unwrap();
+    assert!(refusal.to_string().contains("upgrade Keyfall"));
+    assert_eq!(disk.read_file(&name).unwrap(), Some(later));
 }

@@ -28,6 +28,7 @@ pub struct Node {
     pub pid: Option<i32>,
     pub data_dir: PathBuf,
     pub s3_url: Option<String>,
+    pub admin_url: String,
 }
 
 impl Node {
