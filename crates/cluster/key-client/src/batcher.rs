@@ -1,14 +1,16 @@
 //! Turns single unwraps into calls: one goes at once, and those that queue behind it go together.
 
-use std::sync::Arc;
+use std::time::Duration;
 
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, UnwrapPath};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 
 use crate::router::{Route, Router};
 
-/// Enough that one slow call holds nobody up, and few enough that a busy node sends real batches.
-const CALLS_IN_FLIGHT: usize = 3;
+const LONGEST_GAP: Duration = Duration::from_millis(8);
+/// The timer rounds up to this.
+const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
 const MAX_BATCH: usize = 512;
 const MAX_QUEUED: usize = 8192;
 
@@ -33,24 +35,23 @@ impl Batcher {
     }
 }
 
+/// One call at a time: a slow one is hedged, so nothing waits long behind it.
 async fn dispatch(router: Router, path: UnwrapPath, mut queue: mpsc::Receiver<Waiter>) {
-    let slots = Arc::new(Semaphore::new(CALLS_IN_FLIGHT));
-    while let Ok(slot) = slots.clone().acquire_owned().await {
-        let mut batch = Vec::new();
-        if queue.recv_many(&mut batch, MAX_BATCH).await == 0 {
-            return;
+    let mut batch = Vec::new();
+    while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
+        let sent_at = Instant::now();
+        let wanted = batch.drain(..).filter(|(_, reply)| !reply.is_closed());
+        let (envelopes, replies): (Vec<_>, Vec<_>) = wanted.unzip();
+        let keys = router.unwrap(&envelopes, path, Route::FOREGROUND).await;
+        let keys = keys.unwrap_or_else(|error| vec![Err(error); replies.len()]);
+        for (reply, key) in replies.into_iter().zip(keys) {
+            // The reader may have gone.
+            let _ = reply.send(key);
         }
-        batch.retain(|(_, reply)| !reply.is_closed());
-        let router = router.clone();
-        tokio::spawn(async move {
-            let (envelopes, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-            let keys = router.unwrap(&envelopes, path, Route::FOREGROUND).await;
-            drop(slot);
-            let keys = keys.unwrap_or_else(|error| vec![Err(error); replies.len()]);
-            for (reply, key) in replies.into_iter().zip(keys) {
-                // The reader may have gone.
-                let _ = reply.send(key);
-            }
-        });
+        // Where a round trip is dear, fewer and fuller calls are worth a short wait.
+        let gap = (router.usual_time() * 2).min(LONGEST_GAP);
+        if gap > sent_at.elapsed() + SHORTEST_SLEEP && queue.len() < MAX_BATCH {
+            sleep_until(sent_at + gap).await;
+        }
     }
 }

@@ -18,7 +18,8 @@ const NEAR: usize = 3;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Long enough for control to elect a leader and grant key nodes new leases.
 const PATIENCE: Duration = Duration::from_secs(8);
-const LEAST_HEDGE: Duration = Duration::from_millis(8);
+const LEAST_HEDGE: Duration = Duration::from_millis(20);
+const NOTABLY_SLOWER: Duration = Duration::from_millis(8);
 const MOST_HEDGE: Duration = Duration::from_millis(250);
 const MOST_BULK_HEDGE: Duration = Duration::from_secs(2);
 const FIRST_ROUND: Duration = Duration::from_millis(700);
@@ -120,6 +121,11 @@ impl Router {
         Ok(keys)
     }
 
+    /// The smoothed time that a foreground call takes.
+    pub fn usual_time(&self) -> Duration {
+        self.rota.lock().usual[0]
+    }
+
     pub async fn secret(&self, access_key: &str) -> Result<Secret, KeyError> {
         let revision = self.member.view().revision;
         let ask = |node| self.call(node, AccessSecret { access_key: access_key.into(), revision });
@@ -208,7 +214,7 @@ impl Router {
             .collect();
         let measured = judged.iter().filter(|(_, silent, latency)| !silent && !latency.is_zero());
         let least = measured.take(NEAR).map(|(.., latency)| *latency).min().unwrap_or_default();
-        judged.sort_by_key(|(_, silent, latency)| (*silent, *latency > least * 3 + LEAST_HEDGE));
+        judged.sort_by_key(|(_, silent, latency)| (*silent, *latency > least * 3 + NOTABLY_SLOWER));
         judged.into_iter().map(|(node, ..)| node).collect()
     }
 

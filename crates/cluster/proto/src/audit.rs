@@ -49,6 +49,13 @@ pub struct ListAudit {
     pub limit: u32,
 }
 
+/// The last entries of all chains, newest first. Costs the same however long the chains are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewestAudit {
+    pub tenant: Option<TenantId>,
+    pub limit: u32,
+}
+
 /// Where a listing stands: a byte offset in each chain. The default is the beginning.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditCursor(pub BTreeMap<String, u64>);
@@ -160,5 +167,6 @@ requests! {
     RecordActions => Result<(), KeyError>, "audit.record", Foreground, [Key];
     AuditHeads => Result<Vec<ChainHead>, KeyError>, "audit.heads", Foreground, [Key];
     ListAudit => Result<AuditPage, KeyError>, "audit.list", Background, [Key];
+    NewestAudit => Result<Vec<AuditLine>, KeyError>, "audit.newest", Background, [Key];
     VerifyAudit => Result<AuditReport, KeyError>, "audit.verify", Background, [Key];
 }

@@ -10,8 +10,8 @@ use keyfall_disk::{Disk, Queue, RealDisk};
 use keyfall_member::Member;
 use keyfall_net::{Net, Request};
 use keyfall_proto::audit::{
-    AuditHeads, AuditPage, AuditReport, ChainHead, ListAudit, OperatorAction, RecordActions,
-    VerifyAudit,
+    AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, ListAudit, NewestAudit,
+    OperatorAction, RecordActions, VerifyAudit,
 };
 use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::view::{ClusterView, KeyState};
@@ -27,7 +27,7 @@ use crate::entry::{Counted, Filed, Release, file_action, node_name};
 use crate::frame::Tip;
 use crate::library::Library;
 use crate::list;
-use crate::peers::{Answer, Append, CheckCopies, ListCopies, ReadPiece, Tips, ask, gather_tips};
+use crate::peers::{Answer, Append, CheckCopies, FromCopies, ReadPiece, Tips, ask, gather_tips};
 
 /// Refusals are recorded at once, but a flood of them at most this often.
 const REFUSAL_GAP: Duration = Duration::from_millis(200);
@@ -187,13 +187,16 @@ impl Audit {
     }
 
     /// From this node's copies if it is a voter and they are sound, or else from another voter's.
-    async fn list(&self, asked: ListAudit) -> Result<AuditPage, KeyError> {
+    async fn list<T, R>(&self, asked: R) -> Result<T, KeyError>
+    where
+        R: Request<Reply = Answer<T>> + Clone,
+    {
         let Library { net, member, .. } = &self.0.library;
         let mut voters: Vec<_> = member.view().key_voters().collect();
         voters.sort_by_key(|voter| (*voter != net.me(), net.is_suspect(*voter)));
         let mut causes = Vec::new();
         for voter in voters {
-            match ask(net, voter, ListCopies(asked.clone()), LIST_TIMEOUT).await {
+            match ask(net, voter, asked.clone(), LIST_TIMEOUT).await {
                 Ok(page) => return Ok(page),
                 Err(cause) => causes.push(cause),
             }
@@ -209,6 +212,13 @@ impl Audit {
         let (copies, view) = (library.copies(), library.member.view());
         let page = library.disk.run(Queue::Reads, move || list::page(&copies, &view, asked));
         page.await.map_err(|error| error.to_string())
+    }
+
+    async fn newest_copies(&self, asked: NewestAudit) -> Answer<Vec<AuditLine>> {
+        let library = &self.0.library;
+        let (copies, view) = (library.copies(), library.member.view());
+        let lines = library.disk.run(Queue::Reads, move || list::newest(&copies, &view, &asked));
+        lines.await.map_err(|error| error.to_string())
     }
 
     async fn verify(&self, asked: VerifyAudit) -> Result<AuditReport, KeyError> {
@@ -227,11 +237,17 @@ impl Audit {
     fn serve(&self) {
         self.on(async |audit, RecordActions { actions }| audit.record_actions(actions).await);
         self.on(async |audit, AuditHeads| audit.heads().await);
-        self.on(async |audit, asked: ListAudit| audit.list(asked).await);
+        self.on(async |audit, asked: ListAudit| audit.list(FromCopies(asked)).await);
+        self.on(async |audit, asked: NewestAudit| audit.list(FromCopies(asked)).await);
         self.on(async |audit, asked: VerifyAudit| audit.verify(asked).await);
         self.on(async |audit, asked: Append| audit.0.library.append(asked).await);
         self.on(async |audit, Tips| Ok(audit.0.library.tips()));
-        self.on(async |audit, ListCopies(asked)| audit.list_copies(asked).await);
+        self.on(async |audit, FromCopies(asked): FromCopies<ListAudit>| {
+            audit.list_copies(asked).await
+        });
+        self.on(async |audit, FromCopies(asked): FromCopies<NewestAudit>| {
+            audit.newest_copies(asked).await
+        });
         self.on(async |audit, asked: CheckCopies| audit.0.library.check_copies(asked).await);
         self.on(async |audit, ReadPiece { chain, offset }| {
             let read = audit

@@ -1,7 +1,8 @@
 //! The chain that this start writes.
 //!
 //! One task for each holder, this node included, sends whatever has queued since its last call.
-//! An entry is committed once any two have synced it, so one slow disk or frozen node costs nothing.
+//! An entry is committed once any two have synced it. This node and one other voter get it at
+//! once; the rest get it when those two are late, or else later and in larger pieces.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::entry::Filed;
 use crate::frame::{PIECE_BYTES, Tip};
@@ -24,9 +25,12 @@ use crate::peers::{Append, ask};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
-/// How many other voters get entries at once. The rest get them in larger, later pieces.
-const EAGER_PEERS: usize = 2;
+const HEDGE_DELAY: Duration = Duration::from_millis(12);
 const LAZY_DELAY: Duration = Duration::from_millis(200);
+const STAND_IN_FOR: Duration = Duration::from_secs(1);
+const LONGEST_ROUND_GAP: Duration = Duration::from_millis(6);
+/// The timer rounds up to this.
+const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
@@ -56,6 +60,7 @@ struct Tail {
     /// This node, then the other voters in the order in which they are preferred.
     holders: Vec<NodeId>,
     copies_needed: usize,
+    round_gap: Duration,
 }
 
 impl Tail {
@@ -92,6 +97,7 @@ impl Author {
             synced: BTreeMap::new(),
             holders: Vec::new(),
             copies_needed: copies_needed(&member.view()),
+            round_gap: Duration::ZERO,
         };
         let (written, committed) = Default::default();
         Self { net, member, chain, tail: Mutex::new(tail), written, committed }
@@ -127,7 +133,9 @@ impl Author {
             let view = views.borrow_and_update().clone();
             let me = self.net.me();
             let mut holders: Vec<_> = view.key_voters().filter(|voter| *voter != me).collect();
-            let first = (me.0 as usize).checked_rem(holders.len());
+            // Each voter prefers the next one. Nodes without a vote spread over all of them.
+            let place = view.key_voters().position(|voter| voter == me).unwrap_or(me.0 as usize);
+            let first = place.checked_rem(holders.len());
             holders.rotate_left(first.unwrap_or(0));
             holders.insert(0, me);
             if self.set_holders(&holders, copies_needed(&view)) {
@@ -153,10 +161,13 @@ impl Author {
     async fn keep_sending(self: Arc<Self>, holder: NodeId) {
         let mut written = self.written.subscribe();
         let (mut synced, mut pause) = (0, FIRST_PAUSE);
+        let mut eager_until = Instant::now();
         while written.wait_for(|written| *written > synced).await.is_ok() {
-            if !self.is_eager(holder) {
-                sleep(LAZY_DELAY).await;
+            let may_wait = Instant::now() >= eager_until && !self.is_preferred(holder);
+            if may_wait && self.wait_until_needed(synced).await {
+                eager_until = Instant::now() + STAND_IN_FOR;
             }
+            let sent_at = Instant::now();
             let (offset, piece) = self.tail.lock().piece_from(synced);
             let end = offset + piece.len() as u64;
             let append = Append { chain: self.chain.clone(), offset, piece };
@@ -169,6 +180,7 @@ impl Author {
                     });
                     if synced > offset {
                         pause = FIRST_PAUSE;
+                        self.let_entries_gather(holder, synced, sent_at).await;
                         continue;
                     }
                 }
@@ -183,9 +195,39 @@ impl Author {
         }
     }
 
-    fn is_eager(&self, holder: NodeId) -> bool {
+    /// True if the preferred holders are late, and false if it is merely time to catch up.
+    async fn wait_until_needed(&self, synced: u64) -> bool {
+        let due = Instant::now() + LAZY_DELAY;
+        loop {
+            let written = *self.written.borrow();
+            if Instant::now() >= due || written - synced >= PIECE_BYTES as u64 {
+                return false;
+            }
+            sleep(HEDGE_DELAY).await;
+            if *self.committed.borrow() < written {
+                return true;
+            }
+        }
+    }
+
+    /// A call and a sync cost far more than an entry, so a busy chain spaces its rounds.
+    async fn let_entries_gather(&self, holder: NodeId, synced: u64, sent_at: Instant) {
+        let gap = {
+            let mut tail = self.tail.lock();
+            if holder != self.net.me() {
+                tail.round_gap = (sent_at.elapsed() * 2).min(LONGEST_ROUND_GAP);
+            }
+            tail.round_gap
+        };
+        let is_busy = *self.written.borrow() > synced;
+        if is_busy && gap > sent_at.elapsed() + SHORTEST_SLEEP {
+            sleep_until(sent_at + gap).await;
+        }
+    }
+
+    fn is_preferred(&self, holder: NodeId) -> bool {
         let tail = self.tail.lock();
         let ahead = tail.holders.iter().take_while(|node| **node != holder);
-        ahead.filter(|node| !self.net.is_suspect(**node)).count() <= EAGER_PEERS
+        ahead.filter(|node| !self.net.is_suspect(**node)).count() < 2
     }
 }

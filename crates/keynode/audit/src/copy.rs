@@ -143,6 +143,13 @@ impl ChainCopy {
         self.index.lock().next_stretch(offset, tenant)
     }
 
+    /// Every stretch that may hold an entry of `tenant`, in order.
+    pub fn stretches(&self, tenant: Option<TenantId>) -> Vec<(u64, u64)> {
+        let index = self.index.lock();
+        let first = index.next_stretch(0, tenant);
+        std::iter::successors(first, |(_, end)| index.next_stretch(*end, tenant)).collect()
+    }
+
     pub fn file(&self) -> io::Result<Arc<dyn File>> {
         self.disk.open(&self.chain_file(), Access::Cached)
     }

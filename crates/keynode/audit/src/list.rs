@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use keyfall_proto::audit::{AuditLine, AuditPage, ListAudit};
+use keyfall_proto::audit::{AuditLine, AuditPage, ListAudit, NewestAudit};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::TenantId;
 
@@ -12,6 +12,7 @@ use crate::copy::ChainCopy;
 use crate::frame::Walk;
 
 const MAX_LINES: usize = 10_000;
+const MAX_NEWEST: usize = 500;
 /// With this many chunk ids a page is full, however few lines it has.
 const MAX_CHUNKS: usize = 50_000;
 
@@ -87,4 +88,42 @@ pub(crate) fn page(
     let moved = sources.iter().filter(|source| source.offset > 0);
     cursor.0.extend(moved.map(|source| (source.copy.name.clone(), source.offset)));
     Ok(AuditPage { lines, next: (!upcoming.is_empty()).then_some(cursor) })
+}
+
+pub(crate) fn newest(
+    copies: &[Arc<ChainCopy>],
+    view: &ClusterView,
+    asked: &NewestAudit,
+) -> io::Result<Vec<AuditLine>> {
+    let limit = (asked.limit as usize).clamp(1, MAX_NEWEST);
+    let mut lines = Vec::new();
+    for copy in copies {
+        let mut source =
+            Source { copy, offset: start_of_last(copy, asked.tenant, limit)?, walk: None };
+        for line in
+            std::iter::from_fn(|| source.next_line(asked.tenant, view).transpose()).take(limit)
+        {
+            lines.push(line?);
+        }
+        lines.sort_by_key(|line| std::cmp::Reverse((line.time, line.entry)));
+        lines.truncate(limit);
+    }
+    Ok(lines)
+}
+
+/// Where the tenant's last `count` entries begin. Damage is left for the reader to meet.
+fn start_of_last(copy: &ChainCopy, tenant: Option<TenantId>, mut count: usize) -> io::Result<u64> {
+    for (start, end) in copy.stretches(tenant).into_iter().rev() {
+        let mut walk = Walk::from_offset(copy.file()?, &copy.name, start, end)?;
+        let (mut offsets, mut offset) = (Vec::new(), start);
+        while let Ok(Some(frame)) = walk.next() {
+            offsets.extend((tenant.is_none() || frame.label.tenant == tenant).then_some(offset));
+            offset = walk.tip.bytes;
+        }
+        match offsets.len().checked_sub(count) {
+            Some(skipped) => return Ok(offsets[skipped]),
+            None => count -= offsets.len(),
+        }
+    }
+    Ok(0)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use keyfall_net::{Net, Request, requests};
-use keyfall_proto::audit::{AuditPage, ListAudit};
+use keyfall_proto::audit::{AuditLine, AuditPage, ListAudit, NewestAudit};
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +34,8 @@ pub(crate) struct ReadPiece {
 }
 
 /// A listing from the asked voter's own copies.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ListCopies(pub ListAudit);
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FromCopies<R>(pub R);
 
 /// Reads every copy in full, and compares it with the claims.
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,7 +49,8 @@ requests! {
     Append => Answer<u64>, "audit.append", Foreground, [Key];
     Tips => Answer<BTreeMap<String, Tip>>, "audit.tips", Foreground, [Key];
     ReadPiece => Answer<Bytes>, "audit.read", Background, [Key];
-    ListCopies => Answer<AuditPage>, "audit.list-copies", Background, [Key];
+    FromCopies<ListAudit> => Answer<AuditPage>, "audit.list-copies", Background, [Key];
+    FromCopies<NewestAudit> => Answer<Vec<AuditLine>>, "audit.newest-copies", Background, [Key];
     CheckCopies => Answer<BTreeMap<String, Finding>>, "audit.check", Background, [Key];
 }
 

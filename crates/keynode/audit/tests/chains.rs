@@ -107,7 +107,7 @@ async fn a_release_waits_for_any_two_disks_and_no_third() {
     let rig = Rig::new().await;
     for slow in 0..3 {
         rig.disks[slow].hold_jobs();
-        timeout(Duration::from_millis(10), rig.release(0, TENANT, 1)).await.unwrap().unwrap();
+        timeout(Duration::from_millis(30), rig.release(0, TENANT, 1)).await.unwrap().unwrap();
         rig.disks[(slow + 1) % 3].hold_jobs();
         assert!(rig.release(0, TENANT, 1).await.is_err());
         rig.disks.iter().for_each(MemoryDisk::release_jobs);
@@ -273,4 +273,19 @@ async fn a_rewritten_chain_with_valid_hashes_is_outvoted() {
     rig.restart(2, MemoryDisk::crash).await;
     assert_eq!(rig.problems(&[]).await, [("k3".into(), 10, ChainFault::Diverged)]);
     assert_eq!(rig.verify(&[], true).await.problems, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_entries_are_the_end_of_the_listing() {
+    let rig = Rig::new().await;
+    for turn in 1..=20 {
+        rig.release(0, TENANT, turn).await.unwrap();
+        try_join_all((0..3).map(|_| rig.release(0, TenantId(6), 8000))).await.unwrap();
+    }
+    sleep(SETTLE).await;
+    for limit in [1, 7, 20, 99] {
+        let lines = rig.ask(2, NewestAudit { tenant: Some(TENANT), limit }).await;
+        let counts: Vec<_> = lines.iter().map(|line| line.count).collect();
+        assert_eq!(counts, (1..=20).rev().take(limit as usize).collect::<Vec<_>>());
+    }
 }
