@@ -26,9 +26,9 @@ pub fn fingerprint(material: &KeyMaterial) -> Fingerprint {
 }
 
 /// An access key's secret, from the cluster's credential key: 40 characters.
-pub fn derive_secret(credential_key: &KeyMaterial, access_key: &str) -> String {
+pub fn derive_secret(credential_key: &KeyMaterial, access_key: &str, salt: &[u8; 16]) -> String {
     let key = Zeroizing::new(blake3::derive_key("keyfall 2027-01 S3 secrets", &credential_key.0));
-    blake3::keyed_hash(&key, access_key.as_bytes()).to_hex()[..40].to_owned()
+    blake3::keyed_hash(&key, &[salt, access_key.as_bytes()].concat()).to_hex()[..40].to_owned()
 }
 
 /// One version of a tenant's key, ready for use. The library wipes it when it is dropped.
@@ -151,6 +151,12 @@ mod tests {
         assert!(key(2, 1).unwrap(chunk, wrapped).is_err());
         assert!(key(1, 2).unwrap(chunk, wrapped).is_err());
         assert!(key(1, 1).unwrap(minted[1].chunk, wrapped).is_err());
+    }
+
+    #[test]
+    fn a_secret_cannot_be_derived_without_its_salt() {
+        let key = random_material();
+        assert_ne!(derive_secret(&key, "KF1", &[1; 16]), derive_secret(&key, "KF1", &[2; 16]));
     }
 
     #[test]

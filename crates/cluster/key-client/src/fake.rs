@@ -76,7 +76,7 @@ impl FakeKeyService {
     }
 
     pub fn secret(access_key: &str) -> Secret {
-        Secret(derive_secret(&KeyMaterial([0; 32]), access_key))
+        Secret(derive_secret(&KeyMaterial([0; 32]), access_key, &[0; 16]))
     }
 
     pub fn calls(&self) -> u64 {

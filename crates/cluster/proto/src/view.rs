@@ -269,6 +269,9 @@ pub struct Steering {
 pub struct AccessKey {
     pub tenant: TenantId,
     pub rights: Rights,
+    /// Random, and goes into the secret. So whoever once copied the credential key cannot work out
+    /// the secrets of later access keys, whose ids are in every request.
+    pub salt: [u8; 16],
 }
 
 /// Every key may read.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use keyfall_audit::Audit;
+use keyfall_audit::{Audit, Release};
 use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
 use keyfall_keys::{KeyRing, KeyService, create_root_key};
 use keyfall_member::{FakeHandle, Member};
@@ -22,7 +22,8 @@ const STORAGE_NODES: u32 = 16;
 const TENANT: TenantId = TenantId(1);
 const TENANTS: u64 = 3000;
 const BATCH: usize = 512;
-const READERS_PER_NODE: usize = 8;
+const READERS_PER_NODE: usize = 32;
+const AUDIT_ENTRIES: usize = 3_000_000;
 const RUN: Duration = Duration::from_secs(10);
 const LONG: Duration = Duration::from_mins(5);
 
@@ -30,6 +31,7 @@ struct Rig {
     view: ClusterView,
     handles: Vec<FakeHandle>,
     admin: Net,
+    audit: Audit,
     clients: Vec<(KeyClient, CustodianKeys)>,
 }
 
@@ -41,6 +43,7 @@ impl Rig {
         };
         let authority = Authority::generate().unwrap();
         let (mut handles, mut clients, mut nets, mut addresses) = (vec![], vec![], vec![], vec![]);
+        let mut audits = Vec::new();
         for id in (1..=3 + STORAGE_NODES).map(NodeId) {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             addresses.push((id, listener.local_addr().unwrap().to_string()));
@@ -52,6 +55,7 @@ impl Rig {
                 create_root_key(&root).unwrap();
                 let ring = KeyRing::open(net.clone(), &data, &root).await.unwrap();
                 let audit = Audit::start(net.clone(), member.clone(), &data).await.unwrap();
+                audits.push(audit.clone());
                 KeyService::start(net.clone(), member, ring, audit);
             } else {
                 let custodian = net.with_identity(authority.issue(id, Role::Custodian).unwrap());
@@ -64,7 +68,7 @@ impl Rig {
             nets.push(net);
         }
         nets.iter().for_each(|net| addresses.iter().for_each(|(id, at)| net.set_address(*id, at)));
-        Self { view, handles, admin: nets.remove(0), clients }
+        Self { view, handles, admin: nets.remove(0), audit: audits.remove(0), clients }
     }
 
     /// Gives every tenant `version`, and revokes the older ones.
@@ -144,6 +148,14 @@ async fn main() {
         load(&rig, &old, sweepers, readers).await;
     }
 
+    let fill = async {
+        let read = Release { tenant: TENANT, version: KeyVersion(1), chunks: vec![old[0].chunk] };
+        for _ in 0..AUDIT_ENTRIES / 10_000 {
+            let reads = vec![read.clone(); 10_000];
+            rig.audit.record_releases(NodeId(4), Purpose::Read, reads).await.unwrap();
+        }
+    };
+    timed("adding audit entries", fill).await;
     let verify = rig.admin.call(KEY_NODES[0], VerifyAudit { heads: vec![], repair: false }, LONG);
     let report = timed("audit verify", verify).await.unwrap().unwrap();
     println!("{} entries, {} problems", report.entries, report.problems.len());

@@ -202,12 +202,11 @@ impl KeyService {
             return Err(behind());
         }
         let view = self.leased_view()?;
-        let fingerprint =
-            view.credential_key.filter(|_| view.access_keys.contains_key(&asked.access_key));
-        let fingerprint = fingerprint.ok_or(KeyError::NoSuchAccessKey)?;
+        let known = view.access_keys.get(&asked.access_key).zip(view.credential_key);
+        let (access_key, fingerprint) = known.ok_or(KeyError::NoSuchAccessKey)?;
         let (tenant, version) = CREDENTIAL_KEY;
         let held = self.key(&KeyName { tenant, version, fingerprint })?;
-        Ok(Secret(derive_secret(&held.material, &asked.access_key)))
+        Ok(Secret(derive_secret(&held.material, &asked.access_key, &access_key.salt)))
     }
 
     fn leased_view(&self) -> Result<Arc<ClusterView>, KeyError> {

@@ -355,8 +355,10 @@ async fn every_node_derives_the_same_secret_for_a_known_access_key_only() {
     let mut rig = Rig::new().await;
     rig.view.credential_key = Some(rig.prepare(CREDENTIAL_KEY).await.unwrap());
     let rights = Rights { write: true, release_locks: false };
-    rig.view.access_keys =
-        ["A", "B"].into_iter().map(|id| (id, AccessKey { tenant: TENANT, rights })).collect();
+    rig.view.access_keys = ["A", "B"]
+        .into_iter()
+        .map(|id| (id, AccessKey { tenant: TENANT, rights, salt: [7; 16] }))
+        .collect();
     rig.add_version(false).await;
     let secret = async |node, id: &str| {
         let asked = AccessSecret { access_key: id.into(), revision: rig.view.revision };

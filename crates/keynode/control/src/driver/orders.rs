@@ -141,6 +141,7 @@ impl Service {
                 name: name.clone(),
                 fingerprint,
                 access_key: access_key_id(id, &order),
+                salt: rand::random(),
             });
         let tenants = tenants.collect();
         self.commit(Command::CreateTenants { order: order.clone(), credential_key, tenants })
@@ -165,8 +166,14 @@ impl Service {
         let AddAccessKey { order, tenant, rights } = request;
         let tenant = self.read().await?.tenant_named(&tenant)?;
         let id = access_key_id(tenant, &order);
-        self.commit(Command::AddAccessKey { order, tenant, access_key: id.clone(), rights })
-            .await?;
+        self.commit(Command::AddAccessKey {
+            order,
+            tenant,
+            access_key: id.clone(),
+            rights,
+            salt: rand::random(),
+        })
+        .await?;
         self.await_spread().await;
         let keys = report::access_keys(&self.replica.state(), tenant);
         let added = keys.into_iter().find(|key| key.access_key == id);

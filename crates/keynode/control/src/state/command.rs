@@ -40,6 +40,7 @@ pub enum Command {
         tenant: TenantId,
         access_key: String,
         rights: Rights,
+        salt: [u8; 16],
     },
     RevokeAccessKey {
         order: Order,
@@ -121,6 +122,7 @@ pub struct NewTenant {
     pub name: String,
     pub fingerprint: Fingerprint,
     pub access_key: String,
+    pub salt: [u8; 16],
 }
 
 /// A key that a majority of voters already holds (rule 5).

@@ -123,8 +123,8 @@ impl State {
             Command::CreateTenants { order, credential_key, tenants } => {
                 self.create_tenants(&order, credential_key, tenants)?;
             }
-            Command::AddAccessKey { order, tenant, access_key, rights } => {
-                self.add_access_key(&order, tenant, access_key, rights)?;
+            Command::AddAccessKey { order, tenant, access_key, rights, salt } => {
+                self.add_access_key(&order, tenant, access_key, rights, salt)?;
             }
             Command::RevokeAccessKey { order, tenant, access_key } => {
                 self.revoke_access_key(&order, tenant, &access_key)?;

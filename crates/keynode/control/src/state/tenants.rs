@@ -116,7 +116,7 @@ impl State {
         tenants: Vec<NewTenant>,
     ) -> ControlResult<()> {
         tenants.iter().try_for_each(|tenant| check_name("tenant", &tenant.name))?;
-        for NewTenant { id, name, fingerprint, access_key } in tenants {
+        for NewTenant { id, name, fingerprint, access_key, salt } in tenants {
             if self.tenant_names.contains_key(&name) || self.tenants.contains_key(&id) {
                 continue;
             }
@@ -133,6 +133,7 @@ impl State {
                 id,
                 access_key,
                 Rights { write: true, release_locks: true },
+                salt,
             )?;
         }
         Ok(())
@@ -144,6 +145,7 @@ impl State {
         tenant: TenantId,
         access_key: String,
         rights: Rights,
+        salt: [u8; 16],
     ) -> ControlResult<()> {
         self.check_tenant(tenant)?;
         match self.view.access_keys.get(&access_key) {
@@ -159,7 +161,7 @@ impl State {
         let now = self.now;
         self.audit(&order.actor, "add-access-key", About::Tenant(tenant), &access_key);
         self.record_mut(tenant).access_keys.push((access_key.clone(), now));
-        self.view.access_keys.insert(access_key, AccessKey { tenant, rights });
+        self.view.access_keys.insert(access_key, AccessKey { tenant, rights, salt });
         Ok(())
     }
 

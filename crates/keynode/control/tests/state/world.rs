@@ -54,8 +54,13 @@ impl World {
         world.apply(Command::Found { cluster: ClusterId(1), genesis }).unwrap();
         ids().for_each(|id| _ = world.start(id));
         let (name, access_key) = ("acme".into(), "KEY".into());
-        let tenants =
-            vec![NewTenant { id: TENANT, name, fingerprint: Fingerprint::default(), access_key }];
+        let tenants = vec![NewTenant {
+            id: TENANT,
+            name,
+            fingerprint: Fingerprint::default(),
+            access_key,
+            salt: [0; 16],
+        }];
         world
             .apply(Command::CreateTenants { order: order(), credential_key: None, tenants })
             .unwrap();
