@@ -184,7 +184,7 @@ impl Sweep {
             match owner {
                 Some(owner) => stuck.push(LackingChunk { chunk, object: owner.object, good_copies: 0 }),
                 None => self.note_trouble(format_args!(
-                    "chunk {chunk} cannot be read, and no peer has it; bring back any node that is down"
+                    "chunk {chunk} cannot be read, and no peer has it; check the disk, and start any node that is down"
                 )),
             }
         }

@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
-use keyfall_disk::{Access, File, Queue};
+use futures::{StreamExt, stream};
+use keyfall_disk::{Access, BLOCK_BYTES, File, Queue};
 use keyfall_proto::chunk::{Record, RecordHeader};
 use keyfall_proto::store::StoreError;
 use keyfall_types::{ChunkId, GroupId};
@@ -12,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::format::footer::Entry;
 use crate::format::record::{Head, MAX_HEAD_BYTES, head_len};
-use crate::format::{Place, SegmentName, buffer_for, read_aligned};
+use crate::format::{Place, SegmentName, read_aligned};
 use crate::store::{Shared, Store, store_error};
 
 /// Who waits for a read.
@@ -94,7 +95,13 @@ impl Shared {
         self.pacer.take(len).await;
         self.run(Queue::Background, move |shared| {
             let file = shared.disk.open(&name.file_name(), Access::Direct)?;
-            Ok(read_aligned(&*file, &mut buffer_for(len), offset.into(), len)?.into())
+            // From the heap and not a fresh mapping, and aligned by hand, so that nothing is copied.
+            let mut bytes = BytesMut::zeroed(len + 3 * BLOCK_BYTES);
+            bytes.advance(bytes.as_ptr().addr().wrapping_neg() % BLOCK_BYTES);
+            let read = read_aligned(&*file, &mut bytes, offset.into(), len)?.len();
+            bytes.advance(offset as usize % BLOCK_BYTES);
+            bytes.truncate(read);
+            Ok(bytes)
         })
         .await
     }
@@ -133,19 +140,28 @@ impl Store {
 
     /// Those that can be read, of damaged copies too.
     pub async fn headers(&self, group: GroupId, chunks: &[ChunkId]) -> Vec<RecordHeader> {
-        use futures::{StreamExt, stream};
         const READS_AT_ONCE: usize = 4;
         let reads = stream::iter(chunks.to_vec()).map(|chunk| self.header(group, chunk));
-        reads.buffered(READS_AT_ONCE).filter_map(std::future::ready).collect().await
+        reads
+            .buffered(READS_AT_ONCE)
+            .filter_map(|read| std::future::ready(read.ok()))
+            .collect()
+            .await
     }
 
-    async fn header(&self, group: GroupId, chunk: ChunkId) -> Option<RecordHeader> {
+    /// `Damaged` means that the head is lost for good, and `Io` that the disk would not show it.
+    pub async fn header(&self, group: GroupId, chunk: ChunkId) -> Result<RecordHeader, StoreError> {
         loop {
-            let (entry, name) = self.0.locate(group, chunk, Reader::Repair)?;
+            let located = self.0.locate(group, chunk, Reader::Repair);
+            let (entry, name) = located.ok_or(StoreError::NotHere)?;
             let read = self.0.read_direct(name, entry.offset, entry.bytes().min(MAX_HEAD_BYTES));
-            let head = read.await.ok().and_then(|bytes| Head::parse(&bytes, entry.place()));
-            if head.is_some() || self.is_at(group, chunk, entry.place()) {
-                return head.map(|head| head.header);
+            let error = match read.await.map(|bytes| Head::parse(&bytes, entry.place())) {
+                Ok(Some(head)) => return Ok(head.header),
+                Err(error) if error.kind() != io::ErrorKind::NotFound => store_error(error),
+                _ => StoreError::Damaged,
+            };
+            if self.is_at(group, chunk, entry.place()) {
+                return Err(error);
             }
         }
     }
@@ -153,6 +169,14 @@ impl Store {
     /// Whether the chunk's copy is still the record at `place`.
     pub fn is_at(&self, group: GroupId, chunk: ChunkId, place: Place) -> bool {
         self.0.ledger.lock().entry_at(group, chunk, place).is_some()
+    }
+
+    /// Forgets a copy that is damaged. One that a repair has just replaced stays.
+    pub fn drop_if_damaged(&self, group: GroupId, chunk: ChunkId) {
+        let mut ledger = self.0.ledger.lock();
+        if ledger.index().get(group, chunk).is_some_and(|entry| entry.is_damaged()) {
+            ledger.drop_copy(group, chunk);
+        }
     }
 
     /// For a record that is unsound, or does not open. False if it is no longer the chunk's copy.

@@ -170,6 +170,22 @@ async fn rule_3_a_record_that_does_not_open_is_replaced_or_blocks_while_the_rest
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_record_without_a_head_is_left_to_the_survey_but_one_that_the_disk_hides_is_kept() {
+    let node = Node::new().await;
+    let chunks = node.fill(4, 900).await;
+    node.damage(&chunks[1], -30).await;
+    node.set_view(steered(2, true, None)).await;
+    node.disk.fail_reads(true);
+    node.set_view(view(2)).await;
+    sleep(A_WHILE).await;
+    assert_eq!((node.progress().copies_left, node.is_clean(TENANT, 2)), (4, false));
+    node.disk.fail_reads(false);
+    node.swept(2).await;
+    let references: Vec<_> = chunks.iter().map(Chunk::reference).collect();
+    assert_eq!(node.store.confirm(&references, false), [true, false, true, true]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_record_that_fails_its_check_leaves_only_zeroes_in_the_output() {
     let node = Node::new().await;
     let chunks = [Chunk::new(0, 50), Chunk::new(1, 2000)];

@@ -14,6 +14,14 @@ const CLIENT_LIMITS: Limits = Limits { p90: ms(25), p99: ms(42) };
 /// Latency that is seen this soon after a cut was caused before it.
 const CUT_TAKES: Duration = ms(250);
 
+/// A disk wait this long is no queue that built up, but a disk that stopped.
+const STALL: Duration = ms(65);
+/// Stalls this close together are taken for a cap on the disk, and not for chance.
+const STALLS_REPEAT_WITHIN: Duration = Duration::from_secs(2);
+/// The rate stays this far under a cliff at first, and reaches it again after about 20 s.
+const CLIFF_MARGIN: f64 = 0.85;
+const CLIFF_DOUBLES_IN: Duration = Duration::from_secs(36);
+
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -39,6 +47,22 @@ pub struct Observation {
     pub requests: Percentiles,
 }
 
+/// Some caps give no warning: the disk is fast up to a rate, and then stops for a while. Probing
+/// for that rate every second would spoil p99, so it is remembered and approached slowly.
+#[derive(Clone, Copy, Debug)]
+struct Cliff {
+    bytes_per_s: f64,
+    age: Duration,
+}
+
+impl Cliff {
+    fn ceiling(&self) -> f64 {
+        self.bytes_per_s
+            * CLIFF_MARGIN
+            * (1.0 + self.age.div_duration_f64(CLIFF_DOUBLES_IN).powi(3))
+    }
+}
+
 /// Doubles until latency first suffers; from then on cuts sharply and climbs back gently.
 #[derive(Clone, Debug)]
 pub struct Controller {
@@ -46,17 +70,29 @@ pub struct Controller {
     floor_bytes_per_s: f64,
     /// `None` before the first cut.
     since_cut: Option<Duration>,
+    since_stall: Duration,
+    /// Over about the last second.
+    mean_used_bytes_per_s: f64,
+    cliff: Option<Cliff>,
 }
 
 impl Default for Controller {
     fn default() -> Self {
-        Self { bytes_per_s: FIRST_BYTES_PER_S, floor_bytes_per_s: 0.0, since_cut: None }
+        Self {
+            bytes_per_s: FIRST_BYTES_PER_S,
+            floor_bytes_per_s: 0.0,
+            since_cut: None,
+            since_stall: Duration::MAX,
+            mean_used_bytes_per_s: 0.0,
+            cliff: None,
+        }
     }
 }
 
 impl Controller {
     pub fn bytes_per_s(&self) -> f64 {
-        self.bytes_per_s.max(self.floor_bytes_per_s).max(MIN_BYTES_PER_S)
+        let ceiling = self.cliff.map_or(f64::INFINITY, |cliff| cliff.ceiling());
+        self.bytes_per_s.min(ceiling).max(self.floor_bytes_per_s).max(MIN_BYTES_PER_S)
     }
 
     /// The rate that keeps the deadlines, which no latency overrides.
@@ -70,6 +106,7 @@ impl Controller {
         let pressure =
             DISK_LIMITS.pressure(&seen.disk_waits).max(CLIENT_LIMITS.pressure(&seen.requests));
         self.since_cut = self.since_cut.map(|since| since.saturating_add(seen.elapsed));
+        self.watch_for_cliff(&seen, used);
         if pressure > 1.0 {
             if self.since_cut.is_none_or(|since| since >= CUT_TAKES) {
                 // Cutting an allowance that is not used would change nothing.
@@ -85,6 +122,22 @@ impl Controller {
                     ..0.5 => 1.1,
                     _ => 1.03,
                 };
+        }
+    }
+
+    fn watch_for_cliff(&mut self, seen: &Observation, used: f64) {
+        let weight = seen.elapsed.as_secs_f64().min(1.0);
+        self.mean_used_bytes_per_s += weight * (used - self.mean_used_bytes_per_s);
+        self.since_stall = self.since_stall.saturating_add(seen.elapsed);
+        self.cliff.iter_mut().for_each(|cliff| cliff.age += seen.elapsed);
+        self.cliff.take_if(|cliff| cliff.age > 2 * CLIFF_DOUBLES_IN);
+        if seen.disk_waits.p99 > STALL && self.since_stall >= CUT_TAKES {
+            let bytes_per_s = self.mean_used_bytes_per_s;
+            let at_cliff = self.cliff.is_some_and(|cliff| bytes_per_s > 0.9 * cliff.bytes_per_s);
+            if at_cliff || self.since_stall < STALLS_REPEAT_WITHIN {
+                self.cliff = Some(Cliff { bytes_per_s, age: Duration::ZERO });
+            }
+            self.since_stall = Duration::ZERO;
         }
     }
 }

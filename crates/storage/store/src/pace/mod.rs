@@ -1,6 +1,8 @@
 //! One budget for all background I/O on a node: sweeps, compaction, scrubs and repair (rule 12).
 
 mod controller;
+#[cfg(test)]
+mod model;
 
 use std::time::Duration;
 

@@ -1,0 +1,141 @@
+//! The real pacer against models of a capped disk, on a paused clock, under a node's reference load.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_member::Member;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::NodeId;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Pacer;
+
+const CAP_BYTES_PER_S: f64 = 150.0 * 1024.0 * 1024.0;
+const REQUESTS_PER_S: f64 = 400.0;
+const MEAN_REQUEST_BYTES: f64 = 133_000.0;
+const WINDOW: Duration = Duration::from_secs(10);
+const WINDOWS: usize = 12;
+/// Caps are enforced over about this long.
+const PERIOD_S: f64 = 0.1;
+
+#[derive(Clone, Copy, Debug)]
+enum Cap {
+    /// One queue, served at the cap.
+    Steady,
+    /// Fast until a period's budget is spent, then stopped until the next period.
+    Periods,
+    /// Fast until a bucket of tokens is empty, then stopped for a whole period.
+    Bucket,
+}
+
+/// Reads and writes are capped apart, and a sweep loads both alike.
+struct Direction {
+    cap: Cap,
+    free_at_s: f64,
+    budget_bytes: f64,
+}
+
+impl Direction {
+    /// When a transfer that arrives at `now_s` is done.
+    fn serve(&mut self, now_s: f64, bytes: f64) -> f64 {
+        let (full, mut start_s) = (CAP_BYTES_PER_S * PERIOD_S, now_s.max(self.free_at_s));
+        let period = |time_s: f64| (time_s / PERIOD_S + 1e-9).floor();
+        let mut took_s = 0.0;
+        match self.cap {
+            Cap::Steady => took_s = bytes / CAP_BYTES_PER_S,
+            Cap::Periods if period(start_s) > period(self.free_at_s) => self.budget_bytes = full,
+            Cap::Periods if self.budget_bytes < bytes => {
+                (start_s, self.budget_bytes) = ((period(start_s) + 1.0) * PERIOD_S, full);
+            }
+            Cap::Periods => {}
+            Cap::Bucket => {
+                let refill = (start_s - self.free_at_s) * CAP_BYTES_PER_S;
+                self.budget_bytes = full.min(self.budget_bytes + refill);
+                if self.budget_bytes < bytes {
+                    (start_s, self.budget_bytes) = (start_s + PERIOD_S, full);
+                }
+            }
+        }
+        self.budget_bytes -= bytes;
+        self.free_at_s = start_s + took_s;
+        self.free_at_s
+    }
+}
+
+struct Node {
+    pacer: Pacer,
+    began: Instant,
+    directions: [Mutex<Direction>; 2],
+    swept_bytes: Mutex<f64>,
+    waits: Mutex<[Vec<Duration>; WINDOWS]>,
+}
+
+impl Node {
+    async fn transfer(&self, direction: usize, bytes: f64) {
+        let done_s =
+            self.directions[direction].lock().serve(self.began.elapsed().as_secs_f64(), bytes);
+        sleep_until(self.began + Duration::from_secs_f64(done_s + 0.001)).await;
+    }
+
+    async fn sweep(self: Arc<Self>) {
+        loop {
+            let bytes = self.pacer.block_bytes();
+            self.pacer.take(bytes).await;
+            self.transfer(0, bytes as f64).await;
+            self.transfer(1, bytes as f64).await;
+            *self.swept_bytes.lock() += bytes as f64;
+        }
+    }
+
+    async fn request(self: Arc<Self>, direction: usize, bytes: f64) {
+        let asked = Instant::now();
+        self.transfer(direction, bytes).await;
+        self.pacer.record_disk_wait(asked.elapsed());
+        let window = (asked - self.began).div_duration_f64(WINDOW) as usize;
+        self.waits.lock()[window.min(WINDOWS - 1)].push(asked.elapsed());
+    }
+}
+
+/// The share of the spare capacity that the sweep used, and the worst window's p99.
+async fn run(cap: Cap) -> (f64, Duration) {
+    let node = Arc::new(Node {
+        pacer: Pacer::new(Member::fake(NodeId(1), ClusterView::default()).0),
+        began: Instant::now(),
+        directions: [(); 2].map(|()| Direction { cap, free_at_s: 0.0, budget_bytes: 0.0 }.into()),
+        swept_bytes: Mutex::default(),
+        waits: Mutex::default(),
+    });
+    let sweeps = [(); 4].map(|()| tokio::spawn(node.clone().sweep()));
+    let (mut rng, mut next) = (SmallRng::seed_from_u64(1), node.began);
+    let mut draw = move |mean: f64| -mean * rng.random::<f64>().ln();
+    for number in 0..(REQUESTS_PER_S * WINDOW.as_secs_f64()) as usize * WINDOWS {
+        next += Duration::from_secs_f64(draw(1.0 / REQUESTS_PER_S));
+        sleep_until(next).await;
+        tokio::spawn(node.clone().request(number % 2, draw(MEAN_REQUEST_BYTES)));
+    }
+    sweeps.iter().for_each(|sweep| sweep.abort());
+    let swept_per_s = *node.swept_bytes.lock() / node.began.elapsed().as_secs_f64();
+    sleep(WINDOW).await;
+    let p99 = |waits: &mut Vec<Duration>| {
+        waits.sort_unstable();
+        waits[waits.len() * 99 / 100]
+    };
+    // A cap that gives no warning is found only by meeting it twice, which spoils the first window.
+    let skipped = usize::from(matches!(cap, Cap::Bucket));
+    let worst = node.waits.lock().iter_mut().skip(skipped).map(p99).max().unwrap_or_default();
+    (swept_per_s / (CAP_BYTES_PER_S - REQUESTS_PER_S / 2.0 * MEAN_REQUEST_BYTES), worst)
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_12_on_a_capped_disk_clients_stay_fast_and_the_sweep_takes_most_of_the_rest() {
+    let mut results = Vec::new();
+    for cap in [Cap::Steady, Cap::Periods, Cap::Bucket] {
+        results.push((cap, run(cap).await));
+    }
+    // What is left of the 50 ms is for the network and the catalog.
+    let holds = |(_, (share, p99)): &(_, (f64, Duration))| *share >= 0.7 && p99.as_millis() < 40;
+    assert!(results.iter().all(holds), "{results:?}");
+}

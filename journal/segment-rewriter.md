@@ -1,0 +1,63 @@
+# One rewriter for the sweep and compaction
+
+**Problem.** A node must rewrite 445 MB/s on two busy cores, with under one key call for 100 copies, in bounded memory,
+and on a full disk.
+
+**Chosen.** A *step* turns up to 64 MiB of live records into one new segment. Its blocks, of up to 2 MiB, are each read,
+sealed, checked and written by one low-priority thread, four at once. A *run* is a few steps that share their three key
+calls, and three runs overlap.
+
+- **Wrapped keys are in the footer too.** Otherwise keys could be asked for only after the data was read: 300 copies of
+  1 MiB would need 300 MiB of buffers. Now a node has 20 MiB. The measured rate is one call for 333 copies of 133 KB.
+- **One digest, at the end.** It is taken of the plaintext that the *new* record opens to, under the key that a second
+  key node unwrapped. That catches a forged old record and a bit that flipped on the way, for the price of one.
+- **Records are checked before they are written,** so a start may trust any record that it finds in a half-written output.
+- **Each block passes the door by itself.** With one pass for a step, a second revocation would wait for a sweep that
+  the operator had limited to a crawl.
+- **Damaged copies are rescued after the pass,** so that a slow peer holds up nothing else.
+
+## What failed
+
+**Padding.** At first each block was padded to 4 KiB for direct I/O. The test that sweeps a disk with no byte free never
+finished: each new segment was a little larger than its source, and the growth ate the reserve. On 800 GB that would
+have been 1 to 12 GB. Neighbouring blocks now share their edge block, and whichever finishes last writes it.
+
+**Checksumming the old record first,** to pull it into the cache for the cipher. Decryption took 27% of the profile
+against 9% for encryption, which suggested stalls on memory. With it: 1.04 and 1.13 CPU-s/GB. Without: 1.10 and 0.93.
+Dropped; the cipher's tag does the checking.
+
+## The reserve
+
+Records are refused below 256 MiB free. Something else may fill the disk, so a ballast file holds enough for one step,
+and is unlinked when the disk is full. It grows with the data, so that 150 near-empty nodes on one machine do not take
+15 GB.
+
+## Measured
+
+All on a 32-core machine shared with builds and other clusters (load average 70 to 150), so every core's twin was busy.
+
+| 4 GB of 133 KB chunks | Speed | CPU |
+|---|---|---|
+| One store on two cores (`examples/sweep_speed`), four runs | 729, 839, 631, 715 MB/s | 1.16, 1.05, 1.10, 0.93 s/GB of copies |
+| `dev`, three nodes, the whole job, three runs | 12.4, 11.7, 11.8 s: 965 to 1,020 MB/s of copies | 4.4, 3.6, 3.5 s a logical GB, all six processes |
+| A direct copy with `dd`, just after the last two | 533, 568 MB/s (1,300 when the machine was quieter) | |
+
+The target of 3 CPU-s a logical GB was missed under that load. The profile: AES-GCM 36%, BLAKE3 17%, CRC 2%, system
+calls and switches 23%.
+
+## The tests can fail
+
+| Taken out | Fails |
+|---|---|
+| Rule 1: the door's test | `rule_1_writes_repairs_and_rewrites_alike_are_refused_under_a_fenced_version` |
+| Rule 1: saving fences | `rule_1_a_fence_outlasts_a_power_cut_and_an_older_view` |
+| Rule 1: draining | `rule_1_a_fence_is_stored_only_when_earlier_writes_have_finished` |
+| Rule 2: opening the new record | `rule_2_a_key_node_that_wraps_wrongly_spoils_no_copy` |
+| Rule 2: another key node | `rule_2_no_key_node_checks_its_own_wraps` |
+| Rule 2: the output's sync, or its directory's | `rule_2_a_power_cut_or_crash_at_any_step_of_a_swap_loses_nothing` |
+| Rule 2: the swap's condition | `rule_2_a_swap_does_not_undo_a_repair` |
+| Rule 2: the ballast | `rule_2_a_disk_with_no_byte_free_can_still_be_swept` |
+| Rule 3: keeping a copy that nobody can replace | `rule_3_a_record_that_does_not_open_is_replaced_or_blocks_while_the_rest_goes_on` |
+| Rule 4: the walk, or its directory sync | `rule_4_no_clean_report_while_a_file_is_unreadable_or_hidden_under_another_name` |
+| Rule 6: reading again | `rule_6_a_read_whose_segment_is_unlinked_in_flight_starts_again`, `rule_6_a_read_that_outlives_its_key_starts_again` |
+| Rule 10: closing, or settling | `rule_10_a_closed_group_takes_only_repairs_and_settles_after_its_last_write` |
