@@ -15,6 +15,7 @@ mod client;
 mod disk;
 mod leader;
 mod machine;
+mod queue;
 mod server;
 mod wire;
 

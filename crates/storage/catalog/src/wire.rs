@@ -31,10 +31,19 @@ pub struct Read {
     pub spread: bool,
 }
 
-/// Only the leader answers.
+/// Answered with an outcome for each commit of each submission.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
     pub target: Target,
+    pub submissions: Vec<Submission>,
+    /// A follower should pass it on to the leader, and not decline.
+    pub may_relay: bool,
+}
+
+/// Commits from one gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub from: NodeId,
     pub progress: Progress,
     pub retention_now: Timestamp,
     pub commits: Vec<Commit>,
@@ -115,10 +124,16 @@ impl From<std::io::Error> for Declined {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Hint {
     pub leader: Option<NodeId>,
-    /// The leader asks for reads to be spread over all voters.
-    pub spread: bool,
+    pub spread: Spread,
     /// The range and its neighbours to the right, if the caller's picture is out of date.
     pub ranges: Vec<RangeDescriptor>,
+}
+
+/// The calls that a busy leader asks to have spread over all voters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spread {
+    pub reads: bool,
+    pub writes: bool,
 }
 
 /// From a range's leader to a gateway.
@@ -142,6 +157,8 @@ pub struct Burden {
     pub ranges: u32,
     pub busy_ranges: u32,
     pub requests_per_s: u64,
+    /// It has a range that is too new to have been measured, so its load may be higher.
+    pub uncertain: bool,
 }
 
 requests! {

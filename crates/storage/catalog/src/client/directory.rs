@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Client;
 use super::batches::Queues;
-use crate::wire::{Hint, Target};
+use crate::wire::{Hint, Spread, Target};
 
 const MAX_ROUTES: usize = 16_384;
 const RANGES_PER_LOOKUP: u32 = 64;
@@ -25,7 +25,7 @@ const RANGES_PER_LOOKUP: u32 = 64;
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(30);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
-/// How long a leader's request to spread reads is obeyed.
+/// How long a leader's request to spread calls is obeyed.
 const SPREAD_FOR: Duration = Duration::from_secs(3);
 
 /// All that this client keeps for one range.
@@ -39,7 +39,7 @@ pub struct Route {
 struct Known {
     descriptor: RangeDescriptor,
     leader: Option<NodeId>,
-    spread_until: Option<Instant>,
+    spread_until: Option<(Spread, Instant)>,
     looked_up: Option<Instant>,
     used: Instant,
     trouble: String,
@@ -77,8 +77,9 @@ impl Route {
         known.leader.or(known.descriptor.voters.first().copied())
     }
 
-    pub fn spreads_reads(&self) -> bool {
-        self.known.lock().spread_until.is_some_and(|until| Instant::now() < until)
+    pub fn spread(&self) -> Spread {
+        let asked = self.known.lock().spread_until;
+        asked.filter(|(_, until)| Instant::now() < *until).map(|asked| asked.0).unwrap_or_default()
     }
 
     pub fn note_trouble(&self, node: NodeId, cause: impl std::fmt::Display) {
@@ -112,8 +113,8 @@ impl Directory {
         let mut known = route.known.lock();
         known.used = Instant::now();
         known.leader = hint.leader.or(known.leader);
-        if hint.spread {
-            known.spread_until = Some(known.used + SPREAD_FOR);
+        if hint.spread != Spread::default() {
+            known.spread_until = Some((hint.spread, known.used + SPREAD_FOR));
         }
         // `route` may have been evicted while the call was under way.
         if let Some(own) =

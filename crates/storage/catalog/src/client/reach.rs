@@ -19,7 +19,10 @@ use crate::wire::{Judge, Outcome, RangeReply, Read, Write};
 
 /// After this long a call gives up, so that requests whose callers have left are dropped from it.
 const ROUND: Duration = Duration::from_secs(4);
-const PATIENCES_BEFORE_RESEND: u32 = 10;
+/// Patience grows with the leader's latency and with each hedge, or hedges would turn a hiccup into a
+/// lasting overload. It stops growing here, so that a failover is still noticed soon.
+const LONGEST_PATIENCE: Duration = Duration::from_millis(250);
+const RESEND_AFTER: Duration = Duration::from_millis(700);
 /// When every replica has declined, as during an election or just after a split.
 const FIRST_RETRY: Duration = Duration::from_millis(2);
 const LONGEST_RETRY: Duration = Duration::from_millis(50);
@@ -28,12 +31,15 @@ const ASK_CONTROL_AFTER: Duration = Duration::from_millis(100);
 
 pub trait RangeCall: Request<Reply = RangeReply<Self::Answer>> + Clone + Sync {
     type Answer: Send;
-    /// How long one replica has before the next is asked too.
+    /// The least time that one replica has before the next is asked too.
     const PATIENCE: Duration;
 
     fn goes_to_any_voter(&self) -> bool {
         false
     }
+
+    /// The leader does not answer this node, though it may answer its followers.
+    fn go_around_leader(&mut self) {}
 }
 
 impl RangeCall for Read {
@@ -48,6 +54,14 @@ impl RangeCall for Read {
 impl RangeCall for Write {
     type Answer = Vec<Outcome>;
     const PATIENCE: Duration = Duration::from_millis(60);
+
+    fn goes_to_any_voter(&self) -> bool {
+        self.may_relay
+    }
+
+    fn go_around_leader(&mut self) {
+        self.may_relay = true;
+    }
 }
 
 impl RangeCall for Judge {
@@ -103,13 +117,18 @@ impl Client {
         let mut search = Search { client: self, route, asking, declined, turn: turn.into() };
         let mut next = if request.goes_to_any_voter() { search.any_voter() } else { search.best() };
         let mut calls = FuturesUnordered::new();
-        let (mut wake, mut retry) = (began + R::PATIENCE, FIRST_RETRY);
+        let usual = next.map_or(Duration::ZERO, |node| self.net.latency(node));
+        let mut patience = (usual * 4).min(LONGEST_PATIENCE).max(R::PATIENCE);
+        let (mut wake, mut retry) = (began + patience, FIRST_RETRY);
         while began.elapsed() < ROUND {
             if let Some(node) = next.take() {
-                search.asking.insert(node, Instant::now() + R::PATIENCE * PATIENCES_BEFORE_RESEND);
-                let request = request.clone();
+                search.asking.insert(node, Instant::now() + RESEND_AFTER.max(patience * 4));
+                let mut request = request.clone();
+                if route.likely_leader().is_some_and(|leader| self.net.is_suspect(leader)) {
+                    request.go_around_leader();
+                }
                 calls.push(async move { (node, self.net.call(node, request, ROUND).await) });
-                wake = Instant::now() + R::PATIENCE;
+                wake = Instant::now() + patience;
             }
             let finished = tokio::select! {
                 biased;
@@ -117,11 +136,14 @@ impl Client {
                 () = sleep_until(wake) => None,
             };
             let Some((node, reply)) = finished else {
-                if began.elapsed() >= ASK_CONTROL_AFTER {
+                if began.elapsed() >= ASK_CONTROL_AFTER.max(usual * 8) {
                     self.look_up(route, route.descriptor().span.start);
                 }
+                if !calls.is_empty() {
+                    patience = (patience * 2).min(LONGEST_PATIENCE).max(R::PATIENCE);
+                }
                 search.declined.clear();
-                (next, wake) = (search.best(), Instant::now() + R::PATIENCE);
+                (next, wake) = (search.best(), Instant::now() + patience);
                 continue;
             };
             match reply {

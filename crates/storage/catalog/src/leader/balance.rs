@@ -10,14 +10,13 @@ use keyfall_types::NodeId;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::cuts::SPLIT_REQUESTS_PER_S;
 use super::jittered;
 use super::voters::is_sound;
 use crate::server::{Hosted, Server};
 use crate::wire::{AskBurden, Burden};
 
-const BUSY_REQUESTS_PER_S: u64 = SPLIT_REQUESTS_PER_S / 2;
-const RANGES_PER_ROUND: usize = 8;
+const BUSY_REQUESTS_PER_S: u64 = 40;
+const RANGES_PER_ROUND: usize = 16;
 const ASK_TIMEOUT: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_secs(1);
 /// While nothing changes here, peers are asked only this often.
@@ -36,11 +35,36 @@ pub fn burden(server: &Server) -> Burden {
 }
 
 impl Burden {
-    fn add(&mut self, requests_per_s: u64) {
+    fn add(&mut self, requests_per_s: Option<u64>) {
         self.ranges += 1;
-        self.busy_ranges += u32::from(requests_per_s >= BUSY_REQUESTS_PER_S);
-        self.requests_per_s += requests_per_s;
+        self.busy_ranges += u32::from(requests_per_s >= Some(BUSY_REQUESTS_PER_S));
+        self.requests_per_s += requests_per_s.unwrap_or(0);
+        self.uncertain |= requests_per_s.is_none();
     }
+}
+
+/// The other voters that could lead the range.
+fn successors(server: &Server, hosted: &Hosted) -> Vec<NodeId> {
+    let (view, net) = (server.member.view(), &server.net);
+    let voters = hosted.group.status().voters.into_iter().filter(|voter| is_sound(&view, *voter));
+    let can_lead = |id: &NodeId| *id != net.me() && view.nodes[id].up && !net.is_suspect(*id);
+    voters.map(|voter| voter.node).filter(can_lead).collect()
+}
+
+async fn burdens_of(server: &Server, nodes: BTreeSet<NodeId>) -> BTreeMap<NodeId, Burden> {
+    let asks = nodes.into_iter().map(|node| async move {
+        Some((node, server.net.call(node, AskBurden, ASK_TIMEOUT).await.ok()?))
+    });
+    join_all(asks).await.into_iter().flatten().collect()
+}
+
+/// Whether this one range is far busier than all that a typical other voter leads. If not, its load
+/// is as well spread as it can be, and cutting it would only make its batches smaller.
+pub async fn outweighs_peers(server: &Server, hosted: &Hosted) -> bool {
+    let peers = burdens_of(server, successors(server, hosted).into_iter().collect()).await;
+    let load = hosted.meter.requests_per_s().unwrap_or(0);
+    let idle = peers.values().filter(|peer| !peer.uncertain && peer.requests_per_s * 2 < load);
+    idle.count() * 2 >= peers.len().max(1)
 }
 
 pub async fn keep_leaders_even(server: &Server) {
@@ -50,7 +74,8 @@ pub async fn keep_leaders_even(server: &Server) {
         let mine = burden(server);
         server.office.metrics.observe(server.all_hosted().len(), mine);
         calm_ticks += 1;
-        let changed = std::mem::replace(&mut before, mine).ranges != mine.ranges;
+        let before = std::mem::replace(&mut before, mine);
+        let changed = before.ranges != mine.ranges || before.uncertain;
         if mine.ranges > 1 && (changed || mine.busy_ranges > 1 || calm_ticks >= TICKS_WHEN_CALM) {
             calm_ticks = 0;
             while hand_over_one(server).await {}
@@ -60,30 +85,20 @@ pub async fn keep_leaders_even(server: &Server) {
 
 /// True if it is worth trying again at once.
 async fn hand_over_one(server: &Server) -> bool {
-    let view = server.member.view();
     let mut ranges = led(server);
     ranges.retain(|hosted| !server.office.reshaping.lock().contains(&hosted.replica.id()));
     ranges.shuffle(&mut rand::rng());
+    ranges.sort_by_cached_key(|hosted| hosted.meter.requests_per_s() < Some(BUSY_REQUESTS_PER_S));
     ranges.truncate(RANGES_PER_ROUND);
-    let successors = |hosted: &Hosted| {
-        let voters = hosted.group.status().voters.into_iter();
-        voters.filter(|voter| is_sound(&view, *voter)).map(|voter| voter.node).filter(|node| {
-            *node != server.net.me() && view.nodes[node].up && !server.net.is_suspect(*node)
-        })
-    };
-    let peers: BTreeSet<NodeId> = ranges.iter().flat_map(|hosted| successors(hosted)).collect();
-    let asks = peers.into_iter().map(|node| async move {
-        Some((node, server.net.call(node, AskBurden, ASK_TIMEOUT).await.ok()?))
-    });
-    let burdens: BTreeMap<NodeId, Burden> = join_all(asks).await.into_iter().flatten().collect();
-    let mine = burden(server);
+    let peers = ranges.iter().flat_map(|hosted| successors(server, hosted)).collect();
+    let (burdens, mine) = (burdens_of(server, peers).await, burden(server));
     for hosted in ranges {
-        let load = hosted.meter.requests_per_s();
-        let others = successors(&hosted).filter_map(|node| Some((node, *burdens.get(&node)?)));
+        let Some(load) = hosted.meter.requests_per_s() else { continue };
+        let others = successors(server, &hosted).into_iter();
+        let others = others.filter_map(|node| Some((node, *burdens.get(&node)?)));
         if let Some(node) = better_leader(mine, load, others) {
             let moved = hosted.group.transfer_leadership(node).await.is_ok();
-            // The new leader needs a window before its burden shows a busy range.
-            return moved && load < BUSY_REQUESTS_PER_S && burden(server).ranges < mine.ranges;
+            return moved && burden(server).ranges < mine.ranges;
         }
     }
     false
@@ -97,7 +112,10 @@ fn better_leader(
 ) -> Option<NodeId> {
     let better = if load >= BUSY_REQUESTS_PER_S {
         others
-            .filter(|(_, other)| (other.requests_per_s + load) * 5 / 4 < mine.requests_per_s)
+            .filter(|(_, other)| !other.uncertain)
+            .filter(|(_, other)| {
+                (other.requests_per_s + load) * 5 / 4 + BUSY_REQUESTS_PER_S < mine.requests_per_s
+            })
             .min_by_key(|(_, other)| other.requests_per_s)
     } else {
         others.filter(|(_, other)| other.ranges + 1 < mine.ranges).min_by_key(|(_, o)| o.ranges)
@@ -112,7 +130,7 @@ mod tests {
     fn choice(mine: &[u64], other: &[u64]) -> bool {
         let of = |loads: &[u64]| {
             let mut burden = Burden::default();
-            loads.iter().for_each(|load| burden.add(*load));
+            loads.iter().for_each(|load| burden.add(Some(*load)));
             burden
         };
         better_leader(of(mine), mine[0], [(NodeId(2), of(other))].into_iter()).is_some()

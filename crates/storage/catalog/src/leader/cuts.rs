@@ -8,7 +8,7 @@ use keyfall_proto::catalog::{Position, Span};
 use crate::server::load::{Sample, Window};
 
 /// A range with more requests than this a second is worth cutting in two.
-pub const SPLIT_REQUESTS_PER_S: u64 = 400;
+const SPLIT_REQUESTS_PER_S: u64 = 300;
 const WINDOWS: usize = 3;
 /// The least of the load that each half must get.
 const FAIR_SHARE: f64 = 0.2;
@@ -38,10 +38,15 @@ impl History {
         }
         let oldest = &self.0[0].samples;
         let cuts = oldest.iter().filter_map(|sample| split_point(&sample.position.0));
-        let cut =
-            cuts.max_by(|a, b| smaller_share(oldest, a).total_cmp(&smaller_share(oldest, b)))?;
+        let shares = cuts.map(|cut| (smaller_share(oldest, &cut), cut));
+        let (_, cut) = shares.max_by(|a, b| a.0.total_cmp(&b.0))?;
         let fair = |window: &Window| smaller_share(&window.samples, &cut) >= FAIR_SHARE;
         self.0.iter().all(fair).then_some(cut)
+    }
+
+    /// Whether it has been watched for long enough to say that no cut shares its load.
+    pub fn is_uncuttable(&self) -> bool {
+        self.0.len() == WINDOWS && self.load_cut().is_none()
     }
 
     /// Where new names are being appended, if most writes lie beyond all those of a moment ago.

@@ -7,7 +7,7 @@ use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_raft::ReplicaId;
 use keyfall_types::{NodeId, RangeId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::cuts::{History, Weights};
 use super::voters::Placer;
@@ -15,15 +15,13 @@ use super::{Office, balance};
 use crate::disk::Reader;
 use crate::machine::{Order, Split};
 use crate::server::{Hosted, Server};
-use crate::wire::Declined;
+use crate::wire::{Declined, Spread};
 
 const WINDOW: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
-/// A node that leads this many busy ranges gains nothing by cutting them: leaders can already be
-/// spread finely enough, and smaller ranges make smaller batches.
-const BUSY_RANGES_PER_NODE: u32 = 3;
-/// Reads through a follower cost a further call, so only a range this hot spreads them.
-const SPREAD_READS_PER_S: u64 = 1500;
+/// Going through a follower costs a further hop, so only a range this hot asks for it.
+const SPREAD_READS_PER_S: u64 = 1000;
+const SPREAD_WRITES_PER_S: u64 = 1000;
 
 pub async fn keep_in_shape(server: &Server, hosted: &Hosted) -> Infallible {
     let history = Mutex::new(History::default());
@@ -35,15 +33,17 @@ pub async fn keep_in_shape(server: &Server, hosted: &Hosted) -> Infallible {
 
 async fn measure(server: &Server, hosted: &Hosted, history: &Mutex<History>) -> Infallible {
     loop {
-        let began = Instant::now();
         sleep(WINDOW).await;
-        let window = hosted.meter.close_window(began.elapsed());
-        // In a small cluster the followers are as busy with ranges of their own.
-        let has_idle_followers = || {
-            let voters = hosted.group.status().voters.len();
-            server.member.view().nodes.len() > 3 * voters
-        };
-        hosted.meter.set_spread(window.reads >= SPREAD_READS_PER_S && has_idle_followers());
+        let Some(window) = hosted.meter.close_window() else { continue };
+        // In a small cluster, each of the few gateways batches well by itself.
+        let gateways = server.office.members.count(&server.member.view());
+        let many = gateways > 3 * hosted.group.status().voters.len();
+        // A range that can be cut soon will be.
+        let many = many && history.lock().is_uncuttable();
+        hosted.meter.set_spread(Spread {
+            reads: many && window.reads >= SPREAD_READS_PER_S,
+            writes: many && window.writes >= SPREAD_WRITES_PER_S,
+        });
         history.lock().push(window);
     }
 }
@@ -94,9 +94,11 @@ impl Shaper<'_> {
         if reader.shape().bytes > size_limit.max(self.uncuttable * 2) {
             return self.split_by_size(&reader, tail, size_limit).await;
         }
-        match cut.filter(|_| balance::burden(self.server).busy_ranges < BUSY_RANGES_PER_NODE) {
-            Some(at) => self.split(at, (0, 0), true).await,
-            None => Ok(()),
+        match cut {
+            Some(at) if balance::outweighs_peers(self.server, self.hosted).await => {
+                self.split(at, (0, 0), true).await
+            }
+            _ => Ok(()),
         }
     }
 
@@ -140,6 +142,7 @@ impl Shaper<'_> {
         tracing::info!(range = %self.hosted.replica.id(), %child, by_load = scatter, "split a range");
         self.server.office.metrics.splits.inc();
         *self.history.lock() = History::default();
+        self.hosted.meter.reset();
         self.placer.ask_soon();
         Ok(())
     }

@@ -62,7 +62,8 @@ impl Placer {
         let asked = timeout(ASK_TIMEOUT, server.member.call_control(PlaceRange { range })).await;
         let Ok(Ok(nodes)) = asked else { return Ok(()) };
         self.scattered = true;
-        if move_to(&hosted.group, &server.member.view(), &nodes).await? {
+        // Control names no nodes if too few are up for a fresh placement.
+        if !nodes.is_empty() && move_to(&hosted.group, &server.member.view(), &nodes).await? {
             self.ask_at = Some(Instant::now() + jittered(ASK_EVERY));
         }
         Ok(())

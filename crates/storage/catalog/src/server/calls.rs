@@ -2,41 +2,42 @@
 
 use std::sync::{Arc, Weak};
 
-use keyfall_net::{Peer, Request};
+use futures::future::try_join_all;
+use keyfall_net::Request;
 use keyfall_objects::{Command, Query, Rows};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::operator::SkipRecovery;
+use keyfall_raft::RaftError;
 use keyfall_types::Timestamp;
 
+use super::relay::relay;
 use super::{Hosted, Server};
 use crate::leader;
 use crate::machine::{Order, Stamp};
 use crate::wire::{
-    AskBurden, AskMembership, Declined, Hint, Judge, Outcome, RangeReply, Read, Target, Write,
-    encode,
+    AskBurden, AskMembership, Declined, Hint, Judge, Outcome, RangeReply, Read, Spread, Submission,
+    Target, Write, encode,
 };
 
 /// Once a reply has grown to this, its other queries are asked again.
 const FULL_REPLY_BYTES: usize = 1 << 20;
 
 pub fn serve(server: &Arc<Server>) {
-    handle(server, |server, _, call: Read| async move {
+    handle(server, |server, call: Read| async move {
         let moved = |outcomes: &Vec<_>| outcomes.contains(&Outcome::Elsewhere);
         server.in_range(call.target, moved, async |hosted| read(hosted, call).await).await
     });
-    handle(server, |server, peer, call: Write| async move {
+    handle(server, |server, call: Write| async move {
         let moved = |outcomes: &Vec<_>| outcomes.contains(&Outcome::Elsewhere);
         let target = call.target;
-        server
-            .in_range(target, moved, async |hosted| write(&server, hosted, peer, call).await)
-            .await
+        server.in_range(target, moved, async |hosted| write(&server, hosted, call).await).await
     });
-    handle(server, |server, _, Judge { target, chunks }| async move {
+    handle(server, |server, Judge { target, chunks }| async move {
         let moved = |verdicts: &Vec<_>| verdicts.contains(&None);
-        let judge = async |hosted: &Hosted| leader::judge(&server, hosted, chunks).await;
+        let judge = async |hosted: &Arc<Hosted>| leader::judge(&server, hosted, chunks).await;
         server.in_range(target, moved, judge).await
     });
-    handle(server, |server, _, call: AskMembership| async move {
+    handle(server, |server, call: AskMembership| async move {
         let hosted = server.hosted(call.range).filter(|hosted| hosted.group.is_leader())?;
         let includes = || {
             let status = hosted.group.status();
@@ -50,24 +51,24 @@ pub fn serve(server: &Arc<Server>) {
         let mut committed = applied.voters().into_iter().chain(applied.learners());
         Some(includes() || committed.any(|replica| replica == call.replica))
     });
-    handle(server, |server, _, AskBurden| async move { leader::burden(&server) });
+    handle(server, |server, AskBurden| async move { leader::burden(&server) });
     handle(
         server,
-        |server, _, _: SkipRecovery| async move { server.host.skip_recovery().len() as u32 },
+        |server, _: SkipRecovery| async move { server.host.skip_recovery().len() as u32 },
     );
 }
 
 /// The network outlives the server, so its handlers must not keep the database open.
 fn handle<R, Fut>(
     server: &Arc<Server>,
-    handler: impl Fn(Arc<Server>, Peer, R) -> Fut + Send + Sync + 'static,
+    handler: impl Fn(Arc<Server>, R) -> Fut + Send + Sync + 'static,
 ) where
     R: Request<Reply: Default>,
     Fut: Future<Output = R::Reply> + Send + 'static,
 {
     let weak: Weak<Server> = Arc::downgrade(server);
-    server.net.handle(move |peer, call: R| {
-        let answer = weak.upgrade().map(|server| handler(server, peer, call));
+    server.net.handle(move |_, call: R| {
+        let answer = weak.upgrade().map(|server| handler(server, call));
         async move {
             match answer {
                 Some(answer) => answer.await,
@@ -84,14 +85,15 @@ impl Server {
         &self,
         target: Target,
         moved: impl FnOnce(&T) -> bool,
-        answer: impl AsyncFnOnce(&Hosted) -> Result<T, Declined>,
+        answer: impl AsyncFnOnce(&Arc<Hosted>) -> Result<T, Declined>,
     ) -> RangeReply<T> {
         let Some(hosted) = self.hosted(target.range) else { return RangeReply::default() };
         let result = answer(&hosted).await;
         let leads = hosted.group.is_leader();
         let leader =
             if leads { Some(self.net.me()) } else { hosted.group.status().leader.map(|l| l.node) };
-        let mut hint = Hint { leader, spread: leads && hosted.meter.spreads(), ranges: Vec::new() };
+        let spread = if leads { hosted.meter.spread() } else { Spread::default() };
+        let mut hint = Hint { leader, spread, ranges: Vec::new() };
         if let Some(header) = hosted.replica.header()
             && (header.shape.descriptor.generation > target.generation
                 || result.as_ref().is_ok_and(moved))
@@ -136,16 +138,32 @@ fn answer_all(rows: &dyn Rows, bounds: &Span, queries: Vec<Option<Query>>) -> Ve
 }
 
 async fn write(
-    server: &Server,
-    hosted: &Hosted,
-    gateway: Peer,
+    server: &Arc<Server>,
+    hosted: &Arc<Hosted>,
     call: Write,
 ) -> Result<Vec<Outcome>, Declined> {
-    let Write { progress, retention_now, commits, .. } = call;
+    let commit = |submission| commit(server, hosted, submission, call.may_relay);
+    Ok(try_join_all(call.submissions.into_iter().map(commit)).await?.concat())
+}
+
+async fn commit(
+    server: &Arc<Server>,
+    hosted: &Arc<Hosted>,
+    submission: Submission,
+    may_relay: bool,
+) -> Result<Vec<Outcome>, Declined> {
+    let spare = may_relay.then(|| submission.clone());
+    let Submission { from, progress, retention_now, commits } = submission;
     hosted.meter.note_writes(commits.len(), || {
         postcard::from_bytes::<Command>(&commits.first()?.command).ok().map(|one| one.position())
     });
     let retention_now = retention_now.min(server.member.retention_clock());
     let stamp = Stamp { now: Timestamp::now(), retention_now };
-    hosted.commit(&Order::Commit { from: gateway.node, progress, stamp, commits }).await
+    // A follower tries too, which makes it check on its leader.
+    match (hosted.commit(&Order::Commit { from, progress, stamp, commits }).await, spare) {
+        (Err(Declined::Raft(RaftError::NotLeader { leader: Some(_) })), Some(submission)) => {
+            relay(server, hosted, submission).await
+        }
+        (result, _) => result,
+    }
 }

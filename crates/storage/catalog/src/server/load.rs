@@ -1,12 +1,15 @@
 //! How busy a range is, and where in its span.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
 use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::wire::Spread;
 
 const SAMPLES: usize = 128;
+const SHORTEST_WINDOW: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct Sample {
@@ -49,48 +52,69 @@ impl Window {
     }
 }
 
-#[derive(Default)]
-pub struct Meter {
-    window: Mutex<Window>,
-    requests_per_s: AtomicU64,
-    spread: AtomicBool,
+pub struct Meter(Mutex<Metered>);
+
+struct Metered {
+    window: Window,
+    opened: Instant,
+    requests_per_s: Option<u64>,
+    spread: Spread,
+}
+
+impl Metered {
+    fn new() -> Self {
+        Self {
+            window: Window::default(),
+            opened: Instant::now(),
+            requests_per_s: None,
+            spread: Spread::default(),
+        }
+    }
+}
+
+impl Default for Meter {
+    fn default() -> Self {
+        Self(Mutex::new(Metered::new()))
+    }
 }
 
 impl Meter {
     pub fn note_reads(&self, requests: usize, position: impl FnOnce() -> Option<Position>) {
-        self.window.lock().note(false, requests as u64, position);
+        self.0.lock().window.note(false, requests as u64, position);
     }
 
     pub fn note_writes(&self, requests: usize, position: impl FnOnce() -> Option<Position>) {
-        self.window.lock().note(true, requests as u64, position);
+        self.0.lock().window.note(true, requests as u64, position);
     }
 
-    /// Ends the window, which was open for `length`, and scales its counts to one second.
-    pub fn close_window(&self, length: Duration) -> Window {
-        let mut window = std::mem::take(&mut *self.window.lock());
+    /// Ends the window, unless it has only just opened, and scales its counts to one second.
+    pub fn close_window(&self) -> Option<Window> {
+        let mut metered = self.0.lock();
+        let length = Some(metered.opened.elapsed()).filter(|length| *length >= SHORTEST_WINDOW)?;
+        let mut window = std::mem::take(&mut metered.window);
         for count in [&mut window.reads, &mut window.writes] {
-            *count = *count * 1000 / (length.as_millis() as u64).max(1);
+            *count = *count * 1000 / length.as_millis() as u64;
         }
-        self.requests_per_s.store(window.reads + window.writes, Ordering::Relaxed);
-        window
+        metered.opened = Instant::now();
+        metered.requests_per_s = Some(window.reads + window.writes);
+        Some(window)
     }
 
-    /// Forgets what was counted under an earlier leader.
+    /// Forgets what was counted under another leader, or with other bounds.
     pub fn reset(&self) {
-        *self.window.lock() = Window::default();
-        self.requests_per_s.store(0, Ordering::Relaxed);
-        self.set_spread(false);
+        *self.0.lock() = Metered::new();
     }
 
-    pub fn requests_per_s(&self) -> u64 {
-        self.requests_per_s.load(Ordering::Relaxed)
+    /// `None` until a window has closed.
+    pub fn requests_per_s(&self) -> Option<u64> {
+        self.0.lock().requests_per_s
     }
 
-    pub fn spreads(&self) -> bool {
-        self.spread.load(Ordering::Relaxed)
+    pub fn spread(&self) -> Spread {
+        self.0.lock().spread
     }
 
-    pub fn set_spread(&self, spread: bool) {
-        self.spread.store(spread, Ordering::Relaxed);
+    pub fn set_spread(&self, spread: Spread) {
+        self.0.lock().spread = spread;
     }
 }

@@ -3,6 +3,7 @@
 
 mod calls;
 pub mod load;
+mod relay;
 mod tending;
 
 use std::collections::BTreeMap;
@@ -26,7 +27,8 @@ use self::load::Meter;
 use crate::disk::{self, Database, Reader, Replica, Replicas};
 use crate::leader::{self, Office};
 use crate::machine::Order;
-use crate::wire::{Declined, Outcome};
+use crate::queue::Queue;
+use crate::wire::{Declined, Outcome, Submission};
 
 /// The server side of the catalog on one storage node.
 pub struct Ranges {
@@ -50,6 +52,7 @@ pub struct Hosted {
     pub replica: Replica,
     pub group: Group,
     pub meter: Meter,
+    relayed: Queue<Submission, Vec<Outcome>>,
 }
 
 impl Ranges {

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use super::{Hosted, Meter, Server};
 use crate::disk::Replica;
 use crate::leader::{self, jittered};
+use crate::queue::Queue;
 use crate::wire::AskMembership;
 
 /// A replica that was removed while its node was away is never told, so a quiet one asks.
@@ -30,7 +31,8 @@ async fn tend(server: Arc<Server>, replica: Replica) {
         Some(group) = group_of(&server, &replica) => group,
         () = replica.erased() => return,
     };
-    let hosted = Arc::new(Hosted { replica, group, meter: Meter::default() });
+    let hosted =
+        Arc::new(Hosted { replica, group, meter: Meter::default(), relayed: Queue::default() });
     server.hosted.write().insert(hosted.replica.id(), hosted.clone());
     let removed = tokio::select! {
         biased;

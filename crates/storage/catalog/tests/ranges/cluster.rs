@@ -22,7 +22,7 @@ use crate::traffic;
 
 pub const CONTROL: NodeId = NodeId(100);
 /// Has a gateway and no replicas, so that it outlives every fault.
-const GATEWAY: NodeId = NodeId(50);
+pub const GATEWAY: NodeId = NodeId(50);
 
 struct Running {
     handle: FakeHandle,

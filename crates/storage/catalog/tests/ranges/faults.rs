@@ -5,7 +5,7 @@ use keyfall_proto::settings::Settings;
 use keyfall_types::NodeId;
 use tokio::time::sleep;
 
-use crate::cluster::{CONTROL, Cluster, eventually, nodes};
+use crate::cluster::{CONTROL, Cluster, GATEWAY, eventually, nodes};
 use crate::traffic::{Traffic, all_versions, newest, put, put_many};
 
 const PAUSE: Duration = Duration::from_millis(20);
@@ -40,7 +40,7 @@ async fn rule_9_commits_apply_once_through_lost_replies_and_splits() {
     // Slower than a client's patience, so commits are sent again while they are under way.
     cluster.network.set_delay(Duration::ZERO, Duration::from_millis(30));
     while cluster.leaders().len() < 4 && traffic.is_running() {
-        cluster.network.cut_one_way(cluster.a_leader().await, NodeId(50));
+        cluster.network.cut_one_way(cluster.a_leader().await, GATEWAY);
         sleep(Duration::from_millis(200)).await;
         cluster.network.heal();
         sleep(Duration::from_millis(800)).await;
@@ -88,5 +88,15 @@ async fn rule_11_a_database_that_lost_synced_writes_is_replaced_from_peers() {
     cluster.kill(NodeId(1)).await;
     put(&cluster.catalog, "after").await;
     assert_eq!(newest(&cluster.catalog, "many-000199").await, stored[199].version);
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_is_cut_off_from_the_leader_goes_through_followers() {
+    let cluster = Cluster::start(3, 3, Settings::default()).await;
+    cluster.network.cut(GATEWAY, cluster.a_leader().await);
+    let stored = put_many(&cluster.catalog, 100).await;
+    assert_eq!(newest(&cluster.catalog, "many-000099").await, stored[99].version);
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 100);
     cluster.stop().await;
 }

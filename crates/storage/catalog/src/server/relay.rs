@@ -1,0 +1,53 @@
+//! A follower passes writes on to its leader, many gateways' in one call.
+//!
+//! Names that only ascend all go to one range, which no split can relieve, and each gateway alone has
+//! too few writes to batch. It also serves a gateway that cannot reach a healthy leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_raft::RaftError;
+
+use super::{Hosted, Server};
+use crate::wire::{Declined, Outcome, Submission, Target, Write};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub async fn relay(
+    server: &Arc<Server>,
+    hosted: &Arc<Hosted>,
+    submission: Submission,
+) -> Result<Vec<Outcome>, Declined> {
+    let start = || server.spawn(send_queued(server.clone(), hosted.clone()));
+    let outcomes = hosted.relayed.push(submission, start).map_err(|_| RaftError::Busy)?;
+    Ok(outcomes.await.map_err(|_| RaftError::Uncertain)?)
+}
+
+async fn send_queued(server: Arc<Server>, hosted: Arc<Hosted>) {
+    let bytes_of = |one: &Submission| one.commits.iter().map(|commit| commit.command.len()).sum();
+    while let Some(batch) = hosted.relayed.take(bytes_of) {
+        let counts: Vec<_> = batch.iter().map(|(one, _)| one.commits.len()).collect();
+        let (submissions, waiters): (_, Vec<_>) = batch.into_iter().unzip();
+        let Some(outcomes) = ask_leader(&server, &hosted, submissions).await else { continue };
+        let mut outcomes = outcomes.into_iter();
+        for (waiter, count) in waiters.into_iter().zip(counts) {
+            let _ = waiter.send(outcomes.by_ref().take(count).collect());
+        }
+    }
+}
+
+async fn ask_leader(
+    server: &Server,
+    hosted: &Hosted,
+    submissions: Vec<Submission>,
+) -> Option<Vec<Outcome>> {
+    let mut status = hosted.group.watch();
+    let leader = status.borrow_and_update().leader?;
+    // The gateways get their hints from this replica.
+    let target = Target { range: hosted.replica.id(), generation: u64::MAX };
+    let write = Write { target, submissions, may_relay: false };
+    tokio::select! {
+        reply = server.net.call(leader.node, write, CALL_TIMEOUT) => reply.ok()?.result.ok(),
+        () = async { _ = status.wait_for(|now| now.leader != Some(leader)).await } => None,
+    }
+}
