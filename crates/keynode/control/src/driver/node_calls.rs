@@ -37,7 +37,9 @@ impl Service {
         });
         self.handle(|service, _, PlaceRange { range }| async move {
             let state = service.read().await?;
-            Ok(service.placements.lock().place(&state, &range))
+            let voters = service.placements.lock().place(&state, &range);
+            let too_few = || ControlError::Unavailable("too few storage nodes are up".into());
+            Some(voters).filter(|voters| !voters.is_empty()).ok_or_else(too_few)
         });
     }
 }
