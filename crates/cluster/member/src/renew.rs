@@ -12,6 +12,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::member::Shared;
 
 const RENEWALS_PER_LEASE: u32 = 5;
+/// Shared out among the nodes, so that control's queue is short even when all have thousands.
+const MAX_REPORTS_IN_FLIGHT: usize = 40_000;
 const MAX_REPORTS_PER_RENEWAL: usize = 1000;
 const MAX_SWEEPS_PER_RENEWAL: usize = 64;
 
@@ -59,10 +61,12 @@ impl Shared {
 
     async fn renew(&self) -> io::Result<()> {
         let fenced = self.lease.borrow().fenced();
+        let share = MAX_REPORTS_IN_FLIGHT.div_ceil(self.view.load().nodes.len());
+        let limit = share.min(MAX_REPORTS_PER_RENEWAL);
         // Taken before the counter advances, so a disk with that counter is as they describe it.
         let (clean, keys) = {
             let outbox = self.outbox.lock();
-            (outbox.ready(fenced).take(MAX_REPORTS_PER_RENEWAL).cloned().collect(), outbox.keys)
+            (outbox.ready(fenced).take(limit).cloned().collect(), outbox.keys)
         };
         let counter = self.advance_counter().await?;
         let renewal = Renewal { start: self.start, counter, clean, keys };

@@ -21,6 +21,7 @@ pub(super) const QUEUED_RENEWALS: usize = 8192;
 /// Keeps a batch well under Raft's limit for a command.
 const MAX_REPORTS_PER_BATCH: usize = 10_000;
 const LONGEST_POLL: Duration = Duration::from_secs(30);
+const EXPIRY_WAIT: Duration = Duration::from_millis(200);
 const EXPIRY_CHECKS_PER_LEASE: u32 = 20;
 
 pub(super) type QueuedRenewal = ((NodeId, Renewal), oneshot::Sender<ControlResult<Grant>>);
@@ -121,12 +122,19 @@ impl Service {
     pub async fn fence(&self) -> Revision {
         let (state, renewals) = self.replica.state_and_renewals();
         let mut stored = self.fences_stored.subscribe();
+        let mut outwaited = Vec::new();
         for (id, node) in state.view.nodes.iter().filter(|(_, node)| node.up) {
             let acknowledged = stored.wait_for(|stored| {
                 let known = stored.get(id);
                 known.is_some_and(|(start, at)| *start >= node.start && *at >= state.fence_revision)
             });
-            _ = timeout_at(lease_end(&state, &renewals, *id), acknowledged).await;
+            if timeout_at(lease_end(&state, &renewals, *id), acknowledged).await.is_err() {
+                outwaited.push((*id, state.nodes[id].renewals));
+            }
+        }
+        if !outwaited.is_empty() {
+            // So that the operator's next command already finds those nodes down.
+            _ = timeout(EXPIRY_WAIT, self.commit(Command::Expire(outwaited))).await;
         }
         state.fence_revision
     }

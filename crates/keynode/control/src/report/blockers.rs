@@ -78,9 +78,11 @@ impl Reporter {
                 return tenant.map(|tenant| self.unreported(node, tenant)).unwrap_or_default();
             }
             Gap::Unverified(survey) => return self.unverified(survey),
-            Gap::KeyNotHeld(node) if self.seems_down(node) => {
-                (node, "key-not-spread", "Too few key nodes hold the newest key. Start this one.")
-            }
+            Gap::KeyNotHeld(node) if self.seems_down(node) => (
+                node,
+                "key-not-spread",
+                "This key node is silent and lacks the newest key. Start it.",
+            ),
             Gap::KeyNotHeld(node) => {
                 let advice =
                     "This key node is fetching the newest key. If that lasts, read its log.";

@@ -87,9 +87,12 @@ fn phase(state: &State, id: TenantId) -> Phase {
     }
 }
 
+fn rate(bytes: u64, elapsed: Duration) -> u64 {
+    (bytes as f64 / elapsed.max(Duration::from_millis(1)).as_secs_f64()) as u64
+}
+
 fn mean_rate(report: &DiskReport, started_at: Timestamp) -> u64 {
-    let elapsed = report.time.since(started_at).max(Duration::from_millis(1));
-    (report.totals.bytes as f64 / elapsed.as_secs_f64()) as u64
+    rate(report.totals.bytes, report.time.since(started_at))
 }
 
 impl Reporter {
@@ -114,7 +117,12 @@ impl Reporter {
         let (state, tenant) = (&self.state, &self.state.view.tenants[&id]);
         let (job, started_at) = latest_job(state, id).unzip();
         let (reports, sweeping) = self.disks(id);
-        let nodes = self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default());
+        let nodes = self.node_sweeps(
+            &reports,
+            &sweeping,
+            started_at.unwrap_or_default(),
+            tenant.steering.paused,
+        );
         let finished = sum_totals(reports.iter().map(|(_, report)| report));
         let sum = |figure: fn(&SweepProgress) -> u64| {
             sweeping.iter().map(|(_, p)| figure(p)).sum::<u64>()
@@ -169,6 +177,7 @@ impl Reporter {
         reports: &Reports,
         sweeping: &Sweeps,
         started_at: Timestamp,
+        paused: bool,
     ) -> Vec<NodeSweep> {
         let clean = reports.iter().map(|(node, report)| NodeSweep {
             node: self.name(*node).into(),
@@ -180,7 +189,11 @@ impl Reporter {
         });
         let unclean = sweeping.iter().map(|(node, progress)| {
             let load = self.loads.get(node).filter(|_| !self.seems_down(*node));
-            let bytes_per_s = load.map_or(0, |load| load.sweep_bytes_per_s);
+            let bytes_per_s = match load.map(|load| load.sweep_bytes_per_s) {
+                // A slow sweep goes in bursts, and may have been caught between two.
+                Some(0) if !paused => rate(progress.bytes_done, self.now.since(started_at)),
+                present => present.unwrap_or(0),
+            };
             NodeSweep {
                 node: self.name(*node).into(),
                 clean: false,

@@ -59,7 +59,7 @@ impl State {
         }
         self.audit(&order.actor, action, About::Cluster, node.name);
         if node.kind == NodeKind::Storage {
-            self.nodes[&id].stays_out |= node.up;
+            self.nodes[&id].stays_out |= reason == Reason::Drain;
             self.begin_departure(&order.actor, id, reason);
         } else {
             self.evict(&order.actor, id);
@@ -145,6 +145,16 @@ impl State {
             self.view.nodes[&id].membership = Membership::Member;
         }
         Ok(())
+    }
+
+    /// A node that renews while an operator evicts it was sent away on purpose. That it has a lease
+    /// says less: it may have died a moment ago.
+    pub(super) fn note_alive(&mut self, id: NodeId) {
+        let (is_up, record) = (self.is_up(id), &mut self.nodes[&id]);
+        record.stays_out |= match &record.departure {
+            Some(departure) => departure.reason == Reason::Evict,
+            None => is_up && record.closed && record.unerased_since.is_some(),
+        };
     }
 
     pub(super) fn forgive_silence(&mut self, id: NodeId) {

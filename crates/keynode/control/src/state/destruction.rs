@@ -13,6 +13,8 @@ use super::{About, DestroyOrder, DiskReport, Proof, Stage, State, invalid};
 
 /// Each holds a report from every node, so they cannot all be kept. The audit keeps every act.
 const CERTIFICATES_KEPT_PER_TENANT: usize = 100;
+/// With more reports than this in all, a tenant's new certificate displaces its oldest.
+const MAX_REPORTS_KEPT: usize = 2_000_000;
 
 /// What a destruction or a departure still lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -211,9 +213,10 @@ impl State {
         let serial = self.last_serial;
         self.destructions.insert(serial, Arc::new(facts));
         self.uncertified.insert(serial);
+        let is_full = self.destructions.len() * self.jobs[&id].reports.len() > MAX_REPORTS_KEPT;
         let serials = &mut self.record_mut(id).destructions;
         serials.push(serial);
-        if serials.len() > CERTIFICATES_KEPT_PER_TENANT {
+        if serials.len() > if is_full { 1 } else { CERTIFICATES_KEPT_PER_TENANT } {
             let oldest = serials.remove(0);
             self.destructions.remove(&oldest);
             self.uncertified.remove(&oldest);

@@ -192,10 +192,14 @@ impl State {
         renewal: Renewal,
         reported: &mut BTreeSet<TenantId>,
     ) -> bool {
-        if !self.is_present_start(id, renewal.start) || self.nodes[&id].closed {
+        if !self.is_present_start(id, renewal.start) {
             return false;
         }
+        self.note_alive(id);
         let record = &mut self.nodes[&id];
+        if record.closed {
+            return false;
+        }
         record.counter = record.counter.max(renewal.counter);
         record.renewals += 1;
         if let Some(KeyReport { held, erased }) = renewal.keys {

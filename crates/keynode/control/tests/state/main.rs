@@ -5,4 +5,5 @@ mod destruction;
 mod keys;
 mod nodes;
 mod placement;
+mod status;
 mod world;

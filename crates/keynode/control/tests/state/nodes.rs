@@ -145,3 +145,18 @@ fn a_drained_node_goes_when_it_stops_and_stays_out_until_resumed() {
     world.change_node(11, NodeChange::Resume).unwrap();
     assert_eq!(world.settle_groups(), 30);
 }
+
+#[test]
+fn a_node_evicted_within_its_lease_rejoins_only_if_it_was_dead() {
+    for (is_running, expected) in [(false, Member), (true, Evicted)] {
+        let mut world = World::new(5);
+        world.change_node(11, NodeChange::Evict).unwrap();
+        world.finish_departures();
+        if is_running {
+            assert!(!world.renew(11, Vec::new(), None));
+        }
+        let incarnation = world.start(11).disk.incarnation;
+        world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();
+        assert_eq!(membership(&world, 11), expected);
+    }
+}
