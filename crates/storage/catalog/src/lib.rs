@@ -21,3 +21,8 @@ mod wire;
 
 pub use client::{Catalog, CatalogError, WriteTicket};
 pub use server::Ranges;
+
+/// Between three and five quarters of `period`, so that nodes and ranges do not act in step.
+fn jittered(period: std::time::Duration) -> std::time::Duration {
+    period.mul_f64(rand::random_range(0.75..1.25))
+}

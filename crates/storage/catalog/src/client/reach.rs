@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Client;
 use super::directory::Route;
+use crate::jittered;
 use crate::wire::{Judge, Outcome, RangeReply, Read, Write};
 
 /// After this long a call gives up, so that requests whose callers have left are dropped from it.
@@ -122,7 +123,9 @@ impl Client {
         let (mut wake, mut retry) = (began + patience, FIRST_RETRY);
         while began.elapsed() < ROUND {
             if let Some(node) = next.take() {
-                search.asking.insert(node, Instant::now() + RESEND_AFTER.max(patience * 4));
+                search
+                    .asking
+                    .insert(node, Instant::now() + jittered(RESEND_AFTER.max(R::PATIENCE * 4)));
                 let mut request = request.clone();
                 if route.likely_leader().is_some_and(|leader| self.net.is_suspect(leader)) {
                     request.go_around_leader();

@@ -9,7 +9,7 @@ use fjall::config::PartitioningPolicy;
 use fjall::{KeyspaceCreateOptions, PersistMode, Readable};
 use keyfall_disk::Format;
 use keyfall_types::Incarnation;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use super::{damage, keys, recovery};
@@ -20,6 +20,8 @@ const MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 /// With more, fjall's first worker spins for as long as another compacts.
 const WORKER_THREADS: usize = 1;
+/// With this many uncompacted tables, fjall makes commits sleep.
+const STALLING_TABLES: usize = 20;
 const OPEN_FILES: usize = 256;
 
 /// Counts syncs. It is written to the database before each sync and to a file of its own after, as
@@ -38,7 +40,8 @@ impl Format for Mark {
 pub struct Database {
     engine: fjall::Database,
     keyspace: fjall::Keyspace,
-    mark: Mutex<Mark>,
+    /// Locked for writing during a sync.
+    mark: RwLock<Mark>,
     mark_path: PathBuf,
 }
 
@@ -73,7 +76,7 @@ impl Database {
         if let Some(saved) = saved.filter(|saved| saved.syncs > syncs) {
             return Err(damage(format!("it holds {syncs} of {} syncs", saved.syncs)));
         }
-        Ok(Self { engine, keyspace, mark: Mutex::new(Mark { incarnation, syncs }), mark_path })
+        Ok(Self { engine, keyspace, mark: RwLock::new(Mark { incarnation, syncs }), mark_path })
     }
 
     pub fn view(&self) -> View {
@@ -84,6 +87,14 @@ impl Database {
         Batch { writes: self.engine.batch(), keyspace: self.keyspace.clone() }
     }
 
+    /// `Some` if a commit will not have to wait for the disk while that is held. Commits wait during
+    /// a sync, and fjall syncs too before it flushes a memtable.
+    pub fn unhindered(&self) -> Option<impl Sized + '_> {
+        let is_calm = self.keyspace.sealed_memtable_count() == 0
+            && self.keyspace.l0_table_count() < STALLING_TABLES;
+        self.mark.try_read().filter(|_| is_calm)
+    }
+
     /// Reads every row, and so checks every block's checksum.
     pub fn verify(&self) -> io::Result<()> {
         self.keyspace.iter().try_for_each(|row| unpack(row).map(drop))
@@ -91,7 +102,7 @@ impl Database {
 
     /// Makes every committed batch durable.
     pub fn sync(&self) -> io::Result<()> {
-        let mut mark = self.mark.lock();
+        let mut mark = self.mark.write();
         mark.syncs += 1;
         let mut batch = self.batch();
         batch.put(keys::MARK, &mark.encode());

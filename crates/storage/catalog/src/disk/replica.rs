@@ -23,6 +23,8 @@ use crate::machine::ledger::{self, Ledger};
 use crate::machine::{Order, Range, Shape};
 use crate::wire::{Progress, encode};
 
+const INLINE_BYTES: usize = 4 << 10;
+
 /// Rewritten with every batch of entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
@@ -178,7 +180,7 @@ impl Replica {
         Ok(())
     }
 
-    fn apply_now(&self, entries: Vec<Entry>, applied: Applied) -> io::Result<Vec<Bytes>> {
+    fn apply_now(&self, entries: Vec<(u64, Order)>, applied: Applied) -> io::Result<Vec<Bytes>> {
         let home = &self.0.home;
         let Some(Reader { header, view, .. }) = self.reader() else {
             return Err(io::Error::other(format!("range {} has no state to apply to", self.0.id)));
@@ -187,8 +189,8 @@ impl Replica {
         let mut range = Range { shape: header.shape.clone(), ledger: std::mem::take(&mut ledger) };
         let mut rows = ShelfRows::new(view, header.shelf);
         let (mut replies, mut children) = (Vec::with_capacity(entries.len()), Vec::new());
-        for Entry { index, command, .. } in entries {
-            let (outcomes, child) = range.apply(&mut rows, index, Order::decode(&command)?);
+        for (index, order) in entries {
+            let (outcomes, child) = range.apply(&mut rows, index, order);
             range.shape.bytes += rows.take_bytes_put();
             replies.push(encode(&outcomes));
             children.extend(child);
@@ -253,8 +255,20 @@ impl Machine for Replica {
     }
 
     async fn apply(&self, entries: Vec<Entry>, applied: Applied) -> io::Result<Vec<Bytes>> {
+        let home = &self.0.home;
+        let bytes: usize = entries.iter().map(|entry| entry.command.len()).sum();
+        let decode = |entry: &Entry| Ok((entry.index, Order::decode(&entry.command)?));
+        let orders: Vec<_> = home.watch_over(entries.iter().map(decode).collect())?;
+        let syncs = orders.iter().any(|(_, order)| matches!(order, Order::Split(_)));
+        // Waking another thread and being woken by it costs more than a small batch does.
+        if bytes <= INLINE_BYTES
+            && !syncs
+            && let Some(_no_sync) = home.database.unhindered()
+        {
+            return home.watch_over(self.apply_now(orders, applied));
+        }
         let replica = self.clone();
-        self.0.home.blocking(move || replica.apply_now(entries, applied)).await
+        home.blocking(move || replica.apply_now(orders, applied)).await
     }
 
     async fn make_durable(&self) -> io::Result<()> {

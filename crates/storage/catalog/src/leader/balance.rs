@@ -10,8 +10,8 @@ use keyfall_types::NodeId;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::jittered;
 use super::voters::is_sound;
+use crate::jittered;
 use crate::server::{Hosted, Server};
 use crate::wire::{AskBurden, Burden};
 

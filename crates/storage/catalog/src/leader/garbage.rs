@@ -20,8 +20,8 @@ use keyfall_raft::{Machine, RaftError};
 use keyfall_types::{ChunkId, GroupId, NodeId, Timestamp};
 use tokio::time::sleep;
 
-use super::jittered;
 use crate::disk::Reader;
+use crate::jittered;
 use crate::machine::Order;
 use crate::server::{Hosted, Server};
 use crate::wire::{AskProgress, Declined, Outcome, Progress};

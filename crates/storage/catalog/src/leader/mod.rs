@@ -14,7 +14,6 @@ mod witnesses;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_all;
@@ -80,9 +79,4 @@ pub async fn lead(server: &Server, hosted: &Hosted) -> Infallible {
         survey::answer_surveys(server, hosted).boxed(),
     ];
     select_all(duties).await.0
-}
-
-/// Between three and five quarters of `period`, so that ranges do not act in step.
-pub fn jittered(period: Duration) -> Duration {
-    period.mul_f64(rand::random_range(0.75..1.25))
 }

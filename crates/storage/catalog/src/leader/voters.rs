@@ -11,7 +11,7 @@ use keyfall_raft::{Group, RaftError, ReplicaId};
 use keyfall_types::NodeId;
 use tokio::time::{Instant, timeout};
 
-use super::jittered;
+use crate::jittered;
 use crate::server::{Hosted, Server};
 
 const ASK_EVERY: Duration = Duration::from_secs(30);

@@ -11,9 +11,9 @@ use tokio::time::sleep;
 
 use super::{Hosted, Meter, Server};
 use crate::disk::Replica;
-use crate::leader::{self, jittered};
 use crate::queue::Queue;
 use crate::wire::AskMembership;
+use crate::{jittered, leader};
 
 /// A replica that was removed while its node was away is never told, so a quiet one asks.
 const FIRST_MEMBERSHIP_CHECK: Duration = Duration::from_secs(5);
