@@ -51,6 +51,20 @@ impl Context<'_> {
         });
     }
 
+    /// Ends the round because something is stuck, and notes what an operator would see.
+    pub async fn give_up(&self, detail: String) {
+        self.find(Problem::Stuck, detail);
+        self.winding_down.cancel();
+        let statuses = TENANTS.map(|tenant| format!("status {tenant}"));
+        for line in ["node list", "status"].into_iter().chain(statuses.iter().map(String::as_str)) {
+            let seen = self.cluster.cli.json::<serde_json::Value>(line).await;
+            self.note(format!(
+                "{line}: {}",
+                seen.map_or_else(|error| error.to_string(), |json| json.to_string())
+            ));
+        }
+    }
+
     /// Whether a fault of a kind that `matters` has been in force on the node at any time since.
     pub fn was_hit(&self, node: &Node, since_us: u64, matters: impl Fn(Kind) -> bool) -> bool {
         let faults = self.faults.lock();

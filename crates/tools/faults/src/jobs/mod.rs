@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
 use crate::context::{Context, TENANTS};
-use crate::report::Problem;
+
 pub use evidence::Destroyed;
 use job::Job;
 
@@ -26,22 +26,7 @@ pub async fn run(context: &Context<'_>) -> Destroyed {
         }
         match Job::run(context, tenant, &mut rng).await {
             Ok(more) => destroyed.extend(more),
-            Err(error) => {
-                let status = context
-                    .cluster
-                    .cli
-                    .json::<serde_json::Value>(&format!("status {tenant}"))
-                    .await;
-                let status = status.map_or_else(
-                    |_| "unknown".into(),
-                    |status| format!("{} {}", status["phase"], status["blockers"]),
-                );
-                context.find(
-                    Problem::Stuck,
-                    format!("the job for {tenant}: {error:#}; status {status}"),
-                );
-                context.winding_down.cancel();
-            }
+            Err(error) => context.give_up(format!("the job for {tenant}: {error:#}")).await,
         }
     }
     destroyed

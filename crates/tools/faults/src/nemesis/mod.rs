@@ -24,7 +24,6 @@ use crate::cluster::{Node, Role};
 use crate::context::Context;
 use crate::fault_log::Fault;
 use crate::history::now_us;
-use crate::report::Problem;
 
 const MAX_ADDED_NODES: usize = 3;
 
@@ -88,8 +87,7 @@ impl Lane<'_> {
                 return;
             }
             if let Err(error) = self.cause(kind, role).await {
-                context.find(Problem::Stuck, format!("{error:#}"));
-                context.winding_down.cancel();
+                context.give_up(format!("{error:#}")).await;
             }
         }
     }
