@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use keyfall_crypto::{fingerprint, random_material};
 use keyfall_net::requests;
 use keyfall_proto::keys::{KeyError, KeyMaterial, PrepareKeys};
-use keyfall_types::{Fingerprint, Revision};
+use keyfall_types::{Fingerprint, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::ring::KeyRing;
@@ -38,7 +38,7 @@ struct Fetched {
 
 requests! {
     StoreKeys => Result<(), KeyError>, "keys.store", Background, [Key];
-    FetchKeys => Fetched, "keys.fetch", Background, [Key];
+    FetchKeys => Option<Fetched>, "keys.fetch", Background, [Key];
 }
 
 impl KeyRing {
@@ -51,7 +51,7 @@ impl KeyRing {
             async move { ring.store(keys).await.map(drop).map_err(KeyError::unavailable) }
         });
         let ring = self.clone();
-        self.net().handle(move |_, asked| std::future::ready(ring.share(asked)));
+        self.net().handle(move |caller, asked| std::future::ready(ring.share(caller.node, asked)));
     }
 
     async fn prepare(self, asked: PrepareKeys) -> Result<Vec<Fingerprint>, KeyError> {
@@ -93,16 +93,19 @@ impl KeyRing {
         if lacking == 0 { Ok(()) } else { Err(KeyError::Unavailable(cause())) }
     }
 
-    fn share(&self, asked: FetchKeys) -> Fetched {
+    fn share(&self, caller: NodeId, asked: FetchKeys) -> Option<Fetched> {
         let roster = self.roster();
+        if roster.evicted.contains(&caller) {
+            return None;
+        }
         let (dead, wanted): (Vec<_>, Vec<_>) =
             asked.names.into_iter().partition(|name| roster.is_dead(name));
         let held = |name| Some((name, self.get(&name)?.material.clone()));
-        Fetched {
+        Some(Fetched {
             keys: wanted.into_iter().filter_map(held).collect(),
             newer_roster: (!dead.is_empty() && roster.revision > asked.revision)
                 .then(|| (*roster).clone()),
-        }
+        })
     }
 
     /// Asks every other key node at once, and stops listening when nothing is missing any more.
@@ -121,7 +124,7 @@ impl KeyRing {
         while !lacking.is_empty()
             && let Some((node, answer)) = answers.next().await
         {
-            let Ok(Fetched { mut keys, newer_roster }) = answer else { continue };
+            let Ok(Some(Fetched { mut keys, newer_roster })) = answer else { continue };
             keys.retain(|(name, material)| fingerprint(material) == name.fingerprint);
             newer_roster.into_iter().for_each(|roster| self.adopt(roster));
             self.store(keys).await?;

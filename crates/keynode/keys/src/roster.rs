@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use keyfall_disk::Format;
 use keyfall_proto::keys::CREDENTIAL_KEY;
-use keyfall_proto::view::{ClusterView, Tenant};
+use keyfall_proto::view::{ClusterView, Membership, Node, NodeKind, Tenant};
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ pub(crate) struct Roster {
     pub revision: Revision,
     pub key_nodes: Vec<NodeId>,
     pub voters: Vec<NodeId>,
+    /// Former key nodes. Their certificates may still be valid, but they get no more keys.
+    pub evicted: Vec<NodeId>,
     /// For each tenant, the versions that are not destroyed. The last is the active one.
     live: BTreeMap<TenantId, Vec<(KeyVersion, Fingerprint)>>,
 }
@@ -38,6 +40,10 @@ pub fn live_keys(view: &ClusterView) -> Vec<KeyName> {
     Roster::of(view).live_keys().collect()
 }
 
+fn is_former_key_node(node: &Node) -> bool {
+    node.kind != NodeKind::Storage && node.membership == Membership::Evicted
+}
+
 impl Roster {
     pub fn of(view: &ClusterView) -> Self {
         let versions = |tenant: &Tenant| {
@@ -50,6 +56,12 @@ impl Roster {
             revision: view.revision,
             key_nodes: view.key_nodes().map(|(id, _)| id).collect(),
             voters: view.key_voters().collect(),
+            evicted: view
+                .nodes
+                .iter()
+                .filter(|(_, node)| is_former_key_node(node))
+                .map(|(id, _)| *id)
+                .collect(),
             live: view
                 .tenants
                 .iter()

@@ -13,7 +13,7 @@ use keyfall_net::memory::Network;
 use keyfall_net::{Request, Role, RpcError};
 use keyfall_proto::audit::{AuditLine, ListAudit};
 use keyfall_proto::keys::*;
-use keyfall_proto::view::{AccessKey, ClusterView, LiveKey, Rights, Tenant};
+use keyfall_proto::view::{AccessKey, ClusterView, LiveKey, Membership, Rights, Tenant};
 use keyfall_types::{ChunkId, Fingerprint, KeyVersion, NodeId, Revision, TenantId};
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -411,4 +411,14 @@ async fn a_key_file_of_a_later_release_is_refused_and_left_alone() {
     let refusal = KeyRing::open_on(net, disk.clone(), rig.root_keys(0)).await.err().unwrap();
     assert!(refusal.to_string().contains("upgrade Keyfall"));
     assert_eq!(disk.read_file(&name).unwrap(), Some(later));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_key_node_is_neither_sent_a_new_key_nor_given_one() {
+    let mut rig = Rig::new().await;
+    rig.view.nodes[&IDS[2]].membership = Membership::Evicted;
+    rig.publish(|_| {}).await;
+    sleep(SETTLE).await;
+    rig.add_version(true).await;
+    assert_eq!([rig.versions_on(1), rig.versions_on(2)], [vec![1, 2], vec![1]]);
 }
