@@ -1,4 +1,4 @@
-"""A node with tight limits, against clients that are slow, idle or greedy."""
+"""A node with tight limits, against clients that are slow, idle or greedy, or with no lease."""
 
 from __future__ import annotations
 
@@ -6,6 +6,7 @@ import http.client
 import os
 import re
 import shutil
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack, closing
@@ -81,3 +82,22 @@ def test_a_client_that_never_finishes_its_headers_is_dropped(tenant: Tenant) -> 
     with closing(raw.connect(tenant)) as connection:
         connection.send(b"GET / HTTP/1.1\r\nHost: ")
         assert connection.sock.recv(100) == b""
+
+
+@pytest.mark.usefixtures("s3")
+def test_a_node_without_a_lease_serves_nobody(tenant: Tenant) -> None:
+    """It could not know that an access key has been revoked."""
+    cluster = tenant.cluster
+    try:
+        for node in cluster.nodes():
+            if node["role"] == "key":
+                cluster.dev("stop", node["name"])
+        deadline = time.monotonic() + 60
+        while (answer := raw.send_signed(tenant, "GET", "/data")).status == 200:
+            assert time.monotonic() < deadline
+            time.sleep(0.2)
+        assert answer.code == "ServiceUnavailable"
+        assert b"cut off" in answer.body
+    finally:
+        cluster.restart()
+    assert raw.send_signed(tenant, "GET", "/data").status == 200

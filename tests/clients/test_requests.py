@@ -7,6 +7,7 @@ import hashlib
 import os
 import zlib
 from contextlib import closing
+from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Any
 
 import pytest
@@ -132,6 +133,14 @@ def test_a_connection_ends_with_an_upload_that_got_no_100_continue(tenant: Tenan
         connection.request("PUT", "/data/a", b"", headers)
         response = connection.getresponse()
         assert (response.status, response.will_close) == (200, True)
+
+
+def test_retention_may_last_until_the_end_of_the_calendar(s3: S3Client) -> None:
+    end = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
+    s3.put_object(
+        Bucket="data", Key="a", ObjectLockMode="COMPLIANCE", ObjectLockRetainUntilDate=end
+    )
+    assert s3.head_object(Bucket="data", Key="a")["ObjectLockRetainUntilDate"] == end
 
 
 def test_a_bucket_can_be_named_by_its_host(tenant: Tenant, s3: S3Client) -> None:

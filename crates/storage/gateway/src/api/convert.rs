@@ -35,6 +35,17 @@ pub(super) fn http_date(time: Timestamp) -> String {
     httpdate::fmt_http_date(time.min(LAST_TIME).into())
 }
 
+pub(super) fn iso_date(time: Timestamp) -> String {
+    let mut text = Vec::new();
+    let written = date(time).map(|date| date.format(dto::TimestampFormat::DateTime, &mut text));
+    debug_assert!(matches!(written, Some(Ok(()))));
+    String::from_utf8_lossy(&text).into_owned()
+}
+
+pub(super) fn parse_iso_date(text: &str) -> Option<Timestamp> {
+    dto::Timestamp::parse(dto::TimestampFormat::DateTime, text).ok().map(timestamp)
+}
+
 pub(super) fn timestamp(date: dto::Timestamp) -> Timestamp {
     SystemTime::from(time::OffsetDateTime::from(date)).into()
 }

@@ -159,7 +159,8 @@ pub(super) fn from_headers(headers: &HeaderMap) -> S3Result<Lock> {
     let retention = match (text_header(headers, MODE), text_header(headers, UNTIL)) {
         (None, None) => None,
         (Some(mode), Some(until)) => {
-            let (mode, until) = parse_mode(mode).zip(until.parse().ok()).ok_or_else(invalid)?;
+            let (mode, until) =
+                parse_mode(mode).zip(convert::parse_iso_date(until)).ok_or_else(invalid)?;
             Some(retention_until(mode, until)?)
         }
         _ => return Err(invalid()),
@@ -173,7 +174,7 @@ pub(super) fn add_headers(headers: &mut HeaderMap, lock: Lock) {
     }
     if let Some(Retention { mode, until }) = lock.retention {
         set(headers, MODE, mode_name(mode));
-        set(headers, UNTIL, until.to_string());
+        set(headers, UNTIL, convert::iso_date(until));
     }
 }
 

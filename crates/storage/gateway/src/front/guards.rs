@@ -146,6 +146,13 @@ fn refuse_lacking(head: &Parts) -> S3Result {
         {
             return Err(lacking(feature));
         }
+        // A list is taken for one ETag that matches nothing, which would let any write through.
+        if name.as_str().ends_with("if-none-match")
+            && !head.method.is_safe()
+            && value.as_bytes().contains(&b',')
+        {
+            return Err(lacking("several ETags in one condition"));
+        }
         if name == "x-amz-acl"
             && !matches!(value.as_bytes(), b"" | b"private" | b"bucket-owner-full-control")
         {
@@ -207,6 +214,13 @@ mod tests {
             [-7, 0, 1, 604_800, 604_801].map(|s| lasting(s).is_ok()),
             [false, false, true, true, false]
         );
+    }
+
+    #[test]
+    fn a_write_is_not_let_through_on_a_list_of_etags() {
+        let list = ("if-none-match", r#""a", "b""#);
+        assert_eq!(checked("PUT", PRESIGNED, &[list]).unwrap_err(), "NotImplemented");
+        assert!(checked("GET", PRESIGNED, &[list]).is_ok());
     }
 
     #[test]
