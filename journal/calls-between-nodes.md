@@ -14,5 +14,16 @@ So a connection must be cheap when busy, and cost nothing when idle. These choic
 
 Silence alone cannot mark a peer as suspect, since a long poll is silent too. Only an unanswered probe does.
 
+**Measured** with `cargo run -p keyfall-net --example round_trips`, one run each, in the dev profile, on loopback on a heavily shared 32-core machine.
+CPU is for both ends together.
+
+| Request | Back to back: median, CPU | 1 ms apart: median, CPU |
+|---|---|---|
+| 128 B | 29 us, 33 us | 168 us, 239 us |
+| 128 KiB | 132 us, 150 us | 316 us, 419 us |
+
+strace shows one write and one read on each side for a small call. The rest of a lone call's cost is waking up (the figure includes the example's own
+timer), so callers gain more from making fewer calls than this layer could by making each cheaper.
+
 **What failed.** The first version closed every incoming connection once the last `Net` handle was dropped, because it took the end of the
 certificate watch for a change of trust. Two tests that dropped the server's handle found it.

@@ -209,7 +209,7 @@ paths:
       responses: { "200": { $ref: "#/components/responses/AuditEntries" }, default: { $ref: "#/components/responses/Error" } }
   /v1/audit/newest:
     get:
-      summary: The last entries of the audit, newest first
+      summary: The last entries of the audit, newest first, 500 at most
       parameters: [{ $ref: "#/components/parameters/OfTenant" }, { $ref: "#/components/parameters/Limit" }]
       responses: { "200": { $ref: "#/components/responses/AuditEntries" }, default: { $ref: "#/components/responses/Error" } }
   /v1/audit/verify:

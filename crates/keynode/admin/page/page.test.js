@@ -57,6 +57,7 @@ test("a wrong token shows nothing of the cluster", async () => {
 });
 
 test("a job is shown from its sweep, through a blocker, to its certificate", async (t) => {
+  keyfall("reprotect acme --yes");
   writeFileSync(join(dir, "acme.json"), keyfall("tenant create acme --json"));
   const target = `--endpoint ${nodes[0]?.s3_url} --credentials acme.json --objects 600`;
   keyfall(`bench preload ${target}`);
@@ -65,7 +66,6 @@ test("a job is shown from its sweep, through a blocker, to its certificate", asy
     stdio: "ignore",
   });
   t.after(() => load.kill());
-  keyfall("reprotect acme --yes");
   keyfall("sweep limit acme 1MB");
   const page = await signIn();
   await page.getByRole("link", { name: "acme" }).click();

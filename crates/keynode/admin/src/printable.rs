@@ -19,9 +19,13 @@ fn statement(certificate: &Certificate) -> String {
         1 => ("version", "is", "it"),
         _ => ("versions", "are", "them"),
     };
+    let caveat = match certificate.disks_outstanding.is_empty() {
+        true => "",
+        false => " The disks that are listed as outstanding have not confirmed their erasure.",
+    };
     format!(
         "Key {noun} {} of tenant {} {verb} destroyed. No member storage node holds ciphertext under \
-         {it}, and every chunk that the tenant's objects refer to was found under other keys.",
+         {it}, and every chunk that the tenant's objects refer to was found under other keys.{caveat}",
         versions.join(", "),
         certificate.tenant
     )

@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use keyfall_admin::{AdminConfig, Admins};
 use keyfall_net::Role;
-use keyfall_net::pki::{Identity, Trust, write_private};
+use keyfall_net::pki::{Identity, Trust};
 use keyfall_node::{KeyNode, NodeConfig, S3Config, TRUST_FILE, identity_file, read_toml};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
@@ -124,6 +124,6 @@ pub fn create_private_dir(dir: &Path) -> Result<()> {
 }
 
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
-    write_private(path, toml::to_string(value)?.as_bytes())
+    keyfall_disk::replace(path, toml::to_string(value)?.as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -1,8 +1,6 @@
 //! PEM files.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::Path;
 
 use rustls::pki_types::pem::PemObject;
@@ -11,19 +9,8 @@ use zeroize::Zeroizing;
 
 use super::{PkiError, invalid};
 
-/// Replaces `path` atomically and durably with a file that only its owner can read.
-pub fn write_private(path: &Path, content: &[u8]) -> io::Result<()> {
-    let temporary = path.with_added_extension(format!("{}.new", std::process::id()));
-    let mut file =
-        File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary)?;
-    file.write_all(content)?;
-    file.sync_all()?;
-    fs::rename(&temporary, path)?;
-    File::open(path.with_file_name("."))?.sync_all()
-}
-
 pub(super) fn save(path: &Path, pem: &str) -> Result<(), PkiError> {
-    write_private(path, pem.as_bytes()).map_err(|cause| in_file(path, cause))
+    keyfall_disk::replace(path, pem.as_bytes()).map_err(|cause| in_file(path, cause))
 }
 
 pub(super) fn load<T>(

@@ -15,7 +15,6 @@ use keyfall_types::NodeId;
 use rustls::pki_types::{CertificateDer, ServerName};
 
 pub use authority::Authority;
-pub use files::write_private;
 pub use identity::Identity;
 pub use trust::{Signature, Trust};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::response::Html;
-use keyfall_proto::audit::{AuditReport, ListAudit, VerifyAudit};
+use keyfall_proto::audit::{AuditReport, ListAudit, NewestAudit, VerifyAudit};
 use keyfall_proto::operator::{
     CertificateSummary, CertifiedHeads, GetCertificate, ListCertificates, ListKeys, Tenants,
 };
@@ -76,14 +76,7 @@ pub async fn audit(caller: Caller, Query(page): Query<Page>) -> Answer<AuditEntr
 
 pub async fn newest_audit(caller: Caller, Query(page): Query<Page>) -> Answer<AuditEntries> {
     let (tenant, limit) = page.scope(&caller).await?;
-    let (mut entries, mut next) = (Vec::new(), Some(Default::default()));
-    while let Some(cursor) = next {
-        let list = ListAudit { tenant, cursor, limit: MAX_PAGE_ENTRIES };
-        let page = caller.keys(list, LIST_TIMEOUT).await?;
-        entries.splice(..0, page.lines.into_iter().rev());
-        entries.truncate(limit as usize);
-        next = page.next;
-    }
+    let entries = caller.keys(NewestAudit { tenant, limit }, LIST_TIMEOUT).await?;
     Ok(Json(AuditEntries { entries, next: None }))
 }
 
