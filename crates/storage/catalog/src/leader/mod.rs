@@ -28,6 +28,8 @@ pub use self::garbage::judge;
 use self::reports::Outbox;
 use crate::server::{Hosted, Server};
 
+const MOST_LONG_SCANS: usize = 4;
+
 /// What the leaders on one node share.
 pub struct Office {
     descriptors: Outbox<RangeId, RangeDescriptor>,
@@ -37,7 +39,7 @@ pub struct Office {
     members: voters::MemberCount,
     metrics: metrics::Metrics,
     moves: Semaphore,
-    /// Long scans take turns, so that they leave a core to the foreground (rule 12).
+    /// Long scans take turns, so that they leave half the cores to the foreground (rule 12).
     long_scans: Semaphore,
     /// A survey's first batch is small and has its own queue, so no small tenant waits for a large one.
     small_batches: Semaphore,
@@ -46,6 +48,8 @@ pub struct Office {
 
 impl Default for Office {
     fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let scans = (cores / 2).clamp(1, MOST_LONG_SCANS);
         Self {
             descriptors: Outbox::default(),
             findings: Outbox::default(),
@@ -53,9 +57,9 @@ impl Default for Office {
             members: voters::MemberCount::default(),
             metrics: metrics::Metrics::default(),
             moves: Semaphore::new(4),
-            long_scans: Semaphore::new(1),
+            long_scans: Semaphore::new(scans),
             small_batches: Semaphore::new(16),
-            large_batches: Semaphore::new(4),
+            large_batches: Semaphore::new(scans * 2 + 2),
         }
     }
 }

@@ -78,8 +78,11 @@ struct Shaper<'a> {
 
 impl Shaper<'_> {
     async fn step(&mut self) -> Result<(), Declined> {
-        self.report();
         let _reshaping = Reshaping::begin(&self.server.office, self.hosted.replica.id());
+        if self.reported.is_none() {
+            self.hosted.current().await?;
+            self.report();
+        }
         if self.placer.is_due(self.server, self.hosted) {
             self.placer.place(self.server, self.hosted).await?;
         }

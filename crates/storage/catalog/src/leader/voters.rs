@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::jittered;
 use crate::server::{Hosted, Server};
+use crate::wire::Declined;
 
 const ASK_EVERY: Duration = Duration::from_secs(30);
 /// Spreads the questions of all ranges when nodes come or go.
@@ -50,13 +51,14 @@ impl Placer {
             || (unsettled && self.asked_at.is_none_or(|at| at.elapsed() >= RETRY))
     }
 
-    pub async fn place(&mut self, server: &Server, hosted: &Hosted) -> Result<(), RaftError> {
+    pub async fn place(&mut self, server: &Server, hosted: &Hosted) -> Result<(), Declined> {
         let _turn = server.office.moves.acquire().await;
         self.asked_at = Some(Instant::now());
         self.ask_at = Some(Instant::now() + RETRY);
-        let Some(header) = hosted.replica.header() else { return Ok(()) };
-        let mut range = header.shape.descriptor.clone();
-        if header.shape.scatter && !self.scattered {
+        // A new leader may not have applied the move that made it one, and would ask to move back.
+        let shape = hosted.current().await?.shape().clone();
+        let mut range = shape.descriptor;
+        if shape.scatter && !self.scattered {
             range.voters.clear();
         }
         let asked = timeout(ASK_TIMEOUT, server.member.call_control(PlaceRange { range })).await;
