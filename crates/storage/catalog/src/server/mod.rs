@@ -56,14 +56,21 @@ pub struct Hosted {
 }
 
 impl Ranges {
-    /// If the catalog's files are damaged, this fails and makes the node's next start a new
-    /// incarnation, which gets its ranges from its peers.
+    /// If the catalog's files are damaged, this fails with [`io::ErrorKind::Interrupted`]: the node
+    /// should start again at once, and will then be a new incarnation that gets its ranges from peers.
     pub async fn start(net: Net, member: Member, data_dir: impl AsRef<Path>) -> io::Result<Self> {
-        let started = Self::open(net, member.clone(), data_dir.as_ref().to_owned()).await;
-        if started.as_ref().is_err_and(disk::is_damage) {
-            distrust_disk(&member).await;
+        let data_dir = data_dir.as_ref();
+        let error = match Self::open(net, member.clone(), data_dir.to_owned()).await {
+            Ok(ranges) => return Ok(ranges),
+            Err(error) => error,
+        };
+        let cause = format!("cannot open the catalog in {}: {error}", data_dir.display());
+        if !disk::is_damage(&error) {
+            return Err(io::Error::new(error.kind(), cause));
         }
-        started
+        distrust_disk(&member).await;
+        let advice = "start the node again, and it will fetch its ranges from other nodes";
+        Err(io::Error::new(io::ErrorKind::Interrupted, format!("{cause}; {advice}")))
     }
 
     async fn open(net: Net, member: Member, data_dir: PathBuf) -> io::Result<Self> {
@@ -140,15 +147,17 @@ fn open_replicas(
     dir: &Path,
     data_dir: &Path,
 ) -> io::Result<(Arc<Replicas>, mpsc::UnboundedReceiver<Replica>)> {
+    // Outside `dir`, so that losing all of that is noticed too.
+    let mark = data_dir.join("catalog.mark");
     keyfall_disk::create_dir(dir)?;
     for entry in std::fs::read_dir(data_dir.join("catalog"))? {
         let of_earlier_incarnation = entry?.path();
         if of_earlier_incarnation != dir && of_earlier_incarnation.is_dir() {
+            // First, so that a damaged mark does not outlive the database that it was about.
+            keyfall_disk::remove(&mark)?;
             std::fs::remove_dir_all(of_earlier_incarnation)?;
         }
     }
-    // Outside `dir`, so that losing all of that is noticed too.
-    let mark = data_dir.join("catalog.mark");
     let database = Database::open(&dir.join("rows"), mark, member.incarnation())?;
     let (replicas, arrivals) = Replicas::load(database)?;
     // A later incarnation has forgotten its votes, so it may only join as a new replica (rule 11).

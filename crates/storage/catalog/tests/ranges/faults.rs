@@ -77,7 +77,7 @@ async fn rule_11_a_database_that_lost_synced_writes_is_replaced_from_peers() {
     // fjall takes a journal that is cut short for a torn tail, and opens without a word.
     let journal = cluster.data_dir(victim).join("catalog/1/rows/0.jnl");
     std::fs::File::options().write(true).open(journal).unwrap().set_len(0).unwrap();
-    assert_eq!(cluster.start_node(victim).await.unwrap_err().kind(), ErrorKind::InvalidData);
+    assert_eq!(cluster.start_node(victim).await.unwrap_err().kind(), ErrorKind::Interrupted);
 
     cluster.change_view(|view| view.nodes[&victim].incarnation.0 += 1);
     cluster.start_node(victim).await.unwrap();
@@ -98,5 +98,18 @@ async fn a_gateway_that_is_cut_off_from_the_leader_goes_through_followers() {
     let stored = put_many(&cluster.catalog, 100).await;
     assert_eq!(newest(&cluster.catalog, "many-000099").await, stored[99].version);
     assert_eq!(all_versions(&cluster.catalog).await.len(), 100);
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_mark_stops_one_start_and_not_the_next() {
+    let mut cluster = Cluster::start(3, 3, Settings::default()).await;
+    let victim = NodeId(2);
+    cluster.kill(victim).await;
+    std::fs::write(cluster.data_dir(victim).join("catalog.mark"), "damaged").unwrap();
+    assert_eq!(cluster.start_node(victim).await.unwrap_err().kind(), ErrorKind::Interrupted);
+    cluster.change_view(|view| view.nodes[&victim].incarnation.0 += 1);
+    cluster.start_node(victim).await.unwrap();
+    eventually("a new replica", || !cluster.ranges_on(victim).is_empty()).await;
     cluster.stop().await;
 }
