@@ -16,5 +16,5 @@ mod renew;
 pub use fake::FakeHandle;
 pub use fences::FenceKeeper;
 pub use foreground::{ForegroundLatency, Percentiles};
-pub use mark_file::{distrust_disk_mark, read_disk_mark};
+pub use mark_file::{MarkKeeper, distrust_disk_mark, read_disk_mark};
 pub use member::{JoinError, Member, MemberConfig};

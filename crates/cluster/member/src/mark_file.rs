@@ -6,12 +6,16 @@
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use async_trait::async_trait;
 use keyfall_disk::{Format, FormatError};
 use keyfall_proto::lease::DiskMark;
 use keyfall_types::DiskCounter;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 const FILE_NAME: &str = "member";
 const SLOT_BYTES: usize = 4096;
@@ -57,6 +61,47 @@ pub fn read_disk_mark(data_dir: &Path) -> io::Result<Option<DiskMark>> {
 pub fn distrust_disk_mark(data_dir: &Path) -> io::Result<()> {
     read_disk_mark(data_dir)?
         .map_or(Ok(()), |mark| MarkFile::open(data_dir, Some(mark), mark)?.distrust())
+}
+
+/// Where a node's mark is kept: in the file, except in a simulation.
+#[async_trait]
+pub trait MarkKeeper: Send + Sync + 'static {
+    fn read(&self) -> io::Result<Option<DiskMark>>;
+    /// Syncs `mark` in place of `found`. Called once, before the methods below.
+    async fn adopt(&self, found: Option<DiskMark>, mark: DiskMark) -> io::Result<()>;
+    /// Syncs the next counter, and returns it.
+    async fn advance(&self) -> io::Result<DiskCounter>;
+    fn distrust(&self) -> io::Result<()>;
+}
+
+pub(crate) struct MarkInFile {
+    pub data_dir: PathBuf,
+    pub file: Arc<Mutex<Option<MarkFile>>>,
+}
+
+const ADOPTED: &str = "a member adopts its mark first";
+
+#[async_trait]
+impl MarkKeeper for MarkInFile {
+    fn read(&self) -> io::Result<Option<DiskMark>> {
+        read_disk_mark(&self.data_dir)
+    }
+
+    async fn adopt(&self, found: Option<DiskMark>, mark: DiskMark) -> io::Result<()> {
+        let data_dir = self.data_dir.clone();
+        let file = spawn_blocking(move || MarkFile::open(&data_dir, found, mark)).await??;
+        *self.file.lock() = Some(file);
+        Ok(())
+    }
+
+    async fn advance(&self) -> io::Result<DiskCounter> {
+        let file = self.file.clone();
+        spawn_blocking(move || file.lock().as_mut().expect(ADOPTED).advance()).await?
+    }
+
+    fn distrust(&self) -> io::Result<()> {
+        self.file.lock().as_mut().expect(ADOPTED).distrust()
+    }
 }
 
 pub(crate) struct MarkFile {

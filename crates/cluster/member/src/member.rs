@@ -20,7 +20,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::leader::LeaderFinder;
 use crate::lease::Lease;
-use crate::mark_file::{MarkFile, read_disk_mark};
+use crate::mark_file::{MarkInFile, MarkKeeper};
 use crate::renew::Outbox;
 use crate::{FenceKeeper, ForegroundLatency};
 
@@ -54,7 +54,7 @@ pub(crate) struct Shared {
     pub start: Start,
     pub stopped_cleanly: bool,
     pub finder: Option<LeaderFinder>,
-    pub mark_file: Option<Arc<Mutex<MarkFile>>>,
+    pub mark: Option<Arc<dyn MarkKeeper>>,
     /// The same as `views` holds, for readers on the data path.
     pub view: ArcSwap<ClusterView>,
     pub views: watch::Sender<Arc<ClusterView>>,
@@ -82,7 +82,7 @@ impl Shared {
             start,
             stopped_cleanly: false,
             finder: None,
-            mark_file: None,
+            mark: None,
             view: ArcSwap::new(view.clone()),
             views: watch::Sender::new(view),
             wanted: watch::Sender::default(),
@@ -126,25 +126,34 @@ impl Member {
     /// Registers this start, waiting for control as long as it takes. Returns with a view, but
     /// before any lease.
     pub async fn join(net: Net, config: MemberConfig) -> Result<Self, JoinError> {
-        let MemberConfig { data_dir, name, kind, address, zone, key_nodes } = config;
+        let mark = MarkInFile { data_dir: config.data_dir.clone(), file: Arc::default() };
+        Self::join_with(net, config, Arc::new(mark)).await
+    }
+
+    /// As [`Self::join`], with the mark kept by `mark` and not in the data directory.
+    pub async fn join_with(
+        net: Net,
+        config: MemberConfig,
+        mark: Arc<dyn MarkKeeper>,
+    ) -> Result<Self, JoinError> {
+        let MemberConfig { name, kind, address, zone, key_nodes, .. } = config;
         if key_nodes.is_empty() {
             return Err(JoinError::Refused("the configuration lists no key node".into()));
         }
         key_nodes.iter().for_each(|(id, address)| net.set_address(*id, address));
         let finder = LeaderFinder::new(net.clone(), key_nodes.iter().map(|(id, _)| *id).collect());
-        let disk = read_disk_mark(&data_dir)?;
+        let disk = mark.read()?;
         let request = Register { nonce: rand::random(), name, kind, address, zone, disk };
         let registered = register(&finder, request).await?;
         let incarnation = registered.disk.incarnation;
         if incarnation != disk.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
             tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");
         }
-        let open = move || MarkFile::open(&data_dir, disk, registered.disk);
-        let mark_file = tokio::task::spawn_blocking(open).await.map_err(io::Error::from)??;
+        mark.adopt(disk, registered.disk).await?;
         let member = Self::from_shared(Shared {
             stopped_cleanly: registered.stopped_cleanly,
             finder: Some(finder),
-            mark_file: Some(Arc::new(Mutex::new(mark_file))),
+            mark: Some(mark),
             control_clock: Mutex::new(Some((registered.time, Instant::now()))),
             ..Shared::new(net.me(), incarnation, registered.start)
         });
@@ -168,7 +177,7 @@ impl Member {
     }
 
     fn is_fake(&self) -> bool {
-        self.shared.mark_file.is_none()
+        self.shared.mark.is_none()
     }
 
     pub fn me(&self) -> NodeId {
@@ -285,8 +294,7 @@ impl Member {
 
     /// Makes the next start a new incarnation. Blocks for two small syncs.
     pub fn distrust_disk(&self) {
-        if let Some(Err(error)) = self.shared.mark_file.as_ref().map(|file| file.lock().distrust())
-        {
+        if let Some(Err(error)) = self.shared.mark.as_ref().map(|mark| mark.distrust()) {
             tracing::error!(%error, "cannot mark the disk as damaged; empty it before a restart");
         }
     }

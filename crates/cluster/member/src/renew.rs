@@ -94,8 +94,7 @@ impl Shared {
     }
 
     pub async fn advance_counter(&self) -> io::Result<DiskCounter> {
-        let file = self.mark_file.clone().expect("only a fake member has no disk");
-        tokio::task::spawn_blocking(move || file.lock().advance()).await?
+        self.mark.as_ref().expect("only a fake member has no disk").advance().await
     }
 
     fn current_load(&self) -> NodeLoad {

@@ -14,12 +14,13 @@
 mod client;
 mod disk;
 mod leader;
-mod machine;
+pub mod machine;
 mod queue;
 mod server;
-mod wire;
+pub mod wire;
 
 pub use client::{Catalog, CatalogError, WriteTicket};
+pub use leader::{drop_copies, find_lacking, higher_floors};
 pub use server::Ranges;
 
 /// Between three and five quarters of `period`, so that nodes and ranges do not act in step.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use keyfall_proto::chunk::RecordHeader;
-use keyfall_types::Timestamp;
 use tokio::time::sleep;
 
 use crate::{Repair, RepairError};
@@ -25,7 +24,8 @@ impl Repair {
             if pass.is_empty() && !segments.is_empty() {
                 // The date picks where a pass begins, so restarts don't keep it on the same files.
                 let period = every.as_millis().max(1) as u64;
-                let start = Timestamp::now().0 % period * segments.len() as u64 / period;
+                let start =
+                    self.member.retention_clock().0 % period * segments.len() as u64 / period;
                 pass = segments;
                 pass.rotate_left(start as usize);
                 pass.reverse();

@@ -10,6 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use keyfall_member::Member;
+use keyfall_net::Net;
 use keyfall_objects::Table;
 use keyfall_objects::extents::{self, Extent};
 use keyfall_proto::catalog::{Position, Span};
@@ -81,7 +83,7 @@ async fn forget(
     mut expired: Vec<Extent>,
 ) -> Result<(), Declined> {
     let open = open_writes(reader, expired.iter().map(|extent| extent.owner.write))?;
-    let floors = higher_floors(server, &open).await;
+    let floors = higher_floors(&server.net, &server.member, &open).await;
     expired.retain(|Extent { owner, .. }| {
         !open.contains(&owner.write) || closes(&floors, owner.write)
     });
@@ -95,17 +97,19 @@ async fn forget(
         expired.into_iter().zip(outcomes).filter(|(_, o)| matches!(o, Outcome::Done(_)));
     let chunks = condemned.flat_map(|(extent, _)| extent.chunks);
     // The rows are gone, so this must go on even if the leadership does not.
-    let dropping = drop_copies(server, chunks.map(|chunk| (chunk.group, chunk.id)));
+    let dropping =
+        drop_copies(&server.net, &server.member, chunks.map(|chunk| (chunk.group, chunk.id)));
     let _ = tokio::spawn(dropping).await;
     Ok(())
 }
 
 /// A node that misses this learns of it when its group compares copies, or from the scrub.
-fn drop_copies<I: Iterator<Item = (GroupId, ChunkId)>>(
-    server: &Server,
+pub fn drop_copies<I: Iterator<Item = (GroupId, ChunkId)>>(
+    net: &Net,
+    member: &Member,
     chunks: I,
 ) -> impl Future<Output = ()> + use<I> {
-    let (view, net) = (server.member.view(), server.net.clone());
+    let (view, net) = (member.view(), net.clone());
     let mut by_node: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
     for chunk in chunks {
         let Some(group) = view.groups.get(&chunk.0) else { continue };
@@ -135,7 +139,7 @@ pub async fn judge(
     }
     let chunks = Arc::new(chunks);
     let (verdicts, open) = verdicts_of(hosted.current().await?, chunks.clone()).await?;
-    let floors = higher_floors(server, &open).await;
+    let floors = higher_floors(&server.net, &server.member, &open).await;
     if floors.is_empty() {
         return Ok(verdicts);
     }
@@ -193,8 +197,12 @@ fn closes(floors: &BTreeMap<NodeId, Progress>, write: WriteId) -> bool {
 }
 
 /// Floors that close some of `open`, and that no running upload is below.
-async fn higher_floors(server: &Server, open: &BTreeSet<WriteId>) -> BTreeMap<NodeId, Progress> {
-    let view = server.member.view();
+pub async fn higher_floors(
+    net: &Net,
+    member: &Member,
+    open: &BTreeSet<WriteId>,
+) -> BTreeMap<NodeId, Progress> {
+    let view = member.view();
     let lowest: BTreeMap<NodeId, WriteId> = open.iter().rev().map(|w| (w.node, *w)).collect();
     let floor_of = async |(id, write): (NodeId, WriteId)| {
         let node = view.nodes.get(&id)?;
@@ -203,7 +211,7 @@ async fn higher_floors(server: &Server, open: &BTreeSet<WriteId>) -> BTreeMap<No
             // It starts again before it serves again.
             Progress { write_floor: u64::MAX, ..restarted }
         } else if node.up {
-            server.net.call(id, AskProgress, ASK_TIMEOUT).await.unwrap_or(restarted)
+            net.call(id, AskProgress, ASK_TIMEOUT).await.unwrap_or(restarted)
         } else {
             restarted
         };

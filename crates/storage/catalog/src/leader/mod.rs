@@ -24,8 +24,9 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub use self::balance::burden;
-pub use self::garbage::judge;
+pub use self::garbage::{drop_copies, higher_floors, judge};
 use self::reports::Outbox;
+pub use self::witnesses::find_lacking;
 use crate::server::{Hosted, Server};
 
 const MOST_LONG_SCANS: usize = 4;

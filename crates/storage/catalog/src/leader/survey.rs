@@ -186,7 +186,8 @@ impl Surveyor<'_> {
         let (owners, chunks): (Vec<&Owner>, Vec<ChunkRef>) = owned.unzip();
         let mut doubts = Vec::new();
         for (owners, chunks) in owners.chunks(CHUNKS_PER_POLL).zip(chunks.chunks(CHUNKS_PER_POLL)) {
-            for (index, good_copies) in find_lacking(self.server, &self.survey, chunks).await {
+            let Server { net, member, .. } = self.server;
+            for (index, good_copies) in find_lacking(net, member, &self.survey, chunks).await {
                 doubts.push(Doubt {
                     owner: owners[index].clone(),
                     chunk: chunks[index],

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keyfall_net::Request;
+use keyfall_member::Member;
+use keyfall_net::{Net, Request};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ConfirmCopies, MendCopies};
 use keyfall_proto::view::{COPIES, ClusterView, Survey};
 use keyfall_types::NodeId;
 use tokio::time::sleep;
-
-use crate::server::Server;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const CHECK_PEER_EVERY: Duration = Duration::from_millis(150);
@@ -34,14 +33,15 @@ type Questions = BTreeMap<NodeId, Vec<(usize, u8)>>;
 
 /// The indexes of the chunks that have too few good copies even after mending, and how many they have.
 pub async fn find_lacking(
-    server: &Server,
+    net: &Net,
+    member: &Member,
     survey: &Survey,
     chunks: &[ChunkRef],
 ) -> Vec<(usize, u8)> {
     // One view throughout, so that a chunk's confirmations all come from one set of members.
-    let view = server.member.view();
+    let view = member.view();
     let tallies = vec![Tally::default(); chunks.len()];
-    let mut poll = Poll { server, view: &view, survey, chunks, tallies };
+    let mut poll = Poll { net, view: &view, survey, chunks, tallies };
     poll.confirm().await;
     if poll.mend().await {
         poll.confirm().await;
@@ -50,7 +50,7 @@ pub async fn find_lacking(
 }
 
 struct Poll<'a> {
-    server: &'a Server,
+    net: &'a Net,
     view: &'a ClusterView,
     survey: &'a Survey,
     chunks: &'a [ChunkRef],
@@ -110,7 +110,7 @@ impl Poll<'_> {
         let members = (0..COPIES).map(|nth| (&group.members[nth], 1 << nth));
         let witnesses = members.filter(|(member, _)| member.filled && is_up(&member.node));
         let mut order: Vec<_> = witnesses.map(|(member, bit)| (member.node, bit)).collect();
-        let net = &self.server.net;
+        let net = self.net;
         order.sort_by_cached_key(|(node, _)| (net.is_suspect(*node), *node != net.me()));
         order
     }
@@ -140,28 +140,24 @@ impl Poll<'_> {
         let mut calls = Vec::new();
         for (node, asked) in questions {
             let chunks = asked.iter().map(|(index, _)| self.chunks[*index]).collect();
-            calls.push(call_while_alive(self.server, *node, request(chunks)));
+            calls.push(call_while_alive(self.net, *node, request(chunks)));
         }
         join_all(calls).await
     }
 }
 
 /// A busy node gets a long time, a frozen one does not.
-async fn call_while_alive<R: Request>(
-    server: &Server,
-    node: NodeId,
-    request: R,
-) -> Option<R::Reply> {
+async fn call_while_alive<R: Request>(net: &Net, node: NodeId, request: R) -> Option<R::Reply> {
     let silent = async {
         loop {
             sleep(CHECK_PEER_EVERY).await;
-            if server.net.is_suspect(node) {
+            if net.is_suspect(node) {
                 return;
             }
         }
     };
     tokio::select! {
-        reply = server.net.call(node, request, CALL_TIMEOUT) => reply.ok(),
+        reply = net.call(node, request, CALL_TIMEOUT) => reply.ok(),
         () = silent => None,
     }
 }
