@@ -110,6 +110,8 @@ impl Reporter {
             "The node is down, and its data is being rebuilt elsewhere. The job goes on once that \
              is verified; follow it with `keyfall node list`."
                 .into()
+        } else if self.state.is_up(node) {
+            "The node has missed its last renewals. If it has stopped, start it.".into()
         } else {
             let name = quoted(self.name(node));
             format!("Start the node. If it is gone for good, run `keyfall node evict {name}`.")

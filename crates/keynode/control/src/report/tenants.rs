@@ -8,7 +8,7 @@ use keyfall_proto::operator::{
     AccessKeyInfo, DryRunReport, KeyChange, KeyInfo, NodeSweep, Order, Phase, TenantStatus,
     TenantSummary,
 };
-use keyfall_proto::view::{COPIES, KeyState};
+use keyfall_proto::view::{COPIES, KeyState, Steering};
 use keyfall_types::{JobId, NodeId, SurveyId, TenantId, Timestamp};
 
 use super::certificate::sum_totals;
@@ -117,12 +117,8 @@ impl Reporter {
         let (state, tenant) = (&self.state, &self.state.view.tenants[&id]);
         let (job, started_at) = latest_job(state, id).unzip();
         let (reports, sweeping) = self.disks(id);
-        let nodes = self.node_sweeps(
-            &reports,
-            &sweeping,
-            started_at.unwrap_or_default(),
-            tenant.steering.paused,
-        );
+        let nodes =
+            self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default(), tenant.steering);
         let finished = sum_totals(reports.iter().map(|(_, report)| report));
         let sum = |figure: fn(&SweepProgress) -> u64| {
             sweeping.iter().map(|(_, p)| figure(p)).sum::<u64>()
@@ -177,7 +173,7 @@ impl Reporter {
         reports: &Reports,
         sweeping: &Sweeps,
         started_at: Timestamp,
-        paused: bool,
+        steering: Steering,
     ) -> Vec<NodeSweep> {
         let clean = reports.iter().map(|(node, report)| NodeSweep {
             node: self.name(*node).into(),
@@ -191,8 +187,11 @@ impl Reporter {
             let load = self.loads.get(node).filter(|_| !self.seems_down(*node));
             let bytes_per_s = match load.map(|load| load.sweep_bytes_per_s) {
                 // A slow sweep goes in bursts, and may have been caught between two.
-                Some(0) if !paused => rate(progress.bytes_done, self.now.since(started_at)),
-                present => present.unwrap_or(0),
+                Some(0) if !steering.paused => {
+                    rate(progress.bytes_done, self.now.since(started_at))
+                }
+                // The node's rate is that of all its sweeps together.
+                present => present.unwrap_or(0).min(steering.limit_bytes_per_s.unwrap_or(u64::MAX)),
             };
             NodeSweep {
                 node: self.name(*node).into(),
