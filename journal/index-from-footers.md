@@ -16,16 +16,33 @@ reads both segments and keeps a sound record, then an unfenced one.
 
 These were weighed by arithmetic; only the chosen one was built.
 
-Measured with `examples/sweep_speed` (256-byte chunks, glibc's allocator), on two cores of a 32-core machine whose load
-average was between 100 and 200:
+## Measured
 
-| Copies | Start | Sweep | CPU a copy | Peak memory, filling | Peak memory, sweeping |
+All on a 32-core machine whose load average was between 100 and 240. First one store on two cores, with
+`examples/sweep_speed` and tiny chunks. Its CPU and memory include the fake key service.
+
+| Copies | Version | Start | Peak memory after it | Sweep | Peak memory after that |
 |---|---|---|---|---|---|
-| 600,000 | 0.28 s | 113,000/s | 8.8 µs | 94 MiB | 201 MiB |
-| 6,000,000 | 2.4 s, 1.9 s | 85,000/s, 115,000/s | 9.8 µs, 9.6 µs | 474 MiB | 576 MiB, 564 MiB |
+| 6,000,000 | First, glibc's allocator | 2.4 s, 1.9 s | | 85,000/s, 115,000/s | 576, 564 MiB |
+| 6,000,000 | With mimalloc, as in the server | 2.3 s | 528 MiB | 217,000/s | 625 MiB |
+| 6,000,000 | Footers read twice, to size the vectors first | 2.2 s | 362 MiB | 210,000/s | 592 MiB |
+| 6,000,000 | 8,192 copies a segment, not 32,768 (kept) | 2.5 s | 394 MiB | 186,000/s | 598 MiB |
+| 6,000,000 | The same with `MIMALLOC_ALLOW_THP=0` | 2.1 s | 320 MiB | 182,000/s | 399 MiB |
+| 600,000 | The kept version | 0.2 s | 78 MiB | 171,000/s | 256 MiB |
 
-The CPU includes the fake key service. About 100 MiB of the peak was the keys and lists of three runs of 32,768 copies,
-so a segment now holds at most 16,384.
+I blamed the sweep's 200 MiB on the keys and lists of large segments, and was wrong: most of it is the allocator's huge
+pages. Filling to 6,000,000 peaked at 550 MiB.
+
+Then three `dev` nodes, with the first version. The machine took about 4,000 small writes a second, so 6,000,000 was not
+reached.
+
+| Copies a node | Whole job, proofs included | Peak memory of a node, before and after the job | Restart after `kill -9` |
+|---|---|---|---|
+| 293,000 | 5.4 s: 54,000/s | After: 573 to 602 MiB | |
+| 1,868,000 | 33.2 s: 56,000/s | 725 to 754 MiB, then 881 to 940 MiB | S3 answered after 1.4 s; 304 MiB |
+
+Another 4 million copies would add over 200 MiB, which is past 1 GiB unless huge pages are turned off or other parts of
+the node shrink.
 
 ## What follows from it
 

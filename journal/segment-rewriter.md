@@ -38,7 +38,7 @@ All on a 32-core machine shared with builds and other clusters (load average 70 
 
 | 4 GB of 133 KB chunks | Speed | CPU |
 |---|---|---|
-| One store on two cores (`examples/sweep_speed`), four runs | 729, 839, 631, 715 MB/s | 1.16, 1.05, 1.10, 0.93 s/GB of copies |
+| One store on two cores (`examples/sweep_speed`), six runs | 729, 839, 631, 715, 695, 774 MB/s | 1.16, 1.05, 1.10, 0.93, 1.11, 0.96 s/GB of copies |
 | `dev`, three nodes, the whole job, three runs | 12.4, 11.7, 11.8 s: 965 to 1,020 MB/s of copies | 4.4, 3.6, 3.5 s a logical GB, all six processes |
 | A direct copy with `dd`, just after the last two | 533, 568 MB/s (1,300 when the machine was quieter) | |
 

@@ -22,6 +22,10 @@ use keyfall_store::{Admission, SegmentName, Store};
 use keyfall_types::*;
 use rustix::time::{ClockId, clock_gettime};
 
+/// The same as the server's, so that peak memory means the same.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const ME: NodeId = NodeId(1);
 const KEY_NODES: [NodeId; 2] = [NodeId(10), NodeId(11)];
 const TENANT: TenantId = TenantId(7);
@@ -46,6 +50,11 @@ fn view(active: u32) -> ClusterView {
     view
 }
 
+fn peak_memory() -> String {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("?").trim().to_owned()
+}
+
 /// Prints what `work` cost, given the copies and bytes that it returns.
 async fn measure(what: &str, work: impl Future<Output = (u64, u64)>) {
     let cpu = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
@@ -53,8 +62,7 @@ async fn measure(what: &str, work: impl Future<Output = (u64, u64)>) {
     let (copies, bytes) = work.await;
     let (seconds, cpu_seconds) =
         (began.elapsed().as_secs_f64(), (cpu() - cpu_before).as_secs_f64());
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("?").trim();
+    let peak = peak_memory();
     println!(
         "{what}: {seconds:.2} s, {:.0} copies/s, {:.0} MB/s, {:.2} CPU-s/GB, {:.1} CPU-us/copy, peak {peak}",
         copies as f64 / seconds,
@@ -95,7 +103,12 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let (member, control) = Member::fake(ME, view(newest.map_or(1, |version| version.0 + 1)));
     let began = Instant::now();
     let store = Store::open(disk, member.clone()).await?;
-    println!("start: {:.2?} for {} copies", began.elapsed(), stored(&store).0);
+    println!(
+        "start: {:.2?} for {} copies, peak {}",
+        began.elapsed(),
+        stored(&store).0,
+        peak_memory()
+    );
     if newest.is_none() {
         let fill = async {
             let writer = |_| tokio::spawn(write(store.clone(), copies / writers, chunk_bytes));

@@ -57,7 +57,7 @@ impl Bucket {
     /// Doubling would waste up to half of the node's largest structure.
     fn make_room(&mut self) {
         if self.entries.len() == self.entries.capacity() {
-            self.entries.reserve_exact(self.entries.len() / 4 + 2);
+            self.entries.reserve_exact(self.entries.len() / 8 + 2);
         }
     }
 }
@@ -135,10 +135,27 @@ impl Index {
 }
 
 /// Takes millions of entries in any order, and sorts once.
-#[derive(Default)]
 pub struct IndexBuilder(Index);
 
+/// How many entries each bucket will get.
+#[derive(Default)]
+pub struct Census(BTreeMap<GroupId, Vec<usize>>);
+
+impl Census {
+    pub fn count(&mut self, group: GroupId, chunk: ChunkId) {
+        self.0.entry(group).or_insert_with(|| vec![0; 256])[chunk.0[0] as usize] += 1;
+    }
+}
+
 impl IndexBuilder {
+    pub fn sized_for(Census(counts): Census) -> Self {
+        let bucket = |count| Bucket { entries: Vec::with_capacity(count), summary: 0 };
+        let group =
+            |counts: Vec<_>| Group { buckets: counts.into_iter().map(bucket).collect(), copies: 0 };
+        let groups = counts.into_iter().map(|(id, counts)| (id, group(counts))).collect();
+        Self(Index { groups, damaged: BTreeSet::new() })
+    }
+
     pub fn push(&mut self, group: GroupId, entry: Entry) {
         let bucket =
             &mut self.0.groups.entry(group).or_default().buckets[entry.chunk.0[0] as usize];
@@ -164,6 +181,7 @@ impl IndexBuilder {
                 group.copies += entries.len();
             }
         }
+        index.groups.retain(|_, group| group.copies > 0);
         (index, rivals)
     }
 }

@@ -13,7 +13,7 @@ use crate::append::append_footer;
 use crate::drops;
 use crate::format::footer::{Entry, Footer};
 use crate::format::{Place, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
-use crate::index::IndexBuilder;
+use crate::index::{Census, IndexBuilder};
 use crate::ledger::{Ledger, Phase};
 
 const FILES_AT_ONCE: usize = 8;
@@ -38,11 +38,18 @@ pub async fn load(
     if let Some(last) = drops.last() {
         ledger.never_reuse(last.segment);
     }
-    let mut builder = IndexBuilder::default();
     let load_one = |name| {
         let job_disk = disk.clone();
         disk.run(Queue::Reads, move || (name, load_segment(&*job_disk, name)))
     };
+    // The footers are read twice, as growing thousands of vectors at once nearly doubles memory.
+    let mut census = Census::default();
+    let mut files = stream::iter(names.clone()).map(load_one).buffered(FILES_AT_ONCE);
+    while let Some((_, loaded)) = files.next().await {
+        let entries = loaded.into_iter().flat_map(|loaded| loaded.entries);
+        entries.for_each(|(group, entry)| census.count(group, entry.chunk));
+    }
+    let mut builder = IndexBuilder::sized_for(census);
     let mut files = stream::iter(names).map(load_one).buffered(FILES_AT_ONCE);
     while let Some((name, loaded)) = files.next().await {
         match loaded {

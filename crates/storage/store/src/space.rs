@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 pub const BALLAST: &str = "ballast";
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 /// Bounds a footer, and the memory that a rewrite needs for keys.
-pub const MAX_SEGMENT_COPIES: usize = 16_384;
+pub const MAX_SEGMENT_COPIES: usize = 8192;
 
 pub struct SpaceKeeper {
     disk: Arc<dyn Disk>,
