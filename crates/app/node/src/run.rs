@@ -40,7 +40,14 @@ async fn run_as<P: Parts>(config: NodeConfig, shutdown: CancellationToken) -> Re
     let Some(parts) = shutdown.run_until_cancelled(P::start(&config, &identities)).await else {
         return Ok(Exit::Stopped);
     };
-    let parts = parts?;
+    let parts = match parts {
+        // A part found its files damaged, and has arranged for the next start to do without them.
+        Err(error) if error.downcast_ref().is_some_and(is_interrupted) => {
+            tracing::warn!(%error, "restarting as a new incarnation");
+            return Ok(Exit::Restart);
+        }
+        parts => parts?,
+    };
     let member = parts.member().clone();
     admin.attach(member.clone());
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
@@ -58,6 +65,10 @@ async fn run_as<P: Parts>(config: NodeConfig, shutdown: CancellationToken) -> Re
     parts.stop().await;
     tracing::info!("stopped");
     Ok(Exit::Stopped)
+}
+
+fn is_interrupted(error: &std::io::Error) -> bool {
+    error.kind() == std::io::ErrorKind::Interrupted
 }
 
 impl From<&NodeConfig> for MemberConfig {
