@@ -1,13 +1,13 @@
 //! A node's handle on the network, the same over TLS and in memory.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use keyfall_types::NodeId;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
@@ -38,6 +38,7 @@ pub(crate) struct Host {
     pub addresses: RwLock<HashMap<NodeId, Arc<str>>>,
     pub stopped: CancellationToken,
     bytes_sent: [AtomicU64; Lane::ALL.len()],
+    calls_sent: Mutex<BTreeMap<&'static str, u64>>,
 }
 
 impl Host {
@@ -51,6 +52,7 @@ impl Host {
             addresses: RwLock::default(),
             stopped: CancellationToken::new(),
             bytes_sent: Default::default(),
+            calls_sent: Mutex::default(),
         })
     }
 
@@ -189,6 +191,7 @@ impl Net {
         } else {
             let frame = Frame::request(&request)?;
             drop(request);
+            *self.host.calls_sent.lock().entry(R::METHOD).or_default() += 1;
             let payload = self.exchange(to, R::LANE, frame, timeout).await?;
             frame::decode::<Result<R::Reply, RpcError>>(&payload)?
         };
@@ -255,6 +258,11 @@ impl Net {
     /// The smoothed time that foreground calls to `node` take. Zero if there were none.
     pub fn latency(&self, node: NodeId) -> Duration {
         self.host.health.latency(node)
+    }
+
+    /// Calls that this node has made to others, by method.
+    pub fn calls_sent(&self) -> BTreeMap<&'static str, u64> {
+        self.host.calls_sent.lock().clone()
     }
 
     /// Bytes of requests and replies that this node has sent to others on `lane`.

@@ -58,6 +58,11 @@ fn describe_node(registry: &mut Registry, node: &Node) {
         sent.get_or_create(&[("lane", lane.name())]).inc_by(node.net.bytes_sent(lane));
     }
     registry.register("peer_sent_bytes", "Sent to other nodes", sent);
+    let calls = Family::<[(&str, &str); 1], Counter>::default();
+    for (method, count) in node.net.calls_sent() {
+        calls.get_or_create(&[("method", method)]).inc_by(count);
+    }
+    registry.register("peer_calls", "Made to other nodes", calls);
 }
 
 fn describe_load(registry: &mut Registry, load: &NodeLoad) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
-use keyfall_net::Net;
+use keyfall_net::{Net, Patience};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::NodeId;
 use tokio::sync::Semaphore;
@@ -37,7 +37,7 @@ struct Inner {
     member: Member,
     keys: KeyClient,
     cache: cache::ChunkCache,
-    read_latency: read::SmoothedLatency,
+    reads: Patience,
     /// One permit for each byte of third copies that are still on their way after the write returned.
     trailing_bytes: Arc<Semaphore>,
 }
@@ -49,7 +49,7 @@ impl Replicas {
             member,
             keys,
             cache: cache::ChunkCache::new(),
-            read_latency: read::SmoothedLatency::default(),
+            reads: Patience::between(read::SOONEST_HEDGE, read::LATEST_HEDGE),
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
         }))
     }

@@ -1,6 +1,5 @@
 //! Reads a chunk from any holder, with hedging, and checks it against the catalog's digest.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,28 +11,10 @@ use tokio::time::{Instant, sleep};
 use crate::placement::read_order;
 use crate::{CALL_TIMEOUT, Inner, PATIENCE, ReplicaError, Replicas, backoff};
 
-const SOONEST_HEDGE: Duration = Duration::from_millis(10);
-const LATEST_HEDGE: Duration = Duration::from_millis(300);
+pub const SOONEST_HEDGE: Duration = Duration::from_millis(15);
+pub const LATEST_HEDGE: Duration = Duration::from_millis(300);
 /// All members may lack a chunk for a moment, to a gateway whose view of the group is behind.
 const MISSING_FOR_SURE: Duration = Duration::from_secs(2);
-
-/// A moving average of how long reads take. Hedging by it adds little to a cluster that is slow
-/// because it is overloaded.
-#[derive(Default)]
-pub struct SmoothedLatency {
-    micros: AtomicU64,
-}
-
-impl SmoothedLatency {
-    fn record(&self, took: Duration) {
-        let sample = took.min(LATEST_HEDGE).as_micros() as u64;
-        self.micros.store((self.micros.load(Relaxed) * 31 + sample) / 32, Relaxed);
-    }
-
-    fn hedge_after(&self) -> Duration {
-        Duration::from_micros(3 * self.micros.load(Relaxed)).clamp(SOONEST_HEDGE, LATEST_HEDGE)
-    }
-}
 
 impl Replicas {
     pub async fn read(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
@@ -48,7 +29,7 @@ impl Inner {
         loop {
             let error = match self.ask_group(tenant, chunk).await {
                 Ok(content) => {
-                    self.read_latency.record(began.elapsed());
+                    self.reads.record(began.elapsed());
                     return Ok(content);
                 }
                 Err(error) => error,
@@ -69,7 +50,7 @@ impl Inner {
         })?;
         let order = read_order(group, chunk, self.net.me(), |node| self.looks_healthy(&view, node));
         let ask = |node| self.ask_holder(node, tenant, chunk);
-        keyfall_net::hedge(order, self.read_latency.hedge_after(), ask).await.map_err(|errors| {
+        keyfall_net::hedge(order, self.reads.limit(), ask).await.map_err(|errors| {
             let passing = errors.into_iter().find(|error| *error != ReplicaError::Missing);
             passing.unwrap_or(ReplicaError::Missing)
         })

@@ -3,4 +3,5 @@
 pub mod checkpoint;
 pub mod liveness;
 mod quorum;
+pub mod ranking;
 pub mod recovery;

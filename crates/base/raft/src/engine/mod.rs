@@ -1,5 +1,6 @@
 //! openraft's types and traits, over this crate's log, wire and machines.
 
+mod followers;
 mod log;
 mod machine;
 mod network;
@@ -12,6 +13,7 @@ use openraft::impls::leader_id_std::LeaderId;
 use openraft::{EntryPayload, SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
+pub use self::followers::Followers;
 pub use self::machine::{MachineAdapter, Progress};
 pub use self::network::Network;
 use crate::core::liveness::LEASE_TICKS;

@@ -1,9 +1,10 @@
 //! A replica's [`Link`], as openraft's network.
 
 use std::future::ready;
+use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -13,7 +14,7 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
-use super::{Snapshot, Types, Vote};
+use super::{Followers, Snapshot, Types, Vote};
 use crate::core::liveness::QUORUM_TIMEOUT_TICKS;
 use crate::replica::snapshot;
 use crate::wire::{Link, Message, Refusal, Reply};
@@ -21,6 +22,10 @@ use crate::{ReplicaId, SnapshotStream, Timing};
 
 /// Enough to keep a follower's disk busy. More would only make the batches smaller.
 const APPENDS_IN_FLIGHT: usize = 2;
+/// Between the appends to a follower that no quorum needs. Short enough that it does not probe.
+const LAZY_APPEND_TICKS: u32 = 2;
+/// An append this large may have left entries behind, so the next follows at once.
+const LARGE_APPEND_BYTES: u64 = 256 << 10;
 /// For calls that wait for the peer's disk.
 const SYNC_TIMEOUT_TICKS: u32 = 100;
 
@@ -31,6 +36,7 @@ pub struct Network {
     pub link: Link,
     pub timing: Timing,
     pub announce_commits: bool,
+    pub followers: Arc<Followers>,
     /// Has a subscriber for each snapshot that is being sent.
     pub snapshot_senders: tokio::sync::watch::Sender<()>,
 }
@@ -61,7 +67,9 @@ impl Client {
     ) -> Rpc<AppendResult<Types>> {
         let is_heartbeat = request.entries.is_empty() && !pipelined;
         let ticks = if is_heartbeat { QUORUM_TIMEOUT_TICKS / 2 } else { SYNC_TIMEOUT_TICKS };
-        match self.send(Message::Append { request, pipelined }, ticks).await? {
+        let (followers, call) =
+            (&self.network.followers, self.send(Message::Append { request, pipelined }, ticks));
+        match followers.watch(self.to, &followers.appends, call).await? {
             Reply::Appended(last) => Ok(Ok(last)),
             Reply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
             Reply::Conflict { at, hint } => {
@@ -108,7 +116,17 @@ impl RaftNetworkV2<Types> for Client {
         let wanted = requests.enumerate().filter(|(nth, request)| {
             ready(*nth == 0 || !request.entries.is_empty() || client.network.announce_commits)
         });
-        let appends = wanted.map(|(nth, request)| client.append(request, nth > 0));
+        // openraft fills a request when it is asked for one, so asking late makes it a batch.
+        let paced = stream::unfold((wanted, false), move |(mut wanted, may_wait)| async move {
+            let Network { followers, timing, announce_commits, .. } = &client.network;
+            if may_wait && !announce_commits {
+                followers.until_due(client.to, timing.ticks(LAZY_APPEND_TICKS)).await;
+            }
+            let (nth, request) = wanted.next().await?;
+            let bytes: u64 = request.entries.iter().map(super::entry_bytes).sum();
+            Some(((nth, request), (wanted, bytes < LARGE_APPEND_BYTES)))
+        });
+        let appends = paced.map(|(nth, request)| client.append(request, nth > 0));
         Box::pin(ready(Ok(appends.buffered(APPENDS_IN_FLIGHT).boxed())))
     }
 

@@ -215,6 +215,7 @@ impl Replica {
         if heir == self.id {
             return Ok(());
         }
+        self.network.followers.promote(heir);
         // Writes stop as soon as the transfer begins, so it must be likely to succeed.
         self.wait_caught_up(heir, self.ticks(PROBE_TIMEOUT_TICKS)).await?;
         self.send(heir, Message::CanLead, LEASE_TICKS).await.map_err(|_| RaftError::Busy)?;

@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use self::timers::{Role, Timers};
 
 use crate::core::recovery::{Shunned, Standing};
-use crate::engine::{self, MachineAdapter, Network, Progress, Raft, Vote};
+use crate::engine::{self, Followers, MachineAdapter, Network, Progress, Raft, Vote};
 use crate::error::Failure;
 use crate::machine::{Members, Position};
 use crate::wal::{Change, Log, Wal};
@@ -92,14 +92,15 @@ impl Replica {
         }
         let link = Link { outbox: context.outbox.clone(), group: key, me: id };
         let announce_commits = context.config.announce_commits;
-        let network =
-            Network { link, timing, announce_commits, snapshot_senders: watch::Sender::default() };
+        let members = engine::members(&applied.membership());
+        let followers = Followers::new(id, Arc::new(members.clone()));
+        let snapshot_senders = watch::Sender::default();
+        let network = Network { link, timing, announce_commits, followers, snapshot_senders };
         let progress = Arc::new(Progress::default());
         let adapter = MachineAdapter::new(machine.clone(), &applied, progress.clone());
         let config = engine::config(timing).map_err(io::Error::other)?;
         let raft = Raft::new(id, config, network.clone(), log.clone(), adapter).await;
         progress.started.store(true, Ordering::SeqCst);
-        let members = engine::members(&applied.membership());
         let term = log.read().vote.leader_id.term;
         let replica = Arc::new(Self {
             key,

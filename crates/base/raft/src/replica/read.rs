@@ -5,13 +5,14 @@
 //! log path; this one asks just enough followers, who answer from memory.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Replica;
 use crate::core::liveness::{Leading, QUORUM_TIMEOUT_TICKS};
@@ -20,8 +21,10 @@ use crate::machine::Members;
 use crate::wire::{Commit, Message, Refusal, Reply};
 use crate::{RaftError, ReplicaId};
 
-/// How long the chosen followers have before the others are asked too.
-const HEDGE_AFTER: Duration = Duration::from_millis(8);
+/// Where round trips are slow they are costly too, so a busy leader then waits a few of them between
+/// rounds, for more readers to share each. An idle group, or one on a quick network, never waits.
+const ROUND_TRIPS_BETWEEN_ROUNDS: u32 = 8;
+const GAPS: RangeInclusive<Duration> = Duration::from_millis(4)..=Duration::from_millis(10);
 
 type Outcome = Option<Result<Commit, RaftError>>;
 
@@ -29,8 +32,23 @@ type Outcome = Option<Result<Commit, RaftError>>;
 pub struct Rounds {
     next: Option<watch::Sender<Outcome>>,
     running: bool,
-    /// The followers that made the last quorum.
-    quickest: BTreeSet<ReplicaId>,
+    /// The quickest recent round, which load on the machines does not inflate.
+    round_trip: Option<Duration>,
+    last_began: Option<Instant>,
+}
+
+impl Rounds {
+    fn record(&mut self, began: Instant) {
+        let aged = self.round_trip.map_or(Duration::MAX, |least| least.mul_f64(1.001));
+        self.round_trip = Some(began.elapsed().max(Duration::from_micros(50)).min(aged));
+        self.last_began = Some(began);
+    }
+
+    fn next_due(&self) -> Option<Instant> {
+        let gap = (self.round_trip? * ROUND_TRIPS_BETWEEN_ROUNDS).min(*GAPS.end());
+        let due = self.last_began? + gap;
+        (GAPS.contains(&gap) && due > Instant::now()).then_some(due)
+    }
 }
 
 impl Replica {
@@ -67,6 +85,11 @@ impl Replica {
 
     async fn run_rounds(self: Arc<Self>) {
         loop {
+            let due =
+                Some(self.reads.lock()).filter(|r| r.next.is_some()).and_then(|r| r.next_due());
+            if let Some(due) = due {
+                sleep_until(due).await;
+            }
             let readers = {
                 let mut rounds = self.reads.lock();
                 rounds.running = rounds.next.is_some();
@@ -111,7 +134,9 @@ impl Replica {
     async fn lead_round(&self) -> Result<Commit, RaftError> {
         let (term, committed, members) = self.commit_as_leader().await?;
         self.timers.lock().leading().map(Leading::handle_quorum_needed);
+        let began = Instant::now();
         self.confirm(term, &members).await?;
+        self.reads.lock().record(began);
         self.timers.lock().leading().map(Leading::handle_quorum_acknowledged);
         Ok(Commit { term, upto: Some(committed) })
     }
@@ -139,16 +164,18 @@ impl Replica {
     async fn confirm(&self, term: u64, members: &Members) -> Result<(), RaftError> {
         let mut confirmed = BTreeSet::from([self.id]);
         let mut spare = &members.voters() - &confirmed;
-        let mut chosen = &self.reads.lock().quickest & &spare;
+        let followers = &self.network.followers;
+        let mut chosen = &followers.favourites() & &spare;
         if !members.is_quorum(&(&chosen | &confirmed)) {
             chosen = spare.clone();
         }
         spare.retain(|voter| !chosen.contains(voter));
         let ask = |voter| async move {
-            (voter, self.send(voter, Message::Confirm { term }, QUORUM_TIMEOUT_TICKS).await)
+            let call = self.send(voter, Message::Confirm { term }, QUORUM_TIMEOUT_TICKS);
+            (voter, followers.watch(voter, &followers.confirmations, call).await)
         };
         let mut answers: FuturesUnordered<_> = chosen.into_iter().map(ask).collect();
-        let mut hedge = std::pin::pin!(sleep(HEDGE_AFTER));
+        let mut hedge = std::pin::pin!(sleep(followers.confirmations.limit()));
         while !members.is_quorum(&confirmed) {
             let answer = tokio::select! {
                 biased;
@@ -165,7 +192,6 @@ impl Replica {
                 _ => answers.extend(std::mem::take(&mut spare).into_iter().map(ask)),
             }
         }
-        self.reads.lock().quickest = confirmed;
         Ok(())
     }
 }

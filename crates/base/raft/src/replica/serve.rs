@@ -37,7 +37,11 @@ impl Replica {
                 Err(Refusal::Recovering)
             }
             Message::Probe { term, last } => self.answer_probe(from, term, last).await,
-            Message::ReadIndex => Ok(Reply::ReadIndex(self.read_index_as_leader().await)),
+            Message::ReadIndex => {
+                let commit = self.read_index_as_leader().await;
+                self.network.followers.hurry();
+                Ok(Reply::ReadIndex(commit))
+            }
             message => {
                 self.seek_pardon(from).await;
                 self.ensure_not_shunned(from)?;

@@ -118,6 +118,7 @@ impl Replica {
         if since.is_some() && since != timers.members.since {
             changed = true;
             timers.members = Arc::new(engine::members(&metrics.membership_config));
+            self.network.followers.set_members(timers.members.clone());
         }
         if changed {
             self.publish(&timers);
