@@ -1,8 +1,10 @@
 //! The node's one fjall database, and the guard that notices when it has lost synced writes.
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use fjall::config::PartitioningPolicy;
@@ -20,8 +22,7 @@ const MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 /// With more, fjall's first worker spins for as long as another compacts.
 const WORKER_THREADS: usize = 1;
-/// With this many uncompacted tables, fjall makes commits sleep.
-const STALLING_TABLES: usize = 20;
+const WRITE_BACK_BYTES: u64 = 1 << 20;
 const OPEN_FILES: usize = 256;
 
 /// Counts syncs. It is written to the database before each sync and to a file of its own after, as
@@ -43,6 +44,8 @@ pub struct Database {
     /// Locked for writing during a sync.
     mark: RwLock<Mark>,
     mark_path: PathBuf,
+    dir: PathBuf,
+    written_bytes: AtomicU64,
 }
 
 /// The database at one moment. Holding one for long delays compaction.
@@ -55,6 +58,7 @@ pub struct View {
 /// Writes that apply together. Each key may appear once.
 pub struct Batch {
     writes: fjall::OwnedWriteBatch,
+    pub bytes: u64,
     keyspace: fjall::Keyspace,
 }
 
@@ -76,7 +80,8 @@ impl Database {
         if let Some(saved) = saved.filter(|saved| saved.syncs > syncs) {
             return Err(damage(format!("it holds {syncs} of {} syncs", saved.syncs)));
         }
-        Ok(Self { engine, keyspace, mark: RwLock::new(Mark { incarnation, syncs }), mark_path })
+        let mark = RwLock::new(Mark { incarnation, syncs });
+        Ok(Self { engine, keyspace, mark, mark_path, dir: dir.into(), written_bytes: 0.into() })
     }
 
     pub fn view(&self) -> View {
@@ -84,15 +89,31 @@ impl Database {
     }
 
     pub fn batch(&self) -> Batch {
-        Batch { writes: self.engine.batch(), keyspace: self.keyspace.clone() }
+        Batch { writes: self.engine.batch(), bytes: 0, keyspace: self.keyspace.clone() }
     }
 
-    /// `Some` if a commit will not have to wait for the disk while that is held. Commits wait during
-    /// a sync, and fjall syncs too before it flushes a memtable.
+    /// Whether a read will not have to wait for the disk. To finish a flush or a compaction, fjall
+    /// syncs under a lock that every read takes.
+    pub fn is_calm(&self) -> bool {
+        self.engine.write_buffer_size() < MEMTABLE_BYTES && self.engine.active_compactions() == 0
+    }
+
+    /// `Some` if, while that is held, a commit will not have to wait for the disk either.
     pub fn unhindered(&self) -> Option<impl Sized + '_> {
-        let is_calm = self.keyspace.sealed_memtable_count() == 0
-            && self.keyspace.l0_table_count() < STALLING_TABLES;
-        self.mark.try_read().filter(|_| is_calm)
+        self.mark.try_read().filter(|_| self.is_calm())
+    }
+
+    /// Counts bytes written to the journal. True when it is time for [`Self::write_back`].
+    pub fn note_written(&self, bytes: u64) -> bool {
+        let before = self.written_bytes.fetch_add(bytes, Ordering::Relaxed);
+        before / WRITE_BACK_BYTES != (before + bytes) / WRITE_BACK_BYTES
+    }
+
+    /// Syncs the journal behind fjall's back. Its own syncs hold up every commit, so they should
+    /// find little left to write.
+    pub fn write_back(&self) -> io::Result<()> {
+        let Some(active) = recovery::journals(&self.dir)?.pop() else { return Ok(()) };
+        recovery::if_present(File::open(active))?.map_or(Ok(()), |file| file.sync_data())
     }
 
     /// Reads every row, and so checks every block's checksum.
@@ -102,6 +123,7 @@ impl Database {
 
     /// Makes every committed batch durable.
     pub fn sync(&self) -> io::Result<()> {
+        self.write_back()?;
         let mut mark = self.mark.write();
         mark.syncs += 1;
         let mut batch = self.batch();
@@ -145,10 +167,12 @@ impl View {
 
 impl Batch {
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.bytes += (key.len() + value.len()) as u64;
         self.writes.insert(&self.keyspace, key, value);
     }
 
     pub fn delete(&mut self, key: &[u8]) {
+        self.bytes += key.len() as u64;
         self.writes.remove(&self.keyspace, key);
     }
 

@@ -1,9 +1,10 @@
 //! Checks that fjall 3.1 leaves out when it opens a database. They read its files, so look at them
 //! again when the pinned version changes. Numbers are little-endian.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
@@ -16,24 +17,16 @@ pub fn prepare(database: &Path) -> io::Result<()> {
     for keyspace in if_present(fs::read_dir(database.join("keyspaces")))?.into_iter().flatten() {
         verify_manifest(&keyspace?.path())?;
     }
-    let mut journals = Vec::new();
-    for entry in if_present(fs::read_dir(database))?.into_iter().flatten() {
-        let path = entry?.path();
-        let number = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".jnl"));
-        journals.extend(
-            number.and_then(|number| number.parse::<u64>().ok()).map(|n| (n, path.clone())),
-        );
-    }
-    journals.sort();
+    let mut journals = journals(database)?;
     let active = journals.pop();
-    for (_, sealed) in journals {
+    for sealed in journals {
         if first_flaw(&sealed)?.is_some() {
             return Err(damage(sealed.display()));
         }
     }
     // A power cut can leave holes in the unsynced tail, which fjall would refuse as corruption.
     // Whether the cut loses anything that was synced is for the database's mark to say.
-    if let Some((_, path)) = active
+    if let Some(path) = active
         && let Some(flaw) = first_flaw(&path)?
     {
         let file = File::options().write(true).open(path)?;
@@ -41,6 +34,19 @@ pub fn prepare(database: &Path) -> io::Result<()> {
         file.sync_all()?;
     }
     Ok(())
+}
+
+/// Oldest first. The last is the one being written.
+pub fn journals(database: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut journals = BTreeMap::new();
+    for entry in if_present(fs::read_dir(database))?.into_iter().flatten() {
+        let path = entry?.path();
+        let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".jnl"));
+        if let Some(number) = name.and_then(|name| name.parse::<u64>().ok()) {
+            journals.insert(number, path);
+        }
+    }
+    Ok(journals.into_values().collect())
 }
 
 /// fjall stores a checksum of its list of tables but never compares it, so a flipped bit there would
@@ -127,7 +133,7 @@ fn number(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |sum, byte| sum << 8 | u64::from(*byte))
 }
 
-fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         other => other.map(Some),

@@ -103,13 +103,21 @@ impl Reader {
         &self.header.shape.descriptor.span
     }
 
-    pub fn read<T>(&self, look: impl FnOnce(&dyn Rows) -> T) -> io::Result<T> {
+    fn read<T>(&self, look: impl FnOnce(&dyn Rows) -> T) -> io::Result<T> {
         let rows = ShelfRows::new(self.view.clone(), self.header.shelf);
         let seen = look(&rows);
         self.home.watch_over(rows.check()).map(|()| seen)
     }
 
-    /// As [`Self::read`], off the async threads.
+    /// For a row or two, which are nearly always in memory and cost less than a change of threads.
+    pub async fn look_up<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&dyn Rows) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        if self.home.database.is_calm() { self.read(look) } else { self.scan(look).await }
+    }
+
+    /// Reads off the async threads.
     pub async fn scan<T: Send + 'static>(
         &self,
         look: impl FnOnce(&dyn Rows) -> T + Send + 'static,
@@ -175,7 +183,7 @@ impl Replica {
     /// Commits `batch`, and shows it to readers together with `header`.
     fn publish(&self, batch: Batch, header: Option<Header>) -> io::Result<()> {
         self.0.published.lock().before_write = Some(self.0.home.database.view());
-        batch.commit()?;
+        self.0.home.commit(batch)?;
         *self.0.published.lock() = Published { header: header.map(Arc::new), before_write: None };
         Ok(())
     }

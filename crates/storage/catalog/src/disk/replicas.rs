@@ -10,7 +10,7 @@ use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_raft::{Applied, ReplicaId};
 use keyfall_types::{Incarnation, RangeId};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SetOnce, mpsc};
+use tokio::sync::{Notify, Semaphore, SetOnce, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -32,6 +32,7 @@ pub struct Replicas {
     arrivals: mpsc::UnboundedSender<Replica>,
     failure: SetOnce<io::Error>,
     clearing: Semaphore,
+    write_back_due: Notify,
     tasks: TaskTracker,
     closed: CancellationToken,
 }
@@ -56,13 +57,30 @@ impl Replicas {
             births: Mutex::default(),
             arrivals,
             failure: SetOnce::new(),
+            write_back_due: Notify::new(),
             clearing: Semaphore::new(1),
             tasks: TaskTracker::new(),
             closed: CancellationToken::new(),
         });
         stored.into_iter().for_each(|state| _ = home.add(state.0.id(), Some(state)));
         litter.into_iter().for_each(|litter| home.clear_away(litter));
+        home.tasks.spawn(home.closed.clone().run_until_cancelled_owned(home.clone().write_back()));
         Ok((home, announced))
+    }
+
+    pub(super) fn commit(&self, batch: Batch) -> io::Result<()> {
+        if self.database.note_written(batch.bytes) {
+            self.write_back_due.notify_one();
+        }
+        batch.commit()
+    }
+
+    async fn write_back(self: Arc<Self>) -> io::Result<()> {
+        loop {
+            self.write_back_due.notified().await;
+            let home = self.clone();
+            self.blocking(move || home.database.write_back()).await?;
+        }
     }
 
     /// Creates the cluster's founding ranges that live here, once in the database's life.
@@ -162,7 +180,7 @@ impl Replicas {
         for row in self.database.view().scan(keys.clone()).take(DELETES_PER_BATCH) {
             batch.delete(last.insert(row?.0));
         }
-        batch.commit()?;
+        self.commit(batch)?;
         Ok(last.map(|last| last.to_vec()..keys.end))
     }
 

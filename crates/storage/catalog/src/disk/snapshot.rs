@@ -90,9 +90,10 @@ pub async fn install(
             Piece::Ledger(rows) => ledger_rows.extend(rows),
             Piece::Rows(table, rows) => {
                 let (mut batch, shelf) = (home.database.batch(), header.shelf);
+                let writer = home.clone();
                 let write = move || {
                     rows.iter().for_each(|(key, value)| batch.put(&shelf.row(table, key), value));
-                    batch.commit()
+                    writer.commit(batch)
                 };
                 home.blocking(write).await?;
             }

@@ -113,13 +113,10 @@ async fn read(hosted: &Hosted, call: Read) -> Result<Vec<Outcome>, Declined> {
         let share = if call.spread { reader.shape().descriptor.voters.len() } else { 1 };
         hosted.meter.note_reads(queries.len() * share, || Some(first.position()));
     }
-    // A lookup reads a row or two, nearly always from memory: less than handing it to a thread costs.
-    if queries.iter().flatten().any(Query::is_listing) {
-        let bounds = reader.span().clone();
-        Ok(reader.scan(move |rows| answer_all(rows, &bounds, queries)).await?)
-    } else {
-        Ok(reader.read(|rows| answer_all(rows, reader.span(), queries))?)
-    }
+    let lists = queries.iter().flatten().any(Query::is_listing);
+    let bounds = reader.span().clone();
+    let answer = move |rows: &dyn Rows| answer_all(rows, &bounds, queries);
+    Ok(if lists { reader.scan(answer).await? } else { reader.look_up(answer).await? })
 }
 
 fn answer_all(rows: &dyn Rows, bounds: &Span, queries: Vec<Option<Query>>) -> Vec<Outcome> {
