@@ -27,7 +27,7 @@ impl Repair {
         let mut views = self.member.watch();
         let mut tasks = JoinSet::new();
         let mut tended = BTreeSet::new();
-        let mut seen = None;
+        let (mut seen, mut has_rejoined) = (None, false);
         loop {
             let view = views.borrow_and_update().clone();
             if seen.as_ref().is_none_or(|seen| !view.groups.ptr_eq(seen)) {
@@ -39,9 +39,10 @@ impl Repair {
                 }
                 seen = Some(view.groups.clone());
             }
-            let me = view.nodes.get(&self.net.me());
-            if tasks.is_empty() && me.is_some_and(|me| me.membership == Membership::Evicted) {
-                return self.rejoin_empty().await;
+            // Once is enough: a node that is evicted again must also start again.
+            if tasks.is_empty() && !has_rejoined && self.is_evicted() {
+                self.rejoin_empty().await;
+                has_rejoined = true;
             }
             tokio::select! {
                 Ok(()) = views.changed() => {}
@@ -184,11 +185,22 @@ impl Repair {
         pulled.await.is_ok() && is_witness()
     }
 
+    fn is_evicted(&self) -> bool {
+        let view = self.member.view();
+        view.nodes.get(&self.net.me()).is_some_and(|me| me.membership == Membership::Evicted)
+    }
+
     /// The last step of an evicted node that has come back and handed everything over.
+    ///
+    /// A call that seems to fail may have made the node a member, so it never erases after one.
     async fn rejoin_empty(&self) {
-        loop {
+        let mut is_erased = false;
+        while self.is_evicted() {
             let rejoined = async {
-                self.store.erase_all().await?;
+                if !is_erased {
+                    self.store.erase_all().await?;
+                    is_erased = true;
+                }
                 let erased = DiskErased { incarnation: self.member.incarnation() };
                 Ok::<_, RepairError>(self.member.call_control(erased).await?)
             };

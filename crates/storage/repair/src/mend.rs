@@ -1,15 +1,18 @@
 //! Replaces single copies that are damaged, forged or missing (rule 3).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::join_all;
 use keyfall_custodian::{Rescue, Rescuer};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::store::StoreError;
+use keyfall_proto::view::COPIES;
 use keyfall_types::{ChunkId, GroupId};
 use tokio::time::sleep;
 
-use crate::Repair;
+use crate::wire::FetchCopies;
+use crate::{Repair, SLOW_CALL};
 
 const RETRY_DAMAGED: Duration = Duration::from_secs(5);
 
@@ -29,11 +32,36 @@ impl Repair {
         chunks
     }
 
+    /// Whether every other member is a witness, and has no copy of the chunk, sound or damaged.
+    ///
+    /// A copy whose head is damaged names no owner, so no range can condemn it. It can never be
+    /// opened either, and if it is the only one, its chunk was never acknowledged or is garbage.
+    /// Were it live after all, the survey would still block destruction and name its object.
+    async fn is_only_here(&self, id: GroupId, chunk: ChunkId) -> bool {
+        let view = self.member.view();
+        let Some(group) = view.groups.get(&id) else { return false };
+        let lacks_it = async |peer| {
+            let fetch = FetchCopies { group: id, chunks: vec![chunk] };
+            self.net.call(peer, fetch, SLOW_CALL).await == Ok(vec![Err(StoreError::NotHere)])
+        };
+        let answers = join_all(self.peers_among(group.witnesses()).into_iter().map(lacks_it)).await;
+        group.has_member(self.net.me())
+            && answers == [true; COPIES - 1]
+            && self.member.view().groups.get(&id) == Some(group)
+            && !self.store.has(id, chunk)
+    }
+
     pub(crate) async fn mend_damage(&self) {
         loop {
             for (group, chunks) in by_group(self.store.damaged()) {
                 let beyond_peers = self.mend(group, chunks).await;
                 let headers = self.store.headers(group, &beyond_peers).await;
+                let named: BTreeSet<_> = headers.iter().map(|header| header.chunk.id).collect();
+                for chunk in beyond_peers.into_iter().filter(|chunk| !named.contains(chunk)) {
+                    if self.is_only_here(group, chunk).await {
+                        self.store.drop_copies(&[(group, chunk)]).await;
+                    }
+                }
                 if let Err(error) = self.drop_condemned(headers).await {
                     tracing::debug!(%group, %error, "cannot tell whether damaged copies are garbage");
                 }
@@ -69,7 +97,10 @@ impl Rescuer for Repair {
         if self.mend(group, vec![chunk]).await.is_empty() {
             return Rescue::Replaced;
         }
-        let Some(owner) = owner else { return Rescue::NoGoodCopy };
+        let Some(owner) = owner else {
+            let is_garbage = self.is_only_here(group, chunk).await;
+            return if is_garbage { Rescue::Condemned } else { Rescue::NoGoodCopy };
+        };
         match self.catalog.condemned(vec![(chunk, owner)]).await.as_deref() {
             Ok([true]) => Rescue::Condemned,
             _ => Rescue::NoGoodCopy,

@@ -123,6 +123,7 @@ impl State {
             });
         self.nodes[&id].departure =
             Some(Departure { reason, stage, actor: actor.into(), former_groups });
+        self.nodes[&id].resumed = false;
         self.view.nodes[&id].membership = Membership::Leaving;
         self.abort_moves_to(id);
         self.advance_departure(id);
@@ -135,7 +136,7 @@ impl State {
         }
         self.audit(actor, "node-resume", About::Cluster, node.name.clone());
         let record = &mut self.nodes[&id];
-        record.stays_out = false;
+        (record.stays_out, record.resumed) = (false, true);
         if let Some(DepartureStage::Verifying(survey)) =
             record.departure.take().map(|old| old.stage)
         {
@@ -153,7 +154,7 @@ impl State {
         let (is_up, record) = (self.is_up(id), &mut self.nodes[&id]);
         record.stays_out |= match &record.departure {
             Some(departure) => departure.reason == Reason::Evict,
-            None => is_up && record.closed && record.unerased_since.is_some(),
+            None => is_up && record.closed && record.unerased_since.is_some() && !record.resumed,
         };
     }
 

@@ -34,6 +34,8 @@ pub struct NodeRecord {
     ranges_to_mend: Vec<(Position, u64)>,
     /// It was sent away while running, so erasing its disk does not make it a member again.
     pub stays_out: bool,
+    /// Its last departure was taken back, which a late renewal must not undo.
+    pub(super) resumed: bool,
 }
 
 impl State {

@@ -1,0 +1,35 @@
+//! Makes the system's randomness follow from the seed.
+//!
+//! `rand`, the standard hash maps and tokio's `select!` all seed themselves through the C library's
+//! `getrandom`. This program defines that symbol itself, so the product needs no hook. The key
+//! service's own source is separate, and no decision depends on a key's bytes.
+
+use std::cell::RefCell;
+use std::ffi::{c_uint, c_void};
+
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+
+thread_local! {
+    static SOURCE: RefCell<SmallRng> = RefCell::new(SmallRng::seed_from_u64(0));
+}
+
+/// Call it before the thread has used any randomness.
+pub fn seed_this_thread(seed: u64) {
+    SOURCE.set(SmallRng::seed_from_u64(seed));
+}
+
+/// # Safety
+///
+/// `buffer` must be valid for writes of `len` bytes.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getrandom(buffer: *mut c_void, len: usize, _flags: c_uint) -> isize {
+    let mut bytes = vec![0; len];
+    SOURCE.with_borrow_mut(|source| source.fill_bytes(&mut bytes));
+    if len > 0 {
+        // SAFETY: the caller vouches for `buffer`, and `bytes` is a new allocation of that length.
+        unsafe { buffer.cast::<u8>().copy_from_nonoverlapping(bytes.as_ptr(), len) };
+    }
+    len.cast_signed()
+}

@@ -1,0 +1,88 @@
+//! `keyfall-sim`: runs one seed, or a range of them.
+
+mod entropy;
+mod many;
+
+use std::fmt;
+use std::num::NonZero;
+use std::ops::Range;
+use std::process::{ExitCode, exit};
+
+use clap::{ArgGroup, Parser};
+use tokio::time::Instant;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
+
+/// Runs a Keyfall cluster in memory under seeded faults, and checks every promise.
+#[derive(Parser)]
+#[command(group = ArgGroup::new("which").required(true))]
+struct Args {
+    /// Run this seed. The same build always does the same with it.
+    #[arg(long, group = "which")]
+    seed: Option<u64>,
+    /// Run these seeds, such as 0..1000, and end with a summary.
+    #[arg(long, group = "which", value_parser = parse_range)]
+    seeds: Option<Range<u64>>,
+    /// How many seeds run at once [default: one for each core].
+    #[arg(long, requires = "seeds")]
+    threads: Option<NonZero<usize>>,
+    /// Print what happens, through a log filter such as `info` or `debug`.
+    #[arg(long, requires = "seed", value_name = "FILTER")]
+    trace: Option<tracing_subscriber::filter::Targets>,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, String> {
+    let range = text.split_once("..").and_then(|(a, b)| Some(a.parse().ok()?..b.parse().ok()?));
+    range.filter(|range| !range.is_empty()).ok_or("give a range such as 0..1000".into())
+}
+
+struct SimulatedTime(Instant);
+
+impl FormatTime for SimulatedTime {
+    fn format_time(&self, out: &mut Writer<'_>) -> fmt::Result {
+        write!(out, "{:8.3}", self.0.elapsed().as_secs_f64())
+    }
+}
+
+/// Prints the trace's hash, and how often each thing happened.
+fn run_seed(seed: u64, filter: Option<tracing_subscriber::filter::Targets>) {
+    use tracing_subscriber::prelude::*;
+
+    entropy::seed_this_thread(seed);
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    let runtime = runtime.expect("a runtime with no I/O always starts");
+    let report = runtime.block_on(async {
+        // Drawn first, so that whatever the log draws changes nothing.
+        _ = rand::random::<u64>();
+        let layer = tracing_subscriber::fmt::layer().with_ansi(false);
+        let layer = layer.with_timer(SimulatedTime(Instant::now()));
+        if let Some(filter) = filter {
+            tracing_subscriber::registry().with(layer).with(filter).init();
+        }
+        keyfall_sim::run().await
+    });
+    let counts: Vec<_> = report.counts.iter().map(|(event, n)| format!("{event}={n}")).collect();
+    println!("seed {seed} passed, trace {:016x}: {}", report.trace_hash, counts.join(" "));
+    exit(0);
+}
+
+fn main() -> ExitCode {
+    let Args { seed, seeds, threads, trace } = Args::parse();
+    if let Some(seeds) = seeds {
+        let cores = std::thread::available_parallelism().ok();
+        return many::run(seeds, threads.or(cores).map_or(1, NonZero::get));
+    }
+    let seed = seed.expect("one of the two is required");
+    // A panic in any task fails the seed.
+    std::panic::set_hook(Box::new(move |panic| {
+        println!("seed {seed} FAILED: {}", panic.to_string().replace('\n', " "));
+        exit(1);
+    }));
+    // A thread of its own has drawn nothing yet.
+    _ = std::thread::Builder::new()
+        .stack_size(16 << 20)
+        .spawn(move || run_seed(seed, trace))
+        .map(|t| t.join());
+    ExitCode::FAILURE
+}

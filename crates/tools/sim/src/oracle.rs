@@ -1,0 +1,195 @@
+//! What the disks must hold. It reads their files itself, and takes no node's word.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use keyfall_crypto::digest;
+use keyfall_disk::{Access, Disk};
+use keyfall_key_client::FakeKeyService;
+use keyfall_proto::catalog::Span;
+use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
+use keyfall_proto::view::{ClusterView, KeyState, MAJORITY, Membership};
+use keyfall_store::format::scan::for_each_record;
+use keyfall_store::{SegmentKey, SegmentName, all_records};
+use keyfall_types::{ChunkId, Digest, KeyVersion, NodeId, TenantId};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::cluster::{Cluster, LONGEST_STALL, Node};
+
+/// A write that was admitted just before a lease ended may wait behind one stalled job, and stall too.
+const LAST_WRITE_LANDS_WITHIN: Duration = LONGEST_STALL.saturating_mul(3);
+
+/// For each revoked key: when its revocation returned, and who had acknowledged it by then.
+#[derive(Default)]
+pub struct Fences(Mutex<BTreeMap<SegmentKey, (Instant, Vec<NodeId>)>>);
+
+impl Fences {
+    pub fn revocation_returned(&self, key: SegmentKey, acknowledged: &[NodeId]) {
+        self.0.lock().entry(key).or_insert_with(|| (Instant::now(), acknowledged.to_vec()));
+    }
+
+    pub fn covers(&self, key: SegmentKey) -> bool {
+        self.0.lock().contains_key(&key)
+    }
+
+    /// P3. A fence seals its segments, so any later record needs a new one. A node that is cut off
+    /// may still compact what it has.
+    pub fn check_new_segment(&self, node: NodeId, segment: SegmentName, is_rewrite: bool) {
+        if let Some((returned, acknowledged)) = self.0.lock().get(&segment.key) {
+            let may_be_unaware = is_rewrite || returned.elapsed() < LAST_WRITE_LANDS_WITHIN;
+            assert!(
+                may_be_unaware && !acknowledged.contains(&node),
+                "P3: node {node} began {segment:?} after its key's revocation had returned"
+            );
+        }
+    }
+}
+
+fn opens(record: &Record) -> bool {
+    let (header, SegmentKey { tenant, version }) = (&record.header, SegmentKey::of(&record.header));
+    let key =
+        FakeKeyService::tenant_key(tenant, version).unwrap(header.chunk.id, &header.wrapped_key);
+    let content = key.ok().and_then(|key| keyfall_crypto::open(&key, record).ok());
+    content.is_some_and(|content| digest(&content) == header.chunk.digest)
+}
+
+/// The copies that would outlast a power cut now, and open under a key that is not destroyed.
+pub fn good_copies(node: &Node, view: &ClusterView) -> BTreeSet<(ChunkId, Digest)> {
+    let files = node.drive.lock().files.image().power_loss(rand::random());
+    let mut records = all_records(&files).expect("an image has no faults");
+    records.retain(|record| {
+        let SegmentKey { tenant, version } = SegmentKey::of(&record.header);
+        view.tenants[&tenant].key_state(version) != Some(KeyState::Destroyed) && opens(record)
+    });
+    records.iter().map(|record| (record.header.chunk.id, record.header.chunk.digest)).collect()
+}
+
+/// The keys of the node's segments, with those that a power cut might bring back.
+pub fn keys_on_disk(node: &Node) -> BTreeSet<SegmentKey> {
+    let files = &node.drive.lock().files;
+    let images = [files.image(), files.image().power_loss(rand::random())];
+    let names = images.into_iter().flat_map(|image| image.list().expect("an image has no faults"));
+    names.filter_map(|name| SegmentName::parse(&name)).map(|segment| segment.key).collect()
+}
+
+/// P4, at the moment when control destroys `versions`.
+pub fn check_destruction(cluster: &Cluster, tenant: TenantId, versions: &[KeyVersion]) {
+    cluster.trace.note("destroyed", (tenant, versions));
+    let view = cluster.control.view();
+    let mut copies = BTreeMap::new();
+    for node in cluster.storage_nodes() {
+        let is_member =
+            view.nodes.get(&node.id).is_some_and(|n| n.membership != Membership::Evicted);
+        if is_member && !node.hides_a_loss(&view) {
+            let mut left = keys_on_disk(&node);
+            left.retain(|key| key.tenant == tenant && versions.contains(&key.version));
+            assert!(left.is_empty(), "P4: node {} still has segments under {left:?}", node.id);
+        }
+        copies.insert(node.id, good_copies(&node, &view));
+    }
+    for (owner, ChunkRef { id, group, digest, .. }) in
+        cluster.ranges.live_chunks(&Span::of_tenant(tenant))
+    {
+        let group = &view.groups[&group];
+        let good = group.nodes().filter(|node| copies[node].contains(&(id, digest))).count();
+        // A fault may take one copy after the survey has counted it.
+        let may_have_lost_one = cluster.rotted.lock().contains(&id)
+            || group.members.iter().any(|m| !m.filled || cluster.node(m.node).hides_a_loss(&view));
+        assert!(
+            good + usize::from(may_have_lost_one) >= MAJORITY,
+            "P4: {good} good copies of chunk {id} of {owner:?} in {group:?}"
+        );
+    }
+}
+
+/// What is still to be done once the faults have ended, if anything.
+pub fn unfinished_work(cluster: &Cluster) -> Option<String> {
+    let state = cluster.state();
+    let view = &state.view;
+    let mut stores = BTreeMap::new();
+    for node in cluster.storage_nodes() {
+        let is_member =
+            view.nodes.get(&node.id).is_some_and(|n| n.membership == Membership::Member);
+        match node.serving().filter(|_| is_member) {
+            Some(storage) => stores.insert(node.id, storage.store),
+            None => {
+                return Some(format!(
+                    "node {} is no serving member: {:?}",
+                    node.id,
+                    state.nodes.get(&node.id)
+                ));
+            }
+        };
+    }
+    for (id, group) in &view.groups {
+        if group.moving.is_some() || group.members.iter().any(|member| !member.filled) {
+            return Some(format!("group {id} is not at rest: {group:?}"));
+        }
+    }
+    if let Some((tenant, job)) = state.jobs.get_min() {
+        return Some(format!("tenant {tenant} has {job:?}, {:?}", state.destruction_gaps(*tenant)));
+    }
+    let mut wanted = BTreeSet::new();
+    for (_, chunk) in cluster.ranges.live_chunks(&Span::everything()) {
+        for node in view.groups[&chunk.group].nodes() {
+            if stores[&node].confirm(&[chunk], false) != [true] {
+                return Some(format!("node {node} lacks {chunk:?}"));
+            }
+            wanted.insert((node, chunk.id));
+        }
+    }
+    stores.iter().find_map(|(node, store)| {
+        let in_group = |group| (0..=u8::MAX).flat_map(move |slice| store.list(group, slice));
+        let sound = store.groups().into_iter().flat_map(in_group);
+        let mut all = sound.chain(store.damaged().into_iter().map(|(_, chunk)| chunk));
+        let garbage = all.find(|chunk| !wanted.contains(&(*node, *chunk)))?;
+        Some(format!("node {node} keeps chunk {garbage}, which it should not have"))
+    })
+}
+
+/// At rest, every member's files have every live chunk, and nothing under a destroyed key.
+pub fn flaw_on_disks(cluster: &Cluster) -> Option<String> {
+    let view = cluster.control.view();
+    let live = cluster.ranges.live_chunks(&Span::everything());
+    for node in cluster.storage_nodes() {
+        for SegmentKey { tenant, version } in keys_on_disk(&node) {
+            if view.tenants[&tenant].is_fenced(version) {
+                return Some(format!("node {} has tenant {tenant}'s version {version}", node.id));
+            }
+        }
+        let copies = good_copies(&node, &view);
+        for (_, chunk) in live.iter().filter(|(_, c)| view.groups[&c.group].has_member(node.id)) {
+            if !copies.contains(&(chunk.id, chunk.digest)) {
+                return Some(format!("node {}'s files lack {chunk:?}", node.id));
+            }
+        }
+    }
+    None
+}
+
+/// The chunks of which the node's files have a record under one of `keys`.
+pub fn chunks_under(node: &Node, keys: &[SegmentKey]) -> Vec<ChunkId> {
+    let (files, mut chunks) = (&node.drive.lock().files, Vec::new());
+    let names = files.list().unwrap_or_default();
+    for segment in names.iter().filter_map(|name| SegmentName::parse(name)) {
+        if keys.contains(&segment.key) {
+            chunks
+                .extend(records_in(files, segment).into_iter().map(|(_, header)| header.chunk.id));
+        }
+    }
+    chunks
+}
+
+/// The records with a sound head, and the bytes that each takes.
+pub fn records_in(files: &dyn Disk, segment: SegmentName) -> Vec<(Range<usize>, RecordHeader)> {
+    let mut records = Vec::new();
+    if let Ok(file) = files.open(&segment.file_name(), Access::Direct) {
+        _ = for_each_record(&*file, segment.id, |place, head, _| {
+            let start = place.offset as usize;
+            records.push((start..start + head.record_len(), head.header));
+        });
+    }
+    records
+}
