@@ -31,3 +31,17 @@ two ends. That also allows cuts by who opened the connection, which a filter on 
 **Disks.** Full disks need a file system that can shrink under a running node, so isolated rounds use tmpfs. Syncs are then
 free, and a killed process loses nothing unsynced in any case. Lost syncs are left to the simulation and to power loss on
 real machines.
+
+**Wrong at first.** Three early failures were the run's own.
+- It expected versions and delete markers in one order. The API has two lists, and the gateway sends one after the other, so
+  each is now checked in its own order, with the latest flag relating them.
+- It trusted `node list` right after a start, when that still described the node's previous life, and so wiped a second key
+  node of three too early. It now waits for the node's readiness first.
+- It evicted a killed node that still counted as up, which by design stays out when it returns.
+
+**What it found first.** An evicted node that returned never took a group again, which left four groups moving for ever. One
+flipped bit in the catalog's mark file made a node exit at every start. Segment files planted in a key node's directory, as a
+test of the search, were found.
+
+**Cost.** On a busy 32-core machine, checking took 0.3 s for 107,000 operations. A whole round took 2.3 to 2.5 ms of CPU an
+operation, nodes and commands included, so ten million need about seven core-hours.

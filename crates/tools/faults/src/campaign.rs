@@ -26,7 +26,7 @@ pub struct Campaign {
     /// The binary under test [default: the `keyfall` beside this program]
     #[arg(long, value_name = "FILE")]
     keyfall: Option<PathBuf>,
-    /// Clusters side by side. Each keeps about four cores busy
+    /// Clusters side by side. Each keeps about six cores busy
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=64))]
     clusters: u16,
     /// Rounds for each of them, each on a new cluster
