@@ -147,6 +147,8 @@ impl Shaper<'_> {
         *self.history.lock() = History::default();
         self.hosted.meter.reset();
         self.placer.ask_soon();
+        // Followers learn of a commit from the next entry, and the child has no voters until they do.
+        self.hosted.commit(&Order::Weighed { excess_bytes: 0 }).await?;
         Ok(())
     }
 
