@@ -52,7 +52,7 @@ Two things were wrong at first. A call whose reply was lost was not sent to the 
 
 ## Size
 
-Three nodes in one process, unoptimised build, ascending names, one run each:
+Three nodes in one process, dev profile, ascending names, one run each:
 
 | Objects | Ranges | A page of 1,000, p50 | A lookup, p50 | Survey |
 |---|---|---|---|---|

@@ -16,7 +16,7 @@ use keyfall_disk::Format;
 use keyfall_member::Member;
 use keyfall_net::{Net, Role};
 use keyfall_proto::catalog::RangeDescriptor;
-use keyfall_raft::{Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError};
+use keyfall_raft::{Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, Status};
 use keyfall_types::{Incarnation, RangeId};
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
@@ -119,10 +119,9 @@ impl Ranges {
         cause
     }
 
-    /// The ranges that have a replica here, and whether it leads.
-    pub fn hosted(&self) -> Vec<(RangeDescriptor, bool)> {
-        let describe =
-            |hosted: &Arc<Hosted>| Some((hosted.descriptor()?, hosted.group.is_leader()));
+    /// The ranges that have a replica here, and how that replica stands.
+    pub fn hosted(&self) -> Vec<(RangeDescriptor, Status)> {
+        let describe = |hosted: &Arc<Hosted>| Some((hosted.descriptor()?, hosted.group.status()));
         self.server.all_hosted().iter().filter_map(describe).collect()
     }
 

@@ -95,7 +95,18 @@ impl Cluster {
             cluster.start_node(node).await.unwrap();
         }
         cluster.catalog.write(traffic::open_bucket()).await.unwrap().unwrap();
+        cluster.until_recovered(&nodes(1..=voters)).await;
         cluster
+    }
+
+    /// Until a replica has heard from its peers it has no vote (rule 11), so in a range of three no
+    /// other node may fail.
+    pub async fn until_recovered(&self, nodes: &[NodeId]) {
+        let has_recovered = |node: &NodeId| {
+            let hosted = self.running[node].ranges.hosted();
+            !hosted.is_empty() && hosted.iter().all(|(_, status)| !status.recovering)
+        };
+        eventually("recovery", || nodes.iter().all(has_recovered)).await;
     }
 
     pub fn data_dir(&self, node: NodeId) -> PathBuf {
@@ -139,7 +150,7 @@ impl Cluster {
     /// Each led range, and its leader.
     pub fn leaders(&self) -> Vec<(RangeDescriptor, NodeId)> {
         let led = |(id, node): (&NodeId, &Running)| {
-            let led = node.ranges.hosted().into_iter().filter(|(_, leads)| *leads);
+            let led = node.ranges.hosted().into_iter().filter(|(_, status)| status.is_leader);
             led.map(|(range, _)| (range, *id)).collect::<Vec<_>>()
         };
         self.running.iter().flat_map(led).collect()

@@ -84,6 +84,7 @@ async fn rule_11_a_database_that_lost_synced_writes_is_replaced_from_peers() {
     assert!(!cluster.data_dir(victim).join("catalog/1").exists());
     let voting = || cluster.ranges_on(victim).iter().any(|range| range.generation > 1);
     eventually("a new voter", voting).await;
+    cluster.until_recovered(&[victim]).await;
     // With another node gone, nothing commits without it.
     cluster.kill(NodeId(1)).await;
     put(&cluster.catalog, "after").await;

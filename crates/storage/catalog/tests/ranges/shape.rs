@@ -74,6 +74,7 @@ async fn a_node_that_missed_splits_catches_up_and_leaders_even_out() {
             && counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1
     };
     eventually("even leaders", even).await;
+    cluster.until_recovered(&[NodeId(3)]).await;
     cluster.kill(NodeId(1)).await;
     assert_eq!(all_versions(&cluster.catalog).await.len(), 1000);
     cluster.stop().await;
