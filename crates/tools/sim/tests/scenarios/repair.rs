@@ -1,0 +1,187 @@
+//! Repair and the chunk client, against the rest of the cluster.
+
+use std::time::Duration;
+
+use keyfall_key_client::FakeKeyService;
+use keyfall_proto::operator::{NodeChange, Steer};
+use keyfall_proto::view::Membership;
+use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET};
+use keyfall_sim::{operator, oracle};
+use keyfall_store::Admission;
+use tokio::time::{Instant, sleep};
+
+use crate::scene::{FIRST_KEY, LONG, Scene, TENANT, eventually, has, name, rot};
+
+#[tokio::test(start_paused = true)]
+async fn rule_1_a_repair_after_the_fence_spreads_nothing_under_the_old_key() {
+    let scene = Scene::of(3).await;
+    let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+    operator::steer(&scene.cluster, Steer::Pause).await.unwrap();
+    scene.reprotect().await;
+    let emptied = &scene.nodes[2];
+    emptied.swap_drive(&scene.cluster, Drive::default());
+    emptied.start(&scene.cluster);
+    eventually("the refill", || has(emptied, &chunk)).await;
+    assert_eq!(scene.holders_of_first_key(), [scene.nodes[0].id, scene.nodes[1].id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_3_the_sweep_takes_a_damaged_copy_from_the_one_peer_that_has_a_good_one() {
+    for in_head in [false, true] {
+        let scene = Scene::of(3).await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        scene.nodes[..2].iter().for_each(|node| rot(node, &chunk, in_head));
+        scene.reprotect().await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+        scene.come_to_rest().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn garbage_whose_head_is_damaged_does_not_block_destruction() {
+    let scene = Scene::of(3).await;
+    let object = name(PLAIN_BUCKET, "0");
+    let chunk = scene.put(&object).await;
+    let absent = &scene.nodes[2];
+    // The seal writes a footer, which goes on listing the record.
+    absent.storage().unwrap().store.seal(FIRST_KEY);
+    sleep(Duration::from_millis(50)).await;
+    absent.crash(&scene.cluster, Crash::Kill);
+    rot(absent, &chunk, true);
+    scene.clients.delete(&scene.gateway(), &object, None).await.unwrap();
+    eventually("the drops", || scene.nodes.iter().all(|node| !has(node, &chunk))).await;
+    absent.start(&scene.cluster);
+    scene.reprotect().await;
+    eventually("the destruction", || scene.is_destroyed()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_forged_with_the_leaked_key_is_never_served_and_is_replaced() {
+    let scene = Scene::of(3).await;
+    let object = name(PLAIN_BUCKET, "0");
+    let (chunk, victim) = (scene.put(&object).await, scene.gateway());
+    let owner = victim.store.read(chunk.group, chunk.id).await.unwrap().header.owner;
+    let leaked = FakeKeyService::tenant_key(TENANT, FIRST_KEY.version);
+    let key = leaked.mint(&[chunk.id], victim.member.me()).remove(0);
+    let forged = keyfall_crypto::seal(&key, chunk.group, owner, &vec![7; chunk.len as usize + 1]);
+    // The sound copy that is left is too few for the proof.
+    for node in &scene.nodes[..2] {
+        node.storage().unwrap().store.admit(forged.clone(), Admission::Repair).await.unwrap();
+    }
+    scene.clients.get(&victim, &object, None).await.unwrap();
+    scene.reprotect().await;
+    eventually("the destruction", || scene.is_destroyed()).await;
+    scene.come_to_rest().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_7_an_upload_outlasts_any_number_of_scrubs_until_it_is_given_up() {
+    let scene = Scene::of(3).await;
+    let (gateway, object) = (scene.gateway(), name(PLAIN_BUCKET, "0"));
+    let (body, ticket) = scene.clients.upload(&gateway, &object, 1).await.unwrap();
+    let copies = || scene.nodes.iter().filter(|node| has(node, &body.written.chunks[0])).count();
+    sleep(LONG * 2).await;
+    assert_eq!(copies(), 3);
+    drop(ticket);
+    eventually("the drops", || copies() == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_move_takes_along_a_write_that_was_still_syncing() {
+    let scene = Scene::of(4).await;
+    let stalled_until = Instant::now() + Duration::from_secs(2);
+    scene.nodes.iter().for_each(|node| *node.stalled_until.lock() = stalled_until);
+    let (gateway, object) = (scene.gateway(), name(PLAIN_BUCKET, "0"));
+    let view = scene.cluster.control.view();
+    let move_all = async {
+        sleep(Duration::from_millis(100)).await;
+        let steps = view.groups.keys().map(|id| {
+            let (members, others) = scene.placement(*id);
+            scene.step_to_move(*id, members[0].id, others[0].id)
+        });
+        scene.take_steps(steps.collect()).await;
+        sleep(Duration::from_secs(1)).await;
+        // Only the group of the write that was admitted first has anything to wait for.
+        let now = scene.cluster.control.view();
+        let is_first_move = |id| now.groups[id].epoch == view.groups[id].epoch.next();
+        assert!(view.groups.keys().any(is_first_move), "no move waited for the write");
+    };
+    tokio::join!(scene.clients.put(&gateway, &object, 1, false), move_all).0.unwrap();
+    scene.come_to_rest().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_former_member_drops_nothing_that_the_members_lack() {
+    let scene = Scene::of(4).await;
+    let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+    let (members, others) = scene.placement(chunk.group);
+    let last_holder = &members[0];
+    last_holder.crash(&scene.cluster, Crash::Kill);
+    for node in &members[1..] {
+        node.storage().unwrap().store.drop_copies(&[(chunk.group, chunk.id)]).await;
+    }
+    scene.take_steps(vec![scene.step_to_move(chunk.group, last_holder.id, others[0].id)]).await;
+    let view = || scene.cluster.control.view();
+    eventually("its lease's end", || !view().nodes[&last_holder.id].up).await;
+    eventually("the move", || !view().groups[&chunk.group].is_kept_on(last_holder.id)).await;
+    operator::change_node(&scene.cluster, last_holder.id, NodeChange::Drain).await.unwrap();
+    last_holder.start(&scene.cluster);
+    eventually("the offer", || members[1..].iter().all(|node| has(node, &chunk))).await;
+    eventually("the drop", || !has(last_holder, &chunk)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_member_that_is_being_refilled_makes_no_write_durable() {
+    let scene = Scene::of(3).await;
+    let [_, down, emptied] = &scene.nodes[..] else { unreachable!() };
+    down.crash(&scene.cluster, Crash::Kill);
+    emptied.swap_drive(&scene.cluster, Drive::default());
+    emptied.start(&scene.cluster);
+    eventually("its start", || emptied.serving().is_some()).await;
+    let (gateway, object) = (emptied.serving().unwrap(), name(PLAIN_BUCKET, "0"));
+    assert!(scene.clients.put(&gateway, &object, 1, false).await.is_err());
+    down.start(&scene.cluster);
+    scene.clients.put(&gateway, &object, 1, false).await.unwrap();
+    scene.come_to_rest().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_disk_from_before_the_job_is_noticed_and_spreads_nothing() {
+    let scene = Scene::of(3).await;
+    let [kept, deleted] = ["0", "1"].map(|key| name(PLAIN_BUCKET, key));
+    scene.put(&kept).await;
+    scene.put(&deleted).await;
+    let node = &scene.nodes[2];
+    let old = node.drive.lock().image();
+    scene.clients.delete(&scene.gateway(), &deleted, None).await.unwrap();
+    scene.reprotect().await;
+    eventually("the destruction", || scene.is_destroyed()).await;
+
+    node.swap_drive(&scene.cluster, old);
+    assert_eq!(scene.holders_of_first_key(), [node.id]);
+    node.start(&scene.cluster);
+    eventually("its start", || node.storage().is_some()).await;
+    assert!(!node.hides_a_loss(&scene.cluster.control.view()));
+    assert_eq!(scene.holders_of_first_key(), []);
+    scene.come_to_rest().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_node_that_returns_erases_its_disk_and_takes_groups_again() {
+    let scene = Scene::of(4).await;
+    let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+    let node = scene.placement(chunk.group).0.remove(0);
+    node.crash(&scene.cluster, Crash::PowerLoss);
+    scene.reprotect().await;
+    eventually("the destruction", || scene.is_destroyed()).await;
+    assert_eq!(scene.cluster.control.view().nodes[&node.id].membership, Membership::Evicted);
+
+    node.start(&scene.cluster);
+    let is_witness = || {
+        let view = scene.cluster.control.view();
+        view.groups.values().any(|group| group.witnesses().any(|id| id == node.id))
+    };
+    eventually("its first group", is_witness).await;
+    assert!(!oracle::keys_on_disk(&node).contains(&FIRST_KEY));
+    scene.come_to_rest().await;
+}
