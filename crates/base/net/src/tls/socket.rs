@@ -26,11 +26,13 @@ impl Pulse {
 }
 
 /// rustls asks for as little as 4 KiB at a time, which would cost a chunk dozens of system calls.
-/// The buffer in between exists only while it holds something, so idle connections stay small.
+/// So once a read has filled what it asked for, the rest comes through a large buffer. That exists
+/// only while it holds something, so idle connections stay small.
 pub(super) struct Socket {
     tcp: TcpStream,
     buffer: Vec<u8>,
     consumed: usize,
+    expects_more: bool,
     write_blocked: bool,
     pulse: Pulse,
 }
@@ -38,7 +40,14 @@ pub(super) struct Socket {
 impl Socket {
     pub fn new(tcp: TcpStream, pulse: Pulse) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
-        Ok(Self { tcp, buffer: Vec::new(), consumed: 0, write_blocked: false, pulse })
+        Ok(Self {
+            tcp,
+            buffer: Vec::new(),
+            consumed: 0,
+            expects_more: false,
+            write_blocked: false,
+            pulse,
+        })
     }
 }
 
@@ -49,10 +58,17 @@ impl AsyncRead for Socket {
         out: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
+        if this.buffer.is_empty() && !this.expects_more {
+            ready!(Pin::new(&mut this.tcp).poll_read(cx, out))?;
+            this.expects_more = out.remaining() == 0;
+            this.pulse.beat();
+            return Poll::Ready(Ok(()));
+        }
         if this.buffer.is_empty() {
             ready!(this.tcp.poll_read_ready(cx))?;
             let mut buffer = Vec::with_capacity(READ_BYTES);
             ready!(tokio_util::io::poll_read_buf(Pin::new(&mut this.tcp), cx, &mut buffer))?;
+            this.expects_more = buffer.len() >= out.remaining();
             (this.buffer, this.consumed) = (buffer, 0);
             this.pulse.beat();
         }

@@ -1,17 +1,18 @@
 //! The log's files: numbered, append-only, and made of checksummed frames.
 //!
 //! ```text
-//! file:  "KFRAFT" version:u16  salt:u64  crc:u32  frame...
+//! file:  "KFRAFT" version:u16  salt:u64  crc:u32  frame...  zeroes
 //! frame: length:u32  crc(body):u32  crc(salt, offset, those 8 bytes):u32  body
 //! ```
 //!
 //! Numbers are little-endian, and a body is a list of records in postcard. A frame is written only
 //! after the one before it is synced. So a bad frame with a good one anywhere after it was once
 //! synced, and is corruption; a bad last frame is a torn write. The salt keeps users' bytes from
-//! passing for a frame.
+//! passing for a frame. Only the newest file may end in zeroes.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -22,6 +23,9 @@ const MAGIC: &[u8; 6] = b"KFRAFT";
 const VERSION: u16 = 1;
 const FILE_HEADER_BYTES: usize = 20;
 const FRAME_HEADER_BYTES: usize = 12;
+/// A sync is much cheaper if the file need not grow, so a busy log is zeroed ahead by this much.
+const ZEROED_AHEAD_BYTES: usize = 256 << 10;
+const BUSY_FILE_BYTES: u64 = 32 << 10;
 
 pub struct Files {
     directory: PathBuf,
@@ -35,7 +39,9 @@ pub struct Files {
 struct Tail {
     file: File,
     salt: u64,
+    /// Up to the end of the last frame.
     bytes: u64,
+    file_bytes: u64,
 }
 
 impl Files {
@@ -69,10 +75,23 @@ impl Files {
         header[4..8].copy_from_slice(&crc(body));
         let seal = seal(self.tail.salt, self.tail.bytes, &header[..8]);
         header[8..].copy_from_slice(&seal);
-        self.tail.file.write_all(&frame)?;
-        self.tail.file.sync_data()?;
-        self.tail.bytes += frame.len() as u64;
+        let tail = &mut self.tail;
+        let end = tail.bytes + frame.len() as u64;
+        if end > tail.file_bytes && tail.bytes >= BUSY_FILE_BYTES {
+            frame.resize(frame.len() + ZEROED_AHEAD_BYTES, 0);
+        }
+        tail.file.write_all_at(&frame, tail.bytes)?;
+        tail.file.sync_data()?;
+        tail.file_bytes = tail.file_bytes.max(tail.bytes + frame.len() as u64);
+        tail.bytes = end;
         Ok(())
+    }
+
+    /// Cuts off the zeroes. The mark of a clean stop counts only at the very end of the file.
+    pub fn trim(&mut self) -> io::Result<()> {
+        self.tail.file.set_len(self.tail.bytes)?;
+        self.tail.file_bytes = self.tail.bytes;
+        self.tail.file.sync_all()
     }
 
     pub fn tail_bytes(&self) -> u64 {
@@ -84,6 +103,7 @@ impl Files {
     }
 
     pub fn start_next(&mut self) -> io::Result<()> {
+        self.trim()?;
         self.tail = create(&self.directory, self.newest + 1)?;
         self.newest += 1;
         self.handle.sync_all()
@@ -142,7 +162,7 @@ fn create(directory: &Path, number: u64) -> io::Result<Tail> {
     file.write_all(&header)?;
     file.sync_all()?;
     fs::rename(draft, path(directory, number))?;
-    Ok(Tail { file, salt, bytes: header.len() as u64 })
+    Ok(Tail { file, salt, bytes: header.len() as u64, file_bytes: header.len() as u64 })
 }
 
 fn replay(path: &Path, is_newest: bool, replayed: &mut Replayed) -> Result<Tail, OpenError> {
@@ -155,18 +175,20 @@ fn replay(path: &Path, is_newest: bool, replayed: &mut Replayed) -> Result<Tail,
         records.into_iter().for_each(|record| replayed.apply(record));
         offset += FRAME_HEADER_BYTES + body.len();
     }
-    let file = File::options().append(true).open(path)?;
+    let file = File::options().write(true).open(path)?;
     if offset < bytes.len() {
         if !is_newest || (offset..bytes.len()).any(|at| header_at(&bytes, salt, at + 1).is_some()) {
             return Err(corrupt(path, &format!("bad checksum at byte {offset}")));
         }
-        tracing::warn!(path = %path.display(), offset, "dropping the Raft log's torn tail");
+        if bytes[offset..].iter().any(|byte| *byte != 0) {
+            tracing::warn!(path = %path.display(), offset, "dropping the Raft log's torn tail");
+        }
         replayed.settled.clear();
         file.set_len(offset as u64)?;
     }
     // A killed process may have left its last frame in the page cache only.
     file.sync_all()?;
-    Ok(Tail { file, salt, bytes: offset as u64 })
+    Ok(Tail { file, salt, bytes: offset as u64, file_bytes: offset as u64 })
 }
 
 fn read_salt(path: &Path, bytes: &[u8]) -> Result<u64, OpenError> {
@@ -183,7 +205,8 @@ fn read_salt(path: &Path, bytes: &[u8]) -> Result<u64, OpenError> {
 
 fn header_at(bytes: &[u8], salt: u64, offset: usize) -> Option<&[u8; FRAME_HEADER_BYTES]> {
     let header = bytes.get(offset..)?.first_chunk::<FRAME_HEADER_BYTES>()?;
-    (seal(salt, offset as u64, &header[..8]) == header[8..]).then_some(header)
+    let is_zeroed = header[..4] == [0; 4];
+    (!is_zeroed && seal(salt, offset as u64, &header[..8]) == header[8..]).then_some(header)
 }
 
 fn frame_at(bytes: &[u8], salt: u64, offset: usize) -> Option<&[u8]> {

@@ -164,11 +164,13 @@ impl Wal {
                 }
                 (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
             };
+            let stopping = matches!(records.last(), Some(Record::Stopped(_)));
             let written = writer.files.append(&records);
+            let written =
+                written.and_then(|()| if stopping { writer.files.trim() } else { Ok(()) });
             for waiter in waiters {
                 waiter(written.as_ref().map(|_| ()).map_err(|error| error.kind().into()));
             }
-            let stopping = matches!(records.last(), Some(Record::Stopped(_)));
             // After a failed sync the kernel may have dropped the pages, so there is no retry.
             match written.and_then(|()| if stopping { Ok(()) } else { self.compact(&mut writer) }) {
                 Ok(()) => {}

@@ -59,6 +59,25 @@ async fn a_torn_last_write_is_dropped() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_log_grows_in_steps_and_survives_a_crash_and_a_stop() {
+    let mut cluster = Cluster::of(1).await;
+    let path = log_files(&cluster).remove(0);
+    let size = || path.metadata().unwrap().len();
+    cluster.commit(vec![b'x'; 40_000]).await;
+    cluster.commit("b").await;
+    let zeroed_size = size();
+    cluster.commit("c").await;
+    assert_eq!(size(), zeroed_size);
+    cluster.crash(1).await;
+    cluster.start(1).await;
+    cluster.commit("d").await;
+    cluster.stop(1).await;
+    assert!(size() < 50_000, "a clean stop leaves no zeroes");
+    cluster.start(1).await;
+    assert_eq!(cluster.converge(GROUP).await[3..], ["b", "c", "d"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_idle_group_pins_no_files_and_loses_nothing() {
     let idle = GroupKey(7);
     let mut cluster = Cluster::new(0);
