@@ -14,6 +14,7 @@ mod progress;
 mod rekey;
 mod rescue;
 mod rewriter;
+mod ship;
 mod sweep;
 mod walk;
 
