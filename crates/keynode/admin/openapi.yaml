@@ -325,6 +325,7 @@ components:
         name: { type: string }
         version: { type: string }
         ready: { type: boolean }
+        evicted: { type: boolean }
         certificate_expires: { $ref: "#/components/schemas/Time" }
         trust: { type: string, description: Names the bundle of CAs that the node trusts }
     ClusterStatus:

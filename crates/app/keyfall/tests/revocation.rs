@@ -12,7 +12,8 @@ use keyfall_net::pki::Identity;
 use keyfall_net::{Net, Role, RpcError};
 use keyfall_node::{NodeConfig, TRUST_FILE, identity_file};
 use keyfall_proto::chunk::RecordHeader;
-use keyfall_proto::keys::{CustodianUnwrap, Envelope, KeyError, Purpose, Unwrap};
+use keyfall_proto::keys::{AccessSecret, CustodianUnwrap, Envelope, KeyError, Purpose, Unwrap};
+use keyfall_proto::store::{DropCopies, ReadChunk};
 use keyfall_s3_client::{Client, Content};
 use keyfall_store::{all_records, segments_dir};
 use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision};
@@ -185,4 +186,55 @@ async fn rule_4_a_stopped_node_blocks_destruction_until_it_is_back() {
     assert_eq!(under_first_key(&cluster), []);
     read_objects(&s3[4], "old").await;
     read_objects(&s3[4], "new").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_evicted_node_gets_no_key_and_no_data_until_it_is_a_member_again() {
+    let (cluster, s3) = loaded(4).await;
+    let nodes = cluster.storage_nodes();
+    let (holder, evicted) = (NodeConfig::load(&nodes[0].config_path()).unwrap(), &nodes[3]);
+    let listed = |name: &str| {
+        let nodes = cluster.json("node list");
+        nodes.as_array().unwrap().iter().find(|node| node["name"] == name).unwrap().clone()
+    };
+    let holder_id = NodeId(listed(&holder.name)["id"].as_u64().unwrap() as u32);
+    cluster.dev(&format!("stop {}", evicted.name));
+    cluster.run(&format!("node evict {} --wait --yes", evicted.name));
+    cluster.run(&format!("node drain {}", evicted.name));
+    cluster.run("sweep pause acme");
+    cluster.run("key revoke acme --yes");
+
+    let copy = under_first_key(&cluster).remove(0);
+    let (gateway, key_nodes) = act_as(evicted, Role::Storage).await;
+    let (custodian, _) = act_as(evicted, Role::Custodian).await;
+    let refused = Some(RpcError::Evicted);
+    for node in key_nodes {
+        assert_eq!(gateway.call(node, unwrap_of(&copy), CALL_TIMEOUT).await.err(), refused);
+        let asked = AccessSecret { access_key: "any".into(), revision: Revision(0) };
+        assert_eq!(gateway.call(node, asked, CALL_TIMEOUT).await.err(), refused);
+        let asked = CustodianUnwrap { unwrap: unwrap_of(&copy), purpose: Purpose::Repair };
+        assert_eq!(custodian.call(node, asked, CALL_TIMEOUT).await.err(), refused);
+    }
+    gateway.set_address(holder_id, &holder.advertise);
+    let read = ReadChunk { tenant: copy.owner.object.tenant, chunk: copy.chunk };
+    assert_eq!(gateway.call(holder_id, read, CALL_TIMEOUT).await.err(), refused);
+    let drop = DropCopies { chunks: vec![(copy.chunk.group, copy.chunk.id)] };
+    assert_eq!(gateway.call(holder_id, drop, CALL_TIMEOUT).await.err(), refused);
+    eventually("the nine refusals", || {
+        let audit = cluster.json_lines("audit list");
+        let refusals = audit.iter().filter(|line| line.to_string().contains("an evicted node"));
+        (refusals.count() == 9).then_some(())
+    });
+
+    cluster.dev(&format!("start {} --no-wait", evicted.name));
+    eventually("the erasure", || {
+        let audit = cluster.json_lines("audit list");
+        audit.iter().any(|line| line["action"] == "disk-erased").then_some(())
+    });
+    assert!(s3[3].get("data", "old0", None).await.is_err(), "it was drained, so it stays out");
+    cluster.run(&format!("node resume {}", evicted.name));
+    eventually("the node to rejoin", || (listed(&evicted.name)["state"] == "member").then_some(()));
+    cluster.run("sweep resume acme");
+    cluster.run("key destroy acme --wait --yes");
+    read_objects(&s3[3], "old").await;
 }

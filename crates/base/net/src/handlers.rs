@@ -1,11 +1,12 @@
-//! The calls that a node serves, and the one place where a caller's role is checked.
+//! The calls that a node serves, and the one place where a caller is checked.
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use keyfall_types::NodeId;
 use parking_lot::RwLock;
 
 use crate::frame::{self, Frame};
@@ -13,11 +14,12 @@ use crate::{Peer, Request, Role, RpcError};
 
 type Typed<R> = Box<dyn Fn(Peer, R) -> BoxFuture<'static, <R as Request>::Reply> + Send + Sync>;
 type Encoded = fn(&Handler, Peer, &[u8]) -> Result<BoxFuture<'static, Frame>, RpcError>;
-type Observer = Arc<dyn Fn(Peer, &'static str) + Send + Sync>;
+type Observer = Arc<dyn Fn(Peer, &'static str, &RpcError) + Send + Sync>;
 
 struct Handler {
     method: &'static str,
     callers: &'static [Role],
+    open_to_evicted: bool,
     /// A `Typed<R>`.
     typed: Box<dyn Any + Send + Sync>,
     encoded: Encoded,
@@ -38,6 +40,7 @@ impl Handler {
 pub(crate) struct Handlers {
     by_method: RwLock<BTreeMap<&'static str, Arc<Handler>>>,
     observers: RwLock<Vec<Observer>>,
+    evicted: RwLock<BTreeSet<NodeId>>,
 }
 
 impl Handlers {
@@ -46,13 +49,23 @@ impl Handlers {
             let reply = handler.run::<R>(peer, frame::decode(body)?)?;
             Ok(reply.map(|reply| Frame::reply(&reply)).boxed())
         };
-        let handler =
-            Handler { method: R::METHOD, callers: R::CALLERS, typed: Box::new(typed), encoded };
+        let handler = Handler {
+            method: R::METHOD,
+            callers: R::CALLERS,
+            open_to_evicted: R::OPEN_TO_EVICTED,
+            typed: Box::new(typed),
+            encoded,
+        };
         self.by_method.write().insert(R::METHOD, Arc::new(handler));
     }
 
     pub fn observe_refusals(&self, observer: Observer) {
         self.observers.write().push(observer);
+    }
+
+    pub fn set_evicted(&self, node: NodeId, evicted: bool) {
+        let mut nodes = self.evicted.write();
+        _ = if evicted { nodes.insert(node) } else { nodes.remove(&node) };
     }
 
     /// Handlers usually hold a `Net`, so they must be dropped by hand.
@@ -80,11 +93,15 @@ impl Handlers {
 
     fn admit(&self, peer: Peer, method: &str) -> Result<Arc<Handler>, RpcError> {
         let handler = self.by_method.read().get(method).cloned().ok_or(RpcError::NotServed)?;
-        if handler.callers.contains(&peer.role) {
+        let refusal = if !handler.callers.contains(&peer.role) {
+            RpcError::Forbidden
+        } else if !handler.open_to_evicted && self.evicted.read().contains(&peer.node) {
+            RpcError::Evicted
+        } else {
             return Ok(handler);
-        }
+        };
         let observers = self.observers.read().clone();
-        observers.iter().for_each(|observer| observer(peer, handler.method));
-        Err(RpcError::Forbidden)
+        observers.iter().for_each(|observer| observer(peer, handler.method, &refusal));
+        Err(refusal)
     }
 }

@@ -28,7 +28,7 @@ const SLOW_CALL: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ping;
 
-crate::requests! { Ping => (), "net.ping", Foreground, [Storage, Custodian, Key]; }
+crate::requests! { Ping => (), "net.ping", Foreground, [Storage, Custodian, Key], OPEN_TO_EVICTED; }
 
 /// What the identities of one node have in common.
 pub(crate) struct Host {
@@ -166,8 +166,16 @@ impl Net {
         self.host.handlers.insert(Box::new(move |peer, request: R| handler(peer, request).boxed()));
     }
 
-    /// Tells `observer` the caller and method of each call that is refused for its role.
-    pub fn on_forbidden(&self, observer: impl Fn(Peer, &'static str) + Send + Sync + 'static) {
+    /// An evicted node's certificates stay valid, but only [`Request::OPEN_TO_EVICTED`] calls work.
+    pub fn set_evicted(&self, node: NodeId, evicted: bool) {
+        self.host.handlers.set_evicted(node, evicted);
+    }
+
+    /// Tells `observer` of each call that is refused for who made it: the caller, method and error.
+    pub fn on_forbidden(
+        &self,
+        observer: impl Fn(Peer, &'static str, &RpcError) + Send + Sync + 'static,
+    ) {
         self.host.handlers.observe_refusals(Arc::new(observer));
     }
 

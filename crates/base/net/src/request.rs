@@ -34,6 +34,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     const LANE: Lane;
     /// Any other role gets [`RpcError::Forbidden`], and the handler is not run.
     const CALLERS: &'static [Role];
+    /// Otherwise a node that was evicted gets [`RpcError::Evicted`], whatever its role.
+    const OPEN_TO_EVICTED: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -54,16 +56,23 @@ pub enum RpcError {
     NotServed,
     #[error("malformed message: {0}")]
     Malformed(String),
+    #[error("the calling node was evicted, and may not make that call")]
+    Evicted,
 }
 
 /// Implements [`Request`]: `Type => Reply, "method", Lane, [Role, ...];`
+///
+/// `, OPEN_TO_EVICTED` may follow the roles.
 #[macro_export]
 macro_rules! requests {
-    ($($request:ty => $reply:ty, $method:literal, $lane:ident, [$($role:ident),+];)*) => {$(
+    ($(
+        $request:ty => $reply:ty, $method:literal, $lane:ident, [$($role:ident),+] $(, $flag:ident)?;
+    )*) => {$(
         impl $crate::Request for $request {
             const METHOD: &'static str = $method;
             const LANE: $crate::Lane = $crate::Lane::$lane;
             const CALLERS: &'static [$crate::Role] = &[$($crate::Role::$role),+];
+            $(const $flag: bool = true;)?
             type Reply = $reply;
         }
     )*};

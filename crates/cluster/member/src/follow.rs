@@ -65,6 +65,7 @@ impl Shared {
             for (id, node) in changes(&old.nodes, &view.nodes) {
                 if let Some(node) = node {
                     self.finder().net().set_address(*id, &node.address);
+                    self.finder().net().set_evicted(*id, view.is_evicted(*id));
                 }
             }
             self.finder().set_voters(view.key_voters().collect());

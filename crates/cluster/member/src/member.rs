@@ -219,6 +219,11 @@ impl Member {
         self.shared.lease.borrow().is_held(Instant::now())
     }
 
+    /// Other nodes then refuse it nearly every call, so it must not take clients.
+    pub fn is_evicted(&self) -> bool {
+        self.shared.view.load().is_evicted(self.shared.me)
+    }
+
     pub async fn wait_for_lease(&self) {
         _ = self.shared.lease.subscribe().wait_for(|lease| lease.is_held(Instant::now())).await;
     }

@@ -138,7 +138,7 @@ pub struct NodeLoad {
 
 requests! {
     GroupFilled => ControlResult<()>, "control.group-filled", Foreground, [Storage];
-    DiskErased => ControlResult<()>, "control.disk-erased", Foreground, [Storage];
+    DiskErased => ControlResult<()>, "control.disk-erased", Foreground, [Storage], OPEN_TO_EVICTED;
     ReportRanges => ControlResult<()>, "control.report-ranges", Foreground, [Storage];
     FindRanges => ControlResult<Vec<RangeDescriptor>>, "control.find-ranges", Foreground, [Storage, Key];
     PlaceRange => ControlResult<Vec<NodeId>>, "control.place-range", Foreground, [Storage];

@@ -104,9 +104,9 @@ pub struct WatchView {
 }
 
 requests! {
-    Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key];
-    Renew => ControlResult<Grant>, "control.renew", Consensus, [Storage, Key];
-    Acknowledge => ControlResult<()>, "control.acknowledge", Consensus, [Storage, Key];
-    StopCleanly => ControlResult<()>, "control.stop", Consensus, [Storage, Key];
-    WatchView => Option<Arc<ViewUpdate>>, "control.watch", Consensus, [Storage, Key];
+    Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key], OPEN_TO_EVICTED;
+    Renew => ControlResult<Grant>, "control.renew", Consensus, [Storage, Key], OPEN_TO_EVICTED;
+    Acknowledge => ControlResult<()>, "control.acknowledge", Consensus, [Storage, Key], OPEN_TO_EVICTED;
+    StopCleanly => ControlResult<()>, "control.stop", Consensus, [Storage, Key], OPEN_TO_EVICTED;
+    WatchView => Option<Arc<ViewUpdate>>, "control.watch", Consensus, [Storage, Key], OPEN_TO_EVICTED;
 }

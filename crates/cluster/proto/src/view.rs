@@ -119,6 +119,10 @@ impl ClusterView {
         }
     }
 
+    pub fn is_evicted(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.membership == Membership::Evicted)
+    }
+
     /// The key nodes that vote in control, or will once they have caught up.
     pub fn key_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
         let votes =
@@ -142,7 +146,8 @@ pub enum Membership {
     Member,
     /// Its groups and ranges are moving away: it is being drained or evicted.
     Leaving,
-    /// Counts for nothing. If it returns, it offers its chunks, erases its disk and joins empty.
+    /// Counts for nothing, and gets no keys or data.
+    /// If it returns, it offers its chunks, erases its disk and joins empty.
     Evicted,
 }
 

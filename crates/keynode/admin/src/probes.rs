@@ -21,6 +21,7 @@ pub struct Health {
     pub name: String,
     pub version: String,
     pub ready: bool,
+    pub evicted: bool,
     pub certificate_expires: Timestamp,
     /// Names the bundle of CAs that the node trusts now.
     pub trust: String,
@@ -44,6 +45,7 @@ impl Node {
         match self.member.get() {
             None => Err("starting: waiting for a majority of the key nodes"),
             Some(member) if !member.has_lease() => Err("no lease: control cannot be reached"),
+            Some(member) if member.is_evicted() => Err("evicted: see `keyfall node list`"),
             Some(_) => Ok(()),
         }
     }
@@ -55,6 +57,7 @@ async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
         name: node.name.clone(),
         version: env!("CARGO_PKG_VERSION").into(),
         ready: node.readiness().is_ok(),
+        evicted: node.member.get().is_some_and(|member| member.is_evicted()),
         certificate_expires: identity.expires().into(),
         trust: trust_fingerprint(identity.trust()),
     })

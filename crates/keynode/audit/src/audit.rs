@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keyfall_disk::{Disk, Queue, RealDisk};
 use keyfall_member::Member;
-use keyfall_net::{Net, Request};
+use keyfall_net::{Net, Request, RpcError};
 use keyfall_proto::audit::{
     AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, ListAudit, NewestAudit,
     OperatorAction, RecordActions, VerifyAudit,
@@ -257,8 +257,9 @@ impl Audit {
             read.await.map(Into::into)
         });
         let audit = self.clone();
-        self.0.library.net.on_forbidden(move |caller, method| {
-            let reason = format!("this role may not call {method}");
+        self.0.library.net.on_forbidden(move |caller, method, refusal| {
+            let who = if *refusal == RpcError::Evicted { "an evicted node" } else { "this role" };
+            let reason = format!("{who} may not call {method}");
             audit.count(Counted::Refusal { caller, key: None, reason }, 1);
         });
     }

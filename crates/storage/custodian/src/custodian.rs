@@ -97,7 +97,9 @@ async fn follow_jobs(shop: Arc<Workshop>) {
         let pairs = seen.iter().zip(&now);
         let changed = pairs.flat_map(|(old, new)| changes(&old.tenants, &new.tenants));
         for tenant in changed.map(|(tenant, _)| *tenant).collect::<BTreeSet<_>>() {
-            let orders = orders_for(tenant, &now[0], &now[1]);
+            let mut orders = orders_for(tenant, &now[0], &now[1]);
+            // An evicted node gets no keys. It erases its files instead, and reports all the same.
+            orders.iter_mut().for_each(|orders| orders.steering.paused |= shop.member.is_evicted());
             if let Some(((sweep, _), orders)) = sweeps.get(&tenant).zip(orders.as_ref())
                 && sweep.orders().job.id == orders.job.id
             {

@@ -11,12 +11,16 @@ use keyfall_net::Net;
 use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose};
 use keyfall_proto::store::{ReadChunk, StoreError};
-use keyfall_store::{Place, Reader, SegmentKey, Store};
+use keyfall_proto::view::KeyState;
+use keyfall_store::{Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, TenantId};
 
 use crate::rekey::{Flaw, Rekey, fetch_keys};
 
 const EXPORT_READS_AT_ONCE: usize = 4;
+
+/// A copy on its way between nodes, or why it is not.
+type Fetched = Result<Record, StoreError>;
 
 #[derive(Clone)]
 pub struct Opener {
@@ -96,58 +100,64 @@ impl Opener {
     }
 
     /// Copies for a peer: as stored, or sealed again under the active key if theirs is revoked.
-    pub async fn export(&self, copies: Vec<(GroupId, ChunkId)>) -> Vec<Result<Record, StoreError>> {
-        let reads = stream::iter(copies)
+    /// An evicted node gets no keys, so it leaves that to the peer.
+    pub async fn export(&self, copies: Vec<(GroupId, ChunkId)>) -> Vec<Fetched> {
+        let reads = stream::iter(copies.clone())
             .map(|(group, chunk)| self.store.read_placed(group, chunk, Reader::Repair));
         let reads: Vec<_> = reads.buffered(EXPORT_READS_AT_ONCE).collect().await;
-        let is_fenced = self.store.fenced();
-        let mut exported = Vec::with_capacity(reads.len());
-        let mut revoked = BTreeMap::<TenantId, (Vec<usize>, Vec<(Record, Place)>)>::new();
-        for read in reads {
-            if let Ok((record, place)) = &read
-                && let key = SegmentKey::of(&record.header)
-                && is_fenced(key)
-            {
-                let (positions, records) = revoked.entry(key.tenant).or_default();
-                positions.push(exported.len());
-                records.push((record.clone(), *place));
-            }
-            exported.push(read.map(|(record, _)| record));
+        let places: Vec<_> = reads.iter().map(|read| Some(read.as_ref().ok()?.1)).collect();
+        let records = reads.into_iter().map(|read| read.map(|(record, _)| record)).collect();
+        if self.member.is_evicted() {
+            return records;
         }
-        for (tenant, (positions, records)) in revoked {
-            let resealed = self.reseal_all(tenant, records).await;
-            positions.into_iter().zip(resealed).for_each(|(at, record)| exported[at] = record);
+        let exported = self.reseal_revoked(records).await;
+        for (((group, chunk), place), record) in copies.into_iter().zip(places).zip(&exported) {
+            if let (Some(place), Err(StoreError::Damaged)) = (place, record) {
+                self.store.mark_damaged(group, chunk, place);
+            }
         }
         exported
     }
 
-    async fn reseal_all(
-        &self,
-        tenant: TenantId,
-        records: Vec<(Record, Place)>,
-    ) -> Vec<Result<Record, StoreError>> {
-        let envelopes = records.iter().map(|(record, _)| envelope_of(&record.header)).collect();
+    /// Seals again, under the active key, those whose key is revoked. One that does not open
+    /// becomes `Damaged`, and one whose key is destroyed `NotHere`.
+    pub async fn reseal_revoked(&self, mut records: Vec<Fetched>) -> Vec<Fetched> {
+        let (is_fenced, view) = (self.store.fenced(), self.member.view());
+        let mut revoked = BTreeMap::<TenantId, (Vec<usize>, Vec<Record>)>::new();
+        for (at, fetched) in records.iter_mut().enumerate() {
+            let Ok(record) = fetched else { continue };
+            let key = SegmentKey::of(&record.header);
+            if view.key_state(key.tenant, key.version) == Some(KeyState::Destroyed) {
+                *fetched = Err(StoreError::NotHere);
+            } else if is_fenced(key) {
+                let (positions, of_tenant) = revoked.entry(key.tenant).or_default();
+                positions.push(at);
+                of_tenant.push(record.clone());
+            }
+        }
+        for (tenant, (positions, of_tenant)) in revoked {
+            let resealed = self.reseal_all(tenant, of_tenant).await;
+            positions.into_iter().zip(resealed).for_each(|(at, record)| records[at] = record);
+        }
+        records
+    }
+
+    async fn reseal_all(&self, tenant: TenantId, records: Vec<Record>) -> Vec<Fetched> {
+        let envelopes = records.iter().map(|record| envelope_of(&record.header)).collect();
         let fetch =
             fetch_keys(&self.keys, &self.custodian_keys, tenant, envelopes, Purpose::Repair);
         let keys = match fetch.await {
             Ok(keys) => keys,
             Err(error) => return vec![Err(StoreError::Key(error.to_string())); records.len()],
         };
-        let resealed = self.store.disk().run(Queue::Background, || {
-            let each = |((record, place), key): ((Record, Place), Result<Rekey, Flaw>)| {
-                (record.header.chunk, place, key.and_then(|key| reseal(&key, record)))
-            };
-            records.into_iter().zip(keys).map(each).collect::<Vec<_>>()
-        });
-        let judge = |(chunk, place, resealed): (ChunkRef, Place, _)| match resealed {
-            Ok(record) => Ok(record),
-            Err(Flaw::NewRecord) => Err(StoreError::Key("a fresh key failed its check".into())),
-            Err(Flaw::OldRecord) => {
-                self.store.mark_damaged(chunk.group, chunk.id, place);
-                Err(StoreError::Damaged)
-            }
+        let each = |(record, key): (Record, Result<Rekey, Flaw>)| {
+            key.and_then(|key| reseal(&key, record)).map_err(|flaw| match flaw {
+                Flaw::NewRecord => StoreError::Key("a fresh key failed its check".into()),
+                Flaw::OldRecord => StoreError::Damaged,
+            })
         };
-        resealed.await.into_iter().map(judge).collect()
+        let job = move || records.into_iter().zip(keys).map(each).collect();
+        self.store.disk().run(Queue::Background, job).await
     }
 }
 

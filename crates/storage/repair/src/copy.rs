@@ -26,7 +26,10 @@ impl Repair {
         while !rest.is_empty() {
             let _turn = self.fetches.acquire().await;
             let chunks = rest[..rest.len().min(CHUNKS_PER_FETCH)].to_vec();
-            let records = self.net.call(peer, FetchCopies { group, chunks }, SLOW_CALL).await?;
+            let mut records = self.net.call(peer, FetchCopies { group, chunks }, SLOW_CALL).await?;
+            if self.member.view().is_evicted(peer) {
+                records = self.opener.reseal_revoked(records).await;
+            }
             rest = rest.get(records.len().max(1)..).unwrap_or_default();
             try_join_all(records.into_iter().map(|record| self.admit_fetched(record))).await?;
         }

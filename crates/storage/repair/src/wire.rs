@@ -29,7 +29,8 @@ pub struct DescribeCopies {
     pub chunks: Vec<ChunkId>,
 }
 
-/// The reply covers as many of the first chunks as fit. No record in it is under a revoked key.
+/// The reply covers as many of the first chunks as fit. Only an evicted node, which gets no keys,
+/// answers with records under a revoked key.
 #[derive(Serialize, Deserialize)]
 pub struct FetchCopies {
     pub group: GroupId,
@@ -48,5 +49,5 @@ requests! {
     ListCopies => Vec<ChunkId>, "repair.list", Background, [Storage];
     DescribeCopies => Vec<RecordHeader>, "repair.describe", Background, [Storage];
     FetchCopies => Vec<Result<Record, StoreError>>, "repair.fetch", Background, [Storage];
-    OfferCopies => bool, "repair.offer", Background, [Storage];
+    OfferCopies => bool, "repair.offer", Background, [Storage], OPEN_TO_EVICTED;
 }

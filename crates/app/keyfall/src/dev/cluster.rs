@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::{join_all, try_join_all};
+use keyfall_admin::Health;
 use keyfall_net::pki::Trust;
 use keyfall_proto::view::NodeKind;
 use tokio::time::{Instant, sleep};
@@ -148,10 +149,12 @@ impl DevCluster {
         patience: Duration,
     ) -> Result<Option<Process>> {
         let https = Https::new(&Trust::load(&self.dir.trust_path())?)?;
-        let deadline = Instant::now() + patience;
+        let (began, deadline) = (Instant::now(), Instant::now() + patience);
+        // A node that was drained is never ready, until it is resumed.
+        let is_settled = |h: Health| h.ready || (h.evicted && began.elapsed() > BRIEF_WAIT);
         let wait = async |process: Process| {
             let mut pause = POLL;
-            while !https.health(&process.node.admin_address()).await.is_some_and(|h| h.ready) {
+            while !https.health(&process.node.admin_address()).await.is_some_and(is_settled) {
                 if Instant::now() > deadline {
                     return Ok(Some(process));
                 }

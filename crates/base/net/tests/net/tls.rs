@@ -89,7 +89,7 @@ async fn frames_pass_up_to_the_limit_and_are_refused_beyond_it() {
 async fn the_role_in_the_certificate_decides_and_refusals_are_reported() {
     let Pair { ca, a, b, .. } = pair().await;
     let (report, mut reported) = mpsc::unbounded_channel();
-    b.on_forbidden(move |peer, method| report.send((peer, method)).unwrap());
+    b.on_forbidden(move |peer, method, _| report.send((peer, method)).unwrap());
     assert_eq!(a.call(B, Secret, PATIENT).await, Err(RpcError::Forbidden));
     assert_eq!(reported.try_recv(), Ok((Peer { node: A, role: Role::Storage }, "test.secret")));
     assert_eq!(a.call(A, Secret, PATIENT).await, Err(RpcError::Forbidden));

@@ -14,9 +14,10 @@ use crate::core::recovery::Testimony;
 use crate::engine::{self, LogId, Types, Vote};
 use crate::{Applied, GroupKey, RaftError, ReplicaId};
 
+// An evicted voter takes part until its group has removed it.
 keyfall_net::requests! {
-    Batch => Vec<Answer>, "raft.batch.v1", Consensus, [Storage, Key];
-    Bulk => Answer, "raft.bulk.v1", Background, [Storage, Key];
+    Batch => Vec<Answer>, "raft.batch.v1", Consensus, [Storage, Key], OPEN_TO_EVICTED;
+    Bulk => Answer, "raft.bulk.v1", Background, [Storage, Key], OPEN_TO_EVICTED;
 }
 
 /// Messages for any of one node's groups. Answered in the same order.

@@ -51,6 +51,9 @@ impl State {
             NodeChange::Evict => ("evict", Reason::Evict),
         };
         if node.membership == Membership::Evicted {
+            if reason == Reason::Drain && !std::mem::replace(&mut self.nodes[&id].stays_out, true) {
+                self.audit(&order.actor, action, About::Cluster, node.name);
+            }
             return Ok(());
         }
         if node.membership == Membership::Member && !self.departure_gaps(id).is_empty() {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use keyfall_key_client::FakeKeyService;
 use keyfall_proto::keys::{CustodianUnwrap, KeyError, Keys, Purpose};
 use keyfall_proto::store::StoreError;
+use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_types::{KeyVersion, TenantId};
 use tokio::time::sleep;
 
@@ -78,4 +79,32 @@ async fn rule_1_repair_gets_a_revoked_copy_sealed_again_under_the_active_key() {
     }
     assert!(exported[0].is_ok() && exported[3].is_ok());
     assert_eq!(node.unwraps(Purpose::Repair), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_node_hands_over_without_a_key_and_the_taker_seals_again() {
+    let (giver, taker) = (Node::new().await, Node::new().await);
+    let chunk = giver.fill(1, 900).await.remove(0);
+    let mut evicted = view(2);
+    let me = evicted.nodes[&KEY_NODES[0]].clone();
+    let (kind, membership) = (NodeKind::Storage, Membership::Evicted);
+    evicted.nodes.insert(ME, keyfall_proto::view::Node { kind, membership, ..me });
+    giver.set_view(evicted).await;
+    sleep(Duration::from_secs(10)).await;
+    let offered = giver.opener.export(vec![(GROUP, chunk.id)]).await;
+    assert_eq!(offered[0].as_ref().unwrap().header.key_version, KeyVersion(1));
+    assert_eq!((giver.unwraps(Purpose::Repair), giver.unwraps(Purpose::Sweep)), (0, 0));
+
+    taker.set_view(view(2)).await;
+    let taken = taker.opener.reseal_revoked(offered.clone()).await.remove(0).unwrap();
+    taker.put(taken).await.unwrap();
+    taker.assert_holds(&[chunk]).await;
+    assert_eq!(taker.unwraps(Purpose::Repair), 1);
+
+    // A job does not wait for an evicted node, whose offer must still come to an end.
+    let mut destroyed = view(2);
+    let tenant = Arc::make_mut(&mut destroyed.tenants[&TENANT]);
+    (_, tenant.job) = (tenant.live_keys.remove(&KeyVersion(1)), None);
+    taker.set_view(destroyed).await;
+    assert_eq!(taker.opener.reseal_revoked(offered).await, [Err(StoreError::NotHere)]);
 }

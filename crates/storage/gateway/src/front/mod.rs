@@ -100,6 +100,14 @@ impl Front {
     ) -> S3Result<HttpResponse> {
         let (mut head, body) = request.into_parts();
         guards::check(&mut head)?;
+        if self.member.is_evicted() {
+            // One that has just returned is a member again in a moment.
+            let (mut views, me) = (self.member.watch(), self.member.me());
+            let rejoined = async { views.wait_for(|view| !view.is_evicted(me)).await.is_ok() };
+            if tokio::time::timeout(LEASE_PATIENCE, rejoined).await != Ok(true) {
+                return Err(s3_error!(ServiceUnavailable, "This node was evicted. Use another."));
+            }
+        }
         if !self.member.has_lease() {
             tokio::time::timeout(LEASE_PATIENCE, self.member.wait_for_lease()).await.map_err(
                 |_| {
