@@ -9,7 +9,7 @@ use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::COPIES;
 use keyfall_types::{ChunkId, GroupId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::wire::FetchCopies;
 use crate::{Repair, SLOW_CALL};
@@ -51,21 +51,39 @@ impl Repair {
             && !self.store.has(id, chunk)
     }
 
+    /// `since` says when each such copy was first found. Read errors may pass, so a copy is given
+    /// as long to come back as a silent node is.
+    async fn give_up_headless(
+        &self,
+        copies: Vec<(GroupId, ChunkId)>,
+        since: &mut BTreeMap<(GroupId, ChunkId), Instant>,
+    ) {
+        let first_found = |copy| (copy, since.get(&copy).copied().unwrap_or_else(Instant::now));
+        *since = copies.into_iter().map(first_found).collect();
+        let patience = self.member.view().settings.evict_after;
+        for (&(group, chunk), found) in &*since {
+            if found.elapsed() >= patience && self.is_only_here(group, chunk).await {
+                tracing::warn!(%group, %chunk, "dropping an unreadable copy that no peer knows of");
+                self.store.drop_copies(&[(group, chunk)]).await;
+            }
+        }
+    }
+
     pub(crate) async fn mend_damage(&self) {
+        let mut headless_since = BTreeMap::new();
         loop {
+            let mut headless = Vec::new();
             for (group, chunks) in by_group(self.store.damaged()) {
                 let beyond_peers = self.mend(group, chunks).await;
                 let headers = self.store.headers(group, &beyond_peers).await;
                 let named: BTreeSet<_> = headers.iter().map(|header| header.chunk.id).collect();
-                for chunk in beyond_peers.into_iter().filter(|chunk| !named.contains(chunk)) {
-                    if self.is_only_here(group, chunk).await {
-                        self.store.drop_copies(&[(group, chunk)]).await;
-                    }
-                }
+                let unnamed = beyond_peers.into_iter().filter(|chunk| !named.contains(chunk));
+                headless.extend(unnamed.map(|chunk| (group, chunk)));
                 if let Err(error) = self.drop_condemned(headers).await {
                     tracing::debug!(%group, %error, "cannot tell whether damaged copies are garbage");
                 }
             }
+            self.give_up_headless(headless, &mut headless_since).await;
             if self.store.damaged().is_empty() {
                 self.store.damage_found().await;
             } else {
@@ -97,10 +115,7 @@ impl Rescuer for Repair {
         if self.mend(group, vec![chunk]).await.is_empty() {
             return Rescue::Replaced;
         }
-        let Some(owner) = owner else {
-            let is_garbage = self.is_only_here(group, chunk).await;
-            return if is_garbage { Rescue::Condemned } else { Rescue::NoGoodCopy };
-        };
+        let Some(owner) = owner else { return Rescue::NoGoodCopy };
         match self.catalog.condemned(vec![(chunk, owner)]).await.as_deref() {
             Ok([true]) => Rescue::Condemned,
             _ => Rescue::NoGoodCopy,

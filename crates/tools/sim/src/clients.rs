@@ -16,6 +16,7 @@ use keyfall_replicas::ReplicaError;
 use keyfall_store::SegmentKey;
 use keyfall_types::{ChunkId, Timestamp, VersionId};
 use parking_lot::Mutex;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, LOCKED_BUCKET, PLAIN_BUCKET, Storage, TENANTS};
@@ -206,7 +207,9 @@ impl Clients {
                 Ok(())
             }
             Err(error) => {
-                let is_lost = error == ReplicaError::Missing && self.cluster.ranges.is_live(&owner);
+                let is_lost = error == ReplicaError::Missing
+                    && self.cluster.ranges.is_live(&owner)
+                    && self.cluster.failing_reader.get().is_none();
                 assert!(!is_lost, "P1: node {} calls {owner:?} lost: {chunks:?}", node.member.me());
                 Err(Failure::Replicas(error))
             }
@@ -229,20 +232,26 @@ impl Clients {
         try_join_all(reads).await.expect("P1: a cluster at rest answers every read");
     }
 
-    /// One client, which goes to any node. With `faultless`, no request may fail (P3).
+    /// Sends requests to any node, without waiting for answers. With `faultless`, none may fail.
     pub(crate) async fn keep_asking(self: Arc<Self>, faultless: bool) {
+        let mut running = JoinSet::new();
         loop {
-            sleep(random_ms(1..=400)).await;
+            sleep(random_ms(0..=150)).await;
             let nodes = self.cluster.storage_nodes();
-            let Some(node) = pick(nodes.iter().filter_map(|node| node.serving())) else { continue };
-            match node.ended.run_until_cancelled(self.ask(&node)).await {
-                Some((event, Ok(()))) => self.cluster.trace.note(event, node.member.me()),
-                Some((event, Err(failure))) => {
-                    assert!(!faultless, "P3: a {event} failed with no fault: {failure:?}");
-                    self.cluster.trace.note("request-failed", (node.member.me(), event, failure));
-                }
-                None => {}
+            if let Some(node) = pick(nodes.iter().filter_map(|node| node.serving())) {
+                running.spawn(self.clone().ask_and_note(node, faultless));
             }
+        }
+    }
+
+    async fn ask_and_note(self: Arc<Self>, node: Storage, faultless: bool) {
+        match node.ended.run_until_cancelled(self.ask(&node)).await {
+            Some((event, Ok(()))) => self.cluster.trace.note(event, node.member.me()),
+            Some((event, Err(failure))) => {
+                assert!(!faultless, "P3: a {event} failed with no fault: {failure:?}");
+                self.cluster.trace.note("request-failed", (node.member.me(), event, failure));
+            }
+            None => {}
         }
     }
 

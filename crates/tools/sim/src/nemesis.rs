@@ -17,7 +17,7 @@ use crate::{pick, random_ms};
 const USUAL_DELAY: Duration = Duration::from_millis(2);
 const USUAL_JOB_MS: u64 = 2;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     Crash,
     /// After a few more writes and syncs, and so at any step of a swap.
@@ -37,9 +37,10 @@ enum Fault {
     EmptyDisk,
     OldDisk,
     FlippedBit,
+    FailedReads,
 }
 
-const FAULTS: [Fault; 16] = {
+const FAULTS: [Fault; 17] = {
     use Fault::*;
     [
         Crash,
@@ -58,12 +59,18 @@ const FAULTS: [Fault; 16] = {
         EmptyDisk,
         OldDisk,
         FlippedBit,
+        FailedReads,
     ]
 };
 
 /// Each run has its own few kinds, since a rare race needs many faults of the kinds that cause it.
 pub async fn inject_faults(cluster: Arc<Cluster>) {
-    let kinds: Vec<_> = FAULTS.into_iter().filter(|_| rand::random_bool(0.4)).collect();
+    let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| rand::random_bool(0.4)).collect();
+    // A disk that cannot be read is the one loss that each chunk can bear.
+    let losses = [Fault::EmptyDisk, Fault::OldDisk, Fault::FlippedBit];
+    if losses.iter().any(|loss| kinds.contains(loss)) {
+        kinds.retain(|kind| *kind != Fault::FailedReads);
+    }
     let longest_gap_ms = pick([500, 2000, 5000]).expect("there are choices");
     let (mut images, mut running) = (BTreeMap::new(), JoinSet::new());
     let mut views = cluster.control.views.subscribe();
@@ -89,6 +96,7 @@ pub fn heal(cluster: &Arc<Cluster>) {
     for node in cluster.nodes() {
         let files = node.drive.lock().files.clone();
         files.fail_syncs(0);
+        files.fail_reads(false);
         files.set_capacity(CAPACITY_BYTES);
         files.stop_after(u64::MAX);
         *node.slowest_job_ms.lock() = USUAL_JOB_MS;
@@ -130,6 +138,11 @@ async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Fault, old: Drive
                 Instant::now() + LONGEST_STALL.mul_f64(rand::random());
         }
         Fault::FailedSync => return files.fail_syncs(rand::random_range(1..4)),
+        Fault::FailedReads => {
+            files.fail_reads(*cluster.failing_reader.get_or_init(|| node.id) == node.id);
+            a_while().await;
+            return files.fail_reads(false);
+        }
         Fault::FullDisk => {
             let used = files.space().map_or(0, |space| space.total_bytes - space.free_bytes);
             files.set_capacity(used.max(CAPACITY_BYTES / 32) + rand::random_range(0..20_000));

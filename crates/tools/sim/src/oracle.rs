@@ -74,6 +74,18 @@ pub fn keys_on_disk(node: &Node) -> BTreeSet<SegmentKey> {
     names.filter_map(|name| SegmentName::parse(&name)).map(|segment| segment.key).collect()
 }
 
+/// However orders race, no key version goes back to an earlier state or skips its revocation.
+pub fn check_key_states(old: &ClusterView, new: &ClusterView) {
+    for (id, tenant) in &old.tenants {
+        for version in (1..=tenant.active.0).map(KeyVersion) {
+            let (was, is) = (tenant.key_state(version), new.tenants[id].key_state(version));
+            let is_step =
+                was <= is && (is != Some(KeyState::Destroyed) || tenant.is_fenced(version));
+            assert!(is_step, "tenant {id}'s version {version} went from {was:?} to {is:?}");
+        }
+    }
+}
+
 /// P4, at the moment when control destroys `versions`.
 pub fn check_destruction(cluster: &Cluster, tenant: TenantId, versions: &[KeyVersion]) {
     cluster.trace.note("destroyed", (tenant, versions));

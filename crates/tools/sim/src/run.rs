@@ -10,7 +10,6 @@ use crate::clients::Clients;
 use crate::cluster::Cluster;
 use crate::{nemesis, operator, oracle, pick, random_ms};
 
-const CLIENTS: usize = 3;
 /// A lost call to control takes two minutes to time out, and garbage may wait for a whole scrub.
 const TIME_TO_COME_TO_REST: Duration = Duration::from_mins(5);
 
@@ -25,7 +24,7 @@ pub async fn run() -> Report {
     let clients = Clients::new(&cluster);
     let (faultless, moves_nodes) = (rand::random_bool(0.1), rand::random_bool(0.6));
     let mut actors = JoinSet::new();
-    (0..CLIENTS).for_each(|_| drop(actors.spawn(clients.clone().keep_asking(faultless))));
+    actors.spawn(clients.clone().keep_asking(faultless));
     actors.spawn(operator::give_orders(cluster.clone(), moves_nodes));
     if !faultless {
         actors.spawn(nemesis::inject_faults(cluster.clone()));

@@ -142,6 +142,7 @@ impl Cluster {
             log.earlier_views.insert(old.revision, old.clone());
             drop(log);
             self.note_changes(&old, &state.view);
+            oracle::check_key_states(&old, &state.view);
             self.control.views.send_replace(Arc::new(state.view.clone()));
             for destroyed in state.destructions.values().skip(destructions) {
                 oracle::check_destruction(self, destroyed.tenant, &destroyed.versions);

@@ -6,7 +6,7 @@ mod node;
 mod ranges;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keyfall_control::state::State;
@@ -40,6 +40,8 @@ pub struct Cluster {
     pub fences: Fences,
     /// Chunks of which one copy has had a bit flipped.
     pub rotted: Mutex<BTreeSet<ChunkId>>,
+    /// The one node whose reads may fail. With another down, a chunk can then seem lost for a time.
+    pub failing_reader: OnceLock<NodeId>,
     nodes: Mutex<BTreeMap<NodeId, Arc<Node>>>,
 }
 
@@ -76,6 +78,7 @@ impl Cluster {
             control,
             fences: Fences::default(),
             rotted: Mutex::default(),
+            failing_reader: OnceLock::new(),
             nodes: Mutex::default(),
         });
         cluster.network.set_delay(Duration::ZERO, Duration::from_millis(2));

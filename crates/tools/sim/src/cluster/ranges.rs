@@ -106,7 +106,18 @@ impl Inner {
         let query = Query::Version { name: name.clone(), version: None, bytes: Wanted::Nothing };
         let answer = keyfall_objects::query(&self.rows, &Span::everything(), query).ok();
         let version = answer.and_then(|answer| Found::try_from(answer).ok()).map(|f| f.version);
-        self.newest.entry(name).or_default().push((Instant::now(), version));
+        let history = self.newest.entry(name).or_default();
+        let made_by = |v: &Option<Version>| {
+            v.as_ref().and_then(|v| Some((v.object.as_ref()?.layout, v.sequence, v.modified)))
+        };
+        if let Some(new) = made_by(&version) {
+            let mut earlier = history.iter().filter_map(|(_, old)| made_by(old));
+            assert!(
+                earlier.all(|old| old.0 != new.0 || old == new),
+                "rule 9: {new:?} applied twice"
+            );
+        }
+        history.push((Instant::now(), version));
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyfall_key_client::FakeKeyService;
 use keyfall_proto::operator::{NodeChange, Steer};
 use keyfall_proto::view::Membership;
-use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET};
+use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET, until};
 use keyfall_sim::{operator, oracle};
 use keyfall_store::Admission;
 use tokio::time::{Instant, sleep};
@@ -183,5 +183,25 @@ async fn an_evicted_node_that_returns_erases_its_disk_and_takes_groups_again() {
     };
     eventually("its first group", is_witness).await;
     assert!(!oracle::keys_on_disk(&node).contains(&FIRST_KEY));
+    scene.come_to_rest().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_missed_changes_and_a_sweep_holds_up_destruction_and_catches_up() {
+    let scene = Scene::of(3).await;
+    let [overwritten, deleted] = ["0", "1"].map(|key| name(PLAIN_BUCKET, key));
+    let stale = [scene.put(&overwritten).await, scene.put(&deleted).await];
+    let (others, absent) = (&scene.nodes[..2], &scene.nodes[2]);
+    absent.crash(&scene.cluster, Crash::PowerLoss);
+    let missed = scene.put(&overwritten).await;
+    scene.clients.delete(&scene.gateway(), &deleted, None).await.unwrap();
+    scene.reprotect().await;
+    sleep(LONG).await;
+    assert!(!scene.is_destroyed());
+
+    absent.start(&scene.cluster);
+    let spread = || others.iter().any(|node| stale.iter().any(|chunk| has(node, chunk)));
+    assert!(!until(LONG, spread).await, "a stale copy spread");
+    assert!(scene.is_destroyed() && has(absent, &missed));
     scene.come_to_rest().await;
 }
