@@ -79,7 +79,7 @@ pub struct Renew {
 pub enum Grant {
     /// Runs from when it was asked for. Usable once the fences of `revision` are stored.
     Lease { revision: Revision, time: Timestamp },
-    /// The node was evicted, or has started again since.
+    /// The node was evicted, has started again since, or is behind its own counter.
     Superseded,
 }
 

@@ -199,10 +199,12 @@ impl State {
         }
         self.note_alive(id);
         let record = &mut self.nodes[&id];
-        if record.closed {
+        // Nobody waits for a renewal that was overtaken. So a sender that does was rolled back
+        // together with its memory, and must start again (rule 11).
+        if record.closed || renewal.counter < record.counter {
             return false;
         }
-        record.counter = record.counter.max(renewal.counter);
+        record.counter = renewal.counter;
         record.renewals += 1;
         if let Some(KeyReport { held, erased }) = renewal.keys {
             record.keys.held = record.keys.held.max(held);

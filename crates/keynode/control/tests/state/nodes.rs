@@ -160,3 +160,15 @@ fn a_node_evicted_within_its_lease_rejoins_only_if_it_was_dead() {
         assert_eq!(membership(&world, 11), expected);
     }
 }
+
+#[test]
+fn rule_11_a_machine_that_is_rolled_back_while_it_runs_must_start_again() {
+    let mut world = World::new(3);
+    world.revoke();
+    let snapshot = world.disks[&11];
+    world.report_clean(&[11, 11, 11]);
+    world.disks.insert(11, snapshot);
+    assert!(!world.renew(11, Vec::new(), None));
+    assert_eq!(world.start(11).disk.incarnation, Incarnation(2));
+    assert!(world.state.jobs.values().all(|job| job.reports.is_empty()));
+}
