@@ -383,6 +383,9 @@ components:
         tenant: { type: string }
         active_version: { type: integer }
         revoked_versions: { $ref: "#/components/schemas/Versions" }
+        kept_versions:
+          $ref: "#/components/schemas/Versions"
+          description: The revoked versions whose destruction is scheduled, cancelled or not ordered
         job: { type: [integer, "null"] }
         attached: { type: boolean, description: The order made no new version }
     TenantSummary:

@@ -156,6 +156,8 @@ pub struct KeyChange {
     pub active_version: KeyVersion,
     /// The versions that the open job covers.
     pub revoked_versions: Vec<KeyVersion>,
+    /// Those of them that a complete proof will not destroy: they wait for an order or a time.
+    pub kept_versions: Vec<KeyVersion>,
     /// The open job, or else the last.
     pub job: Option<JobId>,
     /// True if this order made no new version, as when it attached to an earlier job.

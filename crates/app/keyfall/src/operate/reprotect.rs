@@ -48,12 +48,13 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     }
     let consequence = format!(
         "This revokes every key version of {}, rewrites the data under a new one, and destroys the \
-         old ones.\nClients carry on. If that was begun before, this attaches to it.",
+         old ones, on proof or at a time already set for that.\nClients carry on. If that was begun before, this attaches to it.",
         tenants.describe()
     );
     tenants.confirm(&api, args.yes, &consequence).await?;
     let changes = start(&api, tenants.which(), args.again).await?;
     announce(&changes);
+    changes.iter().for_each(warn_of_kept_versions);
     match (tenants.single(), args.no_wait) {
         (_, true) => key::report_changes(tenants, &changes, out, |change| {
             format!("To follow the job: keyfall status {}", change.tenant)
@@ -99,6 +100,16 @@ fn announce(changes: &[KeyChange]) {
             "Revoked the keys of {} tenants, and attached to {attached} earlier jobs; the fence holds.",
             changes.len() - attached
         ),
+    }
+}
+
+fn warn_of_kept_versions(KeyChange { tenant, kept_versions, .. }: &KeyChange) {
+    if !kept_versions.is_empty() {
+        eprintln!(
+            "The destruction of {} of {tenant} was scheduled or cancelled, and stays so.\n\
+             `keyfall key list {tenant}` shows which; `keyfall key destroy {tenant} --wait` overrides it.",
+            versions(kept_versions)
+        );
     }
 }
 

@@ -115,7 +115,10 @@ async fn answers_match_the_description() {
     fill(&cluster.tenant("acme")[0]).await;
     let http = Http::to(&cluster, "key-2", true);
     let document = http.description();
-    let check = |method: &str, route: &str, body: Value, expected: u16| {
+    let mut unchecked: Vec<_> = operations(&document).collect();
+    let mut check = |method: &str, route: &str, body: Value, expected: u16| {
+        unchecked
+            .retain(|described| (described.0.as_str(), described.1.as_str()) != (method, route));
         let body = if body.is_null() { String::new() } else { body.to_string() };
         let (status, answer) = http.send(method, &path_for(route), &body);
         assert_eq!(status, expected, "{method} {route}: {answer}");
@@ -151,7 +154,7 @@ async fn answers_match_the_description() {
     assert_says(
         cluster.try_run("reprotect acme --yes"),
         3,
-        &["is set for 2099", "key destroy acme"],
+        &["stays so", "is set for 2099", "key destroy acme"],
     );
     check("POST", "/v1/tenants/{tenant}/destroy", json!({}), 200);
     cluster.run("reprotect acme --yes");
@@ -161,9 +164,13 @@ async fn answers_match_the_description() {
     check("POST", "/v1/revoke", json!({ "tenants": ["acme"], "version": [1] }), 422);
     check("POST", "/v1/revoke", json!({ "tenants": "acme" }), 422);
     check("POST", "/v1/revoke", json!({ "tenants": ["acne"] }), 404);
+    check("DELETE", "/v1/tenants/{tenant}/access-keys/{access_key}", Value::Null, 404);
+    check("POST", "/v1/rotate-root-keys", Value::Null, 200);
+    check("POST", "/v1/backup", Value::Null, 200);
     for (method, route) in operations(&document).filter(|(method, _)| method == "GET") {
         check(&method, route, Value::Null, 200);
     }
+    assert_eq!(unchecked, []);
 }
 
 #[test]

@@ -50,10 +50,12 @@ pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
 
 pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {
     let tenant = &state.view.tenants[&id];
+    let due = state.due_versions(id, state.now);
     KeyChange {
         tenant: tenant.name.clone(),
         active_version: tenant.active,
         revoked_versions: tenant.revoked_versions().collect(),
+        kept_versions: tenant.revoked_versions().filter(|version| !due.contains(version)).collect(),
         job: latest_job(state, id).map(|(job, _)| job),
         attached: !state.tenants[&id].has_obeyed(order),
     }

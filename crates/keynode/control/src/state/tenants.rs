@@ -254,7 +254,8 @@ impl State {
                 (_, Some(fresh)) => self.revoke(order, *id, &[], fresh),
                 (_, None) => {}
             }
-            if let KeyOrder::Reprotect { .. } = change {
+            // Attaching to an earlier reprotection must not undo a cancellation made since.
+            if matches!(change, KeyOrder::Reprotect { .. }) && !self.tenants[id].reprotected {
                 self.record_mut(*id).reprotected = true;
                 self.destroy_on_proof(order, *id);
             }

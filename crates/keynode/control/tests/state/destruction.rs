@@ -7,7 +7,7 @@ use keyfall_proto::control::{ControlError, LackingChunk, SurveyFinding};
 use keyfall_proto::lease::CleanReport;
 use keyfall_proto::operator::{Destruction, NodeChange};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Revoked};
-use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision};
+use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision, Timestamp};
 
 use crate::world::{KEY_NODES, TENANT, World, finding, order};
 
@@ -176,4 +176,21 @@ fn the_certificate_names_every_disk_that_has_not_confirmed() {
     assert_eq!(certificate.key_nodes_erased, ["node-1", "node-2"]);
     assert_eq!((certificate.nodes.len(), certificate.rewritten.bytes), (4, 400));
     assert_eq!(certificate.versions[0].revoked_by, "olga");
+}
+
+#[test]
+fn attaching_to_a_job_undoes_neither_a_cancellation_nor_a_schedule_and_says_so() {
+    for put_off in [Destruction::Cancel, Destruction::At(Timestamp(u64::MAX))] {
+        let mut world = World::new(3);
+        let kept = |world: &World| report::key_change(&world.state, &order(), TENANT).kept_versions;
+        world.reprotect();
+        assert_eq!(kept(&world), []);
+        world.destroy(put_off).unwrap();
+        world.prove();
+        world.reprotect();
+        assert_eq!(
+            (world.key_states(), kept(&world)),
+            (vec![Revoked, Active], vec![KeyVersion(1)])
+        );
+    }
 }
