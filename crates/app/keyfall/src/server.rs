@@ -6,7 +6,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use keyfall_node::{Exit, NodeConfig};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
+};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
@@ -29,6 +31,9 @@ pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
     let path = config.ok_or_else(|| {
         crate::exit::usage("give the node's keyfall.toml with --config; `keyfall init` writes it")
     })?;
+    // A core dump would put keys and plaintext on a disk, where no destruction reaches them. A
+    // limit on its size does not bind a system that pipes dumps to a program.
+    set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot forbid core dumps")?;
     let config = NodeConfig::load(&path)?;
     let _pid_file = args.pid_file.as_deref().map(pid_file::claim).transpose()?;
     start_logging()?;

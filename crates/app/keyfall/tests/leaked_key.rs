@@ -3,7 +3,10 @@
 mod common;
 
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use aho_corasick::AhoCorasick;
 use bytes::Bytes;
@@ -17,6 +20,7 @@ use keyfall_proto::keys::{DataKey, KeyMaterial};
 use keyfall_s3_client::{Client, Upload};
 use keyfall_store::{all_records, segments_dir};
 use keyfall_types::{KeyVersion, TenantId};
+use rustix::process::{Pid, Signal, kill_process};
 
 const MARKER: &str = "nobody but the tenant may ever read this";
 
@@ -169,4 +173,19 @@ async fn the_leaked_key_opens_everything_before_the_job_and_nothing_after() {
     eventually("the old disk's erasure", || {
         (versions_on(&key_node) == [KeyVersion(2)]).then_some(())
     });
+}
+
+#[test]
+fn a_node_that_aborts_leaves_no_core_dump() {
+    let cluster = Cluster::up(3);
+    let node = cluster.key_nodes().remove(0);
+    cluster.dev(&format!("stop {}", node.name));
+    let script = r#"ulimit -c "$(ulimit -H -c)"; exec "$0" server --config "$1""#;
+    let mut server = std::process::Command::new("sh");
+    server.args(["-c", script, env!("CARGO_BIN_EXE_keyfall")]).arg(node.config_path());
+    let mut server = server.current_dir(cluster.dir()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(server.stderr.take().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains(r#""started""#)));
+    kill_process(Pid::from_child(&server), Signal::ABORT).unwrap();
+    assert!(!server.wait().unwrap().core_dumped());
 }
