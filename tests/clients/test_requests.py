@@ -73,7 +73,9 @@ REFUSALS: list[tuple[str, str, raw.Headers, bytes]] = [
     ("RequestHeaderSectionTooLarge", NEW, {"x-padding": "v" * 33_000}, b""),
     ("InvalidArgument", f"{NEW}?partNumber=10001&uploadId={'0' * 32}", {}, b""),
     ("MalformedXML", "POST /data?delete", {}, b"<Delete>" * 50_000),
+    ("PreconditionFailed", "PUT /data/kept", {"If-None-Match": '"*"'}, b"other"),
     # What Keyfall lacks.
+    ("NotImplemented", "POST /data?delete", {}, DELETE_KEPT.replace(b"kept", b"kept<![CDATA[2]]>")),
     ("NotImplemented", NEW, {"x-amz-acl": "public-read"}, b""),
     ("NotImplemented", NEW, {"x-amz-grant-read": "id=someone"}, b""),
     ("NotImplemented", NEW, {"x-amz-server-side-encryption-customer-algorithm": "AES256"}, b""),

@@ -17,19 +17,20 @@ fn etag_condition(headers: &HeaderMap, name: &str) -> Option<ETagCondition> {
     text_header(headers, name).map(|text| text.parse().unwrap_or_else(|_| literal(text)))
 }
 
+/// `None` for any ETag, which some clients quote.
+fn named(etag: ETagCondition) -> Option<String> {
+    etag.into_etag().map(dto::ETag::into_value).filter(|etag| etag != "*")
+}
+
 pub(super) fn must_match(etag: ETagCondition) -> Condition {
-    match etag.into_etag().map(dto::ETag::into_value) {
-        Some(etag) if etag != "*" => Condition::Etag(etag),
-        _ => Condition::Exists,
-    }
+    named(etag).map_or(Condition::Exists, Condition::Etag)
 }
 
 /// A commit under the request's `If-Match` and `If-None-Match`.
 pub(super) fn conditional_commit(headers: &HeaderMap) -> Commit {
     let if_match = etag_condition(headers, "if-match").map(must_match);
-    let if_none_match = etag_condition(headers, "if-none-match").map(|etag| {
-        etag.into_etag().map_or(Condition::Absent, |etag| Condition::NotEtag(etag.into_value()))
-    });
+    let if_none_match = etag_condition(headers, "if-none-match")
+        .map(|etag| named(etag).map_or(Condition::Absent, Condition::NotEtag));
     commit(if_match.into_iter().chain(if_none_match).collect())
 }
 

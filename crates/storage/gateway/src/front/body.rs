@@ -17,7 +17,7 @@ use super::aws_chunked::Reframer;
 use super::patience::Patience;
 use crate::budget::Share;
 use crate::checksum::{self, Claims, Digests, Hasher};
-use crate::error::sha256_mismatch;
+use crate::error::{lacking, sha256_mismatch};
 
 /// What the layers on either side of s3s tell each other about one request.
 #[derive(Clone)]
@@ -54,24 +54,40 @@ pub(super) struct DocumentCheck {
     claims: Claims,
     digests: Digests,
     sha256: Option<([u8; 32], Hasher)>,
+    /// How much of `CDATA_START` the body ends with, or all of it once it has been seen.
+    cdata_bytes: usize,
 }
+
+/// s3s skips such a section, so `<Key>a<![CDATA[b]]></Key>` would delete the object `a`.
+const CDATA_START: &[u8] = b"<![";
 
 impl DocumentCheck {
     pub fn new(claims: Claims, headers: &HeaderMap) -> Self {
         let digests = Digests::new(claims.algorithm().unwrap_or(checksum::DEFAULT));
         let signed = headers.get("x-amz-content-sha256");
         let signed = signed.and_then(|value| hex::FromHex::from_hex(value).ok());
-        Self { claims, digests, sha256: signed.map(|hash| (hash, Hasher::new(Algorithm::Sha256))) }
+        let sha256 = signed.map(|hash| (hash, Hasher::new(Algorithm::Sha256)));
+        Self { claims, digests, sha256, cdata_bytes: 0 }
     }
 
     fn update(&mut self, bytes: &[u8]) {
         self.digests.update(bytes);
         self.sha256.iter_mut().for_each(|(_, hasher)| hasher.update(bytes));
+        for byte in bytes {
+            self.cdata_bytes = match CDATA_START.get(self.cdata_bytes) {
+                None => break,
+                Some(next) if next == byte => self.cdata_bytes + 1,
+                Some(_) => usize::from(*byte == CDATA_START[0]),
+            };
+        }
     }
 
     fn finish(self) -> S3Result {
         if self.sha256.is_some_and(|(signed, hasher)| hasher.finish() != signed) {
             return Err(sha256_mismatch());
+        }
+        if self.cdata_bytes == CDATA_START.len() {
+            return Err(lacking("CDATA sections; escape the text instead"));
         }
         let (md5, checksum) = self.digests.finish();
         self.claims.check(md5, &checksum, None)
