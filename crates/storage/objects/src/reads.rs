@@ -24,17 +24,17 @@ pub(crate) fn version(
     if let Some(object) = &version.object {
         let parts = || match object.layout {
             Layout::Parts(upload) => uploads::manifest(rows, at, upload),
-            Layout::Whole(_) => Vec::new(),
+            Layout::Whole(_) => Ok(Vec::new()),
         };
         match wanted {
             Wanted::Nothing => {}
-            Wanted::Manifest => manifest = parts(),
+            Wanted::Manifest => manifest = parts()?,
             Wanted::Offsets(selection) => {
-                let parts = if let Selection::Part(_) = selection { parts() } else { Vec::new() };
+                let parts = if let Selection::Part(_) = selection { parts()? } else { Vec::new() };
                 selected = select(object, &parts, selection);
             }
             Wanted::Chunks(selection) => {
-                let parts = parts();
+                let parts = parts()?;
                 selected = select(object, &parts, selection);
                 if let Some(selected) = &mut selected {
                     let mut pieces = pieces(object, &parts, &selected.bytes).into_iter();

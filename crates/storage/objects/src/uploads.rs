@@ -122,8 +122,10 @@ pub(crate) fn abort_some(rows: &mut dyn RowsMut, span: &Span, now: Timestamp) ->
     true
 }
 
-pub(crate) fn manifest(rows: &dyn Rows, at: &Position, id: UploadId) -> Vec<Part> {
-    load(rows, Table::Manifests, &row_key(at, &id.0)).expect("a version's manifest is missing")
+/// Missing only if the disk failed to read it. The host then discards the outcome, and has the
+/// disk replaced; after a panic it would meet the same row at every start.
+pub(crate) fn manifest(rows: &dyn Rows, at: &Position, id: UploadId) -> Result<Vec<Part>, Refusal> {
+    load(rows, Table::Manifests, &row_key(at, &id.0)).ok_or(Refusal::ChunksGone)
 }
 
 pub(crate) fn release_manifest(
@@ -132,7 +134,7 @@ pub(crate) fn release_manifest(
     id: UploadId,
     now: Timestamp,
 ) {
-    for part in manifest(rows, at, id) {
+    for part in manifest(rows, at, id).unwrap_or_default() {
         extents::release(rows, at, part.write, now);
     }
     rows.delete(Table::Manifests, &row_key(at, &id.0));

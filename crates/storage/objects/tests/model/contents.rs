@@ -137,3 +137,16 @@ fn of_two_writers_that_saw_the_same_version_one_wins() {
     put_if(Condition::Etag(seen.clone())).unwrap();
     assert_eq!(put_if(Condition::Etag(seen)), Err(Refusal::PreconditionFailed));
 }
+
+#[test]
+fn a_manifest_that_the_disk_cannot_read_causes_no_panic_and_no_short_object() {
+    let mut ranges = Ranges::with_bucket(false);
+    let parts = upload_parts(&mut ranges, &[vec![5], vec![6]]);
+    complete(&mut ranges, &parts).unwrap();
+    let rows = &mut ranges.all[0].1;
+    let (key, _) = rows.scan(Table::Manifests, &[], None).next().unwrap();
+    rows.delete(Table::Manifests, &key);
+    let bytes = Wanted::Chunks(Selection::All);
+    assert!(ranges.read(Query::Version { name: name("a"), version: None, bytes }).is_err());
+    ranges.delete("a", None, false).unwrap();
+}
