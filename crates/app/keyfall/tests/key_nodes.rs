@@ -86,8 +86,21 @@ async fn a_backup_brings_back_lost_keys_but_no_destroyed_one() {
         keyfall_keys::create_root_key(&root_key(node)).unwrap();
     }
     assert_eq!(cluster.json(&backup("restore", "old", &nodes[1]))["destroyed_keys"], 1);
+    let has_first_version = |node: &Node| {
+        let is_it = |file: &PathBuf| {
+            let name = file.file_name().unwrap().to_string_lossy();
+            name.contains("-1-") && !name.starts_with("0000000000000000")
+        };
+        files_under(&node.data_dir.join("keys")).iter().any(is_it)
+    };
+    assert!(!has_first_version(&nodes[1]));
     cluster.run(&backup("restore", "fresh", &nodes[1]));
+    // This node has lost its record of the destruction too, so only control can tell it.
+    fs::remove_dir_all(nodes[2].data_dir.join("keys")).unwrap();
+    cluster.run(&backup("restore", "old", &nodes[2]));
+    assert!(has_first_version(&nodes[2]));
     cluster.dev("up");
+    common::eventually("the erasure", || (!nodes.iter().any(has_first_version)).then_some(()));
     read(&s3[1], "first").await;
     write(&s3[2], "second").await;
     assert_eq!(cluster.key_states("acme")[0], "destroyed");

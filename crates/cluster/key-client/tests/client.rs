@@ -111,6 +111,26 @@ async fn keys_that_were_on_their_way_at_the_fence_are_dropped() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn after_the_fence_no_caller_gets_an_old_key_from_a_key_node_that_is_behind() {
+    for fence_after_ms in 0..8 {
+        let rig = Rig::new();
+        let is_fenced = || rig.member.view().tenants[&TENANT].is_fenced(KeyVersion::FIRST);
+        let fence = async {
+            sleep(Duration::from_millis(fence_after_ms)).await;
+            rig.my_side.set_view(view(2)).await.unwrap();
+        };
+        let take = async {
+            let taken = rig.keys.take(TENANT).await;
+            taken.is_ok_and(|key| key.version == KeyVersion::FIRST) && is_fenced()
+        };
+        let unwrap = async { rig.keys.unwrap(envelope()).await.is_ok() && is_fenced() };
+        let (taken, unwrapped, ()) = tokio::join!(take, unwrap, fence);
+        let held = rig.keys.keys_held();
+        assert_eq!((taken, unwrapped, held), (false, false, 0), "a fence at {fence_after_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn any_one_key_node_may_die_or_go_silent() {
     for node in KEY_NODES {
         for fault in [Network::crash, Network::isolate] {

@@ -133,6 +133,10 @@ impl Author {
             let view = views.borrow_and_update().clone();
             let me = self.net.me();
             let mut holders: Vec<_> = view.key_voters().filter(|voter| *voter != me).collect();
+            if holders.is_empty() {
+                // A sole voter's second copy can only be on a node without a vote.
+                holders.extend(view.key_nodes().map(|(id, _)| id).filter(|id| *id != me));
+            }
             // Each voter prefers the next one. Nodes without a vote spread over all of them.
             let place = view.key_voters().position(|voter| voter == me).unwrap_or(me.0 as usize);
             let first = place.checked_rem(holders.len());

@@ -13,6 +13,7 @@ use keyfall_net::memory::Network;
 use keyfall_net::{Net, Peer, Request, Role};
 use keyfall_proto::audit::*;
 use keyfall_proto::keys::{KeyError, Purpose};
+use keyfall_proto::view::NodeKind;
 use keyfall_types::{ChunkId, KeyVersion, NodeId, TenantId};
 use tokio::time::{sleep, timeout};
 
@@ -107,7 +108,9 @@ async fn a_release_waits_for_any_two_disks_and_no_third() {
     let rig = Rig::new().await;
     for slow in 0..3 {
         rig.disks[slow].hold_jobs();
-        timeout(Duration::from_millis(30), rig.release(0, TENANT, 1)).await.unwrap().unwrap();
+        // The first two disks are asked at once, and the third only when one of them is late.
+        let limit = Duration::from_millis(if slow == 2 { 10 } else { 30 });
+        timeout(limit, rig.release(0, TENANT, 1)).await.unwrap().unwrap();
         rig.disks[(slow + 1) % 3].hold_jobs();
         assert!(rig.release(0, TENANT, 1).await.is_err());
         rig.disks.iter().for_each(MemoryDisk::release_jobs);
@@ -287,5 +290,20 @@ async fn the_newest_entries_are_the_end_of_the_listing() {
         let lines = rig.ask(2, NewestAudit { tenant: Some(TENANT), limit }).await;
         let counts: Vec<_> = lines.iter().map(|line| line.count).collect();
         assert_eq!(counts, (1..=20).rev().take(limit as usize).collect::<Vec<_>>());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_voter_keeps_its_second_copy_on_a_node_without_a_vote() {
+    let (network, mut view) = (Network::new(1), FakeKeyService::view(&IDS[..2], TENANT, 2));
+    view.nodes[&IDS[1]].kind = NodeKind::KeyLearner;
+    let mut audits = Vec::new();
+    for id in &IDS[..2] {
+        let (net, (member, _)) = (network.join(*id, Role::Key), Member::fake(*id, view.clone()));
+        audits.push(Audit::start_on(net, member, Arc::new(empty_disk())).await.unwrap());
+    }
+    for audit in audits {
+        let release = Release { tenant: TENANT, version: KeyVersion(1), chunks: Vec::new() };
+        audit.record_releases(NodeId(9), Purpose::Read, vec![release]).await.unwrap();
     }
 }
