@@ -15,9 +15,12 @@ const CLIENT_LIMITS: Limits = Limits { p90: ms(25), p99: ms(42) };
 const CUT_TAKES: Duration = ms(250);
 
 /// A disk wait this long is no queue that built up, but a disk that stopped.
-const STALL: Duration = ms(65);
+pub const STALL: Duration = ms(65);
 /// Stalls this close together are taken for a cap on the disk, and not for chance.
 const STALLS_REPEAT_WITHIN: Duration = Duration::from_secs(2);
+/// The promise holds in every such window, which has room for two stalls but not for a third. So
+/// the second marks a cliff, unless one is known and the rate is well under it.
+const WINDOW: Duration = Duration::from_secs(10);
 /// The rate stays this far under a cliff at first, and reaches it again after about 20 s.
 const CLIFF_MARGIN: f64 = 0.85;
 const CLIFF_DOUBLES_IN: Duration = Duration::from_secs(36);
@@ -134,7 +137,8 @@ impl Controller {
         if seen.disk_waits.p99 > STALL && self.since_stall >= CUT_TAKES {
             let bytes_per_s = self.mean_used_bytes_per_s;
             let at_cliff = self.cliff.is_some_and(|cliff| bytes_per_s > 0.9 * cliff.bytes_per_s);
-            if at_cliff || self.since_stall < STALLS_REPEAT_WITHIN {
+            let repeat_within = if self.cliff.is_some() { STALLS_REPEAT_WITHIN } else { WINDOW };
+            if at_cliff || self.since_stall < repeat_within {
                 self.cliff = Some(Cliff { bytes_per_s, age: Duration::ZERO });
             }
             self.since_stall = Duration::ZERO;

@@ -5,10 +5,11 @@ mod controller;
 mod model;
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 pub use controller::floor_for;
-use controller::{Controller, Observation};
+use controller::{Controller, Observation, STALL};
 use keyfall_member::{ForegroundLatency, Member};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -47,6 +48,7 @@ impl Throttle {
 pub struct Pacer {
     member: Member,
     disk_waits: ForegroundLatency,
+    saw_long_wait: AtomicBool,
     budget: Mutex<Budget>,
 }
 
@@ -67,11 +69,15 @@ impl Pacer {
             observed_at: Instant::now(),
             bytes_since: 0,
         };
-        Self { member, disk_waits: ForegroundLatency::default(), budget: Mutex::new(budget) }
+        let (disk_waits, saw_long_wait) = Default::default();
+        Self { member, disk_waits, saw_long_wait, budget: Mutex::new(budget) }
     }
 
     pub(crate) fn record_disk_wait(&self, wait: Duration) {
         self.disk_waits.record(wait);
+        if wait > STALL {
+            self.saw_long_wait.store(true, Relaxed);
+        }
     }
 
     /// Waits for the turn of `bytes` of background work.
@@ -92,7 +98,7 @@ impl Pacer {
     /// Driven by takers, so that an idle node runs no timer.
     fn observe(&self, budget: &mut Budget, now: Instant) {
         let elapsed = now.saturating_duration_since(budget.observed_at);
-        if elapsed < OBSERVE_EVERY {
+        if elapsed < OBSERVE_EVERY && (elapsed < BURST || !self.take_stall()) {
             return;
         }
         let background_bytes = std::mem::take(&mut budget.bytes_since);
@@ -106,6 +112,11 @@ impl Pacer {
         budget.controller.observe(seen);
         budget.observed_at = now;
         tracing::debug!(bytes_per_s = budget.controller.bytes_per_s(), ?seen, "paced");
+    }
+
+    /// A stall is acted on at once: the rate that caused it would cause another within the tick.
+    fn take_stall(&self) -> bool {
+        self.saw_long_wait.swap(false, Relaxed) && self.disk_waits.recent(OBSERVE_EVERY).p99 > STALL
     }
 
     /// See [`floor_for`].

@@ -123,9 +123,7 @@ async fn run(cap: Cap) -> (f64, Duration) {
         waits.sort_unstable();
         waits[waits.len() * 99 / 100]
     };
-    // A cap that gives no warning is found only by meeting it twice, which spoils the first window.
-    let skipped = usize::from(matches!(cap, Cap::Bucket));
-    let worst = node.waits.lock().iter_mut().skip(skipped).map(p99).max().unwrap_or_default();
+    let worst = node.waits.lock().iter_mut().map(p99).max().unwrap_or_default();
     (swept_per_s / (CAP_BYTES_PER_S - REQUESTS_PER_S / 2.0 * MEAN_REQUEST_BYTES), worst)
 }
 
