@@ -14,6 +14,7 @@ mod index;
 mod inspect;
 mod ledger;
 mod load;
+mod log;
 mod output;
 pub mod pace;
 mod read;
