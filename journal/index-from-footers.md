@@ -54,6 +54,10 @@ the node shrink.
   record, unlink its rival, and lose both to a power cut. The crash test fails without that sync.
 - **A bad record in the last batch counts as torn,** and so as absent. Calling it damaged would block a sweep on a write
   that nobody acknowledged. If it was real damage, anti-entropy or the survey finds the copy missing.
-- **A copy whose head is lost, and which no peer has, is dropped by the sweep.** This departs from rule 3's letter. No key
-  can open it and its owner is unknown, so keeping it would block the job for ever even if it were garbage. If it is live,
-  the survey blocks destruction and names the object. A read error is no proof of loss, and does block the sweep.
+- **A copy whose head is lost blocks the sweep, unless it is the only one.** At first the sweep dropped it whenever no peer
+  supplied another, and left the blocking to the survey. A review found two holes. A survey sees only what has committed,
+  so with every copy's head damaged, the key could go and the write commit afterwards. And a peer that was merely down
+  counted as having none, so the last ciphertext of a held chunk could be unlinked, though footer and catalog hold all
+  that its head did. Now it goes only if both other members are witnesses and answer that they have no copy, sound or
+  damaged, as an acknowledged chunk has two. The price: the blocker names the chunk and not its object, and garbage that
+  lost its head on two nodes blocks the job until one of them is evicted.

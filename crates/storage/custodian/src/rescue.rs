@@ -3,7 +3,6 @@
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use keyfall_proto::chunk::Owner;
-use keyfall_proto::store::StoreError;
 use keyfall_store::{Claim, Store};
 use keyfall_types::{ChunkId, GroupId};
 
@@ -39,21 +38,14 @@ async fn rescue_one(
     rescuer: &dyn Rescuer,
     (group, chunk): (GroupId, ChunkId),
 ) -> Option<(ChunkId, Option<Owner>)> {
-    let header = store.header(group, chunk).await;
-    let head_is_lost = header == Err(StoreError::Damaged);
-    let owner = header.ok().map(|header| header.owner);
+    let owner = store.header(group, chunk).await.ok().map(|header| header.owner);
     match rescuer.rescue(group, chunk, owner.clone()).await {
         Rescue::Replaced => None,
         Rescue::Condemned => {
             store.drop_copies(&[(group, chunk)]).await;
             None
         }
-        // Without its head no key opens it, and no range can be asked about it. If it is live, the
-        // survey finds too few copies, names the object and blocks destruction (rule 4).
-        Rescue::NoGoodCopy if head_is_lost => {
-            store.drop_if_damaged(group, chunk);
-            None
-        }
+        // Even without its head: the survey would miss a chunk whose write has yet to commit.
         Rescue::NoGoodCopy => Some((chunk, owner)),
     }
 }

@@ -172,14 +172,6 @@ impl Store {
         self.0.ledger.lock().entry_at(group, chunk, place).is_some()
     }
 
-    /// Forgets a copy that is damaged. One that a repair has just replaced stays.
-    pub fn drop_if_damaged(&self, group: GroupId, chunk: ChunkId) {
-        let mut ledger = self.0.ledger.lock();
-        if ledger.index().get(group, chunk).is_some_and(|entry| entry.is_damaged()) {
-            ledger.drop_copy(group, chunk);
-        }
-    }
-
     /// For a record that is unsound, or does not open. False if it is no longer the chunk's copy.
     pub fn mark_damaged(&self, group: GroupId, chunk: ChunkId, place: Place) -> bool {
         let marked = self.0.ledger.lock().mark_damaged(group, chunk, place);

@@ -170,7 +170,7 @@ async fn rule_3_a_record_that_does_not_open_is_replaced_or_blocks_while_the_rest
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_record_without_a_head_is_left_to_the_survey_but_one_that_the_disk_hides_is_kept() {
+async fn rule_3_a_record_without_a_head_or_hidden_by_the_disk_is_kept_and_blocks() {
     let node = Node::new().await;
     let chunks = node.fill(4, 900).await;
     node.damage(&chunks[1], -30).await;
@@ -180,9 +180,15 @@ async fn a_record_without_a_head_is_left_to_the_survey_but_one_that_the_disk_hid
     sleep(A_WHILE).await;
     assert_eq!((node.progress().copies_left, node.is_clean(TENANT, 2)), (4, false));
     node.disk.fail_reads(false);
-    node.swept(2).await;
+    sleep(A_WHILE).await;
+    let progress = node.progress();
+    assert_eq!((progress.copies_left, node.is_clean(TENANT, 2)), (1, false));
+    assert!(progress.trouble.unwrap().contains(&chunks[1].id.to_string()));
     let references: Vec<_> = chunks.iter().map(Chunk::reference).collect();
     assert_eq!(node.store.confirm(&references, false), [true, false, true, true]);
+    node.peers.copies.lock().insert(chunks[1].id, chunks[1].sealed(2));
+    node.swept(2).await;
+    node.assert_holds(&chunks).await;
 }
 
 #[tokio::test(start_paused = true)]
