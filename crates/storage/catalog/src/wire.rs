@@ -3,6 +3,8 @@
 //! Commands, queries and replies travel encoded, so that a retry, a hedge or a shared read copies
 //! nothing.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use keyfall_net::requests;
 use keyfall_proto::catalog::RangeDescriptor;
@@ -159,6 +161,10 @@ pub struct Burden {
     pub requests_per_s: u64,
     /// It has a range that is too new to have been measured, so its load may be higher.
     pub uncertain: bool,
+    /// How long its own clients usually wait, which shows a machine that cannot keep up.
+    pub client_p50: Duration,
+    /// It lately gave up a range for that reason, and wants no busy one back.
+    pub resting: bool,
 }
 
 requests! {

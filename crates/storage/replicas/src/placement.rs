@@ -1,11 +1,14 @@
 //! Which group takes a new chunk, and which holder is asked first for an old one.
 
+use std::time::Duration;
+
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::view::{COPIES, ClusterView, Group, MAJORITY};
 use keyfall_types::{GroupId, NodeId};
 
 /// How many groups are looked at for one with every member healthy, before a lesser one will do.
 const CANDIDATES: usize = 16;
+const LATENCY_NOISE: Duration = Duration::from_millis(3);
 
 /// Searches from a point that `draw` picks, so that each tenant's bytes spread evenly.
 pub fn choose_group(
@@ -35,18 +38,23 @@ pub fn choose_group(
     best.map(|(_, id, group)| (id, group))
 }
 
-/// Healthy witnesses first, and among them this node. Otherwise the chunk's id decides, so that
-/// all gateways ask the same holder, which then has the data key and the pages at hand.
+/// Healthy witnesses first, among them this node, and a slow one last. Otherwise the chunk's id
+/// decides, so that all gateways ask the same holder, which then has the data key and the pages at hand.
 pub fn read_order(
     group: &Group,
     chunk: &ChunkRef,
     me: NodeId,
     is_healthy: impl Fn(NodeId) -> bool,
+    latency: impl Fn(NodeId) -> Duration,
 ) -> [NodeId; COPIES] {
+    let mut latencies = group.members.map(|member| latency(member.node));
+    latencies.sort();
+    let slow = latencies[COPIES / 2] * 3 / 2 + LATENCY_NOISE;
     let mut members = group.members;
     members.rotate_left(usize::from(chunk.id.0[1]) % COPIES);
-    members
-        .sort_by_cached_key(|member| (!is_healthy(member.node), !member.filled, member.node != me));
+    members.sort_by_cached_key(|member| {
+        (!is_healthy(member.node), !member.filled, member.node != me, latency(member.node) > slow)
+    });
     members.map(|member| member.node)
 }
 
@@ -95,10 +103,16 @@ mod tests {
         };
         let mut group = group([1, 2, 3]);
         let order = |group: &Group| {
-            read_order(group, &chunk, NodeId(3), |node| node.0 != 1).map(|node| node.0)
+            read_order(group, &chunk, NodeId(3), |node| node.0 != 1, |_| Duration::ZERO)
+                .map(|node| node.0)
         };
         assert_eq!(order(&group), [3, 2, 1]);
         group.members[2].filled = false;
         assert_eq!(order(&group), [2, 3, 1]);
+        let latency = |node: NodeId| Duration::from_millis(if node.0 == 1 { 40 } else { 5 });
+        assert_eq!(
+            read_order(&group, &chunk, NodeId(9), |_| true, latency).map(|n| n.0),
+            [2, 1, 3]
+        );
     }
 }

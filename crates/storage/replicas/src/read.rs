@@ -48,7 +48,13 @@ impl Inner {
         let group = view.groups.get(&chunk.group).ok_or_else(|| {
             ReplicaError::Unavailable("this node has not heard of the placement group yet".into())
         })?;
-        let order = read_order(group, chunk, self.net.me(), |node| self.looks_healthy(&view, node));
+        let order = read_order(
+            group,
+            chunk,
+            self.net.me(),
+            |node| self.looks_healthy(&view, node),
+            |node| self.net.latency(node),
+        );
         let ask = |node| self.ask_holder(node, tenant, chunk);
         keyfall_net::hedge(order, self.reads.limit(), ask).await.map_err(|errors| {
             let passing = errors.into_iter().find(|error| *error != ReplicaError::Missing);

@@ -1,5 +1,6 @@
 //! Spreads leaders. A node compares what it leads with what its ranges' other voters lead, and hands
 //! over one range at a time: busy ones to even out requests, the others to even out their number.
+//! A machine that is much slower than its peers gives up busy ranges, since every client waits on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_types::NodeId;
 use rand::seq::SliceRandom;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::voters::is_sound;
 use crate::jittered;
@@ -21,6 +22,9 @@ const ASK_TIMEOUT: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_secs(1);
 /// While nothing changes here, peers are asked only this often.
 const TICKS_WHEN_CALM: u32 = 15;
+/// A node whose clients wait less than this is not struggling, however its peers do.
+const STRUGGLING_P50: Duration = Duration::from_millis(15);
+const REST: Duration = Duration::from_mins(2);
 
 fn led(server: &Server) -> Vec<Arc<Hosted>> {
     let mut hosted = server.all_hosted();
@@ -29,7 +33,11 @@ fn led(server: &Server) -> Vec<Arc<Hosted>> {
 }
 
 pub fn burden(server: &Server) -> Burden {
-    let mut burden = Burden::default();
+    let mut burden = Burden {
+        client_p50: server.member.foreground().recent(3 * TICK).p50,
+        resting: server.office.resting_until.lock().is_some_and(|until| Instant::now() < until),
+        ..Burden::default()
+    };
     led(server).iter().for_each(|hosted| burden.add(hosted.meter.requests_per_s()));
     burden
 }
@@ -40,6 +48,15 @@ impl Burden {
         self.busy_ranges += u32::from(requests_per_s >= Some(BUSY_REQUESTS_PER_S));
         self.requests_per_s += requests_per_s.unwrap_or(0);
         self.uncertain |= requests_per_s.is_none();
+    }
+
+    fn is_struggling_beside(&self, other: &Self) -> bool {
+        let has_clients = !other.client_p50.is_zero();
+        has_clients && self.client_p50 > STRUGGLING_P50.max(other.client_p50 * 3 / 2)
+    }
+
+    fn can_take_more(&self) -> bool {
+        !self.uncertain && !self.resting
     }
 }
 
@@ -63,7 +80,7 @@ async fn burdens_of(server: &Server, nodes: BTreeSet<NodeId>) -> BTreeMap<NodeId
 pub async fn outweighs_peers(server: &Server, hosted: &Hosted) -> bool {
     let peers = burdens_of(server, successors(server, hosted).into_iter().collect()).await;
     let load = hosted.meter.requests_per_s().unwrap_or(0);
-    let idle = peers.values().filter(|peer| !peer.uncertain && peer.requests_per_s * 2 < load);
+    let idle = peers.values().filter(|peer| peer.can_take_more() && peer.requests_per_s * 2 < load);
     idle.count() * 2 >= peers.len().max(1)
 }
 
@@ -76,7 +93,10 @@ pub async fn keep_leaders_even(server: &Server) {
         calm_ticks += 1;
         let before = std::mem::replace(&mut before, mine);
         let changed = before.ranges != mine.ranges || before.uncertain;
-        if mine.ranges > 1 && (changed || mine.busy_ranges > 1 || calm_ticks >= TICKS_WHEN_CALM) {
+        let may_struggle = mine.busy_ranges > 0 && mine.client_p50 > STRUGGLING_P50;
+        if may_struggle
+            || mine.ranges > 1 && (changed || mine.busy_ranges > 1 || calm_ticks >= TICKS_WHEN_CALM)
+        {
             calm_ticks = 0;
             while hand_over_one(server).await {}
         }
@@ -98,6 +118,10 @@ async fn hand_over_one(server: &Server) -> bool {
         let others = others.filter_map(|node| Some((node, *burdens.get(&node)?)));
         if let Some(node) = better_leader(mine, load, others) {
             let moved = hosted.group.transfer_leadership(node).await.is_ok();
+            if load >= BUSY_REQUESTS_PER_S && mine.is_struggling_beside(&burdens[&node]) {
+                *server.office.resting_until.lock() = Some(Instant::now() + REST);
+                return false;
+            }
             return moved && burden(server).ranges < mine.ranges;
         }
     }
@@ -112,9 +136,11 @@ fn better_leader(
 ) -> Option<NodeId> {
     let better = if load >= BUSY_REQUESTS_PER_S {
         others
-            .filter(|(_, other)| !other.uncertain)
+            .filter(|(_, other)| other.can_take_more() && !other.is_struggling_beside(&mine))
             .filter(|(_, other)| {
-                (other.requests_per_s + load) * 5 / 4 + BUSY_REQUESTS_PER_S < mine.requests_per_s
+                let after = other.requests_per_s + load;
+                after * 5 / 4 + BUSY_REQUESTS_PER_S < mine.requests_per_s
+                    || mine.is_struggling_beside(other) && after < 3 * mine.requests_per_s
             })
             .min_by_key(|(_, other)| other.requests_per_s)
     } else {
@@ -143,5 +169,21 @@ mod tests {
         assert!(choice(&[900, 1000], &[0, 0, 0]));
         assert!(!choice(&[8000, 0, 0], &[]));
         assert!(!choice(&[900, 1000], &[950]));
+    }
+
+    #[test]
+    fn a_slow_machine_gives_up_its_only_busy_range_and_gets_none_back() {
+        let node = |requests_per_s, p50_ms, resting| Burden {
+            requests_per_s,
+            client_p50: Duration::from_millis(p50_ms),
+            resting,
+            ..Burden::default()
+        };
+        let moves =
+            |mine, other| better_leader(mine, 200, [(NodeId(2), other)].into_iter()).is_some();
+        assert!(moves(node(200, 60, false), node(200, 20, false)));
+        assert!(!moves(node(200, 25, false), node(200, 20, false)));
+        assert!(!moves(node(200, 9, false), node(200, 1, false)));
+        assert!(!moves(node(400, 20, false), node(0, 20, true)));
     }
 }

@@ -37,6 +37,7 @@ pub struct Office {
     findings: Outbox<(SurveyId, RangeId), SurveyFinding>,
     /// Ranges that are splitting or changing voters, whose leadership is best left alone.
     reshaping: Mutex<BTreeSet<RangeId>>,
+    resting_until: Mutex<Option<tokio::time::Instant>>,
     members: voters::MemberCount,
     metrics: metrics::Metrics,
     moves: Semaphore,
@@ -55,6 +56,7 @@ impl Default for Office {
             descriptors: Outbox::default(),
             findings: Outbox::default(),
             reshaping: Mutex::default(),
+            resting_until: Mutex::default(),
             members: voters::MemberCount::default(),
             metrics: metrics::Metrics::default(),
             moves: Semaphore::new(4),
