@@ -7,6 +7,7 @@ import itertools
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from typing import TYPE_CHECKING, Any
 
 from botocore.config import Config
@@ -89,6 +90,48 @@ def test_versions_and_holds_are_unchanged_by_a_job_under_traffic_and_a_restart(
             s3.delete_object(
                 Bucket="data", Key=key, VersionId=version, BypassGovernanceRetention=True
             )
+
+
+def test_locks_and_identity_are_the_same_before_during_and_after_a_job(
+    tenant: Tenant, s3: S3Client
+) -> None:
+    until = datetime.now(UTC).replace(microsecond=0) + timedelta(days=1)
+    locks: dict[str, dict[str, Any]] = {
+        mode: {"ObjectLockMode": mode, "ObjectLockRetainUntilDate": until}
+        for mode in ["GOVERNANCE", "COMPLIANCE"]
+    }
+    locks["hold"] = {"ObjectLockLegalHoldStatus": "ON"}
+    versions: list[Any] = []
+    for key, lock in locks.items():
+        stored = s3.put_object(
+            Bucket="data", Key=key, Body=os.urandom(70_000), Metadata={"lock": key}, **lock
+        )
+        versions.append({"Key": key, "VersionId": stored["VersionId"]})
+    etags = [s3.head_object(Bucket="data", **version)["ETag"] for version in versions]
+
+    def attack_and_describe() -> list[Any]:
+        bulk = s3.delete_objects(Bucket="data", Delete={"Objects": versions})
+        assert [error["Code"] for error in bulk["Errors"]] == ["AccessDenied"] * len(versions)
+        seen: list[Any] = []
+        for version, etag in zip(versions, etags, strict=True):
+            with refused("AccessDenied"):
+                s3.delete_object(Bucket="data", **version)
+            assert s3.delete_object(Bucket="data", Key=version["Key"])["DeleteMarker"]
+            got = s3.get_object(Bucket="data", IfMatch=etag, ChecksumMode="ENABLED", **version)
+            assert got["ChecksumCRC32"]
+            seen.append({**got, "Body": got["Body"].read(), "ResponseMetadata": None})
+        return seen
+
+    before = attack_and_describe()
+    assert [seen.get("ObjectLockRetainUntilDate") for seen in before] == [until, until, None]
+    admin = tenant.cluster.admin
+    admin("sweep", "pause", tenant.name)
+    admin("key", "revoke", tenant.name, "--yes")
+    assert attack_and_describe() == before
+    admin("sweep", "resume", tenant.name)
+    assert attack_and_describe() == before
+    admin("key", "destroy", tenant.name, "--wait", "--yes")
+    assert attack_and_describe() == before
 
 
 def test_an_upload_and_a_download_stay_open_across_a_whole_job(

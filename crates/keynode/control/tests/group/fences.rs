@@ -6,7 +6,7 @@ use keyfall_proto::operator::*;
 use keyfall_types::{KeyVersion, NodeId};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, LEASE, eventually, order};
+use crate::cluster::{Cluster, KEY_NODES, LEASE, eventually, order};
 
 /// P3: whoever has a lease now has stored the fence.
 async fn assert_fence_holds(cluster: &Cluster, version: KeyVersion) {
@@ -109,14 +109,19 @@ async fn a_node_that_stopped_cleanly_holds_up_no_revocation() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_schedule_rotates_keys_by_itself() {
-    let cluster = Cluster::new().await;
+async fn a_schedule_rotates_keys_by_itself_also_after_a_restart_of_control() {
+    let mut cluster = Cluster::new().await;
     cluster
         .call(ScheduleRotation { order: order(), tenants: Tenants::All, every_s: Some(1) })
         .await
         .unwrap();
+    for id in KEY_NODES {
+        cluster.crash(id).await;
+    }
+    KEY_NODES.into_iter().for_each(|id| cluster.start(id));
+    let keys = async || cluster.call(ListKeys { tenant: "acme".into() }).await.unwrap().len();
+    let at_restart = keys().await;
     // Schedules follow the wall clock, which is not simulated.
     std::thread::sleep(Duration::from_millis(1100));
-    let keys = || cluster.call(ListKeys { tenant: "acme".into() });
-    eventually(async || keys().await.unwrap().len() > 1).await;
+    eventually(async || keys().await > at_restart).await;
 }

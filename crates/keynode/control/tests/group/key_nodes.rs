@@ -5,7 +5,7 @@ use keyfall_proto::operator::*;
 use keyfall_types::{Incarnation, NodeId};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, KEY_NODES, LEASE, STORAGE, copy_tree, eventually, order};
+use crate::cluster::{Cluster, KEY_NODES, LEASE, copy_tree, eventually, order};
 
 /// Control still knows the tenant, and can run a job without the key node `spare`.
 async fn assert_works_without(cluster: &mut Cluster, spare: u32) {
@@ -20,10 +20,14 @@ async fn a_job_outlasts_a_crash_of_everything() {
     let mut cluster = Cluster::new().await;
     cluster.crash(13).await;
     cluster.reprotect().await.unwrap();
+    let status = || GetTenantStatus { tenant: "acme".into() };
+    let deadline = cluster.call(status()).await.unwrap().deadline.unwrap();
     for id in [1, 2, 3, 11, 12] {
         cluster.crash(id).await;
     }
-    STORAGE.into_iter().chain(KEY_NODES).for_each(|id| cluster.start(id));
+    [1, 2, 3, 11, 12].into_iter().for_each(|id| cluster.start(id));
+    assert_eq!(cluster.call(status()).await.unwrap().deadline, Some(deadline));
+    cluster.start(13);
     cluster.finish_job().await;
     assert_eq!(cluster.member(1).await.incarnation(), Incarnation::FIRST);
 }
