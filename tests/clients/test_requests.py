@@ -73,6 +73,8 @@ REFUSALS: list[tuple[str, str, raw.Headers, bytes]] = [
     ("RequestHeaderSectionTooLarge", NEW, {"x-padding": "v" * 33_000}, b""),
     ("InvalidArgument", f"{NEW}?partNumber=10001&uploadId={'0' * 32}", {}, b""),
     ("MalformedXML", "POST /data?delete", {}, b"<Delete>" * 50_000),
+    ("InvalidArgument", NEW, {"x-amz-meta-a": "=?="}, b""),
+    ("InvalidArgument", NEW, {"x-amz-meta-a": "=?UTF-8?Q?a?= =?="}, b""),
     ("PreconditionFailed", "PUT /data/kept", {"If-None-Match": '"*"'}, b"other"),
     # What Keyfall lacks.
     ("NotImplemented", "POST /data?delete", {}, DELETE_KEPT.replace(b"kept", b"kept<![CDATA[2]]>")),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_proto::control::{DiskErased, GroupFilled};
-use keyfall_proto::view::{Group, Membership};
+use keyfall_proto::view::Group;
 use keyfall_types::{GroupEpoch, GroupId, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -40,7 +40,7 @@ impl Repair {
                 seen = Some(view.groups.clone());
             }
             // Once is enough: a node that is evicted again must also start again.
-            if tasks.is_empty() && !has_rejoined && self.is_evicted() {
+            if tasks.is_empty() && !has_rejoined && self.member.is_evicted() {
                 self.rejoin_empty().await;
                 has_rejoined = true;
             }
@@ -185,17 +185,12 @@ impl Repair {
         pulled.await.is_ok() && is_witness()
     }
 
-    fn is_evicted(&self) -> bool {
-        let view = self.member.view();
-        view.nodes.get(&self.net.me()).is_some_and(|me| me.membership == Membership::Evicted)
-    }
-
     /// The last step of an evicted node that has come back and handed everything over.
     ///
     /// A call that seems to fail may have made the node a member, so it never erases after one.
     async fn rejoin_empty(&self) {
         let mut is_erased = false;
-        while self.is_evicted() {
+        while self.member.is_evicted() {
             let rejoined = async {
                 if !is_erased {
                     self.store.erase_all().await?;

@@ -44,6 +44,7 @@ pub(super) fn check(head: &mut Parts) -> S3Result {
     check_signature_coverage(head, &parameters)?;
     check_lifetime(&parameters)?;
     adopt_query_headers(head, &parameters)?;
+    check_metadata(head)?;
     refuse_lacking(head)
 }
 
@@ -137,6 +138,18 @@ fn adopt_query_headers(head: &mut Parts, parameters: &Parameters) -> S3Result {
         }
     }
     Ok(())
+}
+
+/// s3s takes this word for both ends of an RFC 2047 encoding and panics, which would end the node.
+fn check_metadata(head: &Parts) -> S3Result {
+    let has_word = |value: &HeaderValue| {
+        String::from_utf8_lossy(value.as_bytes()).split_whitespace().any(|word| word == "=?=")
+    };
+    let mut metadata =
+        head.headers.iter().filter(|(name, _)| name.as_str().starts_with("x-amz-meta-"));
+    metadata.find(|(_, value)| has_word(value)).map_or(Ok(()), |(name, _)| {
+        Err(s3_error!(InvalidArgument, "In {name}, =?= is no valid encoded word."))
+    })
 }
 
 fn refuse_lacking(head: &Parts) -> S3Result {
