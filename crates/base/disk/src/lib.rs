@@ -10,4 +10,4 @@ pub use buffer::AlignedBuffer;
 pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
-pub use small_file::{Format, FormatError, create_dir, remove, replace, sync_dir};
+pub use small_file::{Format, FormatError, create_dir, frame, remove, replace, sync_dir, unframe};

@@ -66,6 +66,21 @@ pub trait Format: Serialize + DeserializeOwned {
     }
 }
 
+/// A value with its length in front, so that other bytes may follow.
+pub fn frame(value: &impl Format) -> Vec<u8> {
+    let bytes = value.encode();
+    [&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat()
+}
+
+/// Takes one value off the front of `bytes`.
+pub fn unframe<T: Format>(bytes: &mut &[u8]) -> Result<T, FormatError> {
+    let (len, rest) = bytes.split_first_chunk().ok_or(FormatError::Damaged)?;
+    let len = u32::from_le_bytes(*len) as usize;
+    let (value, rest) = rest.split_at_checked(len).ok_or(FormatError::Damaged)?;
+    *bytes = rest;
+    T::decode(value)
+}
+
 /// After a crash the file holds the old bytes or the new. Only its owner may read it.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_added_extension("draft");

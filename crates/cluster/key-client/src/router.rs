@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_member::Member;
-use keyfall_net::{Net, Request, hedge};
+use keyfall_net::{Net, Patience, Request, hedge};
 use keyfall_proto::keys::{
     AccessSecret, Bulk, CustodianUnwrap, DataKey, Envelope, KeyError, MAX_KEYS_PER_CALL, Mint,
     MintedKey, Secret, Unwrap, UnwrapPath, UnwrapReply,
 };
-use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision, TenantId};
+use keyfall_types::{Backoff, ChunkId, KeyVersion, NodeId, Revision, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,8 +23,7 @@ const NOTABLY_SLOWER: Duration = Duration::from_millis(8);
 const MOST_HEDGE: Duration = Duration::from_millis(250);
 const MOST_BULK_HEDGE: Duration = Duration::from_secs(2);
 const FIRST_ROUND: Duration = Duration::from_millis(700);
-const FIRST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+const BACKOFF: Backoff = Backoff::between(Duration::from_millis(5), Duration::from_millis(200));
 
 #[derive(Clone, Copy)]
 pub(crate) struct Route {
@@ -44,6 +43,8 @@ pub(crate) struct Router {
     net: Net,
     pub member: Member,
     rota: Arc<Mutex<Rota>>,
+    foreground_calls: Arc<Patience>,
+    bulk_calls: Arc<Patience>,
 }
 
 #[derive(Default)]
@@ -52,30 +53,13 @@ struct Rota {
     /// With whether each is up. Starts at a place that depends on this node, to spread the load.
     key_nodes: Vec<(NodeId, bool)>,
     turn: usize,
-    /// The smoothed time that an answer takes, for foreground and for bulk calls.
-    usual: [Duration; 2],
-}
-
-impl Rota {
-    /// Follows the usual time, so that callers do not double the work of busy key nodes.
-    fn hedge_delay(&self, route: Route) -> Duration {
-        let late = self.usual[usize::from(route.bulk)] * 4;
-        if route.bulk {
-            late.clamp(MOST_HEDGE, MOST_BULK_HEDGE)
-        } else {
-            late.clamp(LEAST_HEDGE, MOST_HEDGE)
-        }
-    }
-
-    fn handle_answer(&mut self, route: Route, took: Duration) {
-        let usual = &mut self.usual[usize::from(route.bulk)];
-        *usual = (*usual * 7 + took) / 8;
-    }
 }
 
 impl Router {
     pub fn new(net: Net, member: Member) -> Self {
-        Self { net, member, rota: Arc::default() }
+        let foreground_calls = Patience::between(LEAST_HEDGE, MOST_HEDGE).into();
+        let bulk_calls = Patience::between(MOST_HEDGE, MOST_BULK_HEDGE).into();
+        Self { net, member, rota: Arc::default(), foreground_calls, bulk_calls }
     }
 
     /// All the keys come from one key node, under one version.
@@ -123,7 +107,7 @@ impl Router {
 
     /// The smoothed time that a foreground call takes.
     pub fn usual_time(&self) -> Duration {
-        self.rota.lock().usual[0]
+        self.foreground_calls.usual()
     }
 
     pub async fn secret(&self, access_key: &str) -> Result<Secret, KeyError> {
@@ -171,9 +155,10 @@ impl Router {
         Fut: Future<Output = Result<T, KeyError>>,
     {
         let started = Instant::now();
-        let mut pause = FIRST_PAUSE;
+        let calls = if route.bulk { &self.bulk_calls } else { &self.foreground_calls };
+        let mut backoff = BACKOFF;
         loop {
-            let delay = self.rota.lock().hedge_delay(route);
+            let delay = calls.limit();
             let attempt = |node| {
                 let (asked, answer) = (Instant::now(), ask(node));
                 async move {
@@ -188,7 +173,7 @@ impl Router {
             let round = timeout(limit, hedge(self.candidates(route.avoid), delay, attempt));
             let causes = match round.await {
                 Ok(Ok((answer, took))) => {
-                    self.rota.lock().handle_answer(route, took);
+                    calls.record(took);
                     return answer;
                 }
                 Ok(Err(causes)) => causes.join("; "),
@@ -197,8 +182,7 @@ impl Router {
             if started.elapsed() >= PATIENCE {
                 return Err(KeyError::Unavailable(causes));
             }
-            sleep(pause).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
+            sleep(backoff.next_pause()).await;
         }
     }
 

@@ -78,8 +78,4 @@ impl FakeHandle {
     pub fn load(&self) -> NodeLoad {
         self.0.load.lock().clone()
     }
-
-    pub fn supersede(&self) {
-        self.0.superseded.cancel();
-    }
 }

@@ -6,14 +6,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keyfall_net::{Net, Request, RpcError};
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_types::NodeId;
+use keyfall_types::{Backoff, NodeId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 /// A leader that is silent for this long may be frozen, so the other voters are asked as well.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(400);
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+const BACKOFF: Backoff = Backoff::between(Duration::from_millis(20), Duration::from_millis(200));
 /// How long a live leader may work on one call, such as the creation of thousands of tenants.
 const CALL_TIMEOUT: Duration = Duration::from_mins(2);
 
@@ -52,7 +51,7 @@ impl LeaderFinder {
         let mut running = FuturesUnordered::new();
         let mut asked = Vec::new();
         let mut next = *self.leader.lock();
-        let (mut next_at, mut pause) = (Instant::now(), FIRST_PAUSE);
+        let (mut next_at, mut backoff) = (Instant::now(), BACKOFF);
         let mut trouble = "no key node answers".to_owned();
         loop {
             if Instant::now() >= next_at {
@@ -87,9 +86,9 @@ impl LeaderFinder {
                     Err(error) => trouble = format!("key node {node}: {error}"),
                 }
                 let follow_at_once =
-                    pause == FIRST_PAUSE && next.is_some_and(|n| !asked.contains(&n));
+                    backoff.is_at_first() && next.is_some_and(|n| !asked.contains(&n));
+                let pause = backoff.next_pause();
                 next_at = Instant::now() + if follow_at_once { Duration::ZERO } else { pause };
-                pause = (pause * 2).min(LONGEST_PAUSE);
             }
             if Instant::now() >= give_up_at && asked.iter().all(|node| self.net.is_suspect(*node)) {
                 return Err(ControlError::Unavailable(trouble));

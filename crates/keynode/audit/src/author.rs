@@ -13,7 +13,7 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::keys::KeyError;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::NodeId;
+use keyfall_types::{Backoff, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -31,8 +31,7 @@ const STAND_IN_FOR: Duration = Duration::from_secs(1);
 const LONGEST_ROUND_GAP: Duration = Duration::from_millis(6);
 /// The timer rounds up to this.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const BACKOFF: Backoff = Backoff::between(Duration::from_millis(20), Duration::from_millis(500));
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
 /// Committed bytes kept for slower holders. One that is further behind fetches from a peer's disk.
 const KEPT_BYTES: u64 = 2 << 20;
@@ -164,7 +163,7 @@ impl Author {
 
     async fn keep_sending(self: Arc<Self>, holder: NodeId) {
         let mut written = self.written.subscribe();
-        let (mut synced, mut pause) = (0, FIRST_PAUSE);
+        let (mut synced, mut backoff, mut has_warned) = (0, BACKOFF, false);
         let mut eager_until = Instant::now();
         while written.wait_for(|written| *written > synced).await.is_ok() {
             let may_wait = Instant::now() >= eager_until && !self.is_preferred(holder);
@@ -183,19 +182,19 @@ impl Author {
                         std::mem::replace(known, committed.max(*known)) < committed
                     });
                     if synced > offset {
-                        pause = FIRST_PAUSE;
+                        (backoff, has_warned) = (BACKOFF, false);
                         self.let_entries_gather(holder, synced, sent_at).await;
                         continue;
                     }
                 }
                 // Once for each outage, and not for a peer that is only a moment late in starting.
-                Err(cause) if (LONGEST_PAUSE / 2..LONGEST_PAUSE).contains(&pause) => {
+                Err(cause) if backoff.is_at_longest() && !has_warned => {
+                    has_warned = true;
                     tracing::warn!(cause, "a key node does not take audit entries");
                 }
                 Err(_) => {}
             }
-            sleep(pause).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
+            sleep(backoff.next_pause()).await;
         }
     }
 

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use keyfall_disk::{Access, Disk, File, Format};
+use keyfall_disk::{Access, Disk, File, Format, frame, unframe};
 use keyfall_proto::audit::ChainFault;
 use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
@@ -238,10 +238,8 @@ impl ChainCopy {
     fn load_marks(&self, chain_bytes: u64) -> io::Result<Index> {
         let bytes = self.disk.read_file(&self.index_file())?.unwrap_or_default();
         let (mut index, mut rest) = (Index::new(&self.name), &bytes[..]);
-        while let Some((length, after)) = rest.split_first_chunk()
-            && let Some((mark, after)) =
-                after.split_at_checked(u32::from_le_bytes(*length) as usize)
-            && let Ok(mark) = Mark::decode(mark)
+        let mut after = rest;
+        while let Ok(mark) = unframe::<Mark>(&mut after)
             && mark.tip.bytes <= chain_bytes
         {
             index.open.tip = mark.tip;
@@ -257,11 +255,7 @@ impl ChainCopy {
     /// Not synced, and a failure is harmless: lost marks are made again at the next start.
     fn save_marks(&self, writer: &mut Writer) {
         let unsaved = self.index.lock().marks[writer.saved_marks..].to_vec();
-        let mut bytes = Vec::new();
-        for mark in unsaved.iter().map(|mark| mark.encode()) {
-            bytes.extend((mark.len() as u32).to_le_bytes());
-            bytes.extend(mark);
-        }
+        let bytes: Vec<u8> = unsaved.iter().flat_map(|mark| frame(&**mark)).collect();
         let write =
             || self.open_or_create(&self.index_file())?.write_at(&bytes, writer.index_bytes);
         if !unsaved.is_empty() && write().is_ok() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_proto::control::{DiskErased, GroupFilled};
 use keyfall_proto::view::Group;
-use keyfall_types::{GroupEpoch, GroupId, NodeId};
+use keyfall_types::{Backoff, GroupEpoch, GroupId, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -58,7 +58,7 @@ impl Repair {
     /// Ends once the group is neither kept on this node nor on its disk. Because one task does
     /// all of a group's work, a drop never runs beside a fill.
     async fn tend(self, id: GroupId) -> GroupId {
-        let mut retry = FIRST_RETRY;
+        let mut retry = Backoff::between(FIRST_RETRY, SLOWEST_RETRY);
         let mut until_comparison = FIRST_COMPARISON_WITHIN;
         loop {
             let view = self.member.view();
@@ -84,16 +84,15 @@ impl Repair {
             };
             match outcome {
                 Ok(()) if duty == Duty::HandOver => return id,
-                Ok(()) if duty == Duty::Keep => retry = FIRST_RETRY,
+                Ok(()) if duty == Duty::Keep => retry.reset(),
                 // The view that shows the fill is on its way.
                 Ok(()) => _ = timeout(SLOWEST_RETRY, changed()).await,
                 Err(error) => {
-                    if retry >= SLOWEST_RETRY {
+                    if retry.is_at_longest() {
                         tracing::warn!(group = %id, ?duty, %error, "repair is held up; trying again");
                     }
                     until_comparison = FIRST_COMPARISON_WITHIN;
-                    sleep(retry).await;
-                    retry = (retry * 2).min(SLOWEST_RETRY);
+                    sleep(retry.next_pause()).await;
                 }
             }
         }

@@ -10,6 +10,7 @@ mod directory;
 mod genesis;
 mod groups;
 mod jobs;
+mod key_orders;
 mod nodes;
 mod restore;
 mod surveys;

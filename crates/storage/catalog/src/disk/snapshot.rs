@@ -26,7 +26,7 @@ enum Piece {
 }
 
 impl Format for Piece {
-    const MAGIC: [u8; 4] = *b"KFCS";
+    const MAGIC: [u8; 4] = *b"KFCN";
     const VERSION: u16 = 1;
 }
 

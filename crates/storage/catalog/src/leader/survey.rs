@@ -18,7 +18,7 @@ use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::view::{Survey, changes};
-use keyfall_types::{SurveyId, Timestamp};
+use keyfall_types::{Backoff, SurveyId, Timestamp};
 use tokio::sync::SemaphorePermit;
 use tokio::time::sleep;
 
@@ -34,8 +34,7 @@ const CHUNKS_PER_POLL: usize = 16_384;
 /// With more lacking chunks than this, the range is scanned again once these are settled.
 const MAX_DOUBTS: usize = 8192;
 const LACKING_REPORTED: usize = 16;
-const FIRST_RETRY: Duration = Duration::from_millis(50);
-const LONGEST_RETRY: Duration = Duration::from_secs(4);
+const BACKOFF: Backoff = Backoff::between(Duration::from_millis(50), Duration::from_secs(4));
 
 pub async fn answer_surveys(server: &Server, hosted: &Hosted) -> Infallible {
     let mut views = server.member.watch();
@@ -97,15 +96,14 @@ struct Scanned {
 
 impl Surveyor<'_> {
     async fn run(self) {
-        let mut retry = FIRST_RETRY;
+        let mut backoff = BACKOFF;
         loop {
             match self.answer().await {
                 Ok(Answered::Finally) => return,
                 Ok(Answered::ScanAgain) => {}
                 Err(error) => {
                     tracing::debug!(survey = %self.id, %error, "the survey starts again");
-                    sleep(retry).await;
-                    retry = (retry * 2).min(LONGEST_RETRY);
+                    sleep(backoff.next_pause()).await;
                 }
             }
         }
@@ -113,14 +111,13 @@ impl Surveyor<'_> {
 
     async fn answer(&self) -> Result<Answered, Declined> {
         let Some(mut scanned) = self.scan().await? else { return Ok(Answered::Finally) };
-        let mut retry = Duration::ZERO;
+        let (mut backoff, mut is_first_pass) = (BACKOFF, true);
         while !scanned.doubts.is_empty() {
             // The first pass only drops what was deleted during the scan, which is no blocker.
-            if !retry.is_zero() {
+            if !std::mem::take(&mut is_first_pass) {
                 self.report(&scanned);
-                sleep(retry).await;
+                sleep(backoff.next_pause()).await;
             }
-            retry = (retry * 2).clamp(FIRST_RETRY, LONGEST_RETRY);
             let reader = self.hosted.current().await?;
             if reader.span().intersect(&self.survey.span).as_ref() != Some(&scanned.span) {
                 return Ok(Answered::ScanAgain);

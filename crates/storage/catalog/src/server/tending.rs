@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keyfall_proto::control::FindRanges;
 use keyfall_raft::{Group, GroupKey, Machine};
+use keyfall_types::Backoff;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -59,13 +60,12 @@ async fn group_of(server: &Server, replica: &Replica) -> Option<Group> {
         return group;
     }
     // The host asked for this replica, and is about to start its group.
-    let mut wait = Duration::from_millis(1);
+    let mut backoff = Backoff::between(Duration::from_millis(1), Duration::from_secs(1));
     loop {
         if let Some(group) = server.host.group(GroupKey(replica.id().0)) {
             return Some(group);
         }
-        sleep(wait).await;
-        wait = (wait * 2).min(Duration::from_secs(1));
+        sleep(backoff.next_pause()).await;
     }
 }
 

@@ -10,6 +10,7 @@ pub mod scan;
 use std::io;
 
 use keyfall_disk::{AlignedBuffer, BLOCK_BYTES, File, Format, FormatError};
+pub use keyfall_disk::{frame, unframe};
 use keyfall_proto::chunk::RecordHeader;
 use keyfall_types::{KeyVersion, TenantId};
 use serde::{Deserialize, Serialize};
@@ -82,20 +83,6 @@ impl SegmentHeader {
             Err(later) => Err(later.into()),
         }
     }
-}
-
-/// A value with its length in front, so that other bytes may follow.
-pub fn frame(value: &impl Format) -> Vec<u8> {
-    let bytes = value.encode();
-    [&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat()
-}
-
-pub fn unframe<T: Format>(bytes: &mut &[u8]) -> Result<T, FormatError> {
-    let (len, rest) = bytes.split_first_chunk().ok_or(FormatError::Damaged)?;
-    let len = u32::from_le_bytes(*len) as usize;
-    let (value, rest) = rest.split_at_checked(len).ok_or(FormatError::Damaged)?;
-    *bytes = rest;
-    T::decode(value)
 }
 
 /// Reads the blocks around `len` bytes at `offset`. Returns those bytes, or fewer at the file's end.

@@ -1,0 +1,143 @@
+//! Rotation and revocation: the orders that give a tenant a new key version.
+
+use std::collections::BTreeMap;
+
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::Order;
+use keyfall_proto::view::LiveKey;
+use keyfall_types::{KeyVersion, TenantId};
+
+use super::{About, FreshKey, KeyOrder, State, VersionRecord, invalid};
+
+impl State {
+    /// The version that `change` would make, if any. Its key must be prepared before the command.
+    pub fn version_to_prepare(
+        &self,
+        order: &Order,
+        change: &KeyOrder,
+        id: TenantId,
+    ) -> ControlResult<Option<KeyVersion>> {
+        let (tenant, record) = (self.check_tenant(id)?, &self.tenants[&id]);
+        let acts = match change {
+            _ if record.has_obeyed(order) => false,
+            KeyOrder::Rotate | KeyOrder::Reprotect { again: true } => true,
+            KeyOrder::Revoke(versions) => {
+                self.check_versions(id, versions)?;
+                versions.is_empty() || versions.iter().any(|version| !tenant.is_fenced(*version))
+            }
+            KeyOrder::Reprotect { again: false } => {
+                record.clean_start != Some(tenant.active)
+                    || !(record.reprotected || tenant.job.is_some())
+            }
+        };
+        Ok(acts.then(|| tenant.active.next()))
+    }
+
+    pub(super) fn check_versions(
+        &self,
+        id: TenantId,
+        versions: &[KeyVersion],
+    ) -> ControlResult<()> {
+        match versions.iter().find(|version| !self.tenants[&id].versions.contains_key(*version)) {
+            Some(version) => Err(ControlError::NotFound(format!(
+                "tenant {:?} has no key version {version}; see `keyfall key list`",
+                self.view.tenants[&id].name
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn change_keys(
+        &mut self,
+        order: &Order,
+        change: &KeyOrder,
+        tenants: &[(TenantId, Option<FreshKey>)],
+    ) -> ControlResult<()> {
+        let mut checked = BTreeMap::new();
+        for (id, fresh) in tenants {
+            let needed = self.version_to_prepare(order, change, *id)?;
+            if needed.is_some() && needed != fresh.map(|fresh| fresh.version) {
+                // Another order came between the preparation and this. The caller starts again.
+                return Err(ControlError::NotLeader(None));
+            }
+            checked.insert(*id, needed.and(*fresh));
+        }
+        for (id, fresh) in &checked {
+            match (change, *fresh) {
+                (KeyOrder::Rotate, Some(fresh)) => {
+                    self.audit(&order.actor, "rotate", About::Key(*id, fresh.version), "");
+                    self.add_version(order, *id, fresh);
+                }
+                (KeyOrder::Revoke(versions), Some(fresh)) => {
+                    self.revoke(order, *id, versions, fresh)
+                }
+                (_, Some(fresh)) => self.revoke(order, *id, &[], fresh),
+                (_, None) => {}
+            }
+            // Attaching to an earlier reprotection must not undo a cancellation made since.
+            if matches!(change, KeyOrder::Reprotect { .. }) && !self.tenants[id].reprotected {
+                self.record_mut(*id).reprotected = true;
+                self.destroy_on_proof(order, *id);
+            }
+        }
+        self.advance_jobs(checked.into_keys());
+        Ok(())
+    }
+
+    pub(super) fn add_version(
+        &mut self,
+        order: &Order,
+        id: TenantId,
+        FreshKey { version, fingerprint }: FreshKey,
+    ) {
+        let record = VersionRecord {
+            fingerprint,
+            created_at: self.now,
+            created_revision: self.next_revision(),
+            order: order.id,
+            revoked: None,
+            destroy: None,
+            destroyed_at: None,
+        };
+        self.record_mut(id).versions.insert(version, record);
+        let tenant = self.tenant_mut(id);
+        tenant.active = version;
+        tenant.live_keys.insert(version, LiveKey { fingerprint, revoked: false });
+    }
+
+    fn revoke(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
+        let live = self.view.tenants[&id].live_keys.iter().filter(|(_, key)| !key.revoked);
+        let (revoked, spared): (Vec<_>, Vec<_>) = live
+            .map(|(version, _)| *version)
+            .partition(|version| chosen.is_empty() || chosen.contains(version));
+        for version in revoked {
+            let detail = format!("version {} is now active", fresh.version);
+            self.audit(&order.actor, "revoke", About::Key(id, version), detail);
+            self.record_mut(id).versions[&version].revoked = Some(self.act(order));
+            self.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.revoked = true);
+        }
+        let record = self.record_mut(id);
+        (record.clean_start, record.reprotected) =
+            (spared.is_empty().then_some(fresh.version), false);
+        self.add_version(order, id, fresh);
+        self.open_job(id);
+    }
+
+    pub(super) fn schedule_rotation(
+        &mut self,
+        order: &Order,
+        tenants: &[TenantId],
+        every_s: Option<u64>,
+    ) -> ControlResult<()> {
+        tenants.iter().try_for_each(|id| self.check_tenant(*id).map(drop))?;
+        if every_s == Some(0) {
+            return invalid("the time between rotations must be a second or more");
+        }
+        let detail = every_s.map_or("never".into(), |seconds| format!("every {seconds} s"));
+        for id in tenants {
+            self.audit(&order.actor, "schedule-rotation", About::Tenant(*id), &detail);
+            self.record_mut(*id).rotate_every_s = every_s;
+        }
+        Ok(())
+    }
+}
