@@ -81,12 +81,20 @@ pub fn bytes(count: u64) -> String {
     bytesize::ByteSize(count).display().si().to_string()
 }
 
-/// To a tenth of a second under a minute, and to the second above.
+/// To the second, or a tenth of one under a minute. Days are the largest unit, as months vary.
 pub fn duration(time: Duration) -> String {
-    match time.as_secs() {
-        0..60 => format!("{:.1}s", time.as_secs_f64()),
-        seconds => humantime::format_duration(Duration::from_secs(seconds)).to_string(),
+    let total = time.as_secs();
+    if total < 60 {
+        return format!("{:.1}s", time.as_secs_f64()).replace(".0", "");
     }
+    let parts = [
+        (total / 86_400, 'd'),
+        (total / 3600 % 24, 'h'),
+        (total / 60 % 60, 'm'),
+        (total % 60, 's'),
+    ];
+    let parts = parts.iter().filter(|(count, _)| *count > 0);
+    parts.map(|(count, unit)| format!("{count}{unit}")).collect::<Vec<_>>().join(" ")
 }
 
 pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
@@ -102,6 +110,12 @@ pub fn word(variant: &impl Serialize) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_duration_reads_as_an_operator_would_type_it() {
+        let shown = [1500, 20_000, 3_605_000, 90 * 86_400_000].map(Duration::from_millis);
+        assert_eq!(shown.map(duration), ["1.5s", "20s", "1h 5s", "90d"]);
+    }
 
     #[test]
     fn a_name_cannot_steer_the_terminal_or_forge_a_line() {

@@ -1,6 +1,7 @@
 //! A running node: its config, and the wiring of its parts.
 
 mod config;
+mod data_dir;
 mod identities;
 mod key;
 mod run;

@@ -8,7 +8,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::key::KeyParts;
 use crate::storage::StorageParts;
-use crate::{Identities, NodeConfig};
+use crate::{Identities, NodeConfig, data_dir};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -36,7 +36,9 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
 
 async fn run_as<P: Parts>(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit> {
     let identities = Identities::listen(&config).await?;
+    let _data_dir = data_dir::claim(&config)?;
     let admin = Admin::start(&config.name, config.admin.clone(), identities.net.clone()).await?;
+    tracing::info!(node = config.name, "starting; this needs a majority of the key nodes");
     let Some(parts) = shutdown.run_until_cancelled(P::start(&config, &identities)).await else {
         return Ok(Exit::Stopped);
     };

@@ -12,6 +12,7 @@ mod lease;
 mod mark_file;
 mod member;
 mod renew;
+mod voters;
 
 pub use fake::FakeHandle;
 pub use fences::FenceKeeper;

@@ -22,6 +22,7 @@ use crate::leader::LeaderFinder;
 use crate::lease::Lease;
 use crate::mark_file::{MarkInFile, MarkKeeper};
 use crate::renew::Outbox;
+use crate::voters::{KnownVoters, keep_asking_for_voters};
 use crate::{FenceKeeper, ForegroundLatency};
 
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(1);
@@ -125,9 +126,14 @@ async fn register(finder: &LeaderFinder, request: Register) -> Result<Registered
 impl Member {
     /// Registers this start, waiting for control as long as it takes. Returns with a view, but
     /// before any lease.
-    pub async fn join(net: Net, config: MemberConfig) -> Result<Self, JoinError> {
-        let mark = MarkInFile { data_dir: config.data_dir.clone(), file: Arc::default() };
-        Self::join_with(net, config, Arc::new(mark)).await
+    pub async fn join(net: Net, mut config: MemberConfig) -> Result<Self, JoinError> {
+        let data_dir = config.data_dir.clone();
+        let voters = KnownVoters::recall(&data_dir, &config.key_nodes);
+        config.key_nodes = voters.0.clone().into_iter().collect();
+        let mark = MarkInFile { data_dir: data_dir.clone(), file: Arc::default() };
+        let member = Self::join_with(net, config, Arc::new(mark)).await?;
+        member.spawn(|shared| voters.remember(data_dir, shared.views.subscribe()));
+        Ok(member)
     }
 
     /// As [`Self::join`], with the mark kept by `mark` and not in the data directory.
@@ -144,7 +150,11 @@ impl Member {
         let finder = LeaderFinder::new(net.clone(), key_nodes.iter().map(|(id, _)| *id).collect());
         let disk = mark.read()?;
         let request = Register { nonce: rand::random(), name, kind, address, zone, disk };
-        let registered = register(&finder, request).await?;
+        let registered = tokio::select! {
+            biased;
+            registered = register(&finder, request) => registered?,
+            never = keep_asking_for_voters(&finder) => never,
+        };
         let incarnation = registered.disk.incarnation;
         if incarnation != disk.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
             tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyfall_net::requests;
-use keyfall_types::{DiskCounter, Incarnation, KeyVersion, Revision, Start, TenantId, Timestamp};
+use keyfall_types::{
+    DiskCounter, Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{ControlResult, KeyReport, NodeLoad, SweepTotals};
@@ -103,7 +105,12 @@ pub struct WatchView {
     pub have: Revision,
 }
 
+/// The voters and their addresses, as far as the one that is asked knows. Needs no leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListVoters;
+
 requests! {
+    ListVoters => Vec<(NodeId, String)>, "control.voters", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Renew => ControlResult<Grant>, "control.renew", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Acknowledge => ControlResult<()>, "control.acknowledge", Consensus, [Storage, Key], OPEN_TO_EVICTED;

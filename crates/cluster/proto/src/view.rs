@@ -129,6 +129,10 @@ impl ClusterView {
             |node: &Node| node.kind == NodeKind::KeyVoter && node.membership != Membership::Evicted;
         self.nodes.iter().filter(move |(_, node)| votes(node)).map(|(id, _)| *id)
     }
+
+    pub fn voter_addresses(&self) -> impl Iterator<Item = (NodeId, String)> + '_ {
+        self.key_voters().map(|id| (id, self.nodes[&id].address.clone()))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

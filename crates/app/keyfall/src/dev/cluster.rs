@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::process::{POLL, Process, check_ports};
 use crate::client::Https;
-use crate::setup::{ClusterDir, Inventory, NewNode, NodeEntry, settings_with};
+use crate::setup::{ClusterDir, Inventory, NewNode, NodeEntry, Placement, settings_with};
 
 const UP_TIMEOUT: Duration = Duration::from_secs(120);
 const BRIEF_WAIT: Duration = Duration::from_secs(5);
@@ -57,8 +57,8 @@ impl Shape {
 }
 
 fn local_node(kind: NodeKind, lowest_port: u16) -> NewNode {
-    let (host, data_dir) = ("127.0.0.1".into(), "data".into());
-    NewNode { kind, host, name: None, zone: None, lowest_port, data_dir }
+    let placement = Placement { port: Some(lowest_port), data_dir: Some("data".into()) };
+    NewNode { kind, host: "127.0.0.1".into(), name: None, zone: None, placement }
 }
 
 pub struct DevCluster {

@@ -56,7 +56,7 @@ pub struct DestroyArgs {
     #[arg(long, group = "when")]
     wait: bool,
     /// Have the cluster do it on proof, but not before this time, such as 2030-01-31T09:00Z
-    #[arg(long, group = "when", value_name = "TIME")]
+    #[arg(long, group = "when", value_name = "TIME", value_parser = parse_time)]
     at: Option<Timestamp>,
     /// Like --at, counted from now, such as 7d
     #[arg(long, group = "when", value_name = "DELAY", value_parser = humantime::parse_duration)]
@@ -67,6 +67,10 @@ pub struct DestroyArgs {
     /// Do not ask
     #[arg(long, short)]
     yes: bool,
+}
+
+fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
+    text.parse().map_err(|_| "give a date, a time and a zone, such as 2030-01-31T09:00Z")
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {

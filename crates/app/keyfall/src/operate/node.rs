@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keyfall_admin::bodies::{ChangeNode, Done, NodeAction, Skipped};
 use keyfall_proto::operator::{NodeInfo, NodeState};
+use keyfall_proto::view::NodeKind;
 
 use super::progress::Progress;
 use super::{Session, describe, patiently};
@@ -55,13 +56,23 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let nodes = list(&session.api()?).await?;
             out.report(&nodes, || table(&nodes))
         }
-        Command::Drain(args) => change(&args.name, NodeAction::Drain, args.wait, session).await,
+        Command::Drain(Change { name, wait, yes }) => {
+            let nodes = list(&session.api()?).await?;
+            if nodes.iter().any(|node| node.name == name && node.kind != NodeKind::Storage) {
+                output::confirm(
+                    yes,
+                    &format!("{name} is a key node, so this evicts it for good."),
+                )?;
+            }
+            change(&name, NodeAction::Drain, wait, session).await
+        }
         Command::Evict(args) => {
             let name = &args.name;
             output::confirm(
                 args.yes,
                 &format!(
-                    "Once its data is rebuilt elsewhere, {name} is out; if it returns, it erases its disk."
+                    "Once its data is rebuilt elsewhere, {name} is out. A storage node that returns \
+                     erases its disk; a key node cannot return."
                 ),
             )?;
             change(name, NodeAction::Evict, args.wait, session).await
@@ -127,16 +138,18 @@ fn table(nodes: &[NodeInfo]) -> String {
         } else {
             String::new()
         };
+        let of_storage = |cell| if n.kind == NodeKind::Storage { cell } else { String::new() };
+        let settling = n.up && n.state == NodeState::Member && !n.settled;
         [
             n.name.clone(),
             output::word(&n.kind),
             n.address.clone(),
             n.zone.clone(),
-            output::word(&n.state),
+            output::word(&n.state) + if settling { " (settling)" } else { "" },
             if n.up { "up".into() } else { format!("DOWN {silence}") },
-            format!("{}{unfilled}", n.groups),
-            bytes(n.stored_bytes),
-            bytes(n.free_bytes),
+            of_storage(format!("{}{unfilled}", n.groups)),
+            of_storage(bytes(n.stored_bytes)),
+            of_storage(bytes(n.free_bytes)),
         ]
     };
     let head = ["NAME", "KIND", "ADDRESS", "ZONE", "STATE", "UP", "GROUPS", "STORED", "FREE"];

@@ -67,6 +67,9 @@ pub fn headline(status: &TenantStatus) -> String {
     let doing = match status.phase {
         Phase::Idle => "no key has been revoked".into(),
         Phase::Sweeping if status.steering.paused => format!("the sweep of {revoked} is paused"),
+        Phase::Sweeping if only_waits_for_nodes(status) => {
+            format!("the nodes that are up hold nothing under {revoked}; waiting for the rest")
+        }
         Phase::Sweeping => format!("rewriting the data under {revoked}"),
         Phase::Verifying => "the disks are clean; confirming every chunk".into(),
         Phase::Proven => format!("nothing needs {revoked} any more"),
@@ -74,6 +77,10 @@ pub fn headline(status: &TenantStatus) -> String {
         Phase::Done => "the last job is done".into(),
     };
     format!("{}: {doing}", status.tenant)
+}
+
+fn only_waits_for_nodes(status: &TenantStatus) -> bool {
+    !status.blockers.is_empty() && status.blockers.iter().all(|blocker| blocker.kind == "node-down")
 }
 
 /// The blockers that need an operator. The others only say that the job is not finished.
@@ -135,7 +142,11 @@ fn sweep_lines(s: &TenantStatus) -> Vec<String> {
     };
     let (done, left, rate) = (bytes(s.bytes_done), bytes(s.bytes_left), bytes(s.bytes_per_s));
     let mut lines = vec![
-        format!("{done} done, {left} left, at {rate}/s; {to_go}{deadline}"),
+        if only_waits_for_nodes(s) {
+            format!("{done} done{deadline}")
+        } else {
+            format!("{done} done, {left} left, at {rate}/s; {to_go}{deadline}")
+        },
         format!(
             "{} of {} nodes clean; foreground p99 {}",
             s.nodes_clean,

@@ -1,6 +1,7 @@
 //! All that one host needs to be a node. It is installed in a folder, or travels as a join token.
 
-use std::fs::DirBuilder;
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -48,7 +49,7 @@ impl Bundle {
     }
 
     /// Writes the node's files. A config or a root key that is already there is kept, so the same
-    /// step also brings a running node its renewed certificates.
+    /// step also brings a running node its renewed certificates, and the addresses of new voters.
     pub fn install(&self, dir: &Path) -> Result<()> {
         let config_path = dir.join(CONFIG_FILE);
         if config_path.exists() {
@@ -70,7 +71,7 @@ impl Bundle {
             write_toml(&dir.join(ADMINS_FILE), admins)?;
         }
         if config_path.exists() {
-            return Ok(());
+            return self.add_new_voters(&config_path);
         }
         if let Some(genesis) = &self.genesis {
             write_toml(&dir.join(GENESIS_FILE), genesis)?;
@@ -80,6 +81,22 @@ impl Bundle {
                 .context("cannot write a root key")?;
         }
         write_toml(&config_path, &self.config)
+    }
+
+    /// Appends to the file, so that the operator's edits and comments stay.
+    fn add_new_voters(&self, config_path: &Path) -> Result<()> {
+        let known = read_toml::<NodeConfig>(config_path)?.key_nodes;
+        let is_new = |voter: &&KeyNode| known.iter().all(|old| old.id != voter.id);
+        let new: Vec<_> = self.config.key_nodes.iter().filter(is_new).collect();
+        if new.is_empty() {
+            return Ok(());
+        }
+        let tables = toml::to_string(&BTreeMap::from([("key_nodes", new)]))?;
+        let text = format!("{}\n{tables}", fs::read_to_string(config_path)?);
+        toml::from_str::<NodeConfig>(&text).with_context(|| {
+            format!("add these by hand to `key_nodes` in {}:\n{tables}", config_path.display())
+        })?;
+        Ok(keyfall_disk::replace(config_path, text.as_bytes())?)
     }
 }
 

@@ -131,6 +131,9 @@ impl ClusterDir {
         self.bundle(&node, self.issue(&authority, &node)?, None)?
             .install(&self.node_dir(&node.name))?;
         self.save()?;
+        if node.kind == NodeKind::KeyVoter {
+            self.inventory.nodes.iter().try_for_each(|node| self.refresh(node, None))?;
+        }
         if !node.is_storage() && self.client_config_path().exists() {
             let token = read_toml::<ClientConfig>(&self.client_config_path())?.token;
             self.write_client_config(&self.client_config_path(), token)?;

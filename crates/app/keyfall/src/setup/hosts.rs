@@ -8,6 +8,7 @@ use keyfall_proto::view::NodeKind;
 use serde_json::json;
 
 use super::bundle::Bundle;
+use super::inventory::Placement;
 use super::{CONFIG_FILE, ClusterDir, DirArg, Inventory, NewNode, NodeEntry, settings_with};
 use crate::output::{self, Output};
 
@@ -29,21 +30,12 @@ impl From<String> for Host {
     }
 }
 
-#[derive(clap::Args)]
-pub struct Placement {
-    /// Each host uses this port for S3, the next between nodes, and the one after for admin
-    #[arg(long, default_value_t = 9000)]
-    port: u16,
-    /// Where nodes keep data, absolute or from their config's folder; {name} is the node's name
-    #[arg(long, value_name = "PATH", default_value = "/var/lib/keyfall/{name}")]
-    data_dir: String,
-}
-
-impl Placement {
-    fn node(&self, kind: NodeKind, Host { name, host, zone }: Host) -> NewNode {
+impl Host {
+    fn node(self, kind: NodeKind, placement: &Placement) -> NewNode {
+        let Self { name, host, zone } = self;
         // Nodes on one host fail together.
         let zone = zone.or_else(|| Some(host.clone()));
-        NewNode { kind, host, name, zone, lowest_port: self.port, data_dir: self.data_dir.clone() }
+        NewNode { kind, host, name, zone, placement: placement.clone() }
     }
 }
 
@@ -76,10 +68,11 @@ pub struct Init {
 pub fn init(args: Init, out: Output) -> Result<()> {
     let mut inventory = Inventory::new(settings_with(&args.set)?, !args.no_s3_tls);
     inventory.s3_hosts = args.s3_host;
+    inventory.placement = args.placement.clone();
     let kinds = [NodeKind::Storage, NodeKind::KeyVoter, NodeKind::KeyLearner];
     for (kind, hosts) in kinds.into_iter().zip([args.storage, args.key, args.key_learner]) {
         for host in hosts {
-            inventory.add(args.placement.node(kind, host))?;
+            inventory.add(host.node(kind, &args.placement))?;
         }
     }
     let cluster = ClusterDir::create(&args.at.dir, inventory)?;
@@ -126,7 +119,7 @@ pub struct Add {
 
 pub fn add(args: Add, out: Output) -> Result<()> {
     let mut cluster = ClusterDir::open_to_change(&args.at.dir)?;
-    let new = args.hosts.into_iter().map(|host| args.placement.node(args.role.into(), host));
+    let new = args.hosts.into_iter().map(|host| host.node(args.role.into(), &args.placement));
     let new: Vec<_> = new.collect();
     // Tried on a copy first, so that one bad host adds none.
     let mut trial = cluster.inventory.clone();

@@ -15,6 +15,8 @@ use crate::exit::usage;
 pub const FORMAT: u32 = 1;
 /// S3, calls between nodes and the admin listener, in that order.
 pub const PORTS_PER_NODE: u16 = 3;
+const DEFAULT_PORT: u16 = 9000;
+const DEFAULT_DATA_DIR: &str = "/var/lib/keyfall/{name}";
 const MAX_NAME_BYTES: usize = 63;
 
 /// The content of `cluster.toml`.
@@ -26,10 +28,26 @@ pub struct Inventory {
     /// Names besides their own under which storage nodes serve S3, such as a load balancer's.
     #[serde(default)]
     pub s3_hosts: Vec<String>,
+    /// What `init` was given, and `node add` uses unless it is told otherwise.
+    #[serde(default)]
+    pub placement: Placement,
     pub settings: Settings,
     pub admins: Admins,
     /// Only grows, since ids are never reused.
     pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Placement {
+    /// Each host uses this port for S3, the next between nodes, and the one after for admin
+    /// [default: as given to `init`, or 9000]
+    #[arg(long)]
+    pub port: Option<u16>,
+    /// Where nodes keep data, absolute or from their config's folder; {name} is the node's name
+    /// [default: as given to `init`, or /var/lib/keyfall/{name}]
+    #[arg(long, value_name = "PATH")]
+    pub data_dir: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -92,16 +110,14 @@ pub struct NewNode {
     pub host: String,
     pub name: Option<String>,
     pub zone: Option<String>,
-    /// It gets the first ports from here upward that no other node on its host has.
-    pub lowest_port: u16,
-    /// `{name}` stands for the node's name.
-    pub data_dir: String,
+    /// It gets the first ports from `port` upward that no other node on its host has.
+    pub placement: Placement,
 }
 
 impl Inventory {
     pub fn new(settings: Settings, s3_tls: bool) -> Self {
-        let (s3_hosts, admins, nodes) = Default::default();
-        Self { format: FORMAT, s3_tls, s3_hosts, settings, admins, nodes }
+        let (s3_hosts, placement, admins, nodes) = Default::default();
+        Self { format: FORMAT, s3_tls, s3_hosts, placement, settings, admins, nodes }
     }
 
     pub fn of_kind(&self, kind: NodeKind) -> impl Iterator<Item = &NodeEntry> {
@@ -130,9 +146,18 @@ impl Inventory {
         if self.find(&name).is_some() {
             return Err(usage(format!("the cluster already has a node named {name}")));
         }
-        let neighbours = self.nodes.iter().filter(|node| node.host == new.host);
-        let after = neighbours.map(|node| node.admin_port().saturating_add(1)).max();
-        let port = after.unwrap_or(0).max(new.lowest_port);
+        let neighbours = || self.nodes.iter().filter(|node| node.host == new.host);
+        let data_dir = new.placement.data_dir.as_ref().or(self.placement.data_dir.as_ref());
+        let data_dir = data_dir.map_or(DEFAULT_DATA_DIR, String::as_str).replace("{name}", &name);
+        if data_dir.starts_with('/') && neighbours().any(|node| node.data_dir == data_dir) {
+            return Err(usage(format!(
+                "two nodes on {} would share {data_dir}; put {{name}} in --data-dir",
+                new.host
+            )));
+        }
+        let after = neighbours().map(|node| node.admin_port().saturating_add(1)).max();
+        let lowest_port = new.placement.port.or(self.placement.port).unwrap_or(DEFAULT_PORT);
+        let port = after.unwrap_or(0).max(lowest_port);
         if port == 0 || port.checked_add(PORTS_PER_NODE).is_none() {
             return Err(usage("each node needs three ports from 1 to 65534; give another --port"));
         }
@@ -142,7 +167,7 @@ impl Inventory {
             zone: new.zone.unwrap_or_else(|| name.clone()),
             host: new.host,
             port,
-            data_dir: new.data_dir.replace("{name}", &name),
+            data_dir,
             name,
         };
         self.nodes.push(entry.clone());

@@ -9,4 +9,4 @@ pub mod tokens;
 
 pub use bundle::CONFIG_FILE;
 pub use cluster_dir::{ClusterDir, DirArg};
-pub use inventory::{Inventory, NewNode, NodeEntry, PORTS_PER_NODE, settings_with};
+pub use inventory::{Inventory, NewNode, NodeEntry, PORTS_PER_NODE, Placement, settings_with};

@@ -49,7 +49,9 @@ struct Standing {
 pub async fn run(command: Command, out: Output) -> Result<()> {
     let (cluster, done) = match command {
         Command::Status(at) => return status(&ClusterDir::open(&at.dir)?, out).await,
-        Command::NewCa(at) => (new_ca(&at)?, "Made a new CA. Next: keyfall pki renew"),
+        Command::NewCa(at) => {
+            (new_ca(&at)?, "Made a new CA. Once every node has it: keyfall pki renew")
+        }
         Command::Renew(step) => (renew(&step).await?, "Renewed every node's certificates"),
         Command::DropOldCa(step) => (drop_old_ca(&step).await?, "Only the newest CA is trusted"),
     };
@@ -122,7 +124,7 @@ async fn require(
     if !down.is_empty() && !step.skip_down {
         let down = output::list(down.iter().map(|node| &node.name));
         return Err(exit::not_safe_yet(format!(
-            "no answer from {down}; start them, or give --skip-down"
+            "no answer from {down}; start them, or give --skip-down if they were evicted or retired"
         )));
     }
     Ok(())

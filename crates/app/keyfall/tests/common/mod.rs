@@ -58,9 +58,14 @@ impl Cluster {
     pub fn up_with(options: &str) -> Self {
         let ports = eventually("free ports", reserve_ports);
         let first_port = ports.local_addr().unwrap().port() + 1;
-        let cluster = Self { dir: TempDir::with_prefix("keyfall-test-").unwrap(), _ports: ports };
+        let cluster = Self::empty(ports);
         cluster.dev(&format!("up --port {first_port} {options}"));
         cluster
+    }
+
+    /// Only a folder. `ports` is the lock on those that its nodes will use.
+    pub fn empty(ports: TcpListener) -> Self {
+        Self { dir: TempDir::with_prefix("keyfall-test-").unwrap(), _ports: ports }
     }
 
     pub fn dir(&self) -> &Path {

@@ -137,6 +137,17 @@ fn joining_again_keeps_the_root_key_and_the_edited_config() {
 }
 
 #[test]
+fn added_nodes_are_placed_as_the_first_were_and_share_no_folder() {
+    let dir = founded(4001);
+    let run = |line: &str| keyfall(dir.path(), line);
+    assert_says(run("node add late=127.0.0.2 --dir c"), 0, &["4000, 4001, 4002"]);
+    let config = fs::read_to_string(dir.path().join("c/nodes/late/keyfall.toml")).unwrap();
+    assert!(config.contains("data_dir = \"data\""), "{config}");
+    let shared = run(&format!("init --dir d {HOSTS} --data-dir /srv/keyfall"));
+    assert_says(shared, 2, &["would share /srv/keyfall", "{name}"]);
+}
+
+#[test]
 fn inspect_refuses_a_missing_folder() {
     let dir = TempDir::new().unwrap();
     assert_says(keyfall(dir.path(), "inspect nowhere"), 1, &["nowhere", "data_dir"]);

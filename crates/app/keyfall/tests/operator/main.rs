@@ -7,6 +7,7 @@ mod api;
 mod commands;
 mod credentials;
 mod errors;
+mod machines;
 
 use keyfall_s3_client::Client;
 

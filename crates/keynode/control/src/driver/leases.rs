@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyfall_net::{Peer, Role};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::{
-    Acknowledge, Grant, Register, Registered, Renew, Renewal, StopCleanly, WatchView,
+    Acknowledge, Grant, ListVoters, Register, Registered, Renew, Renewal, StopCleanly, WatchView,
 };
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, Revision, Start, Timestamp};
@@ -41,6 +41,9 @@ impl Service {
         });
         self.handle(|service, peer, stop: StopCleanly| async move {
             service.commit(Command::Stop(peer.node, stop)).await
+        });
+        self.handle(|service, _, ListVoters| async move {
+            service.replica.with(|state| state.view.voter_addresses().collect())
         });
         self.handle(|service, _, WatchView { have }| async move {
             timeout(LONGEST_POLL, service.replica.update_from(have)).await.ok()

@@ -115,7 +115,7 @@ impl Control {
     pub async fn join(&self) -> Result<Member, StartError> {
         let (shared, service) = (self.shared.clone(), self.service.borrow().clone());
         if let Some(genesis) = &shared.config.genesis {
-            service.found_if_new(genesis).await?;
+            service.found_if_new(genesis, &shared.config.member.key_nodes).await?;
         }
         let member = tokio::select! {
             member = Member::join(shared.net.clone(), shared.config.member.clone()) => member?,

@@ -264,6 +264,7 @@ impl Service {
             return Err(ControlError::Blocked(reporter.departure_blockers(node)));
         }
         outcome?;
+        self.await_vote_taken(node).await?;
         Ok(reporter
             .nodes()
             .into_iter()

@@ -12,9 +12,9 @@ use keyfall_proto::operator::{Order, SkipRecovery};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_raft::{Applied, Founding, Group, ReplicaId};
-use keyfall_types::Incarnation;
+use keyfall_types::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::orders::override_action;
 use super::service::{GROUP, Service, redirect};
@@ -23,6 +23,7 @@ use crate::state::{Command, State};
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+const LEAVING_WAIT: Duration = Duration::from_secs(10);
 const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 
 /// Has the node that is asked ever seen the cluster run?
@@ -95,25 +96,32 @@ impl Service {
     pub async fn learn_addresses(self: Arc<Self>) {
         loop {
             let view = self.replica.with(|state| state.view.clone());
-            view.key_voters().for_each(|id| self.net.set_address(id, &view.nodes[&id].address));
+            view.voter_addresses().for_each(|(id, address)| self.net.set_address(id, address));
             self.replica.wait_until(|state| !state.view.nodes.ptr_eq(&view.nodes)).await;
         }
     }
 
     /// Founds control, but only if every other founder says that it has never run. An empty disk
-    /// alone proves nothing: it may have been wiped.
-    pub async fn found_if_new(&self, genesis: &Genesis) -> io::Result<()> {
+    /// alone proves nothing: it may have been wiped. Voters that came later, which `configured` may
+    /// name, can say that it has run when the founders are gone.
+    pub async fn found_if_new(
+        &self,
+        genesis: &Genesis,
+        configured: &[(NodeId, String)],
+    ) -> io::Result<()> {
         let voters = genesis.nodes.iter().filter(|node| node.kind == NodeKind::KeyVoter);
         let voters: BTreeSet<_> = voters.map(|node| node.id).collect();
         if self.was_registered || self.group().is_ok() || !voters.contains(&self.net.me()) {
             return Ok(());
         }
+        let later = configured.iter().map(|(id, _)| id).filter(|id| !voters.contains(id));
+        let asked: Vec<_> = voters.iter().chain(later).collect();
         for attempt in 1u64.. {
             let answers =
-                join_all(voters.iter().map(|id| self.net.call(*id, IsFounded, ASK_TIMEOUT))).await;
+                join_all(asked.iter().map(|id| self.net.call(**id, IsFounded, ASK_TIMEOUT))).await;
             if answers.contains(&Ok(true)) {
                 return Ok(());
-            } else if answers.iter().all(Result::is_ok) {
+            } else if answers[..voters.len()].iter().all(Result::is_ok) {
                 break;
             } else if attempt % 200 == 0 {
                 tracing::warn!("waiting for all the founding key nodes to start");
@@ -126,6 +134,21 @@ impl Service {
         let founding =
             Founding { group: GROUP, first_leader: members[0].node, members, parent: None };
         self.host.create(founding, self.replica.clone()).await.map(drop).map_err(io::Error::other)
+    }
+
+    /// An evicted voter stops at once, but counts towards the majority until Raft has dropped it.
+    /// Evictions in quick succession could otherwise leave control without one.
+    pub async fn await_vote_taken(&self, node: NodeId) -> ControlResult<()> {
+        let give_up_at = Instant::now() + LEAVING_WAIT;
+        while Instant::now() < give_up_at
+            && self.replica.with(|state| state.view.key_voters().all(|id| id != node))
+            && self.group()?.status().voters.iter().any(|voter| voter.node == node)
+        {
+            sleep(ASK_EVERY).await;
+            self.check_leader().await?;
+        }
+        // Once this is committed, so is the membership that was read before it.
+        self.commit(Command::Nothing).await
     }
 
     /// Makes at most one change.

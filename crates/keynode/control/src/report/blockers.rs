@@ -26,7 +26,9 @@ fn blocker(kind: &str, advice: impl Into<String>) -> Blocker {
 fn lacking(chunk: &LackingChunk) -> Blocker {
     let blocker = if chunk.good_copies == 0 {
         let advice = "No good copy of part of this object was found. Start any node that is down \
-                      (see `keyfall node list`). If none has it, delete the damaged version.";
+                      (see `keyfall node list`). If none has it, delete the version that fails to \
+                      download, by its version id and after lifting any hold. This clears once \
+                      `delete_grace` has passed, ten minutes by default.";
         blocker("no-good-copy", advice)
     } else {
         let advice = "Part of this object has too few good copies. Repair adds them by itself; \
