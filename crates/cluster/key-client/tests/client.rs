@@ -131,6 +131,18 @@ async fn after_the_fence_no_caller_gets_an_old_key_from_a_key_node_that_is_behin
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refill_that_nobody_waits_for_brings_no_old_key_past_the_fence() {
+    for fence_after_ms in 0..8 {
+        let rig = Rig::new();
+        let patience = Duration::from_millis(fence_after_ms);
+        _ = tokio::time::timeout(patience, rig.keys.take(TENANT)).await;
+        rig.my_side.set_view(view(2)).await.unwrap();
+        sleep(Duration::from_millis(20)).await;
+        assert_eq!(rig.keys.keys_held(), 0, "after a fence at {fence_after_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn any_one_key_node_may_die_or_go_silent() {
     for node in KEY_NODES {
         for fault in [Network::crash, Network::isolate] {

@@ -1,0 +1,67 @@
+# The code, read against what it relies on
+
+**Problem.** The crates were written side by side, each against its neighbours' stated interfaces. Tests and fault runs show what their
+authors thought of. This was one reading of the whole data path and key path, looking for lost data, wrong answers, leaks, early destruction
+and hangs.
+
+## What was read
+
+| Ours | Against |
+|---|---|
+| `raft` | openraft 0.10.2's storage contracts: order of writes, when an append is durable, machines that go back at a restart |
+| `catalog`, `objects` | fjall 3.1.13's batch commit, snapshot tracker, journal sync and rotation |
+| `gateway` | s3s 0.14.1's routing, XML reader, and parsers of dates, ETags, copy sources, metadata and trailers; S3's conditions |
+| `member`, `control` (state and driver), `keys`, `key-client`, `crypto`, `audit` (writing) | The twelve rules; imbl 7.1's `diff` and `ptr_eq` |
+| `store`, `custodian`, `repair`, `replicas`, `disk` | The rules; Linux's sync, rename, direct I/O and core dumps |
+| `net` | How it configures rustls: client certificates, resumption, ALPN. rustls's own source was not read |
+
+Not read: the planner, the pacer, status reports, audit verification, most of the admin API and CLI, and the tools.
+
+## Found and fixed
+
+"Seen" means reproduced on a release build from before the fix. The others were found by reading. Each has a test.
+
+| Fault | How known | Fix |
+|---|---|---|
+| One PUT with `x-amz-meta-a: =?=` ended the node: s3s slices the word out of bounds, and a release aborts on a panic | Seen | Refused before s3s |
+| That abort left a core file. A key node's would hold tenant keys past their destruction | Seen, on a storage node | Nodes are not dumpable |
+| s3s skips CDATA, so a batch delete of `kept<![CDATA[2]]>` deleted `kept` | Seen | `NotImplemented` |
+| `If-None-Match: "*"`, quoted, replaced an existing object | Seen | Counts as `*` |
+| An evicted node could still unwrap keys, fetch S3 secrets, read plaintext from peers and have copies dropped | Read | See below |
+| Running `reprotect` again, only to follow a job, ordered a cancelled destruction anew without a word | Read | It stays cancelled, and the command names every version that it will not destroy |
+| A machine rolled back together with its memory kept its lease and its clean reports, as control took the larger counter | Read | A renewal behind the counter restarts the node, which makes a new incarnation |
+| A disk error on a multipart manifest panicked before the damage was noted, so the node would have crashed on it at every start | Read | No panic; the disk is distrusted as for any other row |
+| With one voter and a node without a vote, the voter's audit wanted two copies but sent one, for ever | Read | It sends the second to that node |
+
+**Evicted nodes.** The first idea was to leave an evicted node only the key calls that handing over needs. But re-sealing needs the old data key
+and a routine unwrap of the new one, which is every key there is. So the taker's custodian now re-seals, audited under its own name, and the
+evicted node needs no key at all. The refusal is in `net`, where a call must opt in, since peers' reads leak as much as key nodes do. This does
+not revoke a certificate: Raft messages still pass, and a node rejoins by saying that it has erased its disk, unless it was drained. The cure for
+a stolen identity is still a new CA.
+
+## Suspected, and sound
+
+- fjall's snapshots are not atomic: a flush or compaction raises the visible number past a batch that is half inserted. No reader of ours can
+  see that, as a replica's readers get the view from before its own batch.
+- openraft may restart a machine at an older state. Every catalog read passes a barrier, and an old view never makes a key look dead.
+- s3s subtracts before it checks a date's digits. That panics one connection in a debug build, and is an ordinary error in a release.
+
+## Left open
+
+- Any further panic in s3s ends a node. After the fix, 20,000 malformed requests met only the debug-build one above. Unwinding, with a hook that
+  aborts for every panic outside s3s, would contain the class; its cost was not measured.
+- If a group's one member is lost and another returns with an old disk, neither the refill nor the eviction can go on. The runbook has the way
+  out, which is derived from the code and was not tried.
+- Leases use a clock that stops while a machine is suspended, and keys may be swapped out. Both are now stated limits.
+
+## Tests that had been rewritten
+
+| Test | Verdict |
+|---|---|
+| A key call under way at the fence (`keys`) | Strict: it fails without the last check of an unwrap, and without that of a mint |
+| Keys on their way at the fence (`key-client`) | Covered only the cache. Nothing failed without the pool's check. Two tests added, one of which does |
+| A backup brings back no destroyed key | Looked only at control's record. It now looks at the files, also on a node that lost its roster |
+| A release waits for any two disks (10 ms became 30) | The safety half is unchanged, and 30 ms fits the 12 ms hedge. The 10 ms limit is back for a slow third disk |
+| `answers_match_the_description` | Its history shows no earlier form. It skipped three operations, and now fails if any is skipped |
+
+After the fixes, one fault run of 150 s (kills, old disks, two evictions and a drain; seed 934001) passed: 13 jobs, 174,273 checked operations.
