@@ -21,12 +21,17 @@ stop_servers() {
     sync -f "$SCRATCH"
 }
 
+read_pids() {
+    mapfile -t PIDS < <("$KEYFALL" dev nodes --dir "$SCRATCH/keyfall" --json | jq '.[].pid // empty')
+}
+
 # Sets PIDS, and TARGET to the options that aim `keyfall bench` at the cluster.
 start_keyfall() {
     local nodes
-    "${SERVERS[@]}" "$KEYFALL" dev up --dir "$SCRATCH/keyfall" --port "$PORT" "$@" >/dev/null 2>&1
+    "${SERVERS[@]}" "$KEYFALL" dev up --dir "$SCRATCH/keyfall" --port "$PORT" --nodes "${1:-${NODES:-5}}" \
+        >/dev/null 2>&1
     nodes=$("$KEYFALL" dev nodes --dir "$SCRATCH/keyfall" --json)
-    mapfile -t PIDS < <(jq '.[].pid' <<<"$nodes")
+    read_pids
     export KEYFALL_CONFIG=$SCRATCH/keyfall/admin.toml
     "$KEYFALL" tenant create acme --json >"$SCRATCH/tenant.json"
     TARGET=(--endpoint "$(jq -r 'map(.s3_url // empty) | join(",")' <<<"$nodes")")
