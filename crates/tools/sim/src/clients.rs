@@ -89,6 +89,7 @@ impl Clients {
         let revoked: Vec<_> = keys.filter(|key| self.cluster.fences.covers(*key)).collect();
         let writes = contents.into_iter().map(|content| node.replicas.write(&owner, content));
         let chunks = try_join_all(writes).await.map_err(Failure::Replicas)?;
+        chunks.iter().for_each(|chunk| crate::oracle::check_majority(&self.cluster, chunk));
         if !revoked.is_empty() {
             self.check_not_under(&revoked, chunks.iter().map(|chunk| chunk.id).collect());
         }
@@ -248,7 +249,8 @@ impl Clients {
         match node.ended.run_until_cancelled(self.ask(&node)).await {
             Some((event, Ok(()))) => self.cluster.trace.note(event, node.member.me()),
             Some((event, Err(failure))) => {
-                assert!(!faultless, "P3: a {event} failed with no fault: {failure:?}");
+                let me = node.member.me();
+                assert!(!faultless, "P3: a {event} on node {me} failed with no fault: {failure:?}");
                 self.cluster.trace.note("request-failed", (node.member.me(), event, failure));
             }
             None => {}

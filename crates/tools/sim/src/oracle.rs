@@ -9,7 +9,7 @@ use keyfall_disk::{Access, Disk};
 use keyfall_key_client::FakeKeyService;
 use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
-use keyfall_proto::view::{ClusterView, KeyState, MAJORITY, Membership};
+use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, Membership, changes};
 use keyfall_store::format::scan::for_each_record;
 use keyfall_store::{SegmentKey, SegmentName, all_records};
 use keyfall_types::{ChunkId, Digest, KeyVersion, NodeId, TenantId};
@@ -86,6 +86,32 @@ pub fn check_key_states(old: &ClusterView, new: &ClusterView) {
     }
 }
 
+/// P1 and rule 10: an acknowledged chunk is on a majority of its group's present members. This asks
+/// the running stores, since it is checked after every write and every move.
+pub fn check_majority(cluster: &Cluster, chunk: &ChunkRef) {
+    if cluster.failing_reader.get().is_some() || cluster.rotted.lock().contains(&chunk.id) {
+        return;
+    }
+    let view = cluster.control.view();
+    let group = &view.groups[&chunk.group];
+    let lacks = |node: &NodeId| {
+        cluster.node(*node).storage().is_some_and(|up| !up.store.has(chunk.group, chunk.id))
+    };
+    let lacking: Vec<_> = group.witnesses().filter(lacks).collect();
+    assert!(lacking.len() <= COPIES - MAJORITY, "P1: {lacking:?} lack {chunk:?} of {group:?}");
+}
+
+/// After a move or a refill.
+pub fn check_changed_groups(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
+    let has_other_members =
+        |id| old.groups.get(&id).is_some_and(|was| was.members != new.groups[&id].members);
+    if changes(&old.groups, &new.groups).any(|(id, _)| has_other_members(*id)) {
+        let live = cluster.ranges.live_chunks(&Span::everything());
+        let moved = live.iter().filter(|(_, chunk)| has_other_members(chunk.group));
+        moved.for_each(|(_, chunk)| check_majority(cluster, chunk));
+    }
+}
+
 /// P4, at the moment when control destroys `versions`.
 pub fn check_destruction(cluster: &Cluster, tenant: TenantId, versions: &[KeyVersion]) {
     cluster.trace.note("destroyed", (tenant, versions));
@@ -124,7 +150,7 @@ pub fn unfinished_work(cluster: &Cluster) -> Option<String> {
     for node in cluster.storage_nodes() {
         let is_member =
             view.nodes.get(&node.id).is_some_and(|n| n.membership == Membership::Member);
-        match node.serving().filter(|_| is_member) {
+        match node.serving().filter(|_| is_member && !node.hides_a_loss(view)) {
             Some(storage) => stores.insert(node.id, storage.store),
             None => {
                 return Some(format!(

@@ -144,6 +144,7 @@ impl Cluster {
             self.note_changes(&old, &state.view);
             oracle::check_key_states(&old, &state.view);
             self.control.views.send_replace(Arc::new(state.view.clone()));
+            oracle::check_changed_groups(self, &old, &state.view);
             for destroyed in state.destructions.values().skip(destructions) {
                 oracle::check_destruction(self, destroyed.tenant, &destroyed.versions);
             }

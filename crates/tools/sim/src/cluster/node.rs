@@ -89,7 +89,7 @@ impl Node {
 
     /// Its parts, if it would take a client's request now.
     pub fn serving(&self) -> Option<Storage> {
-        self.storage().filter(|storage| storage.member.has_lease())
+        self.storage().filter(|storage| storage.member.has_lease() && !storage.member.is_evicted())
     }
 
     /// Does nothing if it runs.
