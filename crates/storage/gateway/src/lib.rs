@@ -53,6 +53,7 @@ impl Gateway {
         })?;
         let address = listener.local_addr()?;
         let backend = Arc::new(data::Backend {
+            member: member.clone(),
             catalog,
             replicas,
             buffers: budget::Budget::new(config.limits.buffer_memory.0),

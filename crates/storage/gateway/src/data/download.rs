@@ -13,7 +13,7 @@ use keyfall_types::TenantId;
 use s3s::S3Result;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Backend, CHUNKS_IN_FLIGHT};
+use super::Backend;
 use crate::error::unavailable;
 
 type Slice = (ChunkRef, Range<u32>);
@@ -57,7 +57,7 @@ impl Download {
 
     async fn next(&mut self) -> S3Result<Option<Bytes>> {
         let tenant = self.name.tenant;
-        while self.reading.len() < CHUNKS_IN_FLIGHT
+        while self.backend.may_add_chunk(self.reading.len())
             && let Some(slice) = self.next_slice().await?
         {
             let read = read(self.backend.clone(), tenant, slice);

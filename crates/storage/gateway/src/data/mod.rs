@@ -4,7 +4,10 @@ mod buckets;
 mod download;
 mod upload;
 
+use std::time::Duration;
+
 use keyfall_catalog::{Catalog, CatalogError};
+use keyfall_member::Member;
 use keyfall_objects::{
     Answer, BucketName, Changed, Command, Entry, Listing, ObjectChange, Page, Query, Refusal, Reply,
 };
@@ -19,12 +22,15 @@ pub(crate) use self::upload::{Staged, stage};
 use crate::budget::Budget;
 use crate::error::{refused, slow_down, unavailable};
 
-/// Chunks of one body that are being written or read at once.
+/// Chunks of one body that are being written or read at once, at most.
 const CHUNKS_IN_FLIGHT: usize = 3;
+/// Past this, small requests are taken to be queueing behind the bursts of large ones.
+const CROWDED_P99: Duration = Duration::from_millis(25);
 /// How often a request helps another's change of its bucket along, before it gives up.
 const BUCKET_RETRIES: usize = 20;
 
 pub(crate) struct Backend {
+    pub member: Member,
     pub catalog: Catalog,
     pub replicas: Replicas,
     /// In bytes.
@@ -66,6 +72,12 @@ fn expect<T: TryFrom<Answer>>(reply: Result<Reply, CatalogError>) -> Result<T, F
 }
 
 impl Backend {
+    /// Whether a body that has `in_flight` chunks under way may start another.
+    fn may_add_chunk(&self, in_flight: usize) -> bool {
+        in_flight == 0
+            || in_flight < CHUNKS_IN_FLIGHT && self.member.foreground().p99() < CROWDED_P99
+    }
+
     pub async fn read<T: TryFrom<Answer>>(&self, query: Query) -> Result<T, Failure> {
         expect(self.catalog.read(query).await)
     }

@@ -13,7 +13,7 @@ use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES, Owner};
 use s3s::{S3Result, s3_error};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Backend, CHUNKS_IN_FLIGHT, Failure};
+use super::{Backend, Failure};
 use crate::checksum::Digests;
 use crate::error::unavailable;
 
@@ -112,7 +112,9 @@ impl Chunks {
 
     /// Sends the chunk on its way first, and hashes it while the replicas sync.
     async fn store(&mut self, chunk: Bytes, digests: &mut Digests) -> S3Result {
-        self.wait_until_storing(CHUNKS_IN_FLIGHT - 1).await?;
+        while !self.backend.may_add_chunk(self.storing.len()) {
+            self.wait_until_storing(self.storing.len() - 1).await?;
+        }
         let (backend, owner, plain) = (self.backend.clone(), self.owner.clone(), chunk.clone());
         self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
             backend.replicas.write(&owner, plain).await.map_err(|error| unavailable("store", error))

@@ -5,12 +5,13 @@ use std::time::Duration;
 use keyfall_member::Percentiles;
 
 /// Below this nothing would ever finish, whatever the deadline.
-pub const MIN_BYTES_PER_S: f64 = 8e6;
+pub const MIN_BYTES_PER_S: f64 = 24e6;
 const FIRST_BYTES_PER_S: f64 = 64e6;
-/// The rate is cut when a percentile passes its limit, well short of the 50 ms that is promised.
+/// The rate is cut when a percentile passes its limit. Percentiles are rounded up, and a few bad
+/// samples are enough for a cut, so over ten seconds p99 settles under the 50 ms that is promised.
 /// A request waits for a disk or two, and for the network, so the disk's limits are lower.
 const DISK_LIMITS: Limits = Limits { p90: ms(14), p99: ms(26) };
-const CLIENT_LIMITS: Limits = Limits { p90: ms(25), p99: ms(42) };
+const CLIENT_LIMITS: Limits = Limits { p90: ms(34), p99: ms(50) };
 /// Latency that is seen this soon after a cut was caused before it.
 const CUT_TAKES: Duration = ms(250);
 

@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::bulk::MAX_BLOCK_BYTES;
 
 const OBSERVE_EVERY: Duration = Duration::from_millis(100);
+/// Over less, p99 would be the one slowest request, which usually waited on another node.
+const CLIENT_WINDOW: Duration = Duration::from_secs(1);
 /// After this long without background work, what was learnt about the load no longer holds.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 /// Timers are coarse, so a taker that woke late may catch up by this much.
@@ -106,7 +108,7 @@ impl Pacer {
             budget.controller = Controller::default();
         }
         let disk_waits = self.disk_waits.recent(OBSERVE_EVERY);
-        let requests = self.member.foreground().recent(OBSERVE_EVERY);
+        let requests = self.member.foreground().recent(CLIENT_WINDOW);
         let seen = Observation { elapsed, background_bytes, disk_waits, requests };
         budget.controller.set_floor(budget.floor_bytes_per_s);
         budget.controller.observe(seen);
