@@ -32,12 +32,13 @@ two ends. That also allows cuts by who opened the connection, which a filter on 
 free, and a killed process loses nothing unsynced in any case. Lost syncs are left to the simulation and to power loss on
 real machines.
 
-**Wrong at first.** Three early failures were the run's own.
-- It expected versions and delete markers in one order. The API has two lists, and the gateway sends one after the other, so
-  each is now checked in its own order, with the latest flag relating them.
+**Wrong at first.** Three early failures were put down to the run itself. On a second look, two were the system's.
+- It expected versions and delete markers in one order, and was loosened to two lists. But S3 sends one order, so the gateway now
+  does too, and the check is strict again.
+- It evicted a killed node that still counted as up, which then stayed out, and was made to wait. Control now keeps a node out only
+  if it renews after the order, and the wait is gone.
 - It trusted `node list` right after a start, when that still described the node's previous life, and so wiped a second key
-  node of three too early. It now waits for the node's readiness first.
-- It evicted a killed node that still counted as up, which by design stays out when it returns.
+  node of three too early. It waits for the node's readiness first. That stands: control cannot know of a start before it registers.
 
 **What it found first.** An evicted node that returned never took a group again, which left four groups moving for ever. One
 flipped bit in the catalog's mark file made a node exit at every start. Segment files planted in a key node's directory, as a

@@ -294,8 +294,12 @@ impl Member {
 
     /// The lower of this node's wall clock and control's, so that one jump ends no retention.
     pub fn retention_clock(&self) -> Timestamp {
-        let control = self.shared.control_clock.lock().map(|(time, at)| time.plus(at.elapsed()));
-        Timestamp::now().min(control.unwrap_or(Timestamp(u64::MAX)))
+        Timestamp::now().min(self.control_clock().unwrap_or(Timestamp(u64::MAX)))
+    }
+
+    /// The wall clock of control's leader, as of the last renewal plus the time since.
+    pub fn control_clock(&self) -> Option<Timestamp> {
+        self.shared.control_clock.lock().map(|(time, at)| time.plus(at.elapsed()))
     }
 
     pub fn foreground(&self) -> &ForegroundLatency {

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use keyfall_proto::control::{KeyReport, NodeLoad};
-use keyfall_proto::lease::{CleanReport, Grant, Renew, Renewal};
+use keyfall_proto::lease::{CleanReport, Grant, RelayRenewal, Renew, Renewal};
 use keyfall_types::{DiskCounter, Revision, TenantId, Timestamp};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -72,7 +72,13 @@ impl Shared {
         let renewal = Renewal { start: self.start, counter, clean, keys };
         let request = Renew { renewal: renewal.clone(), fenced, load: self.current_load() };
         let (asked, length) = (Instant::now(), self.view.load().settings.lease);
-        let call = self.finder().call(request, length / 2);
+        let call = async {
+            tokio::select! {
+                biased;
+                reply = self.finder().call(request.clone(), length / 2) => reply,
+                grant = self.renew_through_others(&request, length) => Ok(grant),
+            }
+        };
         match timeout_at(asked + length, call).await?.map_err(io::Error::other)? {
             Grant::Lease { revision, time } => {
                 self.want(revision);
@@ -91,6 +97,23 @@ impl Shared {
             }
         }
         Ok(())
+    }
+
+    /// So that one broken link, to the leader, does not take this node out of service. A leader that
+    /// is merely slow is not suspect, and gets no further load.
+    async fn renew_through_others(&self, request: &Renew, lease: Duration) -> Grant {
+        let (net, period) = (self.finder().net(), lease / RENEWALS_PER_LEASE);
+        loop {
+            sleep(period / 2).await;
+            let (silent, others): (Vec<_>, Vec<_>) =
+                self.finder().voters().into_iter().partition(|voter| net.is_suspect(*voter));
+            for voter in others.into_iter().filter(|_| !silent.is_empty()) {
+                if let Ok(Ok(grant)) = net.call(voter, RelayRenewal(request.clone()), period).await
+                {
+                    return grant;
+                }
+            }
+        }
     }
 
     pub async fn advance_counter(&self) -> io::Result<DiskCounter> {

@@ -1,4 +1,4 @@
-//! How a node joins, keeps its lease and follows the view. Only `keyfall-member` makes these calls.
+//! How a node joins, keeps its lease and follows the view. These calls start in `keyfall-member`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -77,6 +77,14 @@ pub struct Renew {
     pub load: NodeLoad,
 }
 
+/// Asks a voter to pass a renewal on, for a node that cannot reach the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayRenewal(pub Renew);
+
+/// That voter's call to the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewFor(pub NodeId, pub Renew);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
     /// Runs from when it was asked for. Usable once the fences of `revision` are stored.
@@ -113,6 +121,8 @@ requests! {
     ListVoters => Vec<(NodeId, String)>, "control.voters", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Renew => ControlResult<Grant>, "control.renew", Consensus, [Storage, Key], OPEN_TO_EVICTED;
+    RelayRenewal => ControlResult<Grant>, "control.relay-renewal", Consensus, [Storage, Key];
+    RenewFor => ControlResult<Grant>, "control.renew-for", Consensus, [Key];
     Acknowledge => ControlResult<()>, "control.acknowledge", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     StopCleanly => ControlResult<()>, "control.stop", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     WatchView => Option<Arc<ViewUpdate>>, "control.watch", Consensus, [Storage, Key], OPEN_TO_EVICTED;

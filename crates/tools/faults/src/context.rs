@@ -1,12 +1,13 @@
 //! What the tasks of one round share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use keyfall_s3_client::{Client, Credentials, Endpoint};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -19,13 +20,20 @@ use crate::record::Recorder;
 use crate::report::{Finding, Problem, Report};
 use crate::round::Round;
 
-pub const TENANTS: [&str; 2] = ["alpha", "beta"];
+/// Those whose clients are recorded.
+pub const LOADED_TENANTS: [&str; 2] = ["alpha", "beta"];
+/// Has jobs, and no traffic but their canaries.
+pub const QUIET_TENANT: &str = "quiet";
+pub const SWEPT_TENANTS: [&str; 3] = [LOADED_TENANTS[0], LOADED_TENANTS[1], QUIET_TENANT];
+pub const NEVER_SWEPT_TENANT: &str = "unswept";
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Context<'a> {
     pub round: &'a Round,
     pub cluster: &'a Cluster,
     pub recorder: Arc<Recorder>,
+    pub credentials: BTreeMap<&'static str, Credentials>,
     /// Once cancelled, no further fault or job begins.
     pub winding_down: CancellationToken,
     pub report: Mutex<Report>,
@@ -36,6 +44,21 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// A client of any storage node, whose requests are not recorded.
+    pub fn client(&self, tenant: &str) -> Client {
+        self.client_of(tenant, self.recorder.endpoints())
+    }
+
+    pub fn client_of(&self, tenant: &str, endpoints: &[Endpoint]) -> Client {
+        let endpoint = endpoints[rand::random_range(0..endpoints.len())].clone();
+        Client::new(endpoint, self.credentials[tenant].clone()).with_timeout(REQUEST_TIMEOUT)
+    }
+
+    /// Counts what a check has covered, so that the report shows one that had nothing to check.
+    pub fn tally(&self, what: &str, count: u64) {
+        *self.report.lock().covered.entry(what.into()).or_default() += count;
+    }
+
     /// Adds a line to the round's timeline.
     pub fn note(&self, line: impl AsRef<str>) {
         // The timeline only helps to explain a finding, so a failure to write it changes no verdict.
@@ -55,7 +78,7 @@ impl Context<'_> {
     pub async fn give_up(&self, detail: String) {
         self.find(Problem::Stuck, detail);
         self.winding_down.cancel();
-        let statuses = TENANTS.map(|tenant| format!("status {tenant}"));
+        let statuses = SWEPT_TENANTS.map(|tenant| format!("status {tenant}"));
         for line in ["node list", "status"].into_iter().chain(statuses.iter().map(String::as_str)) {
             let seen = self.cluster.cli.json::<serde_json::Value>(line).await;
             self.note(format!(

@@ -137,7 +137,7 @@ pub enum Answer {
     /// With the id of the version or delete marker that was made, if any.
     Done(Option<Tag>),
     Found(Seen),
-    /// The latest first. Among the versions, and among the delete markers, the newest first.
+    /// The newest first.
     Versions(Vec<Seen>),
     Hold(bool),
     NotFound,

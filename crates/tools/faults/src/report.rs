@@ -24,7 +24,13 @@ pub enum Problem {
     RevokedDataOnDisk,
     /// P4.
     DestroyedTooEarly,
+    /// P3, P4.
+    KeyWentBack,
+    /// P5.
+    RetentionEndedEarly,
     PlaintextOnDisk,
+    /// Overwritten data still fills the disks.
+    GarbageKept,
     /// A certificate or the audit is missing or does not verify.
     BadEvidence,
     /// A job or a node's return did not finish.
@@ -50,8 +56,8 @@ pub struct Report {
     pub keys: u64,
     pub faults: BTreeMap<String, u64>,
     pub jobs: u64,
-    /// Pieces of ciphertext that were taken before a job and searched for after it.
-    pub ciphertext_samples: u64,
+    /// How much the other checks had to check, such as samples of ciphertext.
+    pub covered: BTreeMap<String, u64>,
     pub longest_revoke_ms: u64,
     pub longest_job_ms: u64,
     /// Processes that ended by themselves, and were started again.
@@ -91,19 +97,13 @@ impl Report {
         self.failed_operations += other.failed_operations;
         self.keys += other.keys;
         self.jobs += other.jobs;
-        self.ciphertext_samples += other.ciphertext_samples;
         self.restarts += other.restarts;
         self.longest_revoke_ms = self.longest_revoke_ms.max(other.longest_revoke_ms);
         self.longest_job_ms = self.longest_job_ms.max(other.longest_job_ms);
         self.service.merge(other.service);
-        other
-            .faults
-            .into_iter()
-            .for_each(|(kind, count)| *self.faults.entry(kind).or_default() += count);
-        other
-            .problems
-            .into_iter()
-            .for_each(|(problem, count)| *self.problems.entry(problem).or_default() += count);
+        add_up(&mut self.faults, other.faults);
+        add_up(&mut self.covered, other.covered);
+        add_up(&mut self.problems, other.problems);
         self.findings.extend(other.findings);
     }
 
@@ -118,35 +118,46 @@ impl Report {
     }
 }
 
+fn add_up<K: Ord>(totals: &mut BTreeMap<K, u64>, more: BTreeMap<K, u64>) {
+    more.into_iter().for_each(|(what, count)| *totals.entry(what).or_default() += count);
+}
+
+fn list(counts: &BTreeMap<String, u64>) -> String {
+    let items: Vec<_> = counts.iter().map(|(what, count)| format!("{what} {count}")).collect();
+    items.join(", ")
+}
+
 impl Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let faults: Vec<_> =
-            self.faults.iter().map(|(kind, count)| format!("{kind} {count}")).collect();
-        writeln!(out, "faults: {}", faults.join(", "))?;
+        writeln!(out, "faults: {}", list(&self.faults))?;
         writeln!(
             out,
             "{} keys; {} requests failed; {} nodes ended by themselves",
             self.keys, self.failed_operations, self.restarts
         )?;
         if self.jobs > 0 {
-            write!(
+            writeln!(
                 out,
-                "longest revoke {} ms, longest job {} ms; ",
+                "longest revoke {} ms, longest job {} ms",
                 self.longest_revoke_ms, self.longest_job_ms
             )?;
-            writeln!(out, "{} ciphertext samples searched for", self.ciphertext_samples)?;
+            writeln!(out, "covered: {}", list(&self.covered))?;
         }
         writeln!(out, "clients of healthy nodes:")?;
         let mut overlapping = Quality::default();
         for (faults, quality) in &self.service.0 {
-            if faults.contains(" + ") {
+            if faults.contains(" + ") && quality.is_flawless() {
                 overlapping.merge(quality.clone());
             } else {
-                writeln!(out, "  {faults:24}{quality}")?;
+                writeln!(out, "  {faults:23} {quality}")?;
+                quality
+                    .examples
+                    .iter()
+                    .try_for_each(|example| writeln!(out, "    {example:.200}"))?;
             }
         }
         if overlapping.requests > 0 {
-            writeln!(out, "  {:24}{overlapping}", "several at once")?;
+            writeln!(out, "  {:24}{overlapping}", "other overlaps")?;
         }
         for Finding { problem, detail } in &self.findings {
             writeln!(out, "{problem:?}: {detail}")?;

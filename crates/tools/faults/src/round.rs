@@ -1,5 +1,6 @@
 //! One cluster's life: load, jobs and faults; then healing, read-back and the verdict.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use anyhow::{Context as _, Result, ensure};
 use clap::{ValueEnum, value_parser};
 use humantime::parse_duration;
 use keyfall_bench::Tenant;
+use keyfall_s3_client::Credentials;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -16,11 +18,11 @@ pub use crate::nemesis::{Kind, Overlap};
 
 use crate::check::Check;
 use crate::cluster::{Cli, Cluster, disk};
-use crate::context::{Context, TENANTS};
+use crate::context::{Context, LOADED_TENANTS, NEVER_SWEPT_TENANT, SWEPT_TENANTS};
 use crate::fault_log::Fault;
 use crate::record::{Load, Recorder};
 use crate::report::{Finding, Problem, Report};
-use crate::{jobs, nemesis};
+use crate::{jobs, nemesis, watch};
 
 /// So that splits, scrubs and the collection of garbage all happen within a round.
 const QUICK_SETTINGS: &str = "--set delete_grace=30s --set compare_every=5s --set scrub_every=40s --set range_split_bytes=1000000";
@@ -141,9 +143,11 @@ impl Round {
             ))
             .await?;
         cluster.cli.run("dev up").await?;
-        let mut tenants: Vec<Tenant> = Vec::new();
-        for name in TENANTS {
-            tenants.push(cluster.cli.json(&format!("tenant create {name}")).await?);
+        let (mut tenants, mut credentials) = (Vec::new(), BTreeMap::new());
+        for name in SWEPT_TENANTS.into_iter().chain([NEVER_SWEPT_TENANT]) {
+            let tenant: Tenant = cluster.cli.json(&format!("tenant create {name}")).await?;
+            credentials.insert(name, Credentials::new(&tenant.access_key, &tenant.secret_key));
+            tenants.extend(LOADED_TENANTS.contains(&name).then_some(tenant));
         }
         let urls: Vec<String> =
             cluster.nodes().into_iter().filter_map(|node| node.s3_url).collect();
@@ -151,6 +155,7 @@ impl Round {
             round: self,
             cluster,
             recorder: Recorder::new(&urls, None, &tenants, "faults", &self.history_path()).await?,
+            credentials,
             winding_down: interrupt.child_token(),
             report: Mutex::default(),
             faults: Mutex::default(),
@@ -171,6 +176,8 @@ impl Round {
     async fn torment_and_verify(&self, context: &Context<'_>) -> Result<()> {
         let (options, stop_load) = (&self.options, CancellationToken::new());
         let overlap = if options.single { Overlap::None } else { options.overlap };
+        watch::prepare(context).await?;
+        let ranges_at_first = context.cluster.range_count().await?;
         let wind_down = async {
             let _ = timeout(options.duration, context.winding_down.cancelled()).await;
             context.winding_down.cancel();
@@ -184,8 +191,11 @@ impl Round {
             stop_load.cancel();
             destroyed
         };
-        let (destroyed, ()) =
-            tokio::join!(torment, context.recorder.send_load(&options.load, self.seed, &stop_load));
+        let (destroyed, overwritten, ()) = tokio::join!(
+            torment,
+            watch::run(context, &stop_load),
+            context.recorder.send_load(&options.load, self.seed, &stop_load)
+        );
 
         context.note("reading everything back");
         for key in context.recorder.read_back().await {
@@ -194,6 +204,10 @@ impl Round {
         if !context.report.lock().problems.contains_key(&Problem::Stuck) {
             destroyed.check_disks(context).await?;
             destroyed.check_audit(context).await;
+            overwritten.check_disks(context).await;
+            let ranges =
+                context.eventually("`status`", async || context.cluster.range_count().await);
+            context.tally("splits", ranges.await?.saturating_sub(ranges_at_first));
         }
         context.note("done");
         Ok(())

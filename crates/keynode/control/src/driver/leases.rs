@@ -6,7 +6,8 @@ use std::time::Duration;
 use keyfall_net::{Peer, Role};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::{
-    Acknowledge, Grant, ListVoters, Register, Registered, Renew, Renewal, StopCleanly, WatchView,
+    Acknowledge, Grant, ListVoters, Register, Registered, RelayRenewal, Renew, RenewFor, Renewal,
+    StopCleanly, WatchView,
 };
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, Revision, Start, Timestamp};
@@ -21,6 +22,7 @@ pub(super) const QUEUED_RENEWALS: usize = 8192;
 /// Keeps a batch well under Raft's limit for a command.
 const MAX_REPORTS_PER_BATCH: usize = 10_000;
 const LONGEST_POLL: Duration = Duration::from_secs(30);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
 const EXPIRY_WAIT: Duration = Duration::from_millis(200);
 const EXPIRY_CHECKS_PER_LEASE: u32 = 20;
 
@@ -34,7 +36,9 @@ fn lease_end(state: &State, renewals: &Renewals, node: NodeId) -> Instant {
 impl Service {
     pub fn serve_leases(self: &Arc<Self>) {
         self.handle(Self::register);
-        self.handle(Self::renew);
+        self.handle(|service, peer, request| service.renew(peer.node, request));
+        self.handle(Self::relay_renewal);
+        self.handle(Self::renew_for);
         self.handle(|service, peer, Acknowledge { start, fenced }| async move {
             service.note_fences(peer.node, start, fenced);
             service.check_leader().await
@@ -71,14 +75,34 @@ impl Service {
         });
     }
 
-    async fn renew(self: Arc<Self>, peer: Peer, request: Renew) -> ControlResult<Grant> {
+    async fn renew(self: Arc<Self>, node: NodeId, request: Renew) -> ControlResult<Grant> {
         self.check_leader().await?;
-        self.note_fences(peer.node, request.renewal.start, request.fenced);
-        self.loads.lock().insert(peer.node, Arc::new(request.load));
+        self.note_fences(node, request.renewal.start, request.fenced);
+        self.loads.lock().insert(node, Arc::new(request.load));
         let (reply, grant) = oneshot::channel();
         // If the queue is full, `reply` is dropped and the node asks again.
-        _ = self.renewals.try_send(((peer.node, request.renewal), reply));
+        _ = self.renewals.try_send(((node, request.renewal), reply));
         grant.await.unwrap_or(Err(ControlError::NotLeader(None)))
+    }
+
+    async fn relay_renewal(
+        self: Arc<Self>,
+        peer: Peer,
+        request: RelayRenewal,
+    ) -> ControlResult<Grant> {
+        // A leader has the node's own call already.
+        let Err(ControlError::NotLeader(Some(leader))) = self.check_leader().await else {
+            return Err(ControlError::NotLeader(None));
+        };
+        let reply = self.net.call(leader, RenewFor(peer.node, request.0), RELAY_TIMEOUT).await;
+        reply.unwrap_or(Err(ControlError::NotLeader(None)))
+    }
+
+    async fn renew_for(self: Arc<Self>, peer: Peer, request: RenewFor) -> ControlResult<Grant> {
+        if !self.replica.state().view.key_voters().any(|voter| voter == peer.node) {
+            return Err(ControlError::Invalid("only a voter may renew for another node".into()));
+        }
+        self.renew(request.0, request.1).await
     }
 
     /// Commits as one command whatever has queued up during the last.

@@ -12,6 +12,7 @@ mod groups;
 mod jobs;
 mod key_orders;
 mod nodes;
+mod repeats;
 mod restore;
 mod surveys;
 mod tenants;
@@ -36,6 +37,8 @@ pub use nodes::NodeRecord;
 pub use restore::{Backup, BackupPiece};
 pub use surveys::{SurveyPurpose, SurveyRecord};
 pub use tenants::{Act, DestroyOrder, TenantRecord, VersionRecord};
+
+use repeats::{Obeyed, OrderDigest};
 
 /// Past this many unrecorded actions, operators must wait for the audit.
 const MAX_UNRECORDED_ACTIONS: usize = 200_000;
@@ -67,6 +70,7 @@ pub struct State {
     pub unrecorded: Vector<OperatorAction>,
     /// How many actions came before those in `unrecorded`.
     pub recorded: u64,
+    obeyed: Obeyed,
     last_job: u64,
     last_survey: u64,
     last_serial: u64,
@@ -83,7 +87,7 @@ impl State {
     pub fn apply(&mut self, time: Timestamp, command: Command) -> ControlResult<Outcome> {
         self.now = time;
         let before = self.view.clone();
-        let outcome = self.dispatch(command);
+        let outcome = self.dispatch_once(command);
         let view = &mut self.view;
         let fences_changed =
             !view.tenants.ptr_eq(&before.tenants) || !view.access_keys.ptr_eq(&before.access_keys);
@@ -98,6 +102,14 @@ impl State {
             self.fence_revision = view.revision;
         }
         outcome.map(|outcome| outcome.at(view.revision))
+    }
+
+    fn dispatch_once(&mut self, command: Command) -> ControlResult<Outcome> {
+        let Some(order) = OrderDigest::of(&command) else { return self.dispatch(command) };
+        if self.obeyed.contains(order) {
+            return Ok(Outcome::Done);
+        }
+        self.dispatch(command).inspect(|_| self.obeyed.remember(order))
     }
 
     fn dispatch(&mut self, command: Command) -> ControlResult<Outcome> {

@@ -96,6 +96,21 @@ async fn a_frozen_leader_costs_revocation_one_lease_and_nobody_else_theirs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_cannot_reach_the_leader_keeps_its_lease_and_hears_of_the_fence() {
+    let cluster = Cluster::new().await;
+    cluster.network.cut(NodeId(12), NodeId(cluster.leader().await));
+    let member = cluster.member(12).await;
+    for _ in 0..200 {
+        sleep(LEASE / 50).await;
+        assert!(member.has_lease());
+    }
+    cluster.reprotect().await.unwrap();
+    assert!(member.has_lease());
+    assert_fence_holds(&cluster, KeyVersion(1)).await;
+    cluster.finish_job().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_stopped_cleanly_holds_up_no_revocation() {
     let mut cluster = Cluster::new().await;
     cluster.member(11).await.stop_cleanly().await;

@@ -1,7 +1,8 @@
 use keyfall_control::state::{Command, FreshKey, KeyOrder};
 use keyfall_proto::control::ControlError;
+use keyfall_proto::operator::{Destruction, NodeChange, Steer};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
-use keyfall_types::{Fingerprint, KeyVersion};
+use keyfall_types::{Fingerprint, KeyVersion, NodeId};
 
 use crate::world::{TENANT, World, order};
 
@@ -29,6 +30,27 @@ fn a_retried_order_acts_once() {
         world.change_keys(order.clone(), change.clone()).unwrap();
         world.change_keys(order, change).unwrap();
         assert_eq!(world.key_states().len(), 2);
+    }
+}
+
+#[test]
+fn a_late_copy_of_an_order_does_not_undo_a_later_order() {
+    let mut world = World::new(4);
+    world.revoke();
+    let node = |change| Command::ChangeNode { order: order(), node: NodeId(1), change };
+    let steer = |steer| Command::Steer { order: order(), tenants: vec![TENANT], steer };
+    let destroy =
+        |when| Command::Destroy { order: order(), tenant: TENANT, versions: Vec::new(), when };
+    for (first, second) in [
+        (node(NodeChange::Drain), node(NodeChange::Resume)),
+        (steer(Steer::Pause), steer(Steer::Resume)),
+        (destroy(Destruction::At(world.now)), destroy(Destruction::Cancel)),
+    ] {
+        world.apply(first.clone()).unwrap();
+        world.apply(second).unwrap();
+        let before = world.state.clone();
+        world.apply(first.clone()).unwrap();
+        assert!(world.state == before, "{first:?} was obeyed again");
     }
 }
 

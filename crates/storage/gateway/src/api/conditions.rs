@@ -1,14 +1,38 @@
 //! Preconditions. Those of a read are decided here, and those of a write by the catalog.
 
+use std::time::Duration;
+
 use http::HeaderMap;
 use keyfall_objects::{Commit, Condition, Etag};
 use keyfall_types::Timestamp;
 use s3s::dto::{self, ETagCondition};
 
+use super::Caller;
 use super::convert::{text_header, timestamp};
 
-pub(super) fn commit(conditions: Vec<Condition>) -> Commit {
-    Commit { nonce: rand::random(), sent: Timestamp::now(), conditions }
+/// How far behind a node's clock can be while it still accepts a client's signature.
+const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
+
+impl Caller {
+    pub(super) fn commit(&self, conditions: Vec<Condition>) -> Commit {
+        let sent = retention_start(Timestamp::now(), self.backend.member.control_clock());
+        Commit { nonce: rand::random(), sent, conditions }
+    }
+
+    /// A commit under the request's `If-Match` and `If-None-Match`.
+    pub(super) fn conditional_commit(&self, headers: &HeaderMap) -> Commit {
+        let if_match = etag_condition(headers, "if-match").map(must_match);
+        let if_none_match = etag_condition(headers, "if-none-match").map(|etag| {
+            etag.into_etag().map_or(Condition::Absent, |etag| Condition::NotEtag(etag.into_value()))
+        });
+        self.commit(if_match.into_iter().chain(if_none_match).collect())
+    }
+}
+
+/// This node may lead the range too, so control's clock gives the second opinion. It counts only
+/// within bounds, since nobody can shorten a retention that is too long.
+fn retention_start(own: Timestamp, control: Option<Timestamp>) -> Timestamp {
+    control.unwrap_or(own).clamp(own, own.plus(MAX_CLOCK_SKEW))
 }
 
 fn etag_condition(headers: &HeaderMap, name: &str) -> Option<ETagCondition> {
@@ -24,14 +48,6 @@ fn named(etag: ETagCondition) -> Option<String> {
 
 pub(super) fn must_match(etag: ETagCondition) -> Condition {
     named(etag).map_or(Condition::Exists, Condition::Etag)
-}
-
-/// A commit under the request's `If-Match` and `If-None-Match`.
-pub(super) fn conditional_commit(headers: &HeaderMap) -> Commit {
-    let if_match = etag_condition(headers, "if-match").map(must_match);
-    let if_none_match = etag_condition(headers, "if-none-match")
-        .map(|etag| named(etag).map_or(Condition::Absent, Condition::NotEtag));
-    commit(if_match.into_iter().chain(if_none_match).collect())
 }
 
 pub(super) struct ReadConditions {
@@ -64,5 +80,18 @@ impl ReadConditions {
             (_, Some(true)) => Verdict::NotModified,
             _ => Verdict::Proceed,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_wrong_clock_starts_no_retention_early_nor_much_too_late() {
+        let (now, minutes) = (Timestamp(1 << 40), |count: u64| count * 60_000);
+        assert_eq!(retention_start(Timestamp(now.0 - minutes(14)), Some(now)), now);
+        assert_eq!(retention_start(now, Some(Timestamp(0))), now);
+        assert_eq!(retention_start(now, Some(Timestamp(1 << 50))), now.plus(MAX_CLOCK_SKEW));
     }
 }

@@ -9,7 +9,7 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-use super::conditions::{self, ReadConditions, Verdict};
+use super::conditions::{ReadConditions, Verdict};
 use super::convert::{self, text_header, with_checksum};
 use super::put::check_body_size;
 use super::{Caller, Reply, attributes};
@@ -79,7 +79,7 @@ impl Caller {
             ..Default::default()
         };
         let mut result = with_checksum!(result, Some(&staged.checksum), 0);
-        let commit = conditions::conditional_commit(&headers);
+        let commit = self.conditional_commit(&headers);
         let changed = staged.commit(|body| ObjectChange::Put { body, attributes, commit }).await?;
         result.last_modified = convert::date(changed.modified);
         let output = CopyObjectOutput {

@@ -94,7 +94,7 @@ impl Caller {
         let change = ObjectChange::Delete {
             version: convert::parse_version(target.version_id.as_deref())?,
             bypass_governance: self.bypasses_governance(bypass),
-            commit: conditions::commit(conditions.into_iter().flatten().collect()),
+            commit: self.commit(conditions.into_iter().flatten().collect()),
         };
         Ok(self.backend.change(self.object(bucket, &target.key), change).await?)
     }

@@ -6,8 +6,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use http::header::CONTENT_RANGE;
-use http::{HeaderMap, HeaderValue, StatusCode};
+use http::{HeaderMap, HeaderValue};
 use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use parking_lot::Mutex;
@@ -15,8 +14,9 @@ use s3s::dto::{
     self, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectInput, GetObjectOutput,
     HeadObjectInput, HeadObjectOutput, StreamingBlob,
 };
-use s3s::{HttpResponse, S3Error, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
+use super::amend::Amendment;
 use super::conditions::{ReadConditions, Verdict};
 use super::convert::{self, set, text_header, with_checksum, with_headers};
 use super::{Caller, Reply, attributes, lock};
@@ -156,26 +156,8 @@ impl Caller {
             version_id: convert::shown_version(&found),
             ..Default::default()
         });
-        response.extensions.insert(BareEtag);
+        response.extensions.insert(Amendment::BareEtag);
         Ok(response)
-    }
-}
-
-/// Marks the one answer in which S3 does not quote the ETag.
-#[derive(Clone)]
-struct BareEtag;
-
-/// Says what s3s's types cannot.
-pub(crate) fn amend_response(response: &mut HttpResponse) {
-    // s3s ignores the status that a read asks for.
-    if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
-        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
-    }
-    if response.extensions().get::<BareEtag>().is_some()
-        && let Some(xml) = response.body().bytes()
-    {
-        let xml = String::from_utf8_lossy(&xml).replace("<ETag>\"", "<ETag>");
-        *response.body_mut() = xml.replace("\"</ETag>", "</ETag>").into();
     }
 }
 

@@ -11,6 +11,7 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
+use super::amend::{Amendment, Elements};
 use super::{Caller, Reply, convert};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
@@ -201,23 +202,39 @@ impl Caller {
         let id_marker = input.version_id_marker.as_deref().filter(|id| !id.is_empty());
         let id_marker = convert::parse_version(id_marker)?.map(|id| id.0);
         let page = self.page(Listed::Versions, &ask, input.max_keys, marker, id_marker).await?;
-        let (mut versions, mut delete_markers) = (Vec::new(), Vec::new());
+        let mut response = S3Response::new(ListObjectVersionsOutput {
+            name: Some(input.bucket.clone()),
+            prefix: ask.echo(ask.prefix),
+            delimiter: ask.echo_delimiter(),
+            encoding_type: input.encoding_type.clone(),
+            key_marker: ask.echo(marker),
+            version_id_marker: Some(input.version_id_marker.clone().unwrap_or_default()),
+            next_key_marker: page.marker().and_then(|entry| ask.encode(&entry.name)),
+            next_version_id_marker: page.id_marker(),
+            max_keys: Some(page.size),
+            is_truncated: Some(page.truncated),
+            common_prefixes: ask.common_prefixes(&page),
+            ..Default::default()
+        });
+        response.extensions.insert(Amendment::Append(self.versions(&ask, &page)?));
+        Ok(response)
+    }
+
+    /// Versions and delete markers in one order, as S3 gives them. s3s would write two runs.
+    fn versions(&self, ask: &Ask<'_>, page: &Page) -> S3Result<Elements> {
+        let mut elements = Elements::default();
         for entry in &page.entries {
             let Item::Version { id, latest, modified, object } = entry.item else { continue };
             let (key, version_id) = (ask.encode(&entry.name), Some(convert::version_text(id)));
             let (is_latest, last_modified, owner) =
                 (Some(latest), convert::date(modified), self.owner());
             let Some(object) = object else {
-                delete_markers.push(dto::DeleteMarkerEntry {
-                    key,
-                    version_id,
-                    is_latest,
-                    last_modified,
-                    owner,
-                });
+                let marker =
+                    dto::DeleteMarkerEntry { key, version_id, is_latest, last_modified, owner };
+                elements.push("DeleteMarker", &marker)?;
                 continue;
             };
-            versions.push(dto::ObjectVersion {
+            let version = dto::ObjectVersion {
                 key,
                 version_id,
                 is_latest,
@@ -231,24 +248,10 @@ impl Caller {
                 checksum_type: object.checksum.map(convert::checksum_type),
                 storage_class: Some(dto::ObjectVersionStorageClass::from_static("STANDARD")),
                 ..Default::default()
-            });
+            };
+            elements.push("Version", &version)?;
         }
-        Ok(S3Response::new(ListObjectVersionsOutput {
-            name: Some(input.bucket.clone()),
-            prefix: ask.echo(ask.prefix),
-            delimiter: ask.echo_delimiter(),
-            encoding_type: input.encoding_type.clone(),
-            key_marker: ask.echo(marker),
-            version_id_marker: Some(input.version_id_marker.clone().unwrap_or_default()),
-            next_key_marker: page.marker().and_then(|entry| ask.encode(&entry.name)),
-            next_version_id_marker: page.id_marker(),
-            max_keys: Some(page.size),
-            is_truncated: Some(page.truncated),
-            versions: Some(versions),
-            delete_markers: Some(delete_markers),
-            common_prefixes: ask.common_prefixes(&page),
-            ..Default::default()
-        }))
+        Ok(elements)
     }
 
     pub(super) async fn list_multipart_uploads(

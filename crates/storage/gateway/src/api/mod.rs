@@ -1,5 +1,6 @@
 //! S3's operations. Each runs as a [`Caller`], who can name only its own tenant's things.
 
+mod amend;
 mod attributes;
 mod buckets;
 mod conditions;
@@ -24,8 +25,8 @@ use keyfall_types::TenantId;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 
+pub(crate) use self::amend::amend_response;
 pub(crate) use self::convert::number_header;
-pub(crate) use self::get::amend_response;
 
 use crate::budget::Share;
 use crate::data::{Backend, Failure};

@@ -16,7 +16,7 @@ use s3s::dto::{
 use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::convert::{self, checksum_field, number_header, text_header, with_checksum};
-use super::{Caller, Reply, attributes, conditions};
+use super::{Caller, Reply, attributes};
 use crate::checksum::{self, Claims};
 use crate::config::{MAX_OBJECT_BYTES, MAX_PARTS, MIN_PART_BYTES};
 use crate::error::{lacking, refused};
@@ -96,7 +96,7 @@ impl Caller {
         let checksum = object_checksum(upload.checksum, &chosen, headers)?;
         let parts = chosen.iter().map(|part| (part.number, part.write)).collect();
         let assembly = Assembly { parts, md5: etag.md5, checksum: checksum.clone() };
-        let commit = conditions::conditional_commit(headers);
+        let commit = self.conditional_commit(headers);
         let change = ObjectChange::CompleteUpload { upload: id, assembly, commit };
         let version_id =
             self.backend.change(name.clone(), change).await?.version.map(convert::version_text);

@@ -10,7 +10,7 @@ use s3s::dto::{PutObjectInput, PutObjectOutput, StreamingBlob, UploadPartInput, 
 use s3s::{S3Error, S3Request, S3Response, S3Result, StdError, TrailingHeaders, s3_error};
 
 use super::convert::{self, number_header, text_header};
-use super::{Caller, Reply, attributes, conditions};
+use super::{Caller, Reply, attributes};
 use crate::checksum::{self, Claims};
 use crate::config::MAX_BODY_BYTES;
 use crate::data::{self, Staged};
@@ -71,7 +71,7 @@ impl Caller {
             checksum_type: Some(convert::checksum_type(staged.checksum.kind)),
             ..Default::default()
         };
-        let commit = conditions::conditional_commit(&headers);
+        let commit = self.conditional_commit(&headers);
         let changed = staged.commit(|body| ObjectChange::Put { body, attributes, commit }).await?;
         let version_id = changed.version.map(convert::version_text);
         Ok(S3Response::with_headers(PutObjectOutput { version_id, ..output }, answer))

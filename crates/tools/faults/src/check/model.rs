@@ -1,7 +1,5 @@
 //! What one key of an S3 bucket does when its requests come one at a time.
 
-use std::collections::VecDeque;
-
 use crate::history::{Answer, Call, Condition, Seen, Tag};
 
 /// A key's versions, the oldest first. A plain bucket keeps at most one.
@@ -109,17 +107,9 @@ impl State {
         }
     }
 
-    /// S3's API has one list of versions and one of delete markers. Each is in order, and only
-    /// "latest" relates the two; reads of the latest after a deletion show the rest.
     fn is_listed_as(&mut self, listed: &[Seen], is_unclaimed: &dyn Fn(Tag) -> bool) -> bool {
-        let (mut markers, mut data): (VecDeque<&Seen>, _) =
-            listed.iter().partition(|seen| seen.etag.is_none());
         listed.len() == self.0.len()
-            && listed.first().and_then(|seen| seen.etag) == self.latest()
-            && self.0.iter_mut().rev().all(|version| {
-                let list = if version.etag.is_none() { &mut markers } else { &mut data };
-                list.pop_front().is_some_and(|seen| version.is(seen, is_unclaimed))
-            })
+            && self.0.iter_mut().rev().zip(listed).all(|(own, seen)| own.is(seen, is_unclaimed))
     }
 
     /// The ETag that a plain GET would find.

@@ -106,7 +106,7 @@ fn changes_of_order_id_or_date_are_caught() {
     last_is_wrong(true, &[put(1), put(2), put(3), list(&[3, 2, 1]), list(&[3, 1, 2])]);
     last_is_wrong(true, &[put(1), put(2), list(&[2])]);
     let marker = |number| (Call::Delete, Answer::Done(Some(id(number))));
-    last_is_wrong(true, &[put(1), marker(50), put(2), list(&[2, 1, 50]), list(&[50, 2, 1])]);
+    last_is_wrong(true, &[put(1), marker(50), put(2), list(&[2, 50, 1]), list(&[2, 1, 50])]);
     last_is_wrong(true, &[marker(50), marker(51), put(1), list(&[1, 50, 51])]);
     last_is_wrong(
         true,

@@ -45,6 +45,10 @@ impl Cli {
         execute(self.command(line).arg("--json")).await?.json()
     }
 
+    pub async fn keys(&self, tenant: &str) -> Result<Vec<KeyVersion>> {
+        self.json(&format!("key list {tenant}")).await
+    }
+
     pub async fn inspect(&self, data_dir: &Path) -> Result<Vec<Holding>> {
         execute(self.command("inspect --json").arg(data_dir)).await?.json()
     }
@@ -55,6 +59,24 @@ pub struct Holding {
     pub tenant: String,
     pub key_version: u32,
     pub copies: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, serde::Deserialize)]
+pub struct KeyVersion {
+    pub version: u32,
+    pub state: KeyState,
+    pub fingerprint: String,
+}
+
+/// In the order of a version's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum KeyState {
+    Active,
+    Retired,
+    Revoked,
+    Destroyed,
 }
 
 impl Outcome {

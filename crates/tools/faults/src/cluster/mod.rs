@@ -15,7 +15,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tokio::process::Command;
 
-pub use cli::{Cli, EXIT_NOT_SAFE_YET, Holding, execute};
+pub use cli::{Cli, EXIT_NOT_SAFE_YET, Holding, KeyState, KeyVersion, execute};
 
 /// Every node runs in a group of its own, by which the packet filter knows its sockets.
 const FIRST_GROUP_ID: u32 = 41_000;
@@ -116,6 +116,11 @@ impl Cluster {
     pub async fn membership(&self, node: &Node) -> Result<Membership> {
         let members: Vec<Membership> = self.cli.json("node list").await?;
         members.into_iter().find(|member| member.name == node.name).context("`node list` lacks it")
+    }
+
+    pub async fn range_count(&self) -> Result<u64> {
+        let status: serde_json::Value = self.cli.json("status").await?;
+        status["ranges"].as_u64().context("`status` lacks the number of ranges")
     }
 
     /// Until this succeeds after a start, `node list` may still describe the node's previous life.

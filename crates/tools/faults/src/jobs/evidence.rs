@@ -1,4 +1,4 @@
-//! After a destruction: clean disks, a certificate that verifies, and a sound audit.
+//! After a destruction: clean disks and a certificate that verifies.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -6,9 +6,10 @@ use std::fs;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
+use super::audit::{self, Trace};
 use super::search::{self, Sample};
-use crate::cluster::{Role, execute};
-use crate::context::{Context, TENANTS};
+use crate::cluster::{Node, Role, execute};
+use crate::context::Context;
 use crate::history::now_us;
 use crate::nemesis::Kind;
 use crate::report::Problem;
@@ -18,12 +19,31 @@ use crate::report::Problem;
 pub struct Destroyed {
     versions: BTreeSet<(String, u32)>,
     samples: Vec<Sample>,
+    traces: Vec<Trace>,
 }
 
 #[derive(Deserialize)]
-struct AuditEntry {
-    action: String,
-    purpose: Option<String>,
+struct Certificate {
+    versions: Vec<Certified>,
+    rewritten: Rewritten,
+    nodes: Vec<Disk>,
+    disks_outstanding: Vec<Disk>,
+    key_nodes_erased: Vec<String>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Certified {
+    version: u32,
+}
+
+#[derive(Deserialize)]
+struct Rewritten {
+    copies: u64,
+}
+
+#[derive(Deserialize)]
+struct Disk {
+    node: String,
 }
 
 impl Destroyed {
@@ -31,12 +51,18 @@ impl Destroyed {
         Self {
             versions: versions.iter().map(|version| (tenant.to_owned(), *version)).collect(),
             samples,
+            traces: Vec::new(),
         }
+    }
+
+    pub fn expect_in_audit(&mut self, trace: Trace) {
+        self.traces.push(trace);
     }
 
     pub fn extend(&mut self, other: Self) {
         self.versions.extend(other.versions);
         self.samples.extend(other.samples);
+        self.traces.extend(other.traces);
     }
 
     pub fn samples(&self) -> usize {
@@ -46,7 +72,7 @@ impl Destroyed {
     /// Skips a disk that is being evicted or rolled back; its recovery waits for the purge.
     pub async fn check_disks(&self, context: &Context<'_>) -> Result<()> {
         let since_us = now_us();
-        let check = async |node: crate::cluster::Node| {
+        let check = async |node: Node| {
             let (dir, samples) = (node.data_dir.clone(), self.samples.clone());
             let mut found =
                 tokio::task::spawn_blocking(move || search::search(&dir, &samples)).await??;
@@ -70,58 +96,43 @@ impl Destroyed {
             .map(drop)
     }
 
-    /// With every node healthy, the chains must verify, and show the sweeps.
     pub async fn check_audit(&self, context: &Context<'_>) {
-        let cli = &context.cluster.cli;
-        let verify = async || {
-            cli.run("audit verify").await?;
-            for tenant in TENANTS
-                .into_iter()
-                .filter(|tenant| self.versions.iter().any(|version| version.0 == *tenant))
-            {
-                let lines = cli.run(&format!("audit list {tenant} --json")).await?;
-                let entries: Vec<AuditEntry> = serde_json::Deserializer::from_slice(&lines)
-                    .into_iter()
-                    .collect::<Result<_, _>>()?;
-                let is_sweep = |entry: &AuditEntry| {
-                    entry.action == "custodian-unwrap" && entry.purpose.as_deref() == Some("sweep")
-                };
-                ensure!(entries.iter().any(is_sweep), "the audit of {tenant} shows no sweep");
-            }
-            Ok(())
-        };
-        if let Err(error) = context.eventually("the audit to verify", verify).await {
-            context.find(Problem::BadEvidence, format!("{error:#}"));
-        }
+        audit::check(context, &self.traces).await;
     }
 }
 
-pub async fn check_certificate(context: &Context<'_>, tenant: &str, versions: &[u32]) {
+/// It must verify, and account for the disk of each of `nodes`. Returns the copies that it says were rewritten.
+pub async fn check_certificate(
+    context: &Context<'_>,
+    tenant: &str,
+    versions: &[u32],
+    nodes: &[Node],
+) -> Result<u64> {
     let (cli, file) =
         (&context.cluster.cli, context.round.dir.join(format!("certificate-{tenant}.json")));
     let fetch = async || {
         let text = cli.run(&format!("certificate show {tenant} --json")).await?;
-        let certified = certified_versions(&serde_json::from_slice(&text)?);
+        let certificate: Certificate = serde_json::from_slice(&text)?;
+        let certified = &certificate.versions;
         ensure!(
-            versions.iter().all(|version| certified.contains(version)),
+            versions.iter().all(|version| certified.iter().any(|entry| entry.version == *version)),
             "the newest is for {certified:?}"
         );
-        Ok(fs::write(&file, text)?)
+        fs::write(&file, text)?;
+        Ok(certificate)
     };
-    let verify = async {
+    let certificate =
         context.eventually(&format!("a certificate for {tenant} {versions:?}"), fetch).await?;
-        execute(
-            cli.command("certificate verify").arg(&file).arg("--ca").arg(cli.dir.join("ca.pem")),
-        )
+    execute(cli.command("certificate verify").arg(&file).arg("--ca").arg(cli.dir.join("ca.pem")))
         .await?
-        .success()
-    };
-    if let Err(error) = verify.await {
-        context.find(Problem::BadEvidence, format!("{error:#}"));
+        .success()?;
+    let disks = certificate.nodes.iter().chain(&certificate.disks_outstanding);
+    let named: Vec<_> = disks.map(|disk| &disk.node).chain(&certificate.key_nodes_erased).collect();
+    for Node { name, .. } in nodes {
+        ensure!(
+            named.contains(&name),
+            "the certificate of {tenant} {versions:?} leaves out {name}"
+        );
     }
-}
-
-fn certified_versions(certificate: &serde_json::Value) -> Vec<u32> {
-    let versions = certificate["versions"].as_array().into_iter().flatten();
-    versions.filter_map(|entry| entry["version"].as_u64()).map(|version| version as u32).collect()
+    Ok(certificate.rewritten.copies)
 }

@@ -5,29 +5,28 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
+use super::audit::Trace;
+use super::canaries::Canaries;
 use super::evidence::{self, Destroyed};
 use super::search;
-use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, Node, Role, execute};
-use crate::context::Context;
+use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, KeyState, KeyVersion, Node, Role, execute};
+use crate::context::{Context, QUIET_TENANT};
 use crate::history::now_us;
+use crate::nemesis::Kind;
 use crate::report::Problem;
 
 /// The default lease, and a second.
 const MAX_REVOKE_TIME: Duration = Duration::from_secs(6);
 
-#[derive(Debug, Deserialize)]
-struct KeyVersion {
-    version: u32,
-    state: String,
-}
-
 pub struct Job<'a> {
     context: &'a Context<'a>,
     tenant: &'a str,
     versions: Vec<u32>,
+    canaries: Option<Canaries>,
+    /// While the versions were revoked and the sweep was paused.
+    chunks_read: u64,
 }
 
 impl<'a> Job<'a> {
@@ -36,7 +35,10 @@ impl<'a> Job<'a> {
         tenant: &'a str,
         rng: &mut SmallRng,
     ) -> Result<Destroyed> {
-        let mut job = Self { context, tenant, versions: Vec::new() };
+        let (since_us, nodes) = (now_us(), context.cluster.nodes());
+        let canaries =
+            if tenant == QUIET_TENANT { Some(Canaries::write(context).await?) } else { None };
+        let mut job = Self { context, tenant, versions: Vec::new(), canaries, chunks_read: 0 };
         if rng.random_bool(0.2) {
             job.order(&format!("key rotate {tenant}")).await?;
             sleep(Duration::from_millis(500)).await;
@@ -51,7 +53,7 @@ impl<'a> Job<'a> {
             );
         }
 
-        let (started, in_steps) = (Instant::now(), rng.random_bool(0.6));
+        let (started, in_steps) = (Instant::now(), job.canaries.is_some() || rng.random_bool(0.5));
         context.note(format!(
             "begin job for {tenant} {:?}{}",
             job.versions,
@@ -61,21 +63,34 @@ impl<'a> Job<'a> {
         let elapsed_ms = started.elapsed().as_millis() as u64;
         context.note(format!("destroyed {tenant} {:?}", job.versions));
 
-        let destroyed = Destroyed::new(tenant, &job.versions, samples);
+        let mut destroyed = Destroyed::new(tenant, &job.versions, samples);
         destroyed.check_disks(context).await?;
         context.note(format!("searched the disks for {} samples", destroyed.samples()));
-        evidence::check_certificate(context, tenant, &job.versions).await;
+        context.tally("ciphertext samples", destroyed.samples() as u64);
+        destroyed.expect_in_audit(job.check_certificate(nodes, since_us).await);
         let mut report = context.report.lock();
         report.jobs += 1;
-        report.ciphertext_samples += destroyed.samples() as u64;
         report.longest_job_ms = report.longest_job_ms.max(elapsed_ms);
         Ok(destroyed)
+    }
+
+    /// `nodes` are those that the cluster had at `since_us`, when the job began.
+    async fn check_certificate(self, mut nodes: Vec<Node>, since_us: u64) -> Trace {
+        let Self { context, tenant, versions, chunks_read, .. } = self;
+        // An evicted node that has erased its disk owes no report.
+        nodes.retain(|node| !context.was_hit(node, since_us, |kind| kind == Kind::Evict));
+        let checked = evidence::check_certificate(context, tenant, &versions, &nodes).await;
+        let copies_rewritten = checked.unwrap_or_else(|error| {
+            context.find(Problem::BadEvidence, format!("{error:#}"));
+            0
+        });
+        Trace { tenant: tenant.to_owned(), versions, copies_rewritten, chunks_read }
     }
 
     async fn reprotect(&self) -> Result<()> {
         let attempt = async || {
             let again =
-                if self.any_version_is(&["active", "retired"]).await? { "--again" } else { "" };
+                if self.any_version_is_before(KeyState::Revoked).await? { "--again" } else { "" };
             self.context.cluster.cli.run(&format!("reprotect {} --yes {again}", self.tenant)).await
         };
         self.context.eventually("`reprotect`", attempt).await?;
@@ -89,6 +104,9 @@ impl<'a> Job<'a> {
         let since_us = now_us();
         let before = self.copies_by_node().await;
         self.check_refusal(&before).await?;
+        if let Some(canaries) = &self.canaries {
+            self.chunks_read = canaries.read(self.context).await?;
+        }
         sleep(Duration::from_millis(rng.random_range(300..2000))).await;
         for ((node, before), (_, after)) in before.iter().zip(self.copies_by_node().await) {
             // A frozen node may still finish a write that it began earlier, and other faults change its files.
@@ -166,8 +184,11 @@ impl<'a> Job<'a> {
 
     async fn cover_every_version(&mut self) -> Result<()> {
         let keys = self.keys().await?;
-        self.versions =
-            keys.iter().filter(|key| key.state != "destroyed").map(|key| key.version).collect();
+        self.versions = keys
+            .iter()
+            .filter(|key| key.state != KeyState::Destroyed)
+            .map(|key| key.version)
+            .collect();
         self.context
             .revoked
             .lock()
@@ -176,22 +197,22 @@ impl<'a> Job<'a> {
     }
 
     async fn confirm_destroyed(&self) -> Result<()> {
-        let is_left = self.any_version_is(&["active", "retired", "revoked"]).await?;
+        let is_left = self.any_version_is_before(KeyState::Destroyed).await?;
         ensure!(!is_left, "the command succeeded, but the keys are {:?}", self.keys().await?);
         Ok(())
     }
 
-    async fn any_version_is(&self, states: &[&str]) -> Result<bool> {
-        Ok(self.keys().await?.iter().any(|key| {
-            self.versions.contains(&key.version) && states.contains(&key.state.as_str())
-        }))
+    async fn any_version_is_before(&self, state: KeyState) -> Result<bool> {
+        Ok(self
+            .keys()
+            .await?
+            .iter()
+            .any(|key| self.versions.contains(&key.version) && key.state < state))
     }
 
     async fn keys(&self) -> Result<Vec<KeyVersion>> {
         self.context
-            .eventually("`key list`", async || {
-                self.context.cluster.cli.json(&format!("key list {}", self.tenant)).await
-            })
+            .eventually("`key list`", async || self.context.cluster.cli.keys(self.tenant).await)
             .await
     }
 

@@ -1,5 +1,7 @@
 //! Jobs for each tenant in turn, and the checks of the disks and the evidence after each.
 
+mod audit;
+mod canaries;
 mod evidence;
 mod job;
 mod search;
@@ -10,7 +12,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use crate::context::{Context, TENANTS};
+use crate::context::{Context, SWEPT_TENANTS};
 
 pub use evidence::Destroyed;
 use job::Job;
@@ -19,7 +21,7 @@ use job::Job;
 pub async fn run(context: &Context<'_>) -> Destroyed {
     let mut rng = SmallRng::seed_from_u64(!context.round.seed);
     let mut destroyed = Destroyed::default();
-    for tenant in TENANTS.iter().cycle() {
+    for tenant in SWEPT_TENANTS.iter().cycle() {
         let pause = sleep(Duration::from_millis(rng.random_range(500..4000)));
         if context.winding_down.run_until_cancelled(pause).await.is_none() {
             break;
@@ -34,7 +36,7 @@ pub async fn run(context: &Context<'_>) -> Destroyed {
 
 /// Returns once every tenant has had a whole job since the call, or the round winds down.
 pub async fn await_sweep_of_every_tenant(context: &Context<'_>) {
-    let goal = context.report.lock().jobs + 1 + TENANTS.len() as u64;
+    let goal = context.report.lock().jobs + 1 + SWEPT_TENANTS.len() as u64;
     while context.report.lock().jobs < goal && !context.winding_down.is_cancelled() {
         sleep(Duration::from_millis(100)).await;
     }

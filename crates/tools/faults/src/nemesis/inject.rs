@@ -62,12 +62,6 @@ pub async fn inject(
         }
         Kind::Evict => {
             cluster.kill(node).await?;
-            // A node that is evicted while it counts as running stays out when it returns.
-            let is_down = async || {
-                ensure!(!cluster.membership(node).await?.up, "it counts as up");
-                Ok(())
-            };
-            context.eventually("the node to count as down", is_down).await?;
             change_membership(context, node, "evict", "evicted").await?;
         }
         Kind::Grow => {

@@ -120,14 +120,7 @@ impl Session {
         };
         let names: Vec<String> = keys.iter().map(|key| key.name()).collect();
         let entries = listed.map_err(|error| interpret(&error, call)).and_then(|entries| {
-            let is_sorted = |markers| {
-                entries
-                    .iter()
-                    .filter(|entry| entry.delete_marker == markers)
-                    .is_sorted_by_key(|entry| &entry.key)
-            };
-            let is_sound = is_sorted(false)
-                && is_sorted(true)
+            let is_sound = entries.is_sorted_by_key(|entry| &entry.key)
                 && entries.iter().all(|entry| names.contains(&entry.key));
             if is_sound {
                 Ok(entries)
@@ -139,9 +132,7 @@ impl Session {
             .map_err(|answer| self.recorder.write_down(&self.event(keys[0], sent_us, call, answer)))
             .ok()?;
         for (index, (&key, name)) in keys.iter().zip(&names).enumerate() {
-            let mut own: Vec<&Entry> = entries.iter().filter(|entry| entry.key == *name).collect();
-            let marker_is_latest = own.iter().any(|entry| entry.delete_marker && entry.is_latest);
-            own.sort_by_key(|entry| entry.delete_marker != marker_is_latest);
+            let own: Vec<&Entry> = entries.iter().filter(|entry| entry.key == *name).collect();
             let event = self.event(key, sent_us, call, self.listed(key, &own, versions));
             self.recorder.write_down(&Event { continued: index > 0, ..event });
         }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-pub use body::PLAINTEXT_MARKER;
+pub use body::{PLAINTEXT_MARKER, fresh as fresh_body};
 
 use crate::history::{Event, Key, Writer};
 use calls::Session;
@@ -117,6 +117,10 @@ impl Recorder {
             .map(read)
             .buffer_unordered(READ_BACK_PARALLEL);
         outcomes.filter_map(std::future::ready).take(MAX_UNREADABLE_KEYS).collect().await
+    }
+
+    pub fn endpoints(&self) -> &[Endpoint] {
+        &self.endpoints
     }
 
     /// Whether an endpoint answers reads and writes, of a key that is not recorded.

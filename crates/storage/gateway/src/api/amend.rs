@@ -1,0 +1,51 @@
+//! What S3 says in a response and s3s's types cannot.
+
+use http::StatusCode;
+use http::header::CONTENT_RANGE;
+use s3s::xml::{SerializeContent, Serializer};
+use s3s::{HttpResponse, S3Error, S3Result};
+
+/// An operation puts this in its response's extensions, to change the XML that s3s writes.
+#[derive(Clone)]
+pub(super) enum Amendment {
+    /// For the one answer in which S3 does not quote the ETag.
+    BareEtag,
+    /// More children of the root, in an order that s3s cannot give them.
+    Append(Elements),
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Elements(Vec<u8>);
+
+impl Elements {
+    pub fn push(&mut self, name: &str, content: &impl SerializeContent) -> S3Result {
+        Serializer::new(&mut self.0).content(name, content).map_err(S3Error::internal_error)
+    }
+}
+
+pub(crate) fn amend_response(response: &mut HttpResponse) {
+    // s3s ignores the status that a read asks for.
+    if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
+        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+    }
+    if let Some(amendment) = response.extensions_mut().remove::<Amendment>()
+        && let Some(xml) = response.body().bytes()
+    {
+        *response.body_mut() = amendment.apply(&xml).into();
+    }
+}
+
+impl Amendment {
+    fn apply(self, xml: &[u8]) -> Vec<u8> {
+        match self {
+            Self::BareEtag => {
+                let xml = String::from_utf8_lossy(xml).replace("<ETag>\"", "<ETag>");
+                xml.replace("\"</ETag>", "</ETag>").into()
+            }
+            Self::Append(elements) => {
+                let closing_tag = xml.iter().rposition(|byte| *byte == b'<').unwrap_or(xml.len());
+                [&xml[..closing_tag], &elements.0, &xml[closing_tag..]].concat()
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Retention never ends early, also while one node's clock is wrong (P5).
+
+use std::collections::VecDeque;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use keyfall_s3_client::{Method, Request};
+use tokio_util::sync::CancellationToken;
+
+use crate::context::{Context, LOADED_TENANTS};
+use crate::history::now_us;
+use crate::nemesis::Kind;
+use crate::record::fresh_body;
+use crate::report::Problem;
+
+const TENANT: &str = LOADED_TENANTS[0];
+const BUCKET: &str = "retained";
+const KEY: &str = "object";
+const UNTIL_HEADER: &str = "x-amz-object-lock-retain-until-date";
+const DEFAULT_RETENTION: &str = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>\
+    <Rule><DefaultRetention><Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention></Rule>\
+    </ObjectLockConfiguration>";
+const DEFAULT_PERIOD: Duration = Duration::from_hours(24);
+/// A node that corrects its clock by another's is behind by a message's time.
+const DEFAULT_PERIOD_SLACK: Duration = Duration::from_secs(10);
+/// Shorter than every jump of a clock, so that each jump would end it.
+const SHORT_PERIOD: Duration = Duration::from_secs(30);
+const TRY_EVERY: Duration = Duration::from_millis(50);
+const VERSIONS_AT_ONCE: usize = 8;
+
+struct Retained {
+    version: String,
+    written_us: u64,
+    until: SystemTime,
+}
+
+pub async fn prepare(context: &Context<'_>) -> Result<()> {
+    let client = context.client(TENANT);
+    client.create_locked_bucket(BUCKET).await?;
+    let request = Request::new(Method::PUT, BUCKET, "").query("object-lock", "");
+    Ok(client.send(request.digested_body(DEFAULT_RETENTION)).await.map(drop)?)
+}
+
+pub async fn watch(context: &Context<'_>, stop: &CancellationToken) {
+    let mut retained = VecDeque::<Retained>::new();
+    while super::pause(TRY_EVERY, stop).await {
+        if retained.len() < VERSIONS_AT_ONCE {
+            retained.extend(write_with_short_period(context).await);
+        } else if rand::random_bool(0.3) {
+            check_default_period(context).await;
+        } else if let Some(next) = retained.pop_front()
+            && survives_attack(context, &next).await
+        {
+            retained.push_back(next);
+        }
+    }
+}
+
+fn put() -> Request {
+    Request::new(Method::PUT, BUCKET, KEY).checksummed_body(fresh_body(64))
+}
+
+async fn write_with_short_period(context: &Context<'_>) -> Option<Retained> {
+    let (written_us, until) = (now_us(), SystemTime::now() + SHORT_PERIOD);
+    let request = put()
+        .header("x-amz-object-lock-mode", "COMPLIANCE")
+        .header(UNTIL_HEADER, humantime::format_rfc3339_seconds(until).to_string());
+    let version = context.client(TENANT).send(request).await.ok()?.meta().version_id?;
+    // The header drops the fraction.
+    Some(Retained { version, written_us, until: until - Duration::from_secs(1) })
+}
+
+/// Tries to delete the version or to lift its retention. False once it is no longer retained.
+async fn survives_attack(context: &Context<'_>, retained: &Retained) -> bool {
+    let (attack, request) = if rand::random() {
+        ("deleted", Request::new(Method::DELETE, BUCKET, KEY))
+    } else {
+        let request = Request::new(Method::PUT, BUCKET, KEY).query("retention", "");
+        ("released", request.digested_body("<Retention></Retention>"))
+    };
+    let request = request
+        .version(Some(&retained.version))
+        .header("x-amz-bypass-governance-retention", "true");
+    let outcome = context.client(TENANT).send(request).await;
+    let Ok(left) = retained.until.duration_since(SystemTime::now()) else { return false };
+    match outcome {
+        Err(error) if error.status() != Some(404) => {
+            context.tally("refusals under retention", (error.code() == "AccessDenied").into());
+            true
+        }
+        _ => {
+            let detail = format!("version {} was {attack} {left:.0?} early", retained.version);
+            blame(context, retained.written_us, detail);
+            false
+        }
+    }
+}
+
+async fn check_default_period(context: &Context<'_>) {
+    let (since_us, sent) = (now_us(), SystemTime::now());
+    let Ok(written) = context.client(TENANT).send(put()).await else { return };
+    let head =
+        Request::new(Method::HEAD, BUCKET, KEY).version(written.meta().version_id.as_deref());
+    let Ok(found) = context.client(TENANT).send(head).await else { return };
+    let text = found.headers.get(UNTIL_HEADER).and_then(|value| value.to_str().ok());
+    let until = text.and_then(|text| humantime::parse_rfc3339(text).ok());
+    if until < Some(sent + DEFAULT_PERIOD - DEFAULT_PERIOD_SLACK) {
+        blame(context, since_us, format!("a default retention of one day ends at {text:?}"));
+    }
+    context.tally("default retentions", 1);
+}
+
+/// Two wrong clocks at once may end retention.
+fn blame(context: &Context<'_>, since_us: u64, detail: String) {
+    let faults = context.faults.lock().clone();
+    let jumps: Vec<_> = (faults.iter())
+        .filter(|(kind, fault)| *kind == Kind::ClockJump && fault.until_us >= since_us)
+        .map(|(_, fault)| fault)
+        .collect();
+    let overlaps_an_earlier = |index: usize| {
+        jumps[..index].iter().any(|earlier| earlier.until_us >= jumps[index].from_us)
+    };
+    if !(0..jumps.len()).any(overlaps_an_earlier) {
+        context.find(Problem::RetentionEndedEarly, detail);
+    }
+}
