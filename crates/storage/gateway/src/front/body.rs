@@ -14,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use s3s::{S3Error, S3Result, StdError, s3_error};
 
 use super::aws_chunked::Reframer;
-use super::patience::Patience;
+use super::slow_clients::Allowance;
 use crate::budget::Share;
 use crate::checksum::{self, Claims, Digests, Hasher};
 use crate::error::{lacking, sha256_mismatch};
@@ -97,7 +97,7 @@ impl DocumentCheck {
 pub(super) struct RequestBody {
     incoming: Incoming,
     exchange: Exchange,
-    patience: Patience,
+    allowance: Allowance,
     reframer: Option<Reframer>,
     reframed: VecDeque<Bytes>,
 }
@@ -111,8 +111,8 @@ impl RequestBody {
     ) -> Self {
         let reframer =
             head.get("x-amz-content-sha256").and_then(|form| Reframer::new(form.as_bytes()));
-        let patience = Patience::new(timeout);
-        Self { incoming, exchange, patience, reframer, reframed: VecDeque::new() }
+        let allowance = Allowance::new(timeout);
+        Self { incoming, exchange, allowance, reframer, reframed: VecDeque::new() }
     }
 
     fn poll_bytes(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
@@ -129,7 +129,7 @@ impl RequestBody {
 
     fn poll_client(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
         let Poll::Ready(frame) = Pin::new(&mut self.incoming).poll_frame(cx) else {
-            ready!(self.patience.poll_exhausted(cx));
+            ready!(self.allowance.poll_exhausted(cx));
             return Poll::Ready(Err(s3_error!(RequestTimeout, "The body arrived too slowly.")));
         };
         let frame =
@@ -138,7 +138,7 @@ impl RequestBody {
         let received = bytes.as_deref().unwrap_or_default();
         let mut state = self.exchange.lock();
         state.received_bytes += received.len() as u64;
-        state.waited_for_client += self.patience.progress(received.len());
+        state.waited_for_client += self.allowance.progress(received.len());
         state.document.iter_mut().for_each(|document| document.update(received));
         if bytes.is_none() || self.incoming.is_end_stream() {
             state.body_unread = false;

@@ -18,7 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::Front;
-use super::patience::Impatient;
+use super::slow_clients::Impatient;
 use crate::config::{GatewayConfig, TlsSource};
 
 /// hyper's buffer in each direction, for each connection.

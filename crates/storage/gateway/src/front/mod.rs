@@ -5,7 +5,7 @@ mod aws_chunked;
 mod body;
 mod connections;
 mod guards;
-mod patience;
+mod slow_clients;
 
 use std::sync::Arc;
 use std::time::Duration;

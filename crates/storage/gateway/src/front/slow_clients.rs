@@ -12,14 +12,14 @@ use tokio::time::{Instant, Sleep};
 const STEP_BYTES: usize = 64 << 10;
 
 /// Counts only the time spent waiting for the client.
-pub(super) struct Patience {
+pub(super) struct Allowance {
     timeout: Duration,
     step_bytes: usize,
     step_waited: Duration,
     waiting: Option<(Instant, Pin<Box<Sleep>>)>,
 }
 
-impl Patience {
+impl Allowance {
     pub fn new(timeout: Duration) -> Self {
         Self { timeout, step_bytes: 0, step_waited: Duration::ZERO, waiting: None }
     }
@@ -46,12 +46,12 @@ impl Patience {
 /// A stream whose writes fail when the peer reads too slowly.
 pub(super) struct Impatient<S> {
     stream: S,
-    patience: Patience,
+    allowance: Allowance,
 }
 
 impl<S> Impatient<S> {
     pub fn new(stream: S, timeout: Duration) -> Self {
-        Self { stream, patience: Patience::new(timeout) }
+        Self { stream, allowance: Allowance::new(timeout) }
     }
 }
 
@@ -81,10 +81,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Impatient<S> {
     ) -> Poll<io::Result<usize>> {
         let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, slices)?
         else {
-            ready!(self.patience.poll_exhausted(cx));
+            ready!(self.allowance.poll_exhausted(cx));
             return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
         };
-        self.patience.progress(written);
+        self.allowance.progress(written);
         Poll::Ready(Ok(written))
     }
 
