@@ -11,7 +11,7 @@ the dead node and the command that clears it; the corrupt copy was replaced with
 nothing for eleven minutes, and the advice stayed the same. The wait is `delete_grace`, which nothing mentioned.
 
 Every other recipe was then followed as written, and every command, exit code and JSON field of the interface compared.
-Those matched. These did not work, or misled:
+Those matched, and the status page and the printed certificate read well in Chromium. These did not work, or misled:
 
 | Seen | Change |
 |---|---|
@@ -48,4 +48,4 @@ after replacing a voter.
 - The blocker names the object, but not its version.
 - A certificate can show the disks clean before the fence held. That is true: the fence waited for the dead node's lease.
 - `--dry-run` describes a new job even where the plain command would attach to a finished one.
-- Not tried: ssh and a running systemd. The unit passed `systemd-analyze verify`.
+- Not tried: ssh, a running systemd, Prometheus, and restoring keys alone from a backup. The unit passed `systemd-analyze verify`.

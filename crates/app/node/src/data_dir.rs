@@ -32,16 +32,16 @@ pub fn claim(config: &NodeConfig) -> Result<File> {
         }
         Ok(lock)
     });
-    claimed.with_context(|| {
-        format!("cannot keep data in {}; mend that, or change `data_dir`", dir.display())
-    })
+    claimed.with_context(|| format!("cannot use {} as `data_dir`", dir.display()))
 }
 
 fn lock(dir: &Path) -> Result<File> {
     keyfall_disk::create_dir(dir)?;
     let handle = File::open(dir)?;
     match handle.try_lock() {
-        Err(TryLockError::WouldBlock) => bail!("another Keyfall node is using it"),
+        Err(TryLockError::WouldBlock) => {
+            bail!("another Keyfall node is using it; give each node its own")
+        }
         locked => Ok(locked.map(|()| handle)?),
     }
 }

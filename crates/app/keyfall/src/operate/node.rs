@@ -90,7 +90,10 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let skipped: Skipped =
                 api.post(&format!("/nodes/{}/skip-recovery", escaped(&name)), &Done {}).await?;
             out.report(&skipped, || {
-                format!("{} Raft replicas were waiting on {name}, and now vote.", skipped.replicas)
+                format!(
+                    "{name} votes again. Raft replicas that were waiting: {}.",
+                    skipped.replicas
+                )
             })
         }
     }

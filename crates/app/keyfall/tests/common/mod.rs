@@ -3,7 +3,7 @@
 // Each test file uses its own part of this.
 #![allow(dead_code)]
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -175,9 +175,10 @@ pub fn reserve_ports() -> Option<TcpListener> {
     let first =
         std::env::var("KEYFALL_TEST_PORT").map_or(DEFAULT_FIRST_PORT, |port| port.parse().unwrap());
     let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+    // Not by binding: a process that another test is just starting would keep the port for a moment.
+    let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
     (0..PORT_BLOCKS).map(|block| first + block * PORTS_PER_CLUSTER).find_map(|start| {
-        bind(start)
-            .filter(|_| (start + 1..start + PORTS_PER_CLUSTER).all(|port| bind(port).is_some()))
+        bind(start).filter(|_| (start + 1..start + PORTS_PER_CLUSTER).all(is_free))
     })
 }
 

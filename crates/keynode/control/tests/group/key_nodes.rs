@@ -115,12 +115,29 @@ async fn a_key_node_is_replaced_by_a_new_one_even_if_it_leads() {
     let leader = cluster.leader().await;
     let evict =
         ChangeNode { order: order(), node: format!("node-{leader}"), change: NodeChange::Evict };
-    assert_eq!(cluster.call(evict).await.unwrap().state, NodeState::Evicted);
+    // Not through the node itself, whose calls are refused before the answer is ready.
+    let evicted = cluster.member(4).await.call_control(evict).await.unwrap();
+    assert_eq!(evicted.state, NodeState::Evicted);
     cluster.member(leader).await.superseded().await;
     cluster.crash(leader).await;
     sleep(LEASE).await;
     let spare = KEY_NODES.into_iter().find(|id| *id != leader).unwrap();
     assert_works_without(&mut cluster, spare).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_are_evicted_in_quick_succession_leave_a_majority() {
+    let mut cluster = Cluster::new().await;
+    [4, 5].into_iter().for_each(|id| cluster.start(id));
+    cluster.settle().await;
+    for id in KEY_NODES {
+        let evict =
+            ChangeNode { order: order(), node: format!("node-{id}"), change: NodeChange::Evict };
+        cluster.member(4).await.call_control(evict).await.unwrap();
+        cluster.crash(id).await;
+    }
+    assert_eq!(cluster.reprotect().await.unwrap().len(), 1);
+    cluster.finish_job().await;
 }
 
 #[tokio::test(start_paused = true)]
