@@ -160,6 +160,9 @@ impl State {
         (record.keys, record.stopped_cleanly) = (KeyReport::default(), false);
         if disk.is_none() {
             record.disk_replaced = Some(revision);
+        } else if node.membership == Membership::Evicted {
+            // This may be a disk from before the erasure, which no proof since has covered.
+            record.unerased_since.get_or_insert(revision);
         }
         let ranges = self.directory.onward_from(&Position::default());
         let ranges = ranges.filter(|range| range.voters.contains(&id));

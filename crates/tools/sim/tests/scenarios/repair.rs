@@ -205,3 +205,30 @@ async fn a_node_that_missed_changes_and_a_sweep_holds_up_destruction_and_catches
     assert!(scene.is_destroyed() && has(absent, &missed));
     scene.come_to_rest().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn rule_4_a_drained_node_that_gets_an_old_disk_is_no_member_until_it_has_erased_that_too() {
+    let scene = Scene::of(4).await;
+    let (cluster, chunk) = (&scene.cluster, scene.put(&name(PLAIN_BUCKET, "0")).await);
+    let node = scene.placement(chunk.group).0.remove(0);
+    let old = node.drive.lock().image();
+    let membership = || cluster.control.view().nodes[&node.id].membership;
+    operator::change_node(cluster, node.id, NodeChange::Drain).await.unwrap();
+    node.crash(cluster, Crash::Kill);
+    eventually("the eviction", || membership() == Membership::Evicted).await;
+    node.start(cluster);
+    eventually("the erasure", || cluster.state().nodes[&node.id].unerased_since.is_none()).await;
+
+    // Cut off from its peers, it cannot hand anything over, and so erases nothing.
+    scene.nodes.iter().for_each(|peer| cluster.network.cut(node.id, peer.id));
+    node.swap_drive(cluster, old);
+    node.start(cluster);
+    eventually("its start", || node.storage().is_some()).await;
+    scene.reprotect().await;
+    eventually("the destruction", || scene.is_destroyed()).await;
+    assert_eq!(cluster.state().destructions[&1].evicted, [node.id]);
+    operator::change_node(cluster, node.id, NodeChange::Resume).await.unwrap();
+    assert_eq!(membership(), Membership::Evicted);
+    cluster.network.heal();
+    scene.come_to_rest().await;
+}
