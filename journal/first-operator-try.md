@@ -23,7 +23,7 @@ Those matched, and the status page and the printed certificate read well in Chro
 | The wait after deleting a lost object | The advice and the runbook name it, and say how to find and delete the version |
 | "0 B left, at 0 B/s; time left unknown", when only a dead node was left | "the nodes that are up hold nothing under version 1; waiting for the rest" |
 | The runbook said that an evicted node erases its data. An evicted key node only exits | The runbook has a row for each kind |
-| For a tenant's second leak, the runbook's first command prints the old certificate. `--again` came only at the end | It is at the top |
+| For a tenant's second leak, the runbook's first command prints the old certificate. `--again` came only at the end | It is at the top, and `--dry-run` mentions it |
 | `pki renew` waited for an evicted node, and said to start it | The message and the manual say when to give `--skip-down` |
 | `--every 90d` answered "2months 29days 2h 52m 48s"; key nodes showed "0 B" free; a starting node logged nothing for ten seconds | Mended |
 
@@ -47,5 +47,9 @@ after replacing a voter.
 - A read of a chunk with no good copy answers `ServiceUnavailable` and "Try again". The gateway cannot tell it from an outage.
 - The blocker names the object, but not its version.
 - A certificate can show the disks clean before the fence held. That is true: the fence waited for the dead node's lease.
-- `--dry-run` describes a new job even where the plain command would attach to a finished one.
 - Not tried: ssh, a running systemd, Prometheus, and restoring keys alone from a backup. The unit passed `systemd-analyze verify`.
+
+**Afterwards,** on the mended code, the voter's replacement, the rolling restart, a restart of everything, the CA's
+replacement, a new disk, a lost root key, `audit verify --repair` and `node skip-recovery` all worked as written. At
+`0882433`, `cargo install --locked --git file://... keyfall` and the unpacked archive of `deploy/release-archive` (15 MB)
+each passed all 15 checks of `keyfall demo` outside the checkout, in 6 s. The archive reused the install's build.

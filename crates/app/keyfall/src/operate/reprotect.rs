@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_admin::bodies::{Reprotect, Which};
 use keyfall_proto::operator::{DryRunReport, KeyChange, Phase, TenantStatus, TenantSummary};
-use keyfall_types::Timestamp;
+use keyfall_types::{KeyVersion, Timestamp};
 
 use super::progress::{self, Progress};
 use super::{Session, TenantsArg, certificate, describe, key, patiently, status, versions};
@@ -225,6 +225,9 @@ fn describe_dry_run(r: &DryRunReport) -> String {
         lines.push(
             "Warning   part of the catalog did not answer, so these figures are too low".into(),
         );
+    }
+    if !r.versions.contains(&KeyVersion::FIRST) {
+        lines.push("Note      after an earlier `reprotect`, a new job needs --again".into());
     }
     if r.blockers.is_empty() {
         lines.push("Blockers  none".into());
