@@ -153,6 +153,10 @@ pub struct AskMembership {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskBurden;
 
+/// Whether the receiver's calls to this node go unanswered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskIfSuspect(pub NodeId);
+
 /// What a node leads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Burden {
@@ -173,5 +177,6 @@ requests! {
     Judge => RangeReply<Vec<Option<bool>>>, "catalog.judge", Background, [Storage];
     AskProgress => Progress, "catalog.progress", Foreground, [Storage];
     AskMembership => Option<bool>, "catalog.membership", Foreground, [Storage];
+    AskIfSuspect => bool, "catalog.suspect", Foreground, [Storage];
     AskBurden => Burden, "catalog.burden", Foreground, [Storage];
 }

@@ -59,13 +59,6 @@ impl Client {
         self.send(Request::new(Method::DELETE, bucket, "")).await.map(drop)
     }
 
-    pub async fn enable_versioning(&self, bucket: &str) -> Result<(), Error> {
-        let body = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
-        self.send(Request::new(Method::PUT, bucket, "").query("versioning", "").digested_body(body))
-            .await
-            .map(drop)
-    }
-
     /// One page of ListObjectsV2.
     pub async fn list_page(
         &self,

@@ -44,8 +44,4 @@ impl Client {
         let body = format!("<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>");
         self.send(upload.request(Method::POST).body(body.into())).await?.meta_with_xml_etag()
     }
-
-    pub async fn abort_upload(&self, upload: &Upload) -> Result<(), Error> {
-        self.send(upload.request(Method::DELETE)).await.map(drop)
-    }
 }

@@ -37,7 +37,7 @@ fn a_retried_order_acts_once() {
 fn a_late_copy_of_an_order_does_not_undo_a_later_order() {
     let mut world = World::new(4);
     world.revoke();
-    let node = |change| Command::ChangeNode { order: order(), node: NodeId(1), change };
+    let node = |change| Command::ChangeNode { order: order(), node: NodeId(11), change };
     let steer = |steer| Command::Steer { order: order(), tenants: vec![TENANT], steer };
     let destroy =
         |when| Command::Destroy { order: order(), tenant: TENANT, versions: Vec::new(), when };

@@ -25,6 +25,8 @@ const DELETES_PER_BATCH: usize = 1024;
 
 pub struct Replicas {
     pub(super) database: Database,
+    /// How a split names this node among its child's founders.
+    me: ReplicaId,
     all: Mutex<BTreeMap<RangeId, Replica>>,
     /// Held while a replica comes to be, so that a split and a leader's call cannot both make it.
     births: Mutex<()>,
@@ -39,7 +41,10 @@ pub struct Replicas {
 
 impl Replicas {
     /// Every replica, stored or later born, is announced on the returned channel.
-    pub fn load(database: Database) -> io::Result<(Arc<Self>, mpsc::UnboundedReceiver<Replica>)> {
+    pub fn load(
+        database: Database,
+        me: ReplicaId,
+    ) -> io::Result<(Arc<Self>, mpsc::UnboundedReceiver<Replica>)> {
         let view = database.view();
         let mut stored = Vec::new();
         for (_, row) in view.under(keys::HEADERS)? {
@@ -53,6 +58,7 @@ impl Replicas {
         let (arrivals, announced) = mpsc::unbounded_channel();
         let home = Arc::new(Self {
             database,
+            me,
             all: Mutex::default(),
             births: Mutex::default(),
             arrivals,
@@ -124,8 +130,11 @@ impl Replicas {
         let _births = self.births.lock();
         let (mut born, mut unwanted) = (Vec::new(), Vec::new());
         for Child { range, founders, split_index } in children {
-            // The child's leader got here before this replica caught up with the split.
-            if self.all.lock().contains_key(&range.shape.descriptor.id) {
+            // A learner applies splits too, and so does a leader that has just removed itself. Or the
+            // child's leader got here before this replica caught up with the split.
+            if !founders.contains(&self.me)
+                || self.all.lock().contains_key(&range.shape.descriptor.id)
+            {
                 let litter = Litter { shelf, span: range.shape.descriptor.span };
                 batch.put(&litter.key(), &litter.encode());
                 unwanted.push(litter);
@@ -229,4 +238,36 @@ fn newborn(batch: &mut Batch, range: Range, shelf: Shelf, birth: Birth) -> (Head
     let header = Header { shape, applied, shelf, birth: Some(birth) };
     header.write_to(batch, &mut ledger);
     (header, ledger)
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_proto::catalog::Span;
+    use keyfall_types::NodeId;
+
+    use super::*;
+
+    /// Otherwise, once it is added to the child, it has a replica that was announced too early to be served.
+    #[tokio::test]
+    async fn a_node_keeps_the_child_of_a_split_only_if_it_is_a_founder() {
+        let (dir, first) = (tempfile::tempdir().unwrap(), Incarnation::FIRST);
+        let database = Database::open(&dir.path().join("rows"), dir.path().join("mark"), first);
+        let founder = |node| ReplicaId::founder(NodeId(node), first);
+        let (home, mut arrivals) = Replicas::load(database.unwrap(), founder(1)).unwrap();
+        let child = |id, founders| {
+            let (span, voters) = (Span::everything(), Vec::new());
+            let range =
+                Range::new(RangeDescriptor { id: RangeId(id), span, generation: 1, voters });
+            Child { range, founders, split_index: id }
+        };
+        let children = vec![child(2, vec![founder(2)]), child(3, vec![founder(2), founder(1)])];
+        let (parent, batch) = ((RangeId(1), Shelf::fresh()), home.database.batch());
+        home.bear(parent, children, batch, |batch| batch.commit()).unwrap();
+        assert_eq!(arrivals.try_recv().unwrap().id(), RangeId(3));
+        assert!(arrivals.is_empty());
+
+        home.open(RangeId(2)).await.unwrap();
+        assert!(arrivals.try_recv().unwrap().header().is_none());
+        home.close().await;
+    }
 }

@@ -26,7 +26,7 @@ const TICKS_WHEN_CALM: u32 = 15;
 const STRUGGLING_P50: Duration = Duration::from_millis(15);
 const REST: Duration = Duration::from_mins(2);
 
-fn led(server: &Server) -> Vec<Arc<Hosted>> {
+pub(super) fn led(server: &Server) -> Vec<Arc<Hosted>> {
     let mut hosted = server.all_hosted();
     hosted.retain(|hosted| hosted.group.is_leader());
     hosted
@@ -61,7 +61,7 @@ impl Burden {
 }
 
 /// The other voters that could lead the range.
-fn successors(server: &Server, hosted: &Hosted) -> Vec<NodeId> {
+pub(super) fn successors(server: &Server, hosted: &Hosted) -> Vec<NodeId> {
     let (view, net) = (server.member.view(), &server.net);
     let voters = hosted.group.status().voters.into_iter().filter(|voter| is_sound(&view, *voter));
     let can_lead = |id: &NodeId| *id != net.me() && view.nodes[id].up && !net.is_suspect(*id);

@@ -3,6 +3,7 @@
 
 mod balance;
 mod cuts;
+mod deafness;
 mod garbage;
 mod metrics;
 mod reports;
@@ -74,6 +75,7 @@ pub async fn run_office(server: Arc<Server>) {
         office.descriptors.deliver(member, |ranges| ReportRanges { ranges }),
         office.findings.deliver(member, |findings| ReportSurveys { findings }),
         balance::keep_leaders_even(&server),
+        deafness::hand_over_while_deaf(&server),
     );
 }
 

@@ -15,8 +15,8 @@ use super::{Hosted, Server};
 use crate::leader;
 use crate::machine::{Order, Stamp};
 use crate::wire::{
-    AskBurden, AskMembership, Declined, Hint, Judge, Outcome, RangeReply, Read, Spread, Submission,
-    Target, Write, encode,
+    AskBurden, AskIfSuspect, AskMembership, Declined, Hint, Judge, Outcome, RangeReply, Read,
+    Spread, Submission, Target, Write, encode,
 };
 
 /// Once a reply has grown to this, its other queries are asked again.
@@ -51,6 +51,7 @@ pub fn serve(server: &Arc<Server>) {
         let mut committed = applied.voters().into_iter().chain(applied.learners());
         Some(includes() || committed.any(|replica| replica == call.replica))
     });
+    handle(server, |server, AskIfSuspect(node)| async move { server.net.is_suspect(node) });
     handle(server, |server, AskBurden| async move { leader::burden(&server) });
     handle(
         server,

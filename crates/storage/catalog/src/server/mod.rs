@@ -16,7 +16,9 @@ use keyfall_disk::Format;
 use keyfall_member::Member;
 use keyfall_net::{Net, Role};
 use keyfall_proto::catalog::RangeDescriptor;
-use keyfall_raft::{Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, Status};
+use keyfall_raft::{
+    Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, ReplicaId, Status,
+};
 use keyfall_types::{Incarnation, RangeId};
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
@@ -158,7 +160,8 @@ fn open_replicas(
         }
     }
     let database = Database::open(&dir.join("rows"), mark, member.incarnation())?;
-    let (replicas, arrivals) = Replicas::load(database)?;
+    let me = ReplicaId::founder(member.me(), member.incarnation());
+    let (replicas, arrivals) = Replicas::load(database, me)?;
     // A later incarnation has forgotten its votes, so it may only join as a new replica (rule 11).
     if member.incarnation() == Incarnation::FIRST {
         let view = member.view();
