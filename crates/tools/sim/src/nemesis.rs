@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_control::state::{Command, Step};
 use keyfall_disk::Disk;
+use keyfall_proto::view::{Group, Move};
 use keyfall_store::SegmentName;
-use keyfall_types::NodeId;
+use keyfall_types::{GroupId, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -38,9 +40,11 @@ enum Fault {
     OldDisk,
     FlippedBit,
     FailedReads,
+    /// Of many groups at once, while messages are slow, so that writes straddle them.
+    SuddenMoves,
 }
 
-const FAULTS: [Fault; 17] = {
+const FAULTS: [Fault; 18] = {
     use Fault::*;
     [
         Crash,
@@ -60,6 +64,7 @@ const FAULTS: [Fault; 17] = {
         OldDisk,
         FlippedBit,
         FailedReads,
+        SuddenMoves,
     ]
 };
 
@@ -143,6 +148,7 @@ async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Fault, old: Drive
             a_while().await;
             return files.fail_reads(false);
         }
+        Fault::SuddenMoves => return move_groups(&cluster).await,
         Fault::FullDisk => {
             let used = files.space().map_or(0, |space| space.total_bytes - space.free_bytes);
             files.set_capacity(used.max(CAPACITY_BYTES / 32) + rand::random_range(0..20_000));
@@ -175,6 +181,23 @@ async fn upset_network(cluster: &Cluster, node: NodeId, fault: Fault) {
         Fault::Loss => network.set_loss(0.0),
         _ => network.heal(),
     }
+}
+
+async fn move_groups(cluster: &Cluster) {
+    cluster.network.set_delay(Duration::ZERO, random_ms(20..=300));
+    let slow = pick(cluster.storage_nodes()).expect("there are nodes");
+    *slow.stalled_until.lock() = Instant::now() + random_ms(0..=1500);
+    sleep(random_ms(0..=500)).await;
+    let view = cluster.control.view();
+    let step = |(id, group): (&GroupId, &Group)| {
+        let to =
+            pick(cluster.storage_nodes().iter().map(|n| n.id).filter(|n| !group.has_member(*n)))?;
+        Some(Step::StartMove(*id, group.epoch, Move { from: pick(group.nodes())?, to }))
+    };
+    let steps = view.groups.iter().filter(|_| rand::random_bool(0.5)).filter_map(step).collect();
+    _ = cluster.commit(Command::Plan(steps)).await;
+    sleep(random_ms(0..=800)).await;
+    cluster.network.set_delay(Duration::ZERO, USUAL_DELAY);
 }
 
 /// Whether control has heard of every lost drive, and each has been refilled.
