@@ -1,0 +1,39 @@
+# The simulation defines `getrandom`, and runs each seed in its own process
+
+**Problem.** A seed must replay exactly, but the product draws from `rand`'s thread generator in about twenty places,
+and tokio draws for `select!` and for the order in which a `watch` wakes its receivers. Tokio's generator can be seeded
+only with `--cfg tokio_unstable`, and otherwise mixes in a counter that belongs to the process.
+
+| Option | Verdict |
+|---|---|
+| Pass a generator through every crate, and mark every `select!` as `biased` | Not built. It leaves `watch`, and each later change could undo it unseen |
+| A seedable generator in the product, and `tokio_unstable` | Not built. A switch for predictable ids does not belong in the server |
+| Raft, fjall and the key files as well, on a RAM disk | Not built. Their threads would have to be handed over at each step, and real files lose no unsynced write |
+| **The simulator defines `getrandom`; one process a seed** | One `unsafe` function, and no hook in the product. A panic in any task fails the seed |
+
+The product changed only in that a member's mark is behind a trait, and three of the catalog's functions take a `Net`
+and a `Member`. 300 seeds, each run twice, gave the same traces. Key bytes come from the cipher library and differ
+between replays; a torn write could in principle tell, if it lost a single byte that was zero.
+
+A seed costs 0.32 CPU-seconds in the dev profile, of which about a tenth is that library gathering entropy.
+
+## What it found
+
+| Seen in | Fault | Fix |
+|---|---|---|
+| 30 of the first 400 seeds | An evicted node that rejoined never tended a group again, so every move to it hung | The loop goes on. Reading it also showed that a lost reply made the node erase its disk again, by then as a member |
+| 1 of 400 | Garbage whose head was damaged named no owner, so no range could condemn it, and it would block its key's sweep for ever | It is dropped after `evict_after`, if both other members are witnesses and have never heard of it |
+| 5 of 400 | An evicted node's last renewal undid `node resume` | Control remembers the resume |
+| 3 of 100,000 | A drained node that had erased its disk, and then started on an old one, counted as erased. No certificate named it, and a resume made it a member with files under destroyed keys and a paused sweep | Any new incarnation of an evicted node must erase again |
+
+90 more of those 100,000 failed because the simulated clients asked an evicted node, which a real gateway refuses. The
+clients were changed, not the check: all 90 traces have such a node.
+
+## Wrong guesses and limits
+
+- The first checks did not notice rule 11's counter being taken out, because a loss that control had not heard of
+  excused everything, for ever. [The table](rule-removal.md) shows what seeds notice now, and what they still miss.
+- A disk that is rolled back by less than one lease renewal has the right counter, so nothing can tell. The simulation
+  does not inject that: such a node stays a witness of writes that it has lost, until its group next compares.
+- Control's wait for a fence and the catalog's survey loop are written again in the stand-ins, so seeds check their
+  design and not their code.
