@@ -21,13 +21,15 @@ A seed costs 0.32 CPU-seconds in the dev profile, of which about a tenth is that
 
 | Seen in | Fault | Fix |
 |---|---|---|
-| 30 of the first 400 seeds | An evicted node that rejoined never tended a group again, so every move to it hung | The loop goes on. Reading it also showed that a lost reply made the node erase its disk again, by then as a member |
+| 28 of the first 400 seeds | An evicted node that rejoined never tended a group again, so every move to it hung | The loop goes on. Reading it also showed that a lost reply made the node erase its disk again, by then as a member |
 | 1 of 400 | Garbage whose head was damaged named no owner, so no range could condemn it, and it would block its key's sweep for ever | It is dropped after `evict_after`, if both other members are witnesses and have never heard of it |
 | 5 of 400 | An evicted node's last renewal undid `node resume` | Control remembers the resume |
-| 3 of 100,000 | A drained node that had erased its disk, and then started on an old one, counted as erased. No certificate named it, and a resume made it a member with files under destroyed keys and a paused sweep | Any new incarnation of an evicted node must erase again |
+| 6 of 100,200 | A drained node that had erased its disk, and then started on an old one, counted as erased. No certificate named it, and a resume made it a member with files under destroyed keys and a paused sweep | Any new incarnation of an evicted node must erase again |
+| 1 of 100,200 | A segment that could not be read at a start came back later, with copies of groups that had moved away. Nothing offered or dropped them | Repair looks for such groups at every comparison |
 
-90 more of those 100,000 failed because the simulated clients asked an evicted node, which a real gateway refuses. The
-clients were changed, not the check: all 90 traces have such a node.
+231 more of those 100,200 failed with a read that was refused in a run with no fault. The simulated clients had asked
+an evicted node, which a real gateway refuses: each of the 90 traces that were looked at has such a node. The clients
+were changed, not the check.
 
 ## Wrong guesses and limits
 

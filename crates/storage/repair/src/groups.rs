@@ -8,7 +8,7 @@ use keyfall_proto::control::{DiskErased, GroupFilled};
 use keyfall_proto::view::Group;
 use keyfall_types::{Backoff, GroupEpoch, GroupId, NodeId};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{interval, sleep, timeout};
 
 use crate::compare::Take;
 use crate::duty::{Duty, covers_every_write, duty, may_drop};
@@ -27,6 +27,7 @@ impl Repair {
         let mut views = self.member.watch();
         let mut tasks = JoinSet::new();
         let mut tended = BTreeSet::new();
+        let mut look_again = interval(self.member.view().settings.compare_every.max(FIRST_RETRY));
         let (mut seen, mut has_rejoined) = (None, false);
         loop {
             let view = views.borrow_and_update().clone();
@@ -50,7 +51,8 @@ impl Repair {
                     tended.remove(&id);
                     seen = None;
                 }
-                else => return,
+                // A segment that could not be read at the start may bring its groups back later.
+                _ = look_again.tick() => seen = None,
             }
         }
     }

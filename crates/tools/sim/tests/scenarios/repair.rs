@@ -232,3 +232,22 @@ async fn rule_4_a_drained_node_that_gets_an_old_disk_is_no_member_until_it_has_e
     cluster.network.heal();
     scene.come_to_rest().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_become_readable_after_their_group_has_left_are_handed_over() {
+    let scene = Scene::of(4).await;
+    let (cluster, chunk) = (&scene.cluster, scene.put(&name(PLAIN_BUCKET, "0")).await);
+    let node = scene.placement(chunk.group).0.remove(0);
+    node.crash(cluster, Crash::Kill);
+    // Its segment cannot be read at the start, so the index lacks the copy until a sweep needs it.
+    node.drive.lock().files.fail_reads(true);
+    node.start(cluster);
+    eventually("its start", || node.serving().is_some()).await;
+    operator::change_node(cluster, node.id, NodeChange::Drain).await.unwrap();
+    eventually("the drain", || cluster.state().groups_kept_on(node.id).next().is_none()).await;
+    sleep(Duration::from_secs(5)).await;
+    node.drive.lock().files.fail_reads(false);
+    scene.reprotect().await;
+    eventually("the destruction", || scene.is_destroyed()).await;
+    eventually("the drop", || !has(&node, &chunk)).await;
+}
