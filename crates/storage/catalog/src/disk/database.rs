@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use fjall::config::PartitioningPolicy;
-use fjall::{KeyspaceCreateOptions, PersistMode, Readable};
+use fjall::{AbstractTree, KeyspaceCreateOptions, PersistMode, Readable};
 use keyfall_disk::Format;
 use keyfall_types::Incarnation;
 use parking_lot::RwLock;
@@ -103,10 +103,25 @@ impl Database {
         self.mark.try_read().filter(|_| self.is_calm())
     }
 
-    /// Counts bytes written to the journal. True when it is time for [`Self::write_back`].
+    /// Counts bytes written to the journal. True when it is time for [`Self::write_back`] and
+    /// [`Self::flush_if_due`].
     pub fn note_written(&self, bytes: u64) -> bool {
         let before = self.written_bytes.fetch_add(bytes, Ordering::Relaxed);
-        before / WRITE_BACK_BYTES != (before + bytes) / WRITE_BACK_BYTES
+        before / WRITE_BACK_BYTES != (before + bytes) / WRITE_BACK_BYTES || self.is_flush_due()
+    }
+
+    fn is_flush_due(&self) -> bool {
+        self.keyspace.sealed_memtable_count() == 0
+            && self.keyspace.tree.active_memtable().size() >= MEMTABLE_BYTES
+    }
+
+    /// Left to fjall, each commit to a full memtable queues a request for the worker. A compaction
+    /// lets that queue fill, and the worker then blocks for ever adding the flush to it.
+    pub fn flush_if_due(&self) -> io::Result<()> {
+        if self.is_flush_due() {
+            self.keyspace.rotate_memtable().map_err(explain)?;
+        }
+        Ok(())
     }
 
     /// Syncs the journal behind fjall's back. Its own syncs hold up every commit, so they should
@@ -138,7 +153,7 @@ fn options() -> KeyspaceCreateOptions {
     // A whole table's filter or index is too large for a shard of the cache, and would be read from
     // its file again for every lookup.
     KeyspaceCreateOptions::default()
-        .max_memtable_size(MEMTABLE_BYTES)
+        .max_memtable_size(u64::MAX) // See `flush_if_due`.
         .filter_block_partitioning_policy(PartitioningPolicy::all(true))
         .index_block_partitioning_policy(PartitioningPolicy::all(true))
 }
@@ -239,6 +254,24 @@ mod tests {
             }
         }
         database.sync().unwrap();
+    }
+
+    #[test]
+    fn a_full_memtable_is_flushed_only_when_asked() {
+        let dir = tempfile::tempdir().unwrap();
+        let database = open(dir.path()).unwrap();
+        // Twice as many commits to the full memtable as the worker's queue holds.
+        for number in 0..(MEMTABLE_BYTES / 4096) as u32 + 2000 {
+            let mut batch = database.batch();
+            batch.put(&key(number), &[0; 4096]);
+            batch.commit().unwrap();
+        }
+        assert!(database.note_written(0));
+        database.flush_if_due().unwrap();
+        while database.keyspace.sealed_memtable_count() > 0 {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        assert!(database.keyspace.table_count() > 0 && !database.note_written(0));
     }
 
     fn is_whole(dir: &Path) -> io::Result<bool> {

@@ -75,17 +75,23 @@ impl Replicas {
     }
 
     pub(super) fn commit(&self, batch: Batch) -> io::Result<()> {
-        if self.database.note_written(batch.bytes) {
+        let bytes = batch.bytes;
+        batch.commit()?;
+        if self.database.note_written(bytes) {
             self.write_back_due.notify_one();
         }
-        batch.commit()
+        Ok(())
     }
 
     async fn write_back(self: Arc<Self>) -> io::Result<()> {
         loop {
             self.write_back_due.notified().await;
             let home = self.clone();
-            self.blocking(move || home.database.write_back()).await?;
+            self.blocking(move || {
+                home.database.write_back()?;
+                home.database.flush_if_due()
+            })
+            .await?;
         }
     }
 
