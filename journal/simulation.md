@@ -21,7 +21,7 @@ A seed costs 0.32 CPU-seconds in the dev profile, of which about a tenth is that
 
 | Seen in | Fault | Fix |
 |---|---|---|
-| 28 of the first 400 seeds | An evicted node that rejoined never tended a group again, so every move to it hung | The loop goes on. Reading it also showed that a lost reply made the node erase its disk again, by then as a member |
+| 30 of the first 400 seeds | An evicted node that rejoined never tended a group again, so every move to it hung | The loop goes on. Reading it also showed that a lost reply made the node erase its disk again, by then as a member |
 | 1 of 400 | Garbage whose head was damaged named no owner, so no range could condemn it, and it would block its key's sweep for ever | It is dropped after `evict_after`, if both other members are witnesses and have never heard of it |
 | 5 of 400 | An evicted node's last renewal undid `node resume` | Control remembers the resume |
 | 6 of 100,200 | A drained node that had erased its disk, and then started on an old one, counted as erased. No certificate named it, and a resume made it a member with files under destroyed keys and a paused sweep | Any new incarnation of an evicted node must erase again |
