@@ -15,9 +15,8 @@ use tokio::sync::oneshot;
 use crate::door::Pass;
 use crate::format::footer::{self, Listed};
 use crate::format::record::{Head, head_len};
-use crate::format::{Place, SegmentId, SegmentKey, SegmentName, frame};
+use crate::format::{Place, SegmentKey, SegmentName, frame};
 use crate::ledger::Phase;
-use crate::log::{LOG_KEY, SEGMENTS_PER_LOG};
 use crate::space::MAX_SEGMENT_COPIES;
 use crate::store::{Shared, store_error};
 
@@ -38,10 +37,8 @@ pub struct Append {
     pub body: Bytes,
     /// False for a repair.
     pub is_clients: bool,
-    pub pass: Option<Pass>,
-    pub done: Option<oneshot::Sender<Result<(), StoreError>>>,
-    /// The write log in which it is synced already.
-    pub log: Option<SegmentId>,
+    pub pass: Pass,
+    pub done: oneshot::Sender<Result<(), StoreError>>,
 }
 
 #[derive(Default)]
@@ -65,8 +62,8 @@ struct Appender {
 
 struct OpenSegment {
     name: SegmentName,
+    /// All of this is synced.
     len: usize,
-    synced_len: usize,
     zeroed_len: usize,
     records: Vec<Listed>,
 }
@@ -128,7 +125,8 @@ impl Appenders {
 }
 
 impl Shared {
-    pub(crate) fn append(self: &Arc<Self>, key: SegmentKey, append: Append) {
+    pub(crate) fn append(self: &Arc<Self>, append: Append) {
+        let key = SegmentKey::of(&append.head.header);
         self.tell_appender(key, |appender| appender.queue.push_back(append));
     }
 
@@ -179,15 +177,12 @@ impl Shared {
         };
         if !batch.is_empty() {
             let outcome = self.commit(key, &mut segment, &batch).map_err(store_error);
-            let log = segment.as_ref().map(|s| s.name.id).filter(|_| key == LOG_KEY);
-            for append in batch {
-                self.hand_on(append, log, &outcome);
+            for Append { pass, done, .. } in batch {
+                drop(pass);
+                done.send(outcome.clone()).ok();
             }
         }
         let is_full = |s: &OpenSegment| {
-            if key == LOG_KEY {
-                return s.len >= SEGMENTS_PER_LOG * segment_bytes;
-            }
             s.len >= segment_bytes
                 || s.records.len() + MAX_BATCH_BYTES / MIN_RECORD_WEIGHT > MAX_SEGMENT_COPIES
         };
@@ -195,37 +190,6 @@ impl Shared {
             self.seal(&ended);
         }
         self.end_batch(key, segment)
-    }
-
-    /// Answers the sender. A record that has only reached `log` goes on to its own segment.
-    fn hand_on(
-        self: &Arc<Self>,
-        mut append: Append,
-        log: Option<SegmentId>,
-        outcome: &Result<(), StoreError>,
-    ) {
-        if let Some(log) = append.log {
-            self.logs.note_arrival(log, append.head.header.chunk.id, outcome.is_ok());
-        }
-        append.pass.take_if(|_| log.is_none());
-        if let Some(done) = append.done.take() {
-            done.send(outcome.clone()).ok();
-        }
-        if log.is_some() && outcome.is_ok() {
-            self.append(SegmentKey::of(&append.head.header), Append { log, ..append });
-        }
-    }
-
-    /// Writes replayed records to a new segment.
-    pub(crate) fn restore(&self, key: SegmentKey, records: &[Append]) -> io::Result<()> {
-        let mut segment = None;
-        for batch in records.chunks(DIRECT_BUFFER_BYTES / crate::format::record::MAX_RECORD_BYTES) {
-            self.commit(key, &mut segment, batch)?;
-            let is_full = |s: &mut OpenSegment| s.records.len() > MAX_SEGMENT_COPIES / 2;
-            segment.take_if(is_full).inspect(|segment| self.seal(segment));
-        }
-        segment.inspect(|segment| self.seal(segment));
-        Ok(())
     }
 
     fn end_batch(self: &Arc<Self>, key: SegmentKey, segment: Option<OpenSegment>) -> bool {
@@ -257,11 +221,8 @@ impl Shared {
         self.space.check_room_for_records(bytes as u64)?;
         let segment = open.get_or_insert_with(|| {
             let name = self.new_segment(key, Phase::Open);
-            OpenSegment { name, len: 0, synced_len: 0, zeroed_len: 0, records: Vec::new() }
+            OpenSegment { name, len: 0, zeroed_len: 0, records: Vec::new() }
         });
-        if key == LOG_KEY {
-            self.logs.note_keys(segment.name.id, batch);
-        }
         let records = match self.write_batch(segment, batch, bytes) {
             Ok(records) => records,
             Err(error) => {
@@ -274,11 +235,7 @@ impl Shared {
         };
         let mut ledger = self.ledger.lock();
         ledger.set_file_bytes(segment.name.id, segment.len as u64);
-        if key == LOG_KEY {
-            self.logs.note_logged(segment.name.id, batch);
-        } else {
-            records.iter().for_each(|record| ledger.install(record.group, record.entry));
-        }
+        records.iter().for_each(|record| ledger.install(record.group, record.entry));
         drop(ledger);
         segment.records.extend(records);
         Ok(())
@@ -314,14 +271,9 @@ impl Shared {
                 file
             }
         };
-        if batch.iter().all(|append| append.log.is_some()) {
-            self.logs.note_unsynced(segment.name);
-        } else {
-            file.sync().inspect_err(|_| self.logs.keep_all())?;
-            if segment.synced_len == 0 {
-                self.disk.sync_dir()?;
-            }
-            segment.synced_len = end;
+        file.sync()?;
+        if is_new {
+            self.disk.sync_dir()?;
         }
         segment.len = end;
         Ok(records)
@@ -348,13 +300,7 @@ impl Shared {
 
     /// A segment without its footer is only slower to load, so a failure here stops nothing.
     fn seal(&self, segment: &OpenSegment) {
-        if segment.name.key == LOG_KEY {
-            return self.logs.note_end(segment.name.id);
-        }
         let written = self.cached_file(segment.name).and_then(|file| {
-            if segment.synced_len < segment.len {
-                file.sync().inspect_err(|_| self.logs.keep_all())?;
-            }
             file.truncate(segment.len as u64)?;
             append_footer(&*file, segment.name, &segment.records)
         });
@@ -379,7 +325,7 @@ fn lay_out(segment: &OpenSegment, start: usize, batch: &[Append]) -> (Vec<Vec<u8
     let mut offset = start;
     let place_next = |append: &Append| {
         let place = Place { segment: segment.name.id, offset: offset as u32 };
-        let head = Head { synced_len: segment.synced_len as u32, ..append.head.clone() };
+        let head = Head { synced_len: segment.len as u32, ..append.head.clone() };
         let mut encoded = vec![0; head_len(&head.header)];
         head.write(place, &mut encoded);
         offset += head.record_len();

@@ -129,7 +129,6 @@ impl Store {
     /// The keys that any file is under, each with one such file: the ground for a clean report
     /// (rule 4). It asks the directory and not the index, and what it does not find is durably gone.
     pub async fn walk(&self) -> io::Result<BTreeMap<SegmentKey, String>> {
-        self.0.purge_logs().await?;
         let job = self.0.run(Queue::Writes, |shared| {
             let mut found = BTreeMap::new();
             for file_name in shared.disk.list()? {

@@ -14,7 +14,6 @@ mod index;
 mod inspect;
 mod ledger;
 mod load;
-mod log;
 mod output;
 pub mod pace;
 mod read;

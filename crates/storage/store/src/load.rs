@@ -71,9 +71,6 @@ pub async fn load(
 fn tidy(disk: &dyn Disk, view: &ClusterView) -> io::Result<Vec<SegmentName>> {
     let mut names: BTreeMap<SegmentId, SegmentName> = BTreeMap::new();
     for name in disk.list()?.iter().filter_map(|file_name| SegmentName::parse(file_name)) {
-        if name.key == crate::log::LOG_KEY {
-            continue;
-        }
         let state = view.tenants.get(&name.key.tenant).and_then(|t| t.key_state(name.key.version));
         if state == Some(KeyState::Destroyed) {
             tracing::warn!(file = name.file_name(), "deleting a segment under a destroyed key");

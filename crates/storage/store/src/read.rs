@@ -120,7 +120,6 @@ impl Store {
         chunk: ChunkId,
         reader: Reader,
     ) -> Result<(Record, Place), StoreError> {
-        self.0.logs.arrival_of(chunk).await;
         loop {
             let (entry, name) = self.0.locate(group, chunk, reader).ok_or(StoreError::NotHere)?;
             if entry.is_damaged() {

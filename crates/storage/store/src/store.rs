@@ -25,7 +25,6 @@ use crate::format::record::Head;
 use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::ledger::{Ledger, Phase};
 use crate::load::load;
-use crate::log;
 use crate::pace::Pacer;
 use crate::space::SpaceKeeper;
 
@@ -47,7 +46,6 @@ pub(crate) struct Shared {
     pub space: SpaceKeeper,
     pub pacer: Pacer,
     pub damage: Notify,
-    pub logs: log::Logs,
     drop_log: DropLog,
     /// The fences on the disk. Locked while they grow.
     saved_fences: tokio::sync::Mutex<Arc<Fences>>,
@@ -90,20 +88,12 @@ impl Store {
             space,
             pacer: Pacer::new(member.clone()),
             damage: Notify::new(),
-            logs: log::Logs::default(),
             drop_log: DropLog::default(),
             saved_fences: fences.into(),
             fenced_view: watch::Sender::default(),
             member: member.clone(),
         });
         shared.tend().await;
-        shared.run(Queue::Writes, Shared::replay_logs).await?;
-        if *log::IS_ON {
-            tokio::spawn(log::keep_retiring(
-                Arc::downgrade(&shared),
-                shared.logs.log_ended.clone(),
-            ));
-        }
         shared.store_fences(&member.view()).await?;
         member.add_fence_keeper(Arc::new(Keeper(Arc::downgrade(&shared))));
         tokio::spawn(keep_tending(Arc::downgrade(&shared)));
@@ -153,13 +143,7 @@ impl Store {
         let key = SegmentKey::of(&head.header);
         let pass = self.0.door.enter(Entrant { key, from_outside, bytes })?;
         let (began, (done, outcome)) = (Instant::now(), oneshot::channel());
-        let (pass, done) = (Some(pass), Some(done));
-        let append = Append { head, body, is_clients: is_client, pass, done, log: None };
-        match is_client && *log::IS_ON {
-            true if self.0.logs.has_room() => self.0.append(log::LOG_KEY, append),
-            true => return Err(StoreError::Busy),
-            false => self.0.append(key, append),
-        }
+        self.0.append(Append { head, body, is_clients: is_client, pass, done });
         let outcome = outcome.await.expect("the appender answers every record");
         if is_client {
             self.0.pacer.record_disk_wait(began.elapsed());
@@ -335,11 +319,6 @@ impl Shared {
             saving.await?;
         }
         *saved = fences;
-        if *log::IS_ON {
-            // Beside the sweep. The walk waits for it, and reports a failure.
-            let shared = self.clone();
-            tokio::spawn(async move { shared.purge_logs().await });
-        }
         self.fenced_view.send_replace(Arc::new(view.clone()));
         Ok(())
     }
