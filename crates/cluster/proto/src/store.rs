@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keyfall_net::requests;
-use keyfall_types::{ChunkId, GroupEpoch, GroupId, KeyVersion, Revision, TenantId};
+use keyfall_types::{ChunkId, GroupEpoch, GroupId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{ChunkRef, Record};
@@ -72,18 +72,7 @@ pub struct MendCopies {
     pub chunks: Vec<ChunkRef>,
 }
 
-/// Trial: records that the sender rewrote, to replace copies under a revoked key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ShipCopies {
-    pub tenant: TenantId,
-    pub records: Vec<Record>,
-    /// The sender has no more to ship from under this version or earlier ones.
-    pub finished: Option<KeyVersion>,
-    pub revision: Revision,
-}
-
 requests! {
-    ShipCopies => Result<(), StoreError>, "store.ship", Background, [Storage];
     PutCopy => Result<(), StoreError>, "store.put", Foreground, [Storage];
     ReadChunk => Result<Bytes, StoreError>, "store.read", Foreground, [Storage];
     ConfirmCopies => Result<Vec<bool>, StoreError>, "store.confirm", Background, [Storage];

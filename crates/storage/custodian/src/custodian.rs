@@ -33,7 +33,6 @@ pub struct Workshop {
     pub rescuer: Arc<dyn Rescuer>,
     pub rewriter: Rewriter,
     pub walks: Walks,
-    pub shipping: Arc<crate::ship::Shipping>,
     pub progress: Progress,
     /// Small jobs have their own lane, so that they never queue behind a large one.
     pub small_lane: Semaphore,
@@ -47,7 +46,7 @@ pub struct Custodian {
 
 impl Custodian {
     pub fn start(opener: Opener, rescuer: Arc<dyn Rescuer>) -> Self {
-        let Opener { store, keys, custodian_keys, member, shipping } = opener;
+        let Opener { store, keys, custodian_keys, member } = opener;
         let rewriter = Rewriter { store: store.clone(), buffers: BufferPool::new() };
         let progress = Progress::default();
         let help = "Bytes that sweeps have rewritten on this node";
@@ -60,7 +59,6 @@ impl Custodian {
             rescuer,
             rewriter: rewriter.clone(),
             walks: Walks::default(),
-            shipping,
             progress,
             small_lane: Semaphore::new(SMALL_RUNS_AT_ONCE),
             large_lane: Semaphore::new(LARGE_RUNS_AT_ONCE),

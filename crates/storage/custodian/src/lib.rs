@@ -14,7 +14,6 @@ mod progress;
 mod rekey;
 mod rescue;
 mod rewriter;
-mod ship;
 mod sweep;
 mod walk;
 

@@ -28,7 +28,6 @@ pub struct Opener {
     pub(crate) keys: KeyClient,
     pub(crate) custodian_keys: CustodianKeys,
     pub(crate) member: Member,
-    pub(crate) shipping: std::sync::Arc<crate::ship::Shipping>,
 }
 
 fn envelope_of(header: &RecordHeader) -> Envelope {
@@ -50,13 +49,10 @@ impl Opener {
         custodian_keys: CustodianKeys,
         member: Member,
     ) -> Self {
-        Self { store, keys, custodian_keys, member, shipping: Default::default() }
+        Self { store, keys, custodian_keys, member }
     }
 
     pub fn serve(&self, net: &Net) {
-        if *crate::ship::IS_ON {
-            self.shipping.serve(net, &self.store, &self.member);
-        }
         let opener = self.clone();
         net.handle(move |_, ReadChunk { tenant, chunk }| {
             let opener = opener.clone();

@@ -46,8 +46,7 @@ pub fn next_run(mut segments: Vec<SegmentInfo>, segment_bytes: u64) -> Vec<Step>
     segments.sort_by_cached_key(|s| (heat(s).map(Reverse), s.name.id));
     let mut copies = 0;
     let wanted = steps(segments, segment_bytes).take(MAX_RUN_STEPS).take_while(|step| {
-        // A shipper rewrites a third of a run's copies.
-        let is_short = copies < RUN_COPIES * if *crate::ship::IS_ON { 3 } else { 1 };
+        let is_short = copies < RUN_COPIES;
         copies += step.iter().map(|segment| segment.live_copies).sum::<u64>();
         is_short
     });

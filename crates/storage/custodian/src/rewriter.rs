@@ -38,11 +38,7 @@ pub struct Source {
     pub listing: Listing,
     /// One for each listed copy. `None` keeps the records as they are sealed.
     pub keys: Option<Vec<Result<Rekey, Flaw>>>,
-    /// Trial: takes the checked new records, for peers.
-    pub outbox: Option<Arc<Outbox>>,
 }
-
-pub type Outbox = parking_lot::Mutex<Vec<keyfall_proto::chunk::Record>>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Amount {
@@ -112,7 +108,7 @@ impl Rewriter {
             0 => Listing { name, copies: Vec::new() },
             _ => self.store.listing(name).await?,
         };
-        Ok(Source { claim, listing, keys: None, outbox: None })
+        Ok(Source { claim, listing, keys: None })
     }
 
     /// Returns what the index moved to the new segment. A source with a copy left is not unlinked.
@@ -179,7 +175,7 @@ impl Transfer {
         output: &Output,
         Buffers { input, output: out, scratch }: &mut Buffers,
     ) -> Result<Vec<Rewritten>, RewriteError> {
-        let Source { listing, keys, outbox, .. } = &*self.source;
+        let Source { listing, keys, .. } = &*self.source;
         let fetched = listing.read(&*store.open_direct(listing.name)?, &self.block, input)?;
         let mut records = Vec::with_capacity(self.block.copies.len());
         let start = output.first_offset() + self.bytes_before;
@@ -196,15 +192,6 @@ impl Transfer {
                     rekey_record(key, head, record, place, slot, scratch)
                 }
             });
-            if let Some(outbox) = outbox
-                && written.is_ok()
-                && let Some(head) = Head::parse(slot, place)
-            {
-                let ciphertext = bytes::Bytes::copy_from_slice(&slot[head_len(&head.header)..]);
-                outbox
-                    .lock()
-                    .push(keyfall_proto::chunk::Record { header: head.header, ciphertext });
-            }
             // A slot that failed may hold plaintext, or what the buffer held before.
             match written.inspect_err(|_| slot.fill(0)) {
                 Ok(to) => records.push(Rewritten { from: copy.entry.place(), to }),

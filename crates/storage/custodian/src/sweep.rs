@@ -22,8 +22,7 @@ use crate::custodian::{LARGE_RUNS_AT_ONCE, Workshop};
 use crate::plan;
 use crate::rekey::{CALLS_PER_FETCH, fetch_keys};
 use crate::rescue::rescue_damaged;
-use crate::rewriter::{Amount, Outbox, Overseer, RewriteError, Source};
-use crate::ship;
+use crate::rewriter::{Amount, Overseer, RewriteError, Source};
 
 /// Small enough that a key node is soon free for clients' calls.
 const KEYS_PER_CALL: usize = 2048;
@@ -60,8 +59,6 @@ struct State {
     pending: Amount,
     stuck: Vec<LackingChunk>,
     trouble: Option<String>,
-    /// Trial: only this node's share is being rewritten.
-    is_shipping: bool,
 }
 
 impl Sweep {
@@ -115,16 +112,8 @@ impl Sweep {
     /// Runs until it is dropped, as a further revocation may bring more work.
     pub async fn run(self: Arc<Self>, shop: Arc<Workshop>) {
         let (mut orders, mut retry) = (self.orders.subscribe(), FIRST_RETRY);
-        let mut shipped = None;
         loop {
             let Orders { revoked, steering, .. } = orders.borrow_and_update().clone();
-            if let Some(&version) = revoked.last()
-                && *ship::IS_ON
-                && !steering.paused
-                && shipped.replace(version) != Some(version)
-            {
-                self.exchange_shares(&shop, version).await;
-            }
             if !self.segments_left(&shop.store).is_empty() {
                 shop.progress.show(&self);
                 if !steering.paused {
@@ -139,53 +128,6 @@ impl Sweep {
             } else {
                 retry = SLOWEST_RETRY.min(retry * 2);
             }
-        }
-    }
-
-    /// Trial: ships this node's share, and waits for those of its peers.
-    async fn exchange_shares(self: &Arc<Self>, shop: &Workshop, version: KeyVersion) {
-        const LOOK_EVERY: Duration = Duration::from_millis(20);
-        shop.progress.show(self);
-        while self.segments_left(&shop.store).iter().any(|s| s.phase == Phase::Open) {
-            sleep(FIRST_RETRY).await;
-        }
-        let shipped_at = std::sync::OnceLock::new();
-        let ship = async {
-            self.tried.lock().clear();
-            self.state.lock().is_shipping = true;
-            join_all((0..LARGE_RUNS_AT_ONCE).map(|_| self.work(shop))).await;
-            self.state.lock().is_shipping = false;
-            shop.shipping.finish(&shop.member, self.tenant, version).await;
-            shipped_at.set(Instant::now()).ok();
-        };
-        let expects_more = |at: &Instant| {
-            self.amount_left(&shop.store).copies > 0
-                && shop.shipping.expects_more(&shop.member, self.tenant, version, *at)
-        };
-        let collect = async {
-            while shipped_at.get().is_none_or(expects_more) {
-                sleep(LOOK_EVERY).await;
-                self.collect_arrivals(shop).await;
-            }
-        };
-        tokio::join!(ship, collect);
-        self.collect_arrivals(shop).await;
-        let left = self.amount_left(&shop.store);
-        tracing::info!(tenant = %self.tenant, ?left, "shipments have ended");
-    }
-
-    async fn collect_arrivals(&self, shop: &Workshop) {
-        let arrived = shop.shipping.take_arrivals(self.tenant);
-        shop.progress.swept_bytes.inc_by(arrived.bytes);
-        {
-            let totals = &mut self.state.lock().totals;
-            totals.bytes += arrived.bytes;
-            totals.copies += arrived.copies;
-        }
-        let emptied = self.segments_left(&shop.store).into_iter().filter(|s| s.live_copies == 0);
-        for claim in emptied.filter_map(|segment| shop.store.claim(segment.name.id)) {
-            // The last pass tries again, and reports.
-            claim.unlink_if_empty().await.ok();
         }
     }
 
@@ -295,32 +237,15 @@ impl Sweep {
         let claims: Vec<_> = steps.into_iter().flatten().collect();
         let sources = stream::iter(claims).map(|claim| shop.rewriter.source(claim));
         let mut sources: Vec<_> = sources.buffered(LISTINGS_AT_ONCE).try_collect().await?;
-        let outbox = Arc::new(Outbox::default());
-        if self.state.lock().is_shipping {
-            let (view, me) = (shop.member.view(), shop.member.me());
-            for source in &mut sources {
-                source
-                    .listing
-                    .copies
-                    .retain(|c| ship::is_share_of(me, &view, c.group, c.entry.chunk));
-                source.outbox = Some(outbox.clone());
-            }
-        }
-        let ship = || {
-            let records = std::mem::take(&mut *outbox.lock());
-            shop.shipping.send(&shop.member, self.tenant, records)
-        };
         let version = self.add_keys(shop, &mut sources).await?;
         for len in step_lens {
             let (step, overseer) = (sources.drain(..len).collect(), StepOverseer::new(self, shop));
             let key = SegmentKey { tenant: self.tenant, version };
-            let ((), moved) = tokio::join!(ship(), shop.rewriter.rewrite(step, key, &overseer));
-            let moved = moved?;
+            let moved = shop.rewriter.rewrite(step, key, &overseer).await?;
             let totals = &mut self.state.lock().totals;
             totals.bytes += moved.bytes;
             totals.copies += moved.copies;
         }
-        ship().await;
         Ok(())
     }
 

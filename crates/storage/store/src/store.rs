@@ -114,36 +114,11 @@ impl Store {
         if !is_client {
             self.0.pacer.take(bytes).await;
         }
-        self.admit_now(head, record.ciphertext, admission).await
-    }
-
-    /// Trial: stores a peer's rewritten records, with one turn at the pacer so that they share syncs.
-    pub async fn admit_shipment(&self, records: Vec<Record>) -> Result<(), StoreError> {
-        let each =
-            |record: Record| (Head::new(record.header, &record.ciphertext), record.ciphertext);
-        let records: Vec<_> = records.into_iter().map(each).collect();
-        if !records.iter().all(|(head, _)| head.is_within_limits()) {
-            return Err(StoreError::Invalid("its chunk or its object's name is too long".into()));
-        }
-        if !records.is_empty() {
-            self.0.pacer.take(records.iter().map(|(head, _)| head.record_len()).sum()).await;
-        }
-        let admit = |(head, body)| self.admit_now(head, body, Admission::Repair);
-        futures::future::join_all(records.into_iter().map(admit)).await.into_iter().collect()
-    }
-
-    async fn admit_now(
-        &self,
-        head: Head,
-        body: bytes::Bytes,
-        admission: Admission,
-    ) -> Result<(), StoreError> {
-        let (bytes, is_client) = (head.record_len(), admission != Admission::Repair);
         let from_outside = Some((head.header.chunk.group, admission));
         let key = SegmentKey::of(&head.header);
         let pass = self.0.door.enter(Entrant { key, from_outside, bytes })?;
         let (began, (done, outcome)) = (Instant::now(), oneshot::channel());
-        self.0.append(Append { head, body, is_clients: is_client, pass, done });
+        self.0.append(Append { head, body: record.ciphertext, is_clients: is_client, pass, done });
         let outcome = outcome.await.expect("the appender answers every record");
         if is_client {
             self.0.pacer.record_disk_wait(began.elapsed());
