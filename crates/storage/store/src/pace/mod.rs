@@ -4,7 +4,6 @@ mod controller;
 #[cfg(test)]
 mod model;
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -26,10 +25,6 @@ const BURST: Duration = Duration::from_millis(10);
 /// A client's I/O may queue behind a few blocks, so each is worth about this long at the rate.
 const BLOCK_TAKES: Duration = Duration::from_millis(4);
 const MIN_BLOCK_BYTES: usize = 256 << 10;
-
-/// Trial: a fixed rate, as a rival to latency feedback.
-static FIXED_BYTES_PER_S: LazyLock<Option<f64>> =
-    LazyLock::new(|| std::env::var("KEYFALL_TRIAL_FIXED_RATE").ok()?.parse().ok());
 
 /// Spaces out takers to a rate, first come first served.
 #[derive(Debug, Default)]
@@ -89,7 +84,7 @@ impl Pacer {
             let mut budget = self.budget.lock();
             self.observe(&mut budget, now);
             budget.bytes_since += bytes as u64;
-            let bytes_per_s = FIXED_BYTES_PER_S.unwrap_or(budget.controller.bytes_per_s());
+            let bytes_per_s = budget.controller.bytes_per_s();
             budget.throttle.book(now, bytes, bytes_per_s)
         };
         if start > now {
@@ -128,7 +123,7 @@ impl Pacer {
 
     /// What the background may use now.
     pub fn bytes_per_s(&self) -> f64 {
-        FIXED_BYTES_PER_S.unwrap_or_else(|| self.budget.lock().controller.bytes_per_s())
+        self.budget.lock().controller.bytes_per_s()
     }
 
     /// How much to read or write at once.
