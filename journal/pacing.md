@@ -6,7 +6,7 @@
 **Chosen.** One rate for the node. Every 100 ms a pure controller looks at p90 and p99 of this node's disk waits and of
 its gateway's requests. It doubles the rate until one first passes its limit, then cuts by 15% (40% if far over) and
 climbs by 3 to 10%. Blocks are sized to 4 ms at the current rate, so a slow disk has little queued ahead of a client.
-The floor is 1.25 times what the deadlines need, and at least 8 MB/s. A deadline that is near or past counts as five
+The floor is 1.25 times what the deadlines need, and at least 24 MB/s. A deadline that is near or past counts as five
 minutes away, or a late job would take the whole disk.
 
 These figures are from models, not disks (`pace/model.rs`): the real pacer on a paused clock, a cap of 150 MiB/s each
@@ -18,13 +18,73 @@ way, and 400 requests/s of 133 KB on average.
 | A budget for each 100 ms | 91% | 35 ms |
 | A token bucket that stops for 100 ms when empty | 83% | 91 ms |
 | The same, remembering the cliff | 84% | 54 ms in the first window, then 1 ms |
+| The same, acting on a stall at once | 80 to 83% | 25 ms |
 
 **What failed.** Cutting and climbing assumes that latency warns first. A bucket gives no warning, and the controller
-met it again and again. Now two stalls within two seconds mark a cliff: the rate stays at 85% of it, and comes back up to
-it over 20 s.
+met it again and again. Now repeated stalls mark a cliff: the rate stays at 85% of it, and comes back up to it over 20 s.
 
-**Left as it is.** The first window on such a disk still misses, and the test exempts it. Marking a cliff at the first
-stall should mend that, but then one chance stall would slow a healthy disk for half a minute.
+The first window still missed, and for a while the test exempted it, which was wrong. A trace showed two causes. A second
+stall counted only within two seconds of the first, and came after three; now ten count, while no cliff is known. And the
+old rate held until the next tick, which was long enough to stall again; now a stall is acted on at once. The test is
+strict again. Of 40 seeds, those over its 40 ms went from 28 to 2 on the bucket (worst 57 ms), and from 6 to 3 on the
+budget (worst 46 ms). The price: two chance stalls in ten seconds hold a healthy disk's rate down for 20 s.
 
 **A known weakness.** The controller cannot tell who made clients slow. If they are slow for another reason, such as a
 closed-loop benchmark, the background runs at its floor.
+
+## Against a fixed rate
+
+The rival is in commit `c0f4350`, behind `KEYFALL_TRIAL_FIXED_RATE=BYTES_PER_S`.
+
+**Twelve real 2-core nodes,** one run each. Cells are MB/s a node, and read p99.
+
+| Pacing | Half the reference load | The full load |
+|---|---|---|
+| No job | 40 ms | 82 ms |
+| Fixed 150 MB/s | 148, 168 ms | 98 to 134, 135 ms |
+| Fixed 450 MB/s | 426 to 446, 111 ms | 171 to 293, 160 ms |
+| Feedback, at first | 8, 39 ms | 7, 113 ms |
+| Feedback, since `8d1fb0a` | 83 (slowest) and 132 (median), 48 ms; worst 10 s 59 ms | 23, 113 ms |
+
+The comparison found a fault: over 100 ms, p99 was the one slowest request, so the sweep crawled. Clients' latency is now
+judged over a second, against higher limits. No fixed rate under 150 MB/s was tried there, and one may do as well.
+
+**The models above,** three seeds each. Cells are mean MB/s, and the worst window's p99 of any seed. The changing load is
+100 requests/s for 30 s, then 1,300 for 10 s. Neither it nor the fixed rates are in the committed test.
+
+| Load | Pacing | Steady queue | Budget | Bucket |
+|---|---|---|---|---|
+| Steady | Feedback | 122, 17 ms | 120, 38 ms | 107, 25 ms |
+| Steady | 60 MB/s | 60, 7 ms | 60, 6 ms | 60, 1 ms |
+| Steady | 90 MB/s | 90, 9 ms | 90, 6 ms | 90, 1 ms |
+| Steady | 120 MB/s | 120, 15 ms | 120, 21 ms | 120, 1 ms |
+| Steady | 150 MB/s | 129, 19 ms | 127, 44 ms | 130, 95 ms |
+| Changing | Feedback | 121, 27 ms | 117, 44 ms | 86, **68 ms** |
+| Changing | 60 MB/s | 60, 22 ms | 60, 36 ms | 60, 1 ms |
+| Changing | 90 MB/s | 84, 28 ms | 85, 56 ms | 85, 96 ms |
+| Changing | 120 MB/s | 107, 36 ms | 107, 74 ms | 108, 99 ms |
+| Changing | 150 MB/s | 130, 42 ms | 128, 84 ms | 130, 99 ms |
+
+**Six nodes on one machine,** with the first feedback, at a load average of 59 to 128 from other work. Jobs ran back to back
+under 330 reads and 44 writes a second; the changing load added two 3-second bursts of 1,800 requests a second. Each cell
+has every run whose output was kept: a first steady round's was overwritten, and one run at 270 MB/s did not start.
+
+| Load | Pacing | MB/s a node | Read p99 before, ms | Read p99 during | Write p99 during |
+|---|---|---|---|---|---|
+| Steady | Feedback | 24 / 22 / 74 | 52 / 193 / 18 | 56 / 311 / 41 | 51 / 197 / 45 |
+| Steady | 30 MB/s | 28 / 28 / 27 | 52 / 54 / 17 | 49 / 48 / 30 | 62 / 61 / 37 |
+| Steady | 90 MB/s | 75 / 80 / 82 | 28 / 46 / 12 | 96 / 45 / 31 | 135 / 78 / 45 |
+| Steady | 270 MB/s | 147 / 135 | 14 / 19 | 109 / 135 | 172 / 205 |
+| Steady | Feedback, shipping | 19 / 20 / 40 | 35 / 19 / 14 | 62 / 35 / 37 | 62 / 42 / 54 |
+| Changing | Feedback | 21 / 9 / 8 | 21 / 37 / 23 | 90 / 221 / 1,032 | 104 / 221 / 852 |
+| Changing | 30 MB/s | 25 / 18 / 20 | 65 / 270 / 160 | 184 / 1,638 / 410 | 238 / 1,704 / 377 |
+| Changing | 90 MB/s | 82 / 70 / 69 | 18 / 96 / 42 | 29 / 139 / 111 | 37 / 131 / 135 |
+| Changing | 270 MB/s | 136 / 25 / 138 | 19 / 311 / 45 | 115 / 4,325 / 139 | 135 / 2,359 / 156 |
+
+No run had an error or a wrong answer. Here the other work set p99, which was often over 50 ms before the job began. So
+feedback met its known weakness, and a fixed 90 MB/s was faster in every round, by three times or more in all but the
+quietest, with no clearly worse p99.
+
+**Chosen: feedback, though it is not the faster side everywhere.** Under a steady load the best fixed rate equals or
+beats it, but that rate has to be found for each disk and load, and the same 120 MB/s gives 99 ms once the load changes.
+On the real nodes only feedback kept p99 under 50 ms over a job, and only at half load. It still misses when a burst meets a bucket.
