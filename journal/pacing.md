@@ -88,3 +88,10 @@ quietest, with no clearly worse p99.
 **Chosen: feedback, though it is not the faster side everywhere.** Under a steady load the best fixed rate equals or
 beats it, but that rate has to be found for each disk and load, and the same 120 MB/s gives 99 ms once the load changes.
 On the real nodes only feedback kept p99 under 50 ms over a job, and only at half load. It still misses when a burst meets a bucket.
+
+## A cliff that was not there
+
+On 150 machines that the reference load had saturated, disk waits passed 65 ms for want of CPU. The controller took that
+for a cap near its least rate, and the job had not ended 45 s after the load stopped. That is the likely cause, from reading
+the controller; the nodes' decisions were not logged. Stalls at the least rate now mark no cliff, and a node with no clients
+forgets one.

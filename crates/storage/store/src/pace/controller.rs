@@ -51,6 +51,12 @@ pub struct Observation {
     pub requests: Percentiles,
 }
 
+impl Observation {
+    fn is_idle(&self) -> bool {
+        self.disk_waits.samples + self.requests.samples == 0
+    }
+}
+
 /// Some caps give no warning: the disk is fast up to a rate, and then stops for a while. Probing
 /// for that rate every second would spoil p99, so it is remembered and approached slowly.
 #[derive(Clone, Copy, Debug)]
@@ -119,10 +125,9 @@ impl Controller {
                 self.since_cut = Some(Duration::ZERO);
             }
         } else if used >= rate / 2.0 {
-            let is_idle = seen.disk_waits.samples + seen.requests.samples == 0;
             self.bytes_per_s = rate
                 * match pressure {
-                    ..0.5 if is_idle || self.since_cut.is_none() => 2.0,
+                    ..0.5 if seen.is_idle() || self.since_cut.is_none() => 2.0,
                     ..0.5 => 1.1,
                     _ => 1.03,
                 };
@@ -134,8 +139,10 @@ impl Controller {
         self.mean_used_bytes_per_s += weight * (used - self.mean_used_bytes_per_s);
         self.since_stall = self.since_stall.saturating_add(seen.elapsed);
         self.cliff.iter_mut().for_each(|cliff| cliff.age += seen.elapsed);
-        self.cliff.take_if(|cliff| cliff.age > 2 * CLIFF_DOUBLES_IN);
-        if seen.disk_waits.p99 > STALL && self.since_stall >= CUT_TAKES {
+        self.cliff.take_if(|cliff| cliff.age > 2 * CLIFF_DOUBLES_IN || seen.is_idle());
+        // At the least rate, a stall is the clients' own doing, and says nothing about a cap.
+        let is_crawling = self.mean_used_bytes_per_s < 1.5 * MIN_BYTES_PER_S;
+        if seen.disk_waits.p99 > STALL && !is_crawling && self.since_stall >= CUT_TAKES {
             let bytes_per_s = self.mean_used_bytes_per_s;
             let at_cliff = self.cliff.is_some_and(|cliff| bytes_per_s > 0.9 * cliff.bytes_per_s);
             let repeat_within = if self.cliff.is_some() { STALLS_REPEAT_WITHIN } else { WINDOW };
@@ -202,6 +209,27 @@ mod tests {
         controller.set_floor(floor_for(800_000_000_000, Duration::from_hours(6)));
         run(&mut controller, 10e6, 50);
         assert!((needed..2.0 * needed).contains(&controller.bytes_per_s()));
+    }
+
+    #[test]
+    fn stalls_of_an_overloaded_node_do_not_hold_it_back_afterwards() {
+        let mut controller = Controller::default();
+        let mut observe = |ticks, seen: Percentiles| {
+            for _ in 0..ticks {
+                let background_bytes =
+                    (controller.bytes_per_s().min(1e9) * TICK.as_secs_f64()) as u64;
+                controller.observe(Observation {
+                    elapsed: TICK,
+                    background_bytes,
+                    disk_waits: seen,
+                    requests: seen,
+                });
+            }
+            controller.bytes_per_s()
+        };
+        let stalled = Percentiles { samples: 50, p50: ms(90), p90: ms(90), p99: ms(90) };
+        assert!(observe(300, stalled) <= MIN_BYTES_PER_S);
+        assert!(observe(10, Percentiles::default()) > 1e9);
     }
 
     #[test]
