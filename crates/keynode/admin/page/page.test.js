@@ -1,11 +1,12 @@
 // Drives the status page in headless Chromium, against a dev cluster with a job under way.
 //
-// KEYFALL names the binary, CHROMIUM the browser and KEYFALL_TEST_PORT the first port.
+// KEYFALL names the binary, CHROMIUM the browser and KEYFALL_TEST_PORT the lowest port.
 // With SCREENSHOT set, saves a picture of the page there.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -15,9 +16,27 @@ const binary = process.env.KEYFALL ?? join(import.meta.dirname, "../../../../tar
 const dir = mkdtempSync(join(tmpdir(), "keyfall-page-"));
 const env = { ...process.env, KEYFALL_CONFIG: join(dir, "admin.toml") };
 const MARKUP = "<img src=x onerror=alert(1)>";
+const PORTS_PER_CLUSTER = 36;
 
 /** @param {string} line */
 const keyfall = (line) => execFileSync(binary, line.split(" "), { cwd: dir, env, encoding: "utf8", stdio: "pipe" });
+
+/**
+ * @param {number} port
+ * @returns {Promise<boolean>}
+ */
+const isFree = (port) =>
+  new Promise((resolve) => {
+    const probe = createServer().on("error", () => resolve(false));
+    probe.listen(port, "127.0.0.1", () => probe.close(() => resolve(true)));
+  });
+
+async function freePorts() {
+  for (let first = Number(process.env.KEYFALL_TEST_PORT ?? 25000); ; first += PORTS_PER_CLUSTER) {
+    const free = await Promise.all(Array.from({ length: PORTS_PER_CLUSTER }, (_, index) => isFree(first + index)));
+    if (free.every(Boolean)) return first;
+  }
+}
 
 /** @type {import("playwright-core").Browser} */
 let browser;
@@ -25,7 +44,7 @@ let browser;
 let nodes;
 
 before(async () => {
-  nodes = JSON.parse(keyfall(`dev up --dir . --nodes 9 --port ${process.env.KEYFALL_TEST_PORT ?? 25000} --json`));
+  nodes = JSON.parse(keyfall(`dev up --dir . --nodes 9 --port ${await freePorts()} --json`));
   keyfall("tenant create acme globex initech umbrella");
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
