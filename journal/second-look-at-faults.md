@@ -9,7 +9,7 @@ contains. It passed while clients of healthy nodes waited up to 8.9 s and got 50
 |---|---|---|---|
 | One range gave no answers for good (1 round of 23 on 8-core machines) | A leader removed itself and then split. It kept the child's rows without being a founder, so when it was later added and elected, nothing served the replica. A learner could do the same | Only a founder keeps the child | Forbidding the split covers no learner. Erasing the rows afterwards races with the invitation |
 | A node was drained again after `node resume`; in another round one was evicted again | The order had gone to several voters, and one copy sat out a partition. Inferred from the timelines, and reproduced on the state machine | Control remembers its last 4,096 reversible orders | An expiry time would trust clocks |
-| Waits as long as the fault (5.7 and 7.2 s) when a node took no connections but could open them | Its appends kept its followers content, and no other gateway could reach it | A leader asks two peers once a second whether they can reach it, and hands over. The longest wait in 4 rounds of one-way faults was then 2.0 s | A flag on every append's reply is quicker, but changes Raft's messages for a rare fault |
+| Waits as long as the fault (5.7 and 7.2 s) when a node took no connections but could open them | Its appends kept its followers content, and no other gateway could reach it | A leader asks two peers once a second whether they can reach it, and hands over. The longest wait in 6 rounds of one-way faults was then 2.0 s | A flag on every append's reply is quicker, but changes Raft's messages for a rare fault |
 | A node cut off from control's leader alone lost its lease, and answered 503 | Followers only named the leader. Found by reading; the earlier 503s had left no detail to confirm it | A follower relays the renewal when some voter is suspect | Always relaying triples the load of a leader that is merely slow |
 | Default retention up to 15 minutes short | A slow node was gateway and leader, so both opinions on the time were its own. Found by reading: a node with a false clock has just restarted and rarely leads, so the run did not meet it | The gateway takes control's clock if that is later, by at most 15 minutes | With no bound, a jump of control's clock would lengthen `COMPLIANCE` retention for good |
 
