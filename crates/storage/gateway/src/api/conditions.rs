@@ -22,9 +22,8 @@ impl Caller {
     /// A commit under the request's `If-Match` and `If-None-Match`.
     pub(super) fn conditional_commit(&self, headers: &HeaderMap) -> Commit {
         let if_match = etag_condition(headers, "if-match").map(must_match);
-        let if_none_match = etag_condition(headers, "if-none-match").map(|etag| {
-            etag.into_etag().map_or(Condition::Absent, |etag| Condition::NotEtag(etag.into_value()))
-        });
+        let if_none_match = etag_condition(headers, "if-none-match")
+            .map(|etag| named(etag).map_or(Condition::Absent, Condition::NotEtag));
         self.commit(if_match.into_iter().chain(if_none_match).collect())
     }
 }
