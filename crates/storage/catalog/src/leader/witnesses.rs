@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use keyfall_member::Member;
 use keyfall_net::{Net, Request};
 use keyfall_proto::chunk::ChunkRef;
@@ -14,6 +14,9 @@ use tokio::time::sleep;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const CHECK_PEER_EVERY: Duration = Duration::from_millis(150);
+/// Beside clients, a batch's calls go out in up to this many steps. All at once, every node calls
+/// every other in the same moment, and clients queue behind that (rule 12).
+const STEPS_BESIDE_CLIENTS: usize = 150;
 
 /// What is known about one chunk. Bit `n` stands for member `n` of its group.
 #[derive(Clone, Copy, Default)]
@@ -41,7 +44,9 @@ pub async fn find_lacking(
     // One view throughout, so that a chunk's confirmations all come from one set of members.
     let view = member.view();
     let tallies = vec![Tally::default(); chunks.len()];
-    let mut poll = Poll { net, view: &view, survey, chunks, tallies };
+    let has_clients = member.foreground().recent(Duration::from_secs(1)).samples > 0;
+    let steps = if has_clients { STEPS_BESIDE_CLIENTS } else { 1 };
+    let mut poll = Poll { net, view: &view, survey, chunks, tallies, steps };
     poll.confirm().await;
     if poll.mend().await {
         poll.confirm().await;
@@ -55,6 +60,7 @@ struct Poll<'a> {
     survey: &'a Survey,
     chunks: &'a [ChunkRef],
     tallies: Vec<Tally>,
+    steps: usize,
 }
 
 impl Poll<'_> {
@@ -142,7 +148,8 @@ impl Poll<'_> {
             let chunks = asked.iter().map(|(index, _)| self.chunks[*index]).collect();
             calls.push(call_while_alive(self.net, *node, request(chunks)));
         }
-        join_all(calls).await
+        let at_once = calls.len().div_ceil(self.steps).max(1);
+        stream::iter(calls).buffered(at_once).collect().await
     }
 }
 
