@@ -131,7 +131,12 @@ impl Cluster {
     /// Sends `signal` to the node's present process: `STOP` freezes it, and `CONT` wakes it.
     pub fn signal(&self, name: &str, signal: Signal) {
         let pid = self.nodes().iter().find(|node| node.name == name).and_then(|node| node.pid);
-        kill_process(Pid::from_raw(pid.expect("the node is down")).unwrap(), signal).unwrap();
+        let pid = pid.expect("the node is down");
+        kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+        if signal == Signal::STOP {
+            // Until one thread gets a core and takes the signal, the others go on serving.
+            eventually("the node to freeze", || is_frozen(pid).then_some(()));
+        }
     }
 
     /// Creates the tenant, and returns a client for each storage node.
@@ -168,6 +173,13 @@ impl Drop for Cluster {
             eprintln!("the cluster's files and logs are in {}", self.dir().display());
         }
     }
+}
+
+fn is_frozen(pid: i32) -> bool {
+    std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().all(|thread| {
+        let status = std::fs::read_to_string(thread.path().join("status"));
+        status.is_ok_and(|status| status.contains("State:\tT"))
+    })
 }
 
 /// `KEYFALL_TEST_PORT` moves the ports that tests use.
