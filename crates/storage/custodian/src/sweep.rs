@@ -13,7 +13,7 @@ use keyfall_proto::keys::{Envelope, Purpose};
 use keyfall_proto::view::{Job, Steering};
 use keyfall_store::pace::Throttle;
 use keyfall_store::{Claim, Phase, SegmentId, SegmentInfo, SegmentKey, Store};
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_types::{Backoff, KeyVersion, TenantId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -30,8 +30,7 @@ const FETCHES_AT_ONCE: usize = 2;
 const LISTINGS_AT_ONCE: usize = 4;
 /// A job with no more than this left has its own lane.
 const SMALL_JOB: Amount = Amount { bytes: 16 << 20, copies: 4096 };
-const FIRST_RETRY: Duration = Duration::from_millis(2);
-const SLOWEST_RETRY: Duration = Duration::from_secs(4);
+const BACKOFF: Backoff = Backoff::between(Duration::from_millis(2), Duration::from_secs(4));
 const MAX_STUCK_SHOWN: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,7 +110,7 @@ impl Sweep {
 
     /// Runs until it is dropped, as a further revocation may bring more work.
     pub async fn run(self: Arc<Self>, shop: Arc<Workshop>) {
-        let (mut orders, mut retry) = (self.orders.subscribe(), FIRST_RETRY);
+        let (mut orders, mut retry) = (self.orders.subscribe(), BACKOFF);
         loop {
             let Orders { revoked, steering, .. } = orders.borrow_and_update().clone();
             if !self.segments_left(&shop.store).is_empty() {
@@ -122,11 +121,9 @@ impl Sweep {
             }
             if self.segments_left(&shop.store).is_empty() && self.report(&shop, &revoked).await {
                 orders.wait_for(|orders| orders.revoked != revoked).await.ok();
-                retry = FIRST_RETRY;
-            } else if timeout(retry, orders.changed()).await.is_ok() {
-                retry = FIRST_RETRY;
-            } else {
-                retry = SLOWEST_RETRY.min(retry * 2);
+                retry = BACKOFF;
+            } else if timeout(retry.next_pause(), orders.changed()).await.is_ok() {
+                retry = BACKOFF;
             }
         }
     }
@@ -193,7 +190,7 @@ impl Sweep {
 
     /// Several of these overlap one run's key calls, sync and unlink with another's copying.
     async fn work(&self, shop: &Workshop) {
-        let mut retry = FIRST_RETRY;
+        let mut retry = BACKOFF;
         loop {
             // A job takes its turn for each run, so jobs in one lane share it evenly.
             let left = self.amount_left(&shop.store);
@@ -207,12 +204,11 @@ impl Sweep {
             let outcome = self.rewrite_run(shop, steps).await;
             drop(turn);
             match outcome {
-                Ok(()) => (self.state.lock().trouble, retry) = (None, FIRST_RETRY),
+                Ok(()) => (self.state.lock().trouble, retry) = (None, BACKOFF),
                 Err(RewriteError::Paused) => return,
                 Err(error) => {
                     self.note_trouble(error);
-                    sleep(retry).await;
-                    retry = SLOWEST_RETRY.min(retry * 2);
+                    sleep(retry.next_pause()).await;
                 }
             }
         }
