@@ -1,0 +1,223 @@
+//! Data that a released format wrote must stay readable.
+//!
+//! Each archive in `fixtures/` is a whole stopped cluster, a backup of it, and what its clients saw.
+//! Its keys protect nothing. Never change one that was released; add one for each new format:
+//!
+//! ```sh
+//! KEYFALL_SAVE_FIXTURE=format-2 cargo test -p keyfall --test old_formats this_release
+//! ```
+
+mod common;
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use bytes::Bytes;
+use common::{Cluster, eventually, files_under};
+use keyfall_s3_client::{Client, Upload};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+/// Control's state holds each node's address, so every fixture has these. Nothing else listens on
+/// this loopback address, and tests take turns by holding the port below the first.
+const HOST: &str = "127.75.70.1";
+const FIRST_PORT: u16 = 12_901;
+const BUCKET: &str = "files";
+/// One has a finished job and a retired key; the other is in the middle of a job.
+const TENANTS: [&str; 2] = ["finished", "paused"];
+const SEEN_FILE: &str = "seen.json";
+
+#[derive(Serialize, Deserialize)]
+struct Seen {
+    objects: Value,
+    keys: Value,
+    audit: Vec<Value>,
+    signed_certificate: Value,
+    open_upload_id: String,
+    open_upload_etag: String,
+}
+
+fn fixtures_dir() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+fn empty_cluster() -> Cluster {
+    let turn = eventually("the fixtures' ports", || TcpListener::bind((HOST, FIRST_PORT - 1)).ok());
+    Cluster::empty(turn)
+}
+
+fn tar(cluster: &Cluster, mode: &str, archive: &Path, arguments: &[&str]) {
+    let mut tar = Command::new("tar");
+    tar.current_dir(cluster.dir()).arg(mode).arg(archive).args(arguments);
+    assert!(tar.status().unwrap().success());
+}
+
+fn body(text: &str) -> Bytes {
+    text.repeat(300).into()
+}
+
+async fn write_objects(client: &Client) {
+    client.create_locked_bucket(BUCKET).await.unwrap();
+    client.put_held(BUCKET, "held", body("under hold")).await.unwrap();
+    client.put(BUCKET, "held", body("newer")).await.unwrap();
+    client.put(BUCKET, "empty", Bytes::new()).await.unwrap();
+    client.put(BUCKET, "dir/näme", body("behind a marker")).await.unwrap();
+    client.delete(BUCKET, "dir/näme", None).await.unwrap();
+    let gone = client.put(BUCKET, "gone", body("dead space")).await.unwrap();
+    client.delete(BUCKET, "gone", gone.version_id.as_deref()).await.unwrap();
+    let (upload, etag) = upload_a_part(client, "multipart").await;
+    client.complete_upload(&upload, &[etag]).await.unwrap();
+}
+
+async fn upload_a_part(client: &Client, key: &str) -> (Upload, String) {
+    let upload = client.start_upload(BUCKET, key).await.unwrap();
+    let etag = client.send(upload.part(1).body(body(key))).await.unwrap().meta().etag;
+    (upload, etag)
+}
+
+/// Every version of every tenant. Checks on the way that held ones refuse deletion.
+async fn read_objects(cluster: &Cluster) -> Value {
+    let mut versions = Vec::new();
+    for tenant in TENANTS {
+        let client = cluster.tenant(tenant).remove(0);
+        for entry in client.versions(BUCKET, "").await.unwrap() {
+            let (key, id) = (&entry.key, entry.version_id.as_deref());
+            let mut content = None;
+            if !entry.delete_marker {
+                let object = client.get(BUCKET, key, id).await.unwrap();
+                if object.meta.held {
+                    let refusal = client.delete(BUCKET, key, id).await.unwrap_err();
+                    assert_eq!(refusal.code(), "AccessDenied");
+                }
+                content = Some((String::from_utf8(object.body.into()).unwrap(), object.meta.held));
+            }
+            versions.push(json!([tenant, key, id, entry.etag, entry.modified_ms, content]));
+        }
+    }
+    versions.into()
+}
+
+fn read_keys(cluster: &Cluster) -> Value {
+    TENANTS.map(|tenant| json!(cluster.key_states(tenant))).into()
+}
+
+async fn make_fixture(archive: &Path) {
+    let cluster = empty_cluster();
+    cluster.run(&format!(
+        "init --dir . --key {HOST},{HOST},{HOST} --storage {HOST}@a,{HOST}@b,{HOST}@c \
+         --port {FIRST_PORT} --data-dir data --no-s3-tls --set delete_grace=1s"
+    ));
+    cluster.dev("up");
+    let [finished, paused] = TENANTS.map(|tenant| cluster.tenant(tenant).remove(0));
+    write_objects(&finished).await;
+    write_objects(&paused).await;
+    cluster.run("reprotect finished --yes");
+    let (upload, open_upload_etag) = upload_a_part(&finished, "open").await;
+    cluster.run("key rotate finished");
+    finished.put(BUCKET, "late", body("under the third key")).await.unwrap();
+    cluster.run("sweep pause paused");
+    cluster.run("key revoke paused --yes");
+    let drops = cluster.storage_nodes()[0].data_dir.join("segments/drops");
+    eventually("a dropped copy", || fs::metadata(&drops).ok().filter(|file| file.len() > 0));
+
+    let seen = Seen {
+        objects: read_objects(&cluster).await,
+        keys: read_keys(&cluster),
+        audit: cluster.json_lines("audit list"),
+        signed_certificate: cluster.json("certificate show finished"),
+        open_upload_id: upload.id,
+        open_upload_etag,
+    };
+    assert_eq!(seen.objects.as_array().unwrap().len(), 13);
+    fs::write(cluster.dir().join(SEEN_FILE), serde_json::to_vec(&seen).unwrap()).unwrap();
+    cluster.run("backup create backup --node nodes/key-1/keyfall.toml --backup-key backup.key");
+    // One crash leaves what a clean stop does not: segments without a footer, and an unapplied log.
+    cluster.dev("stop storage-3 --kill");
+    cluster.dev("down");
+    let leave_out = ["--exclude=ballast", "--exclude=keyfall.log", "--exclude=keyfall.pid"];
+    let anonymous = ["--sparse", "--owner=0", "--group=0", "--numeric-owner", "."];
+    tar(&cluster, "-czf", archive, &[&leave_out[..], &anonymous].concat());
+}
+
+fn unpack(archive: &Path) -> (Cluster, Seen) {
+    let cluster = empty_cluster();
+    tar(&cluster, "-xzf", archive, &["--no-same-owner"]);
+    // The nodes' certificates may have expired since.
+    cluster.run("pki renew --dir .");
+    let seen = serde_json::from_slice(&fs::read(cluster.dir().join(SEEN_FILE)).unwrap()).unwrap();
+    (cluster, seen)
+}
+
+async fn assert_as_seen(cluster: &Cluster, seen: &Seen) {
+    assert_eq!(read_objects(cluster).await, seen.objects);
+    assert_eq!(read_keys(cluster), seen.keys);
+    cluster.run("audit verify");
+    let audit = cluster.json_lines("audit list");
+    for entry in &seen.audit {
+        assert!(audit.iter().any(|now| has_all_of(now, entry)), "the audit lost {entry}");
+    }
+    let mut certificate = seen.signed_certificate.clone();
+    fs::write(cluster.dir().join("certificate.json"), certificate.to_string()).unwrap();
+    cluster.run("certificate verify certificate.json --ca ca.pem");
+    certificate.as_object_mut().unwrap().remove("signature");
+    assert!(has_all_of(&cluster.json("certificate show finished"), &certificate));
+}
+
+/// A later release may add fields.
+fn has_all_of(now: &Value, then: &Value) -> bool {
+    then.as_object().unwrap().iter().all(|(field, value)| now[field] == *value)
+}
+
+async fn assert_opens(archive: &Path) {
+    let (cluster, seen) = unpack(archive);
+    cluster.dev("up");
+    assert_as_seen(&cluster, &seen).await;
+    // A node that took its old files for damaged ones would be refilled by the others, unnoticed.
+    for node in cluster.json("node list").as_array().unwrap() {
+        assert_eq!(node["incarnation"], 1, "{node}");
+    }
+
+    cluster.run("sweep resume paused");
+    cluster.run("key destroy paused --wait --yes");
+    assert_eq!(read_objects(&cluster).await, seen.objects);
+    let client = cluster.tenant("finished").remove(0);
+    let upload = Upload { bucket: BUCKET.into(), key: "open".into(), id: seen.open_upload_id };
+    client.complete_upload(&upload, &[seen.open_upload_etag]).await.unwrap();
+    assert_eq!(client.get(BUCKET, "open", None).await.unwrap().body, body("open"));
+}
+
+async fn assert_its_backup_restores(archive: &Path) {
+    let (cluster, seen) = unpack(archive);
+    for node in cluster.key_nodes() {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        let config = format!("nodes/{}/keyfall.toml", node.name);
+        cluster.run(&format!(
+            "backup restore backup --node {config} --backup-key backup.key --control"
+        ));
+    }
+    cluster.dev("up");
+    assert_as_seen(&cluster, &seen).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_released_format_is_read_back() {
+    let archives = files_under(&fixtures_dir());
+    assert!(!archives.is_empty());
+    for archive in archives {
+        assert_opens(&archive).await;
+        assert_its_backup_restores(&archive).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn this_release_makes_a_fixture_that_it_reads_back() {
+    let scratch = tempfile::tempdir().unwrap();
+    let archive = scratch.path().join("fixture.tar.gz");
+    make_fixture(&archive).await;
+    assert_opens(&archive).await;
+    if let Ok(name) = std::env::var("KEYFALL_SAVE_FIXTURE") {
+        fs::copy(archive, fixtures_dir().join(format!("{name}.tar.gz"))).unwrap();
+    }
+}
