@@ -4,12 +4,15 @@ mod common;
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use common::{Cluster, Node, copy_dir, files_under};
 use futures::StreamExt;
+use keyfall_audit::copy_chains;
 use keyfall_keys::{RootKeys, read_key_file};
 use keyfall_node::NodeConfig;
+use keyfall_proto::audit::ChainHead;
 use keyfall_s3_client::{Client, Credentials, Endpoint, Method, Request};
 
 async fn with_an_object() -> (Cluster, Vec<Client>) {
@@ -134,6 +137,31 @@ async fn a_backup_replaces_every_key_node() {
     for key in ["first", "second", "third"] {
         read(&s3[1], key).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_waits_for_the_audit_entries_that_a_certificate_names() {
+    let (cluster, _) = with_an_object().await;
+    let nodes = cluster.key_nodes();
+    // It gets the new key, but misses the certificate's entries.
+    cluster.run("sweep pause acme");
+    cluster.run("key revoke acme --yes");
+    cluster.dev(&format!("stop {}", nodes[2].name));
+    cluster.run("sweep resume acme");
+    cluster.run("reprotect acme --yes");
+
+    let mut command = cluster.command(&backup("create", "backup", &nodes[2]));
+    let mut creating = command.stdout(Stdio::null()).spawn().unwrap();
+    let audit = cluster.dir().join("backup/audit");
+    common::eventually("the first entries", || (!files_under(&audit).is_empty()).then_some(()));
+    cluster.dev(&format!("start {}", nodes[2].name));
+    assert!(creating.wait().unwrap().success());
+
+    let held = copy_chains(&cluster.dir().join("backup"), &cluster.dir().join("counted")).unwrap();
+    let heads = cluster.json("certificate show acme")["audit_heads"].clone();
+    let heads: Vec<ChainHead> = serde_json::from_value(heads).unwrap();
+    assert!(!heads.is_empty());
+    assert!(heads.iter().all(|head| held[&head.chain] >= head.entries), "{held:?} {heads:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

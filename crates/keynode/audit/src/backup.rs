@@ -1,5 +1,6 @@
 //! Copying chains between a key node and a backup. Both keep them in `audit`.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,13 +14,13 @@ pub(crate) fn audit_dir(data_dir: &Path) -> PathBuf {
     data_dir.join("audit")
 }
 
-/// Adds the entries that `to` lacks, checking each, and returns how many it then has. Blocks.
-/// `from` is only read, so its node may be running.
-pub fn copy_chains(from: &Path, to: &Path) -> io::Result<u64> {
+/// Adds the entries that `to` lacks, checking each, and returns how many each chain then has.
+/// Blocks. `from` is only read, so its node may be running.
+pub fn copy_chains(from: &Path, to: &Path) -> io::Result<BTreeMap<String, u64>> {
     let source = RealDisk::read_only(&audit_dir(from))?;
     let target: Arc<dyn Disk> = Arc::new(RealDisk::new(&audit_dir(to))?);
     let present = target.list()?;
-    let (mut entries, mut piece) = (0, vec![0; PIECE_BYTES]);
+    let (mut entries, mut piece) = (BTreeMap::new(), vec![0; PIECE_BYTES]);
     for name in source.list()? {
         let Some(chain) = name.strip_suffix(CHAIN_SUFFIX) else { continue };
         let copy = match present.contains(&name) {
@@ -38,7 +39,7 @@ pub fn copy_chains(from: &Path, to: &Path) -> io::Result<u64> {
                 break;
             }
         }
-        entries += copy.tip().entries;
+        entries.insert(chain.to_owned(), copy.tip().entries);
     }
     Ok(entries)
 }

@@ -3,6 +3,7 @@
 //! Keys are read from the node's own files, so an admin token alone never yields them.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -14,11 +15,15 @@ use keyfall_keys::{KeyPlace, copy_keys, create_root_key, live_keys};
 use keyfall_node::NodeConfig;
 use keyfall_proto::view::NodeKind;
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use super::Session;
 use crate::exit;
 
 const CONTROL_FILE: &str = "control.state";
+/// A voter that missed audit entries fetches them within 10 s.
+const AUDIT_PATIENCE: Duration = Duration::from_secs(30);
+const AUDIT_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -91,8 +96,13 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
         live_keys(&backup.0.view).iter().all(|key| keys.copied.contains(key)),
         "this node lacks a key, or one was destroyed just now; check that the node is up, and run this again"
     );
-    let entries = copy_chains(&data_dir, &dir)?;
+    let entries = copy_certified_audit(&data_dir, &dir, &backup).await?;
+    // Saved in any case: a gap in the audit must not stand in the way of backing up the keys.
     backup.save(&dir.join(CONTROL_FILE))?;
+    let entries = entries.context(
+        "the backup has the keys and control's state, but this node lacks audit entries that a certificate names; \
+         check that it is a voter and is up, run `keyfall audit verify`, and run this again",
+    )?;
     let (count, erased) = (keys.copied.len(), keys.erased);
     session.out.report(&json!({ "keys": count, "erased_keys": erased, "audit_entries": entries }), || {
         format!(
@@ -101,6 +111,21 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
             dir.display()
         )
     })
+}
+
+/// An entry is committed on any two key nodes, so this one may get it later. Waits for all that the
+/// backup's certificates name, and returns how many entries the backup has, or `None` if some never came.
+async fn copy_certified_audit(data_dir: &Path, dir: &Path, backup: &Backup) -> Result<Option<u64>> {
+    let deadline = Instant::now() + AUDIT_PATIENCE;
+    while Instant::now() < deadline {
+        let entries = copy_chains(data_dir, dir)?;
+        let mut heads = backup.0.certified_heads.values();
+        if heads.all(|head| entries.get(&head.chain).copied().unwrap_or(0) >= head.entries) {
+            return Ok(Some(entries.values().sum()));
+        }
+        sleep(AUDIT_RETRY).await;
+    }
+    Ok(None)
 }
 
 async fn restore(places: &Places, control: bool, session: &Session) -> Result<()> {
@@ -126,7 +151,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     create_root_key(&root_key)?;
     let keys =
         copy_keys(places.backup(), KeyPlace { dir: &data_dir, sealing_key: &root_key }).await?;
-    let entries = copy_chains(&places.dir, &data_dir)?;
+    let entries: u64 = copy_chains(&places.dir, &data_dir)?.values().sum();
     if control {
         keyfall_control::stage_restore(&data_dir, &backup)?;
     }
