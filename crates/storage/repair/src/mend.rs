@@ -8,7 +8,7 @@ use keyfall_custodian::{Rescue, Rescuer};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::COPIES;
-use keyfall_types::{ChunkId, GroupId};
+use keyfall_types::{ChunkId, Digest, GroupId};
 use tokio::time::{Instant, sleep};
 
 use crate::wire::FetchCopies;
@@ -17,19 +17,45 @@ use crate::{Repair, SLOW_CALL};
 const RETRY_DAMAGED: Duration = Duration::from_secs(5);
 
 impl Repair {
-    /// Tries each peer, and returns the chunks that none of them could supply.
-    async fn mend(&self, group: GroupId, mut chunks: Vec<ChunkId>) -> Vec<ChunkId> {
+    /// Tries each peer, and returns the chunks that none of them could supply. Where the catalog's
+    /// digest is in `digests`, a copy with another counts as none, whether it was here or is a peer's.
+    async fn mend(
+        &self,
+        group: GroupId,
+        mut chunks: Vec<ChunkId>,
+        digests: &BTreeMap<ChunkId, Digest>,
+    ) -> Vec<ChunkId> {
         let view = self.member.view();
         let members = view.groups.get(&group).into_iter().flat_map(|group| group.nodes());
         let is_lacking = |chunk: &ChunkId| !self.store.has(group, *chunk);
+        self.drop_forged(group, &chunks, digests).await;
         chunks.retain(is_lacking);
         for peer in self.peers_among(members) {
             if let Err(error) = self.copy_from(peer, group, chunks.clone()).await {
                 tracing::debug!(%group, %peer, %error, "a peer did not supply copies");
             }
+            self.drop_forged(group, &chunks, digests).await;
             chunks.retain(is_lacking);
         }
         chunks
+    }
+
+    async fn drop_forged(
+        &self,
+        group: GroupId,
+        chunks: &[ChunkId],
+        digests: &BTreeMap<ChunkId, Digest>,
+    ) {
+        if digests.is_empty() {
+            return;
+        }
+        let headers = self.store.headers(group, chunks).await;
+        let forged: Vec<_> = headers
+            .iter()
+            .filter(|header| digests.get(&header.chunk.id) != Some(&header.chunk.digest))
+            .map(|header| (group, header.chunk.id))
+            .collect();
+        self.store.drop_copies(&forged).await;
     }
 
     /// Whether every other member is a witness, and has no copy of the chunk, sound or damaged.
@@ -74,7 +100,7 @@ impl Repair {
         loop {
             let mut headless = Vec::new();
             for (group, chunks) in by_group(self.store.damaged()) {
-                let beyond_peers = self.mend(group, chunks).await;
+                let beyond_peers = self.mend(group, chunks, &BTreeMap::new()).await;
                 let headers = self.store.headers(group, &beyond_peers).await;
                 let named: BTreeSet<_> = headers.iter().map(|header| header.chunk.id).collect();
                 let unnamed = beyond_peers.into_iter().filter(|chunk| !named.contains(chunk));
@@ -96,14 +122,7 @@ impl Repair {
     pub(crate) async fn mend_for_survey(&self, chunks: Vec<ChunkRef>) -> Result<(), StoreError> {
         let digests: BTreeMap<_, _> = chunks.iter().map(|chunk| (chunk.id, chunk.digest)).collect();
         for (group, chunks) in by_group(chunks.iter().map(|chunk| (chunk.group, chunk.id))) {
-            let headers = self.store.headers(group, &chunks).await;
-            let forged: Vec<_> = headers
-                .iter()
-                .filter(|header| digests.get(&header.chunk.id) != Some(&header.chunk.digest))
-                .map(|header| (group, header.chunk.id))
-                .collect();
-            self.store.drop_copies(&forged).await;
-            self.mend(group, chunks).await;
+            self.mend(group, chunks, &digests).await;
         }
         Ok(())
     }
@@ -112,7 +131,7 @@ impl Repair {
 #[async_trait::async_trait]
 impl Rescuer for Repair {
     async fn rescue(&self, group: GroupId, chunk: ChunkId, owner: Option<Owner>) -> Rescue {
-        if self.mend(group, vec![chunk]).await.is_empty() {
+        if self.mend(group, vec![chunk], &BTreeMap::new()).await.is_empty() {
             return Rescue::Replaced;
         }
         let Some(owner) = owner else { return Rescue::NoGoodCopy };
