@@ -25,4 +25,4 @@ checked operations. There was no wrong answer, but two rounds got stuck, which 2
 
 ## What could not be run
 
-A cluster of 1,000 machines could not be had, nor, a quarter of an hour later, one of 24.
+A cluster of 1,000 machines could not be had, nor later one of 24 or of 12. So the final code has not run on separate machines.

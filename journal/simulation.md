@@ -31,6 +31,18 @@ A seed costs 0.32 CPU-seconds in the dev profile, of which about a tenth is that
 an evicted node, which a real gateway refuses: each of the 90 traces that were looked at has such a node. The clients
 were changed, not the check.
 
+## Seeds that still fail
+
+Seeds 200,000 to 299,999 on 28321eb: 99,995 passed and 5 failed. Build that commit to replay them, with `--seed N --trace info`. None is fixed, and no check was changed for them.
+
+| Seeds | What the check saw | What the traces suggest |
+|---|---|---|
+| 212139, 226460, 232076 | A key was destroyed while a live chunk had one good copy, not two | A read error marked one copy damaged, and its group moved at about that time. A fill counts a source as a witness although it withholds its damaged copies, and the leaver then drops those unoffered. A source with damage should not count until every member has answered |
+| 271074 | A move ended with an acknowledged chunk on one of the three members | Two members had started on old disks a few seconds apart, and the third crashed during the move. The cause is not found |
+| 280406 | A node never became a serving member again | It exits at every start because its disk is full. Why the space never came back is not found |
+
+In the first four a good copy was left when the run stopped, but one more lost disk would have lost the chunk.
+
 ## Wrong guesses and limits
 
 - The first checks did not notice rule 11's counter being taken out, because a loss that control had not heard of
