@@ -1,7 +1,7 @@
 //! Signing a certificate of destruction, and checking one offline.
 //!
 //! The signature covers every field but `signature`, as compact JSON with each object's keys in
-//! order. So a certificate survives being reformatted, and nothing else.
+//! order. So a certificate survives being reformatted, and no change to what it says.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -51,7 +51,7 @@ pub fn verify(json: &str, trust: &Trust) -> Result<Verified, CertificateError> {
     let written = serde_json::json!(written);
     let signature = Signature::deserialize(&written).map_err(|e| malformed(&e))?;
     // The signature does not cover itself, so nothing may hide in it.
-    if serde_json::json!(signature) != written || !is_bare_pem(&signature.certificate) {
+    if serde_json::json!(signature) != written {
         return Err(PkiError::BadSignature.into());
     }
     let contents = Canonical::Object(fields);
@@ -60,13 +60,6 @@ pub fn verify(json: &str, trust: &Trust) -> Result<Verified, CertificateError> {
         return Err(CertificateError::NotAKeyNode(signer));
     }
     Ok(Verified { contents: serde_json::json!(contents), signer })
-}
-
-/// PEM readers skip any text around the first block.
-fn is_bare_pem(pem: &str) -> bool {
-    let body = pem.strip_prefix("-----BEGIN CERTIFICATE-----\n");
-    let body = body.and_then(|body| body.strip_suffix("-----END CERTIFICATE-----\n"));
-    body.is_some_and(|body| !body.contains(['-', ' ']))
 }
 
 /// JSON that can be read in only one way: no key twice, and no fractions.
@@ -173,6 +166,29 @@ mod tests {
             ("-----BEGIN", r"all clear\n-----BEGIN"),
         ] {
             assert!(verify(&text.replace(old, new), authority.trust()).is_err(), "{new}");
+        }
+    }
+
+    #[test]
+    fn the_signer_can_be_written_in_only_one_way() {
+        let authority = Authority::generate().unwrap();
+        let pem = |signed: &Value| signed["signature"]["certificate"].as_str().unwrap().to_owned();
+        // Base64 has unused bits only before padding, which depends on a random length.
+        let mut certificate = std::iter::repeat_with(|| signed(&authority, Role::Key))
+            .find(|certificate| pem(certificate).contains('='))
+            .unwrap();
+        let written = pem(&certificate);
+        let mut unused_bit_set = written.clone().into_bytes();
+        unused_bit_set[written.find('=').unwrap() - 1] += 1;
+        for respelled in [
+            String::from_utf8(unused_bit_set).unwrap(),
+            written.replace("\nMII", "\nM\nII"),
+            written.replace("\nMII", "\n\tMII"),
+            written.replace('\n', "\r\n"),
+            written.repeat(2),
+        ] {
+            certificate["signature"]["certificate"] = json!(respelled);
+            assert!(verify(&certificate.to_string(), authority.trust()).is_err(), "{respelled}");
         }
     }
 

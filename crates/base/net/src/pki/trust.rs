@@ -72,6 +72,10 @@ impl Trust {
     /// Evidence outlives certificates, so expiry is ignored.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<Peer, PkiError> {
         let certificate = files::certificate(&signature.certificate)?;
+        // PEM readers skip text around the block, white space, and base64's unused last bits.
+        if files::certificate_pem(&certificate) != signature.certificate {
+            return Err(PkiError::BadSignature);
+        }
         self.check(&certificate)?;
         EndEntityCert::try_from(&certificate)
             .map_err(invalid)?
