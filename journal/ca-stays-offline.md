@@ -7,7 +7,7 @@
 | Key nodes hold the CA's key, and a short token buys a certificate | Reasoned against, not built. Whoever takes one key node could mint custodian and key-node identities for good. It also needs a listener for callers with no certificate |
 | The operator's folder holds the CA, and the token is the node's config and identity | Chosen. `init` and `node add` work with the cluster down, and the same token delivers renewed certificates and admins |
 
-**The price.** Tokens are a few kilobytes, hold private keys, and do not expire. Node ids are allocated in `cluster.toml`, so there must be only one
+**The price.** Tokens are a few kilobytes, and hold private keys, so their expiry binds `join` but no thief ([outsiders](outsiders.md)). Node ids are allocated in `cluster.toml`, so there must be only one
 copy of that folder in use. A key node's root key is not in its token: `join` makes it on the host.
 
 **No revocation lists.** A leaked identity is shut out by replacing the CA in three steps. Each step asks every node's `/healthz` first, because

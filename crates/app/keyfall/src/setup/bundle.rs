@@ -14,6 +14,7 @@ use keyfall_net::pki::{Identity, Trust};
 use keyfall_node::{KeyNode, NodeConfig, S3Config, TRUST_FILE, identity_file, read_toml};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
+use keyfall_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{Inventory, NodeEntry};
@@ -34,18 +35,35 @@ pub struct Bundle {
     pub genesis: Option<Genesis>,
 }
 
+/// An old token would bring back admins and CAs that were withdrawn since. The time does not bind a
+/// thief, who can read the private keys.
+#[derive(Serialize, Deserialize)]
+struct Token {
+    expires_at: Timestamp,
+    bundle: Bundle,
+}
+
 impl Bundle {
-    pub fn to_token(&self) -> Result<String> {
-        Ok(format!("{TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(serde_json::to_vec(self)?)))
+    pub fn into_token(self, expires_at: Timestamp) -> Result<String> {
+        let json = serde_json::to_vec(&Token { expires_at, bundle: self })?;
+        Ok(format!("{TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(json)))
     }
 
     pub fn from_token(token: &str) -> Result<Self> {
         // Mail and terminals break long lines.
         let token: String = token.split_whitespace().collect();
         let json = token.strip_prefix(TOKEN_PREFIX).and_then(|t| URL_SAFE_NO_PAD.decode(t).ok());
-        json.and_then(|json| serde_json::from_slice(&json).ok()).context(
-            "that is not a whole join token; print it again with `keyfall node token NAME`",
-        )
+        let Token { expires_at, bundle } =
+            json.and_then(|json| serde_json::from_slice(&json).ok()).context(
+                "that is not a whole join token; print it again with `keyfall node token NAME`",
+            )?;
+        let (now, name) = (Timestamp::now(), &bundle.config.name);
+        ensure!(
+            now < expires_at,
+            "that join token expired at {expires_at}, and this host's clock says {now}; \
+             print a new one with `keyfall node token {name}`"
+        );
+        Ok(bundle)
     }
 
     /// Writes the node's files. A config or a root key that is already there is kept, so the same

@@ -2,15 +2,19 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use keyfall_proto::view::NodeKind;
+use keyfall_types::Timestamp;
 use serde_json::json;
 
 use super::bundle::Bundle;
 use super::inventory::Placement;
 use super::{CONFIG_FILE, ClusterDir, DirArg, Inventory, NewNode, NodeEntry, settings_with};
 use crate::output::{self, Output};
+
+const LONGEST_TOKEN_LIFE: Duration = Duration::from_hours(30 * 24);
 
 /// `[NAME=]HOST[@ZONE]`
 #[derive(Clone)]
@@ -160,14 +164,19 @@ fn report(cluster: &ClusterDir, nodes: &[NodeEntry], out: Output) -> Result<()> 
 #[derive(clap::Args)]
 pub struct Token {
     name: String,
+    /// How long `keyfall join` accepts it
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
     #[command(flatten)]
     at: DirArg,
 }
 
 pub fn token(args: &Token, out: Output) -> Result<()> {
     let cluster = ClusterDir::open(&args.at.dir)?;
-    let token = cluster.current_bundle(cluster.find(&args.name)?)?.to_token()?;
-    out.report(&json!({ "token": token }), || &token)
+    ensure!(args.valid_for <= LONGEST_TOKEN_LIFE, "--valid-for may be 30 days at most");
+    let expires_at = Timestamp::now().plus(args.valid_for);
+    let token = cluster.current_bundle(cluster.find(&args.name)?)?.into_token(expires_at)?;
+    out.report(&json!({ "token": token, "expires_at": expires_at }), || &token)
 }
 
 #[derive(clap::Args)]

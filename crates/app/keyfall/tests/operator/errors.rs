@@ -137,6 +137,16 @@ fn joining_again_keeps_the_root_key_and_the_edited_config() {
 }
 
 #[test]
+fn an_expired_join_token_installs_nothing() {
+    let dir = founded(4001);
+    let run = |line: &str| keyfall(dir.path(), line);
+    let token = run("node token key-1 --valid-for 0s --dir c").1;
+    assert_says(run(&format!("join {token} --dir h")), 1, &["expired", "node token key-1"]);
+    assert!(!dir.path().join("h").exists());
+    assert_says(run("node token key-1 --valid-for 31days --dir c"), 1, &["30 days"]);
+}
+
+#[test]
 fn added_nodes_are_placed_as_the_first_were_and_share_no_folder() {
     let dir = founded(4001);
     let run = |line: &str| keyfall(dir.path(), line);
