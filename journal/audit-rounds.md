@@ -17,7 +17,7 @@ I took calls for cheap. On real 2-core machines a small round trip cost about 45
 a core, and as much again in the network, for 8% of the reference load. The second column answers that; its effect
 there is not measured here.
 
-`cargo run -p keyfall-keys --example measure`, in the dev profile, runs three key nodes and 16 clients on 8 threads of
+`cargo run -p keyfall-keys --example key_speed`, in the dev profile, runs three key nodes and 16 clients on 8 threads of
 one process, with TLS and real syncs, in closed loops. The machine had 32 cores and a load average of 180 to 230, so
 these show only that the order of magnitude is right. One run each; the second had four times the readers.
 

@@ -25,5 +25,5 @@ The starting design evicts a node once the catalog "confirms full copies". A wri
 only with the next comparison, so under steady writes a survey for three need never pass. The survey asks for two copies on members that
 stay, which is what any acknowledged write has. It starts only after every group of the node has three members again.
 
-A node that was drained, or evicted while it ran, stays out after erasing its disk until `keyfall node resume`. Otherwise it would
+A node that an operator drained or evicted stays out after erasing its disk until `keyfall node resume`. Otherwise it would
 restart, rejoin and be given its groups back.

@@ -7,13 +7,14 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use common::{Cluster, Node, copy_dir, files_under};
+use common::{Cluster, Node};
 use futures::StreamExt;
 use keyfall_audit::copy_chains;
 use keyfall_keys::{RootKeys, read_key_file};
 use keyfall_node::NodeConfig;
 use keyfall_proto::audit::ChainHead;
 use keyfall_s3_client::{Client, Credentials, Endpoint, Method, Request};
+use keyfall_testing::{copy_dir, files_under};
 
 async fn with_an_object() -> (Cluster, Vec<Client>) {
     let cluster = Cluster::up(3);

@@ -10,7 +10,7 @@ use std::process::Stdio;
 
 use aho_corasick::AhoCorasick;
 use bytes::Bytes;
-use common::{Cluster, Node, copy_dir, eventually, files_under};
+use common::{Cluster, Node, eventually};
 use keyfall_crypto::{TenantKey, open};
 use keyfall_disk::RealDisk;
 use keyfall_keys::{KeyName, RootKeys, read_key_file};
@@ -19,6 +19,7 @@ use keyfall_proto::chunk::Record;
 use keyfall_proto::keys::{DataKey, KeyMaterial};
 use keyfall_s3_client::{Client, Upload};
 use keyfall_store::{all_records, segments_dir};
+use keyfall_testing::{copy_dir, files_under};
 use keyfall_types::{KeyVersion, TenantId};
 use rustix::process::{Pid, Signal, kill_process};
 

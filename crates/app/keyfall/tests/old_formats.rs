@@ -15,8 +15,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use bytes::Bytes;
-use common::{Cluster, eventually, files_under};
+use common::{Cluster, eventually};
 use keyfall_s3_client::{Client, Upload};
+use keyfall_testing::files_under;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 

@@ -200,7 +200,6 @@ async fn an_evicted_node_gets_no_key_and_no_data_until_it_is_a_member_again() {
     let holder_id = NodeId(listed(&holder.name)["id"].as_u64().unwrap() as u32);
     cluster.dev(&format!("stop {}", evicted.name));
     cluster.run(&format!("node evict {} --wait --yes", evicted.name));
-    cluster.run(&format!("node drain {}", evicted.name));
     cluster.run("sweep pause acme");
     cluster.run("key revoke acme --yes");
 
@@ -231,7 +230,7 @@ async fn an_evicted_node_gets_no_key_and_no_data_until_it_is_a_member_again() {
         let audit = cluster.json_lines("audit list");
         audit.iter().any(|line| line["action"] == "disk-erased").then_some(())
     });
-    assert!(s3[3].get("data", "old0", None).await.is_err(), "it was drained, so it stays out");
+    assert!(s3[3].get("data", "old0", None).await.is_err(), "an operator sent it away");
     cluster.run(&format!("node resume {}", evicted.name));
     eventually("the node to rejoin", || (listed(&evicted.name)["state"] == "member").then_some(()));
     cluster.run("sweep resume acme");

@@ -40,7 +40,23 @@ impl Handler {
 pub(crate) struct Handlers {
     by_method: RwLock<BTreeMap<&'static str, Arc<Handler>>>,
     observers: RwLock<Vec<Observer>>,
-    evicted: RwLock<BTreeSet<NodeId>>,
+    roll: RwLock<Roll>,
+}
+
+#[derive(Default)]
+struct Roll {
+    /// Every node that has ever joined. Empty until this node has a view.
+    joined: BTreeSet<NodeId>,
+    evicted: BTreeSet<NodeId>,
+}
+
+impl Roll {
+    fn objection_to(&self, node: NodeId) -> Option<RpcError> {
+        if self.evicted.contains(&node) {
+            return Some(RpcError::Evicted);
+        }
+        (!self.joined.is_empty() && !self.joined.contains(&node)).then_some(RpcError::NotJoined)
+    }
 }
 
 impl Handlers {
@@ -64,8 +80,16 @@ impl Handlers {
     }
 
     pub fn set_evicted(&self, node: NodeId, evicted: bool) {
-        let mut nodes = self.evicted.write();
+        let nodes = &mut self.roll.write().evicted;
         _ = if evicted { nodes.insert(node) } else { nodes.remove(&node) };
+    }
+
+    pub fn is_evicted(&self, node: NodeId) -> bool {
+        self.roll.read().evicted.contains(&node)
+    }
+
+    pub fn add_joined(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.roll.write().joined.extend(nodes);
     }
 
     /// Handlers usually hold a `Net`, so they must be dropped by hand.
@@ -95,8 +119,10 @@ impl Handlers {
         let handler = self.by_method.read().get(method).cloned().ok_or(RpcError::NotServed)?;
         let refusal = if !handler.callers.contains(&peer.role) {
             RpcError::Forbidden
-        } else if !handler.open_to_evicted && self.evicted.read().contains(&peer.node) {
-            RpcError::Evicted
+        } else if !handler.open_to_evicted
+            && let Some(objection) = self.roll.read().objection_to(peer.node)
+        {
+            objection
         } else {
             return Ok(handler);
         };

@@ -171,6 +171,15 @@ impl Net {
         self.host.handlers.set_evicted(node, evicted);
     }
 
+    pub fn is_evicted(&self, node: NodeId) -> bool {
+        self.host.handlers.is_evicted(node)
+    }
+
+    /// From the first call on, a node that was never named here is treated like an evicted one.
+    pub fn add_joined(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.host.handlers.add_joined(nodes);
+    }
+
     /// Tells `observer` of each call that is refused for who made it: the caller, method and error.
     pub fn on_forbidden(
         &self,

@@ -34,7 +34,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     const LANE: Lane;
     /// Any other role gets [`RpcError::Forbidden`], and the handler is not run.
     const CALLERS: &'static [Role];
-    /// Otherwise a node that was evicted gets [`RpcError::Evicted`], whatever its role.
+    /// Otherwise a node that was evicted gets [`RpcError::Evicted`], whatever its role, and one
+    /// that has never joined gets [`RpcError::NotJoined`].
     const OPEN_TO_EVICTED: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -58,6 +59,8 @@ pub enum RpcError {
     Malformed(String),
     #[error("the calling node was evicted, and may not make that call")]
     Evicted,
+    #[error("the calling node has not joined the cluster, as far as the one that it called knows")]
+    NotJoined,
 }
 
 /// Implements [`Request`]: `Type => Reply, "method", Lane, [Role, ...];`

@@ -269,6 +269,13 @@ impl Host {
             return Err(RpcError::Forbidden.into());
         }
         let find = || self.replica(group).filter(|replica| replica.id == to);
+        // Raft follows whoever claims a higher term. A probe only tells the sender that it has left.
+        if self.0.context.outbox.net.is_evicted(from.node)
+            && !matches!(envelope.message, Message::Probe { .. })
+            && !find().is_some_and(|replica| replica.has_voter(from))
+        {
+            return Err(RpcError::Evicted.into());
+        }
         // A split's first election can arrive just before the split is applied here.
         if matches!(envelope.message, Message::Vote(_)) && to.is_founder() && self.is_mine(to) {
             let founded = async {

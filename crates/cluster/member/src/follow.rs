@@ -68,6 +68,7 @@ impl Shared {
                     self.finder().net().set_evicted(*id, view.is_evicted(*id));
                 }
             }
+            self.finder().net().add_joined(changes(&old.nodes, &view.nodes).map(|(id, _)| *id));
             self.finder().set_voters(view.key_voters().collect());
         }
         self.show(Arc::new(view));

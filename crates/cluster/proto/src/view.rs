@@ -123,6 +123,15 @@ impl ClusterView {
         self.nodes.get(&node).is_some_and(|node| node.membership == Membership::Evicted)
     }
 
+    /// These have held every key, and can never join again.
+    pub fn former_key_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.nodes.keys().copied().filter(|id| self.is_former_key_node(*id))
+    }
+
+    pub fn is_former_key_node(&self, node: NodeId) -> bool {
+        self.is_evicted(node) && self.nodes[&node].kind != NodeKind::Storage
+    }
+
     /// The key nodes that vote in control, or will once they have caught up.
     pub fn key_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
         let votes =

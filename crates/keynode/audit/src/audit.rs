@@ -258,7 +258,11 @@ impl Audit {
         });
         let audit = self.clone();
         self.0.library.net.on_forbidden(move |caller, method, refusal| {
-            let who = if *refusal == RpcError::Evicted { "an evicted node" } else { "this role" };
+            let who = match refusal {
+                RpcError::Evicted => "an evicted node",
+                RpcError::NotJoined => "a node that has not joined",
+                _ => "this role",
+            };
             let reason = format!("{who} may not call {method}");
             audit.count(Counted::Refusal { caller, key: None, reason }, 1);
         });

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use keyfall_disk::Format;
 use keyfall_proto::keys::CREDENTIAL_KEY;
-use keyfall_proto::view::{ClusterView, Membership, Node, NodeKind, Tenant};
+use keyfall_proto::view::{ClusterView, Tenant};
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 
@@ -40,10 +40,6 @@ pub fn live_keys(view: &ClusterView) -> Vec<KeyName> {
     Roster::of(view).live_keys().collect()
 }
 
-fn is_former_key_node(node: &Node) -> bool {
-    node.kind != NodeKind::Storage && node.membership == Membership::Evicted
-}
-
 impl Roster {
     pub fn of(view: &ClusterView) -> Self {
         let versions = |tenant: &Tenant| {
@@ -56,12 +52,7 @@ impl Roster {
             revision: view.revision,
             key_nodes: view.key_nodes().map(|(id, _)| id).collect(),
             voters: view.key_voters().collect(),
-            evicted: view
-                .nodes
-                .iter()
-                .filter(|(_, node)| is_former_key_node(node))
-                .map(|(id, _)| *id)
-                .collect(),
+            evicted: view.former_key_nodes().collect(),
             live: view
                 .tenants
                 .iter()

@@ -25,7 +25,7 @@ pub enum Command {
     Drain(Change),
     /// Rebuild a lost node's data elsewhere and go on without it. Refused while that would lose data
     Evict(Change),
-    /// Take back a drain, or an eviction that has not finished
+    /// Take back a drain or an eviction. An evicted storage node erases its disk before it rejoins
     Resume { name: String },
     /// Let a restarted node vote without hearing from the other voters. A last resort
     SkipRecovery {
@@ -72,7 +72,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 args.yes,
                 &format!(
                     "Once its data is rebuilt elsewhere, {name} is out. A storage node that returns \
-                     erases its disk; a key node cannot return."
+                     erases its disk, and waits for `keyfall node resume`; a key node cannot return."
                 ),
             )?;
             change(name, NodeAction::Evict, args.wait, session).await

@@ -31,11 +31,6 @@ fn hello() -> Echo {
     Echo(Bytes::from_static(b"hello"))
 }
 
-async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
-    let wait = async {
-        while !holds().await {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-    };
-    tokio::time::timeout(PATIENT, wait).await.expect("the condition never held");
+async fn eventually(holds: impl AsyncFnMut() -> bool) {
+    keyfall_testing::Polling { every_ms: 20, limit: PATIENT }.until("the condition", holds).await;
 }

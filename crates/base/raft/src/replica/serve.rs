@@ -23,6 +23,10 @@ impl Replica {
                }
     }
 
+    pub fn has_voter(&self, id: ReplicaId) -> bool {
+        self.status.borrow().voters.contains(&id)
+    }
+
     async fn dispatch(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
         match message {
             Message::Survey { shun } => {

@@ -25,7 +25,7 @@ enum Pace {
 }
 
 pub struct Outbox {
-    net: Net,
+    pub net: Net,
     queues: Mutex<BTreeMap<(NodeId, Pace), Queue>>,
 }
 

@@ -24,6 +24,7 @@ pub struct Cluster {
     pub checkpoint_entries: u64,
     pub vote_gates: BTreeMap<u32, VoteGate>,
     pub incarnations: BTreeMap<u32, Incarnation>,
+    pub nets: BTreeMap<u32, keyfall_net::Net>,
     root: tempfile::TempDir,
     running: BTreeMap<u32, Arc<Journals>>,
 }
@@ -39,6 +40,7 @@ impl Cluster {
             checkpoint_entries: 40,
             vote_gates: BTreeMap::new(),
             incarnations: BTreeMap::new(),
+            nets: BTreeMap::new(),
             root: tempfile::tempdir().unwrap(),
             running: BTreeMap::new(),
         }
@@ -85,6 +87,7 @@ impl Cluster {
         };
         let journals = Journals::new(&self.directory(node));
         let net = self.network.join(NodeId(node), Role::Storage);
+        self.nets.insert(node, net.clone());
         *journals.host.lock() = Some(Host::open(net, config, journals.clone()).await?);
         self.running.insert(node, journals);
         Ok(())
@@ -197,12 +200,8 @@ pub fn files(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path())
 }
 
-pub async fn eventually(what: &str, condition: impl Fn() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !condition() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        sleep(Duration::from_millis(5)).await;
-    }
+pub async fn eventually(what: &str, holds: impl Fn() -> bool) {
+    keyfall_testing::Polling { every_ms: 5, limit: PATIENCE }.until(what, async || holds()).await;
 }
 
 pub async fn seconds(count: u64) {

@@ -57,6 +57,20 @@ async fn a_stranger_cannot_be_made_a_voter() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_evicted_node_is_heard_only_where_it_still_has_a_vote() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.start(4).await;
+    (2..=4).for_each(|node| cluster.nets[&node].set_evicted(NodeId(1), true));
+    let leader = cluster.group(1);
+    leader.propose("b".into()).await.unwrap();
+    let learner = leader.add_learner(NodeId(4), Incarnation::FIRST).await.unwrap();
+    seconds(10).await;
+    assert!(cluster.host(4).group(GROUP).is_none());
+    cluster.nets[&4].set_evicted(NodeId(1), false);
+    leader.wait_caught_up(learner, Duration::from_secs(10)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_can_remove_itself() {
     let cluster = Cluster::of(3).await;
     cluster.group(1).remove(founder(1)).await.unwrap();

@@ -9,7 +9,7 @@ use keyfall_proto::lease::{
     Acknowledge, Grant, ListVoters, Register, Registered, RelayRenewal, Renew, RenewFor, Renewal,
     StopCleanly, WatchView,
 };
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{NodeKind, ViewUpdate};
 use keyfall_types::{NodeId, Revision, Start, Timestamp};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -49,9 +49,20 @@ impl Service {
         self.handle(|service, _, ListVoters| async move {
             service.replica.with(|state| state.view.voter_addresses().collect())
         });
-        self.handle(|service, _, WatchView { have }| async move {
-            timeout(LONGEST_POLL, service.replica.update_from(have)).await.ok()
-        });
+        self.handle(Self::watch_view);
+    }
+
+    /// A former key node may have kept the credential key, and the view has what else goes into
+    /// the secrets of later access keys. So it hears nothing more.
+    async fn watch_view(self: Arc<Self>, peer: Peer, poll: WatchView) -> Option<Arc<ViewUpdate>> {
+        let update = async {
+            let update = self.replica.update_from(poll.have).await;
+            if self.replica.with(|state| state.view.is_former_key_node(peer.node)) {
+                return std::future::pending().await;
+            }
+            update
+        };
+        timeout(LONGEST_POLL, update).await.ok()
     }
 
     async fn register(self: Arc<Self>, peer: Peer, request: Register) -> ControlResult<Registered> {

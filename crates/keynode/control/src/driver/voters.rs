@@ -97,6 +97,8 @@ impl Service {
         loop {
             let view = self.replica.with(|state| state.view.clone());
             view.voter_addresses().for_each(|(id, address)| self.net.set_address(id, address));
+            // For good, so even an old view may say so.
+            view.former_key_nodes().for_each(|id| self.net.set_evicted(id, true));
             self.replica.wait_until(|state| !state.view.nodes.ptr_eq(&view.nodes)).await;
         }
     }

@@ -51,7 +51,7 @@ impl State {
             NodeChange::Evict => ("evict", Reason::Evict),
         };
         if node.membership == Membership::Evicted {
-            if reason == Reason::Drain && !std::mem::replace(&mut self.nodes[&id].stays_out, true) {
+            if !std::mem::replace(&mut self.nodes[&id].stays_out, true) {
                 self.audit(&order.actor, action, About::Cluster, node.name);
             }
             return Ok(());
@@ -62,7 +62,7 @@ impl State {
         }
         self.audit(&order.actor, action, About::Cluster, node.name);
         if node.kind == NodeKind::Storage {
-            self.nodes[&id].stays_out |= reason == Reason::Drain;
+            self.nodes[&id].stays_out = true;
             self.begin_departure(&order.actor, id, reason);
         } else {
             self.evict(&order.actor, id);
@@ -126,7 +126,6 @@ impl State {
             });
         self.nodes[&id].departure =
             Some(Departure { reason, stage, actor: actor.into(), former_groups });
-        self.nodes[&id].resumed = false;
         self.view.nodes[&id].membership = Membership::Leaving;
         self.abort_moves_to(id);
         self.advance_departure(id);
@@ -139,7 +138,7 @@ impl State {
         }
         self.audit(actor, "node-resume", About::Cluster, node.name.clone());
         let record = &mut self.nodes[&id];
-        (record.stays_out, record.resumed) = (false, true);
+        record.stays_out = false;
         if let Some(DepartureStage::Verifying(survey)) =
             record.departure.take().map(|old| old.stage)
         {
@@ -149,16 +148,6 @@ impl State {
             self.view.nodes[&id].membership = Membership::Member;
         }
         Ok(())
-    }
-
-    /// A node that renews while an operator evicts it was sent away on purpose. That it has a lease
-    /// says less: it may have died a moment ago.
-    pub(super) fn note_alive(&mut self, id: NodeId) {
-        let (is_up, record) = (self.is_up(id), &mut self.nodes[&id]);
-        record.stays_out |= match &record.departure {
-            Some(departure) => departure.reason == Reason::Evict,
-            None => is_up && record.closed && record.unerased_since.is_some() && !record.resumed,
-        };
     }
 
     pub(super) fn forgive_silence(&mut self, id: NodeId) {

@@ -32,10 +32,9 @@ pub struct NodeRecord {
     pub disk_replaced: Option<Revision>,
     /// Where the ranges start that had a voter on that disk, and their generations then.
     ranges_to_mend: Vec<(Position, u64)>,
-    /// It was sent away while running, so erasing its disk does not make it a member again.
+    /// An operator sent it away. Whoever holds its certificate can claim to have erased its disk,
+    /// so that alone does not make it a member again.
     pub stays_out: bool,
-    /// Its last departure was taken back, which a late renewal must not undo.
-    pub(super) resumed: bool,
 }
 
 impl State {
@@ -200,7 +199,6 @@ impl State {
         if !self.is_present_start(id, renewal.start) {
             return false;
         }
-        self.note_alive(id);
         let record = &mut self.nodes[&id];
         // Nobody waits for a renewal that was overtaken. So a sender that does was rolled back
         // together with its memory, and must start again (rule 11).

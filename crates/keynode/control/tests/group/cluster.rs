@@ -2,11 +2,11 @@
 //! The key service, the audit, the custodian and the catalog are played by a few lines each.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use std::{fs, io};
 
 use async_trait::async_trait;
 use keyfall_control::{Control, ControlConfig};
@@ -161,24 +161,8 @@ pub fn order() -> Order {
     Order::by("olga")
 }
 
-pub async fn eventually(condition: impl AsyncFn() -> bool) {
-    let wait = async {
-        while !condition().await {
-            sleep(Duration::from_millis(50)).await;
-        }
-    };
-    timeout(PATIENCE, wait).await.expect("it never happened");
-}
-
-pub fn copy_tree(from: &Path, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        if entry.path().is_dir() {
-            copy_tree(&entry.path(), &to.join(entry.file_name()));
-        } else {
-            fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
-        }
-    }
+pub async fn eventually(holds: impl AsyncFn() -> bool) {
+    keyfall_testing::Polling { every_ms: 50, limit: PATIENCE }.until("the condition", holds).await;
 }
 
 fn serve_keys(net: &Net, audit: Arc<Mutex<Vec<OperatorAction>>>) {

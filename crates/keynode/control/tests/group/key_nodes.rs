@@ -1,11 +1,14 @@
 use std::fs;
 use std::sync::atomic::Ordering;
 
+use keyfall_net::{Role, RpcError};
+use keyfall_proto::lease::WatchView;
 use keyfall_proto::operator::*;
-use keyfall_types::{Incarnation, NodeId};
+use keyfall_testing::copy_dir;
+use keyfall_types::{Incarnation, NodeId, Revision};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, KEY_NODES, LEASE, copy_tree, eventually, order};
+use crate::cluster::{Cluster, KEY_NODES, LEASE, eventually, order};
 
 /// Control still knows the tenant, and can run a job without the key node `spare`.
 async fn assert_works_without(cluster: &mut Cluster, spare: u32) {
@@ -93,7 +96,7 @@ async fn rule_11_control_lives_on_when_every_voter_has_an_old_counter() {
 async fn rule_11_a_key_node_with_an_old_or_damaged_disk_is_replaced() {
     let mut cluster = Cluster::new().await;
     let (disk, copy) = (cluster.data_dir(1), cluster.data_dir(99));
-    copy_tree(&disk, &copy);
+    copy_dir(&disk, &copy);
     sleep(LEASE).await;
     cluster.crash(1).await;
     fs::remove_dir_all(&disk).unwrap();
@@ -123,6 +126,27 @@ async fn a_key_node_is_replaced_by_a_new_one_even_if_it_leads() {
     sleep(LEASE).await;
     let spare = KEY_NODES.into_iter().find(|id| *id != leader).unwrap();
     assert_works_without(&mut cluster, spare).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_never_joined_is_refused_and_a_former_key_node_gets_no_view() {
+    let mut cluster = Cluster::new().await;
+    let (leader, watch) = (NodeId(cluster.leader().await), WatchView { have: Revision(0) });
+    let stranger = cluster.network.join(NodeId(4), Role::Key);
+    assert_eq!(stranger.call(leader, ListNodes, LEASE).await.err(), Some(RpcError::NotJoined));
+    cluster.network.crash(NodeId(4));
+
+    cluster.start(4);
+    cluster.settle().await;
+    let net = cluster.nodes[&4].net.clone();
+    assert!(net.call(leader, watch.clone(), LEASE).await.unwrap().is_some());
+    let evict = ChangeNode { order: order(), node: "node-4".into(), change: NodeChange::Evict };
+    cluster.call(evict).await.unwrap();
+    cluster.member(4).await.superseded().await;
+    for voter in KEY_NODES.map(NodeId) {
+        assert_eq!(net.call(voter, watch.clone(), LEASE * 10).await, Ok(None));
+        assert_eq!(net.call(voter, ListNodes, LEASE).await.err(), Some(RpcError::Evicted));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -96,6 +96,8 @@ fn eviction_waits_for_groups_ranges_and_the_survey() {
     assert!(!world.renew(11, Vec::new(), None));
     let incarnation = world.start(11).disk.incarnation;
     assert_eq!((incarnation, membership(&world, 11)), (Incarnation(2), Evicted));
+    world.change_node(11, NodeChange::Resume).unwrap();
+    assert_eq!(membership(&world, 11), Evicted, "its disk is not erased");
     world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();
     assert_eq!(membership(&world, 11), Member);
 }
@@ -147,13 +149,20 @@ fn a_drained_node_goes_when_it_stops_and_stays_out_until_resumed() {
 }
 
 #[test]
-fn a_node_evicted_within_its_lease_rejoins_only_if_it_was_dead() {
-    for (is_running, expected) in [(false, Member), (true, Evicted)] {
+fn only_a_node_that_no_operator_evicted_rejoins_by_itself() {
+    for (before, after, expected) in
+        [(false, false, Member), (true, false, Evicted), (false, true, Evicted)]
+    {
         let mut world = World::new(5);
-        world.change_node(11, NodeChange::Evict).unwrap();
+        world.kill(11);
+        world.waited = Duration::from_mins(10);
+        if before {
+            world.change_node(11, NodeChange::Evict).unwrap();
+        }
         world.finish_departures();
-        if is_running {
-            assert!(!world.renew(11, Vec::new(), None));
+        assert_eq!(membership(&world, 11), Evicted);
+        if after {
+            world.change_node(11, NodeChange::Evict).unwrap();
         }
         let incarnation = world.start(11).disk.incarnation;
         world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();

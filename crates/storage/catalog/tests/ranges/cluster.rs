@@ -15,7 +15,6 @@ use keyfall_proto::settings::Settings;
 use keyfall_proto::view::{ClusterView, Group, GroupMember, Membership, Node, NodeKind};
 use keyfall_types::{GroupEpoch, GroupId, Incarnation, NodeId, RangeId, Start};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
 
 use crate::stand_ins::{self, World};
 use crate::traffic;
@@ -45,11 +44,8 @@ pub fn nodes(ids: impl IntoIterator<Item = u32>) -> Vec<NodeId> {
 
 /// Fails only after far longer than any machine needs.
 pub async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_mins(1);
-    while !holds() {
-        assert!(Instant::now() < deadline, "never happened: {what}");
-        sleep(Duration::from_millis(20)).await;
-    }
+    let polling = keyfall_testing::Polling { every_ms: 20, limit: Duration::from_mins(1) };
+    polling.until(what, async || holds()).await;
 }
 
 fn first_view(count: u32, voters: u32, settings: Settings) -> ClusterView {

@@ -54,15 +54,12 @@ pub async fn inject(
         Kind::ClockJump => jump_clock(context, node, rng).await?,
         Kind::Drain => {
             change_membership(context, node, "drain", "drained").await?;
-            context
-                .eventually("the node to resume", async || {
-                    cluster.cli.run(&format!("node resume {}", node.name)).await
-                })
-                .await?;
+            resume(context, node).await?;
         }
         Kind::Evict => {
             cluster.kill(node).await?;
             change_membership(context, node, "evict", "evicted").await?;
+            resume(context, node).await?;
         }
         Kind::Grow => {
             cluster.cli.run("dev add").await?;
@@ -171,6 +168,11 @@ async fn jump_clock(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> R
     set_offset("+0")?;
     sleep(Duration::from_secs(2)).await;
     Ok(())
+}
+
+async fn resume(context: &Context<'_>, node: &Node) -> Result<()> {
+    let attempt = async || context.cluster.cli.run(&format!("node resume {}", node.name)).await;
+    context.eventually("the node to resume", attempt).await.map(drop)
 }
 
 async fn change_membership(

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::disk::Mounted;
-use super::{Cluster, Drive, KEY_NODES, founder};
+use super::{CATALOG_HOST, Cluster, Drive, KEY_NODES, founder};
 use crate::random_ms;
 
 #[derive(Clone, Copy, Debug)]
@@ -152,6 +152,8 @@ impl Node {
         let disk = Arc::new(Mounted::new(cluster, self));
         let joined = Member::join_with(net.clone(), self.config(), disk.clone()).await;
         let member = joined.map_err(io::Error::other)?;
+        // It stands in for the ranges' leaders, and is in no view.
+        net.add_joined([CATALOG_HOST]);
         self.process.lock().member = Some(member.clone());
         if is_key_node {
             FakeKeyService::serve(&net, member.clone());

@@ -1,5 +1,5 @@
 //! Times three key nodes in one process, with real TLS on loopback and real syncs:
-//! `cargo run --release -p keyfall-keys --example measure`.
+//! `cargo run --release -p keyfall-keys --example key_speed`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
