@@ -15,6 +15,9 @@ pub enum Queue {
     Writes,
     /// Low-priority threads, for sweeps, compaction, scrubs and repair (rule 12).
     Background,
+    /// Threads that run only on an idle core, and leave it at once for any other. They may wait
+    /// long, and so may their I/O, so their jobs only compute, and hold nothing that others need.
+    Spare,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

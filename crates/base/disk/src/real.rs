@@ -8,6 +8,10 @@ use std::sync::Arc;
 
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::ReadWriteFlags;
+use thread_priority::{
+    NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy,
+    set_thread_priority_and_policy, thread_native_id,
+};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
@@ -23,6 +27,7 @@ pub struct RealDisk {
     reads: Threads,
     writes: Threads,
     background: Threads,
+    spare: Threads,
 }
 
 /// Threads that start on need and end when idle: the blocking pool of an otherwise unused runtime.
@@ -49,6 +54,12 @@ fn lower_priority() {
     rustix::process::nice(BACKGROUND_NICENESS).ok();
 }
 
+/// Even at the greatest niceness, a thread keeps its core for a time slice while another waits.
+fn run_only_when_idle() {
+    let idle = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
+    set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, idle).ok();
+}
+
 impl RealDisk {
     /// Creates `dir` if need be.
     pub fn new(dir: &Path) -> io::Result<Self> {
@@ -67,6 +78,7 @@ impl RealDisk {
             reads: Threads::new("disk-read", FOREGROUND_THREADS, || ())?,
             writes: Threads::new("disk-write", FOREGROUND_THREADS, || ())?,
             background: Threads::new("custodian", BACKGROUND_THREADS, lower_priority)?,
+            spare: Threads::new("custodian-idle", BACKGROUND_THREADS, run_only_when_idle)?,
         })
     }
 
@@ -93,6 +105,7 @@ impl Disk for RealDisk {
             Queue::Reads => &self.reads,
             Queue::Writes => &self.writes,
             Queue::Background => &self.background,
+            Queue::Spare => &self.spare,
         };
         threads.0.as_ref().expect("only a drop takes the runtime").spawn_blocking(job);
     }
@@ -196,6 +209,14 @@ impl File for RealFile {
 mod tests {
     use super::*;
     use crate::AlignedBuffer;
+
+    #[tokio::test]
+    async fn rule_12_spare_jobs_run_only_on_an_idle_core() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(dir.path()).unwrap());
+        let policy = disk.run(Queue::Spare, thread_priority::thread_schedule_policy).await;
+        assert_eq!(policy, Ok(ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle)));
+    }
 
     #[tokio::test]
     async fn direct_reads_see_cached_writes_up_to_an_unaligned_end() {

@@ -9,13 +9,14 @@ use keyfall_store::format::buffer_for;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Each block is read, sealed and written by one thread, so this many keep disk and cores busy.
+/// Each block is read, then sealed, then written, so this many keep disk and cores busy.
 pub const BLOCKS_AT_ONCE: usize = 4;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub struct Buffers {
-    pub input: AlignedBuffer,
-    pub output: AlignedBuffer,
+    /// Read from the old segment, changed in place, and written to the new one.
+    pub block: AlignedBuffer,
+    /// One record's plaintext.
     pub scratch: AlignedBuffer,
 }
 
@@ -52,10 +53,8 @@ impl BufferPool {
 
 impl Loan {
     pub fn buffers(&mut self) -> &mut Buffers {
-        let block = || AlignedBuffer::new(MAX_BLOCK_BYTES.next_multiple_of(HUGE_PAGE_BYTES));
         self.buffers.get_or_insert_with(|| Buffers {
-            input: block(),
-            output: block(),
+            block: AlignedBuffer::new(MAX_BLOCK_BYTES.next_multiple_of(HUGE_PAGE_BYTES)),
             scratch: buffer_for(MAX_CHUNK_BYTES),
         })
     }

@@ -158,8 +158,10 @@ impl Opener {
 }
 
 fn reseal(key: &Rekey, record: Record) -> Result<Record, Flaw> {
-    let mut ciphertext = vec![0; record.ciphertext.len()];
-    let header = key.reseal(record.header, &record.ciphertext, &mut ciphertext)?;
-    key.check(&header, &ciphertext, &mut vec![0; ciphertext.len()])?;
+    let (mut ciphertext, mut scratch) =
+        (vec![0; record.ciphertext.len()], vec![0; record.ciphertext.len()]);
+    let plaintext = key.open(&record.header, &record.ciphertext, &mut scratch)?;
+    let header = key.seal(record.header, plaintext, &mut ciphertext);
+    key.check(&header, &ciphertext, &mut scratch)?;
     Ok(Record { header, ciphertext: ciphertext.into() })
 }

@@ -4,7 +4,7 @@
 //! stay until the index has left them, and an abandoned output is only dead space.
 
 use std::io;
-use std::ops::{AddAssign, SubAssign};
+use std::ops::{AddAssign, Range, SubAssign};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,10 +13,14 @@ use keyfall_proto::keys::KeyError;
 use keyfall_proto::store::StoreError;
 use keyfall_store::format::footer::Listed;
 use keyfall_store::format::record::{Head, head_len};
+use keyfall_store::pace::Pacer;
 use keyfall_store::{Block, Claim, Listing, Output, Place, Rewritten, SegmentKey, Store};
 
-use crate::buffers::{BLOCKS_AT_ONCE, BufferPool, Buffers};
+use crate::buffers::{BLOCKS_AT_ONCE, BufferPool, Buffers, Loan};
 use crate::rekey::{Flaw, Rekey};
+
+/// Where in its buffer a block is read to, so that no new record reaches an old one that has yet to move.
+const READ_AT: usize = BLOCK_BYTES;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RewriteError {
@@ -88,17 +92,25 @@ struct Transfer {
     bytes_before: usize,
 }
 
-/// Returns the transfers, and the bytes of their output.
-fn lay_out(sources: &[Arc<Source>], block_bytes: usize) -> (Vec<Transfer>, usize) {
-    let (mut transfers, mut end) = (Vec::new(), 0);
-    for source in sources {
-        for block in source.listing.blocks(block_bytes) {
-            let amount = Amount::of(source.listing.copies[block.copies.clone()].iter());
-            transfers.push(Transfer { source: source.clone(), block, amount, bytes_before: end });
-            end += amount.bytes as usize;
-        }
-    }
-    (transfers, end)
+/// What came of a transfer.
+#[derive(Default)]
+struct Outcome {
+    records: Vec<Rewritten>,
+    damaged: Vec<Listed>,
+}
+
+/// Each is sized as it is needed, as the pace may change several times over in one rewrite.
+fn lay_out(sources: &[Arc<Source>], pacer: &Pacer) -> impl Iterator<Item = Transfer> + Send {
+    let mut end = 0;
+    let blocks = sources.iter().flat_map(|source| {
+        source.listing.blocks(|| pacer.block_bytes()).map(|block| (source.clone(), block))
+    });
+    blocks.map(move |(source, block)| {
+        let amount = Amount::of(source.listing.copies[block.copies.clone()].iter());
+        let bytes_before = end;
+        end += amount.bytes as usize;
+        Transfer { source, block, amount, bytes_before }
+    })
 }
 
 impl Rewriter {
@@ -119,12 +131,11 @@ impl Rewriter {
         overseer: &impl Overseer,
     ) -> Result<Amount, RewriteError> {
         let sources: Vec<_> = sources.into_iter().map(Arc::new).collect();
-        let (transfers, bytes) = lay_out(&sources, self.store.pacer().block_bytes());
-        let copies = sources.iter().map(|source| source.listing.copies.len()).sum();
+        let Amount { bytes, copies } = Amount::of(sources.iter().flat_map(|s| &s.listing.copies));
         let mut moved = Amount::default();
         if copies > 0 {
-            let output = self.store.create_output(key, bytes, copies).await?;
-            let filled = self.fill(&output, transfers, overseer).await;
+            let output = self.store.create_output(key, bytes as usize, copies as usize).await?;
+            let filled = self.fill(&output, &sources, overseer).await;
             let claim = output.claim().clone();
             drop(output);
             claim.unlink_if_empty().await?;
@@ -139,10 +150,11 @@ impl Rewriter {
     async fn fill(
         &self,
         output: &Arc<Output>,
-        transfers: Vec<Transfer>,
+        sources: &[Arc<Source>],
         overseer: &impl Overseer,
     ) -> Result<Amount, RewriteError> {
-        let transfers = stream::iter(transfers).map(|each| self.transfer(each, output, overseer));
+        let transfers = stream::iter(lay_out(sources, self.store.pacer())).boxed();
+        let transfers = transfers.map(|each| self.transfer(each, output, overseer));
         let mut records = transfers.buffer_unordered(BLOCKS_AT_ONCE).try_concat().await?;
         records.sort_by_key(|record| record.to.entry.offset);
         let moved = output.swap(records).await?;
@@ -155,80 +167,116 @@ impl Rewriter {
         output: &Arc<Output>,
         overseer: &impl Overseer,
     ) -> Result<Vec<Rewritten>, RewriteError> {
-        let (bytes, amount) = (transfer.block.span.len(), transfer.amount);
-        overseer.before_block(bytes).await?;
-        let mut loan = self.buffers.borrow().await;
-        self.store.pacer().take(bytes).await;
-        let (store, output) = (self.store.clone(), output.clone());
-        let job = move || transfer.run(&store, &output, loan.buffers());
-        let records = self.store.disk().run(Queue::Background, job).await?;
+        let (store, name) = (self.store.clone(), transfer.source.listing.name);
+        let (block, amount) = (transfer.block.clone(), transfer.amount);
+        let start = output.first_offset() + transfer.bytes_before;
+        let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
+        overseer.before_block(block.span.len()).await?;
+        let loan = self.buffers.borrow().await;
+        let queue = store.pacer().take(block.span.len()).await;
+
+        let read = move |buffers: &mut Buffers| {
+            store.read_block(name, &block, &mut buffers.block[READ_AT..])
+        };
+        let (loan, len) = self.on(Queue::Background, loan, read).await;
+        let len = len?;
+        let convert = move |buffers: &mut Buffers| transfer.convert(len, place, buffers);
+        let (loan, Outcome { records, damaged }) = self.on(queue, loan, convert).await;
+        for copy in damaged {
+            self.store.mark_damaged(copy.group, copy.entry.chunk, copy.entry.place());
+        }
+        let (output, span) = (output.clone(), start..start + amount.bytes as usize);
+        let write = move |buffers: &mut Buffers| output.write(&mut buffers.block, span);
+        self.on(Queue::Background, loan, write).await.1?;
         overseer.after_block(amount);
         Ok(records)
+    }
+
+    /// Lends the buffers to a job, and takes them back.
+    async fn on<T: Send + 'static>(
+        &self,
+        queue: Queue,
+        mut loan: Loan,
+        job: impl FnOnce(&mut Buffers) -> T + Send + 'static,
+    ) -> (Loan, T) {
+        let job = move || {
+            let result = job(loan.buffers());
+            (loan, result)
+        };
+        self.store.disk().run(queue, job).await
     }
 }
 
 impl Transfer {
-    /// Each record is finished before the next is touched, so it is sealed and checked in cache.
-    fn run(
+    /// Turns the `len` bytes that were read into the records that go at `first`.
+    ///
+    /// Each record is finished before the next is touched, and the new one takes the old one's
+    /// memory, so all but the first pass over it find it in cache.
+    fn convert(
         &self,
-        store: &Store,
-        output: &Output,
-        Buffers { input, output: out, scratch }: &mut Buffers,
-    ) -> Result<Vec<Rewritten>, RewriteError> {
+        len: usize,
+        first: Place,
+        Buffers { block, scratch }: &mut Buffers,
+    ) -> Outcome {
         let Source { listing, keys, .. } = &*self.source;
-        let fetched = listing.read(&*store.open_direct(listing.name)?, &self.block, input)?;
-        let mut records = Vec::with_capacity(self.block.copies.len());
-        let start = output.first_offset() + self.bytes_before;
+        let fetched = listing.find(&self.block, &block[READ_AT..][..len]);
+        let mut outcome = Outcome::default();
+        let start = first.offset as usize;
         let (base, mut end) = (start - start % BLOCK_BYTES, start);
         for (at, (copy, found)) in self.block.copies.clone().zip(fetched) {
-            let place = Place { segment: output.claim().info.name.id, offset: end as u32 };
-            let slot = &mut out[end - base..][..copy.entry.bytes()];
-            end += slot.len();
-            let found = found.filter(|(head, record)| head.record_len() == record.len());
-            let written = found.ok_or(Flaw::OldRecord).and_then(|(head, record)| match keys {
-                None => copy_record(head, record, place, slot),
-                Some(keys) => {
-                    let key = keys[at].as_ref().map_err(|flaw| *flaw)?;
-                    rekey_record(key, head, record, place, slot, scratch)
+            let place = Place { offset: end as u32, ..first };
+            let new = end - base..end - base + copy.entry.bytes();
+            end += new.len();
+            let found = found.filter(|(head, old)| head.record_len() == old.len());
+            let written = found.ok_or(Flaw::OldRecord).and_then(|(head, old)| {
+                let old = READ_AT + old.start..READ_AT + old.end;
+                let shift = Shift { block, old, new: new.clone(), place };
+                match keys {
+                    None => shift.copy(head),
+                    Some(keys) => shift.rekey(head, keys[at].as_ref().map_err(|f| *f)?, scratch),
                 }
             });
-            // A slot that failed may hold plaintext, or what the buffer held before.
-            match written.inspect_err(|_| slot.fill(0)) {
-                Ok(to) => records.push(Rewritten { from: copy.entry.place(), to }),
-                Err(Flaw::OldRecord) => {
-                    store.mark_damaged(copy.group, copy.entry.chunk, copy.entry.place());
-                }
+            // A slot that failed may hold ciphertext under the old key.
+            match written.inspect_err(|_| block[new].fill(0)) {
+                Ok(to) => outcome.records.push(Rewritten { from: copy.entry.place(), to }),
+                Err(Flaw::OldRecord) => outcome.damaged.push(*copy),
                 Err(Flaw::NewRecord) => {
                     tracing::error!(chunk = %copy.entry.chunk, "a rewritten copy failed its check");
                 }
             }
         }
-        output.write(out, start..end)?;
-        Ok(records)
+        outcome
     }
 }
 
-fn copy_record(head: Head, record: &[u8], place: Place, slot: &mut [u8]) -> Result<Listed, Flaw> {
-    slot.copy_from_slice(record);
-    head.sound_body(slot).ok_or(Flaw::OldRecord)?;
-    let head = Head { synced_len: 0, ..head };
-    head.write(place, slot);
-    Ok(Listed::new(&head.header, place, slot.len()))
+/// One record's move towards the start of its buffer. The two ranges may overlap.
+struct Shift<'a> {
+    block: &'a mut [u8],
+    old: Range<usize>,
+    new: Range<usize>,
+    /// Of the new record.
+    place: Place,
 }
 
-/// The cipher's tag stands in for the old record's checksum.
-fn rekey_record(
-    key: &Rekey,
-    head: Head,
-    record: &[u8],
-    place: Place,
-    slot: &mut [u8],
-    scratch: &mut [u8],
-) -> Result<Listed, Flaw> {
-    let body_start = head_len(&head.header);
-    let header = key.reseal(head.header, &record[body_start..], &mut slot[body_start..])?;
-    Head::new(header, &slot[body_start..]).write(place, slot);
-    let stored = Head::parse(slot, place).ok_or(Flaw::NewRecord)?;
-    key.check(&stored.header, stored.body(slot).ok_or(Flaw::NewRecord)?, scratch)?;
-    Ok(Listed::new(&stored.header, place, slot.len()))
+impl Shift<'_> {
+    fn copy(self, head: Head) -> Result<Listed, Flaw> {
+        self.block.copy_within(self.old, self.new.start);
+        let slot = &mut self.block[self.new];
+        head.sound_body(slot).ok_or(Flaw::OldRecord)?;
+        let head = Head { synced_len: 0, ..head };
+        head.write(self.place, slot);
+        Ok(Listed::new(&head.header, self.place, slot.len()))
+    }
+
+    /// The cipher's tag stands in for the old record's checksum.
+    fn rekey(self, head: Head, key: &Rekey, scratch: &mut [u8]) -> Result<Listed, Flaw> {
+        let body_start = head_len(&head.header);
+        let plaintext = key.open(&head.header, &self.block[self.old][body_start..], scratch)?;
+        let slot = &mut self.block[self.new];
+        let header = key.seal(head.header, plaintext, &mut slot[body_start..]);
+        Head::new(header, &slot[body_start..]).write(self.place, slot);
+        let stored = Head::parse(slot, self.place).ok_or(Flaw::NewRecord)?;
+        key.check(&stored.header, stored.body(slot).ok_or(Flaw::NewRecord)?, scratch)?;
+        Ok(Listed::new(&stored.header, self.place, slot.len()))
+    }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use keyfall_disk::{Access, File, Queue};
+use keyfall_disk::{Access, BLOCK_BYTES, Queue};
 use keyfall_proto::chunk::RecordHeader;
 
 use crate::format::footer::{Entry, Listed};
@@ -14,8 +14,8 @@ use crate::ledger::Phase;
 use crate::read::is_damage;
 use crate::store::Store;
 
-/// The most that a block spans. With its alignment it fits one huge page.
-pub const MAX_BLOCK_BYTES: usize = (2 << 20) - 2 * keyfall_disk::BLOCK_BYTES;
+/// The most that a block spans. Aligned both as it is read and as it is written, it fits two huge pages.
+pub const MAX_BLOCK_BYTES: usize = (4 << 20) - 3 * BLOCK_BYTES;
 const _: () = assert!(MAX_BLOCK_BYTES >= MAX_RECORD_BYTES);
 /// Dead space shorter than this is read through.
 const MAX_GAP_BYTES: usize = 256 << 10;
@@ -36,45 +36,37 @@ pub struct Block {
     pub span: Range<usize>,
 }
 
-/// A copy, with its head and its record's bytes unless those are lost.
-pub type Fetched<'a> = (&'a Listed, Option<(Head, &'a [u8])>);
+/// A copy, with its head and where its record lies in the buffer, unless those are lost.
+pub type Fetched<'a> = (&'a Listed, Option<(Head, Range<usize>)>);
 
 impl Listing {
-    /// Each spans at most `max_bytes`, or else one record.
-    pub fn blocks(&self, max_bytes: usize) -> Vec<Block> {
-        let mut blocks: Vec<Block> = Vec::new();
-        for (at, Listed { entry, .. }) in self.copies.iter().enumerate() {
-            let start = entry.offset as usize;
-            match blocks.last_mut() {
-                Some(Block { copies, span })
-                    if entry.end() - span.start <= max_bytes.min(MAX_BLOCK_BYTES)
-                        && start <= span.end + MAX_GAP_BYTES =>
-                {
-                    (copies.end, span.end) = (at + 1, entry.end());
-                }
-                _ => blocks.push(Block { copies: at..at + 1, span: start..entry.end() }),
+    /// Each spans at most what `max_bytes` says as it is made, or else one record.
+    pub fn blocks(&self, max_bytes: impl Fn() -> usize) -> impl Iterator<Item = Block> {
+        let mut entries = self.copies.iter().map(|copy| &copy.entry).enumerate().peekable();
+        std::iter::from_fn(move || {
+            let (first, entry) = entries.next()?;
+            let (mut copies, mut span) = (first..first + 1, entry.offset as usize..entry.end());
+            let limit = span.start + max_bytes().min(MAX_BLOCK_BYTES);
+            while let Some((at, entry)) = entries.next_if(|(_, entry)| {
+                entry.end() <= limit && entry.offset as usize <= span.end + MAX_GAP_BYTES
+            }) {
+                (copies.end, span.end) = (at + 1, entry.end());
             }
-        }
-        blocks
+            Some(Block { copies, span })
+        })
     }
 
-    /// Each copy of the block. Blocks.
-    pub fn read<'a>(
-        &'a self,
-        file: &dyn File,
-        block: &Block,
-        buffer: &'a mut [u8],
-    ) -> io::Result<impl Iterator<Item = Fetched<'a>> + use<'a>> {
-        let start = block.span.start;
-        let bytes = match read_aligned(file, buffer, start as u64, block.span.len()) {
-            Err(error) if is_damage(&error) => &[],
-            other => other?,
-        };
-        Ok(self.copies[block.copies.clone()].iter().map(move |copy @ Listed { entry, .. }| {
-            let record = bytes.get(entry.offset as usize - start..entry.end() - start);
-            let head = record.and_then(|record| Head::parse(record, entry.place()));
-            (copy, head.filter(|head| head.header.chunk.id == entry.chunk).zip(record))
-        }))
+    /// Each copy of the block, in what [`Store::read_block`] read.
+    pub fn find(&self, block: &Block, bytes: &[u8]) -> Vec<Fetched<'_>> {
+        let base = block.span.start - block.span.start % BLOCK_BYTES;
+        let fetched =
+            self.copies[block.copies.clone()].iter().map(|copy @ Listed { entry, .. }| {
+                let at = entry.offset as usize - base..entry.end() - base;
+                let head =
+                    bytes.get(at.clone()).and_then(|record| Head::parse(record, entry.place()));
+                (copy, head.filter(|head| head.header.chunk.id == entry.chunk).zip(Some(at)))
+            });
+        fetched.collect()
     }
 }
 
@@ -112,9 +104,19 @@ impl Store {
         live.extend(listed.iter().filter(is_live));
     }
 
-    /// For `Listing::read`. Blocks.
-    pub fn open_direct(&self, name: SegmentName) -> io::Result<Arc<dyn File>> {
-        self.0.disk.open(&name.file_name(), Access::Direct)
+    /// Returns how much of `buffer` it filled, which is nothing if the bytes are lost. Blocks.
+    pub fn read_block(
+        &self,
+        name: SegmentName,
+        block: &Block,
+        buffer: &mut [u8],
+    ) -> io::Result<usize> {
+        let (file, start) =
+            (self.0.disk.open(&name.file_name(), Access::Direct)?, block.span.start);
+        match read_aligned(&*file, buffer, start as u64, block.span.len()) {
+            Err(error) if is_damage(&error) => Ok(0),
+            other => Ok(start % BLOCK_BYTES + other?.len()),
+        }
     }
 
     /// Reads every live copy of a segment, paced, and marks the damaged. Returns the heads it read.
@@ -134,7 +136,7 @@ impl Store {
     async fn scrub_file(&self, name: SegmentName) -> io::Result<Vec<RecordHeader>> {
         let listing = Arc::new(self.listing(name).await?);
         let (mut headers, mut buffer) = (Vec::new(), buffer_for(MAX_BLOCK_BYTES));
-        for block in listing.blocks(self.0.pacer.block_bytes()) {
+        for block in listing.blocks(|| self.0.pacer.block_bytes()) {
             self.0.pacer.take(block.span.len()).await;
             let (store, listing) = (self.clone(), listing.clone());
             let job = self.0.disk.run(Queue::Background, move || {
@@ -154,8 +156,12 @@ impl Store {
         buffer: &mut [u8],
     ) -> io::Result<Vec<RecordHeader>> {
         let mut headers = Vec::new();
-        for (copy, found) in listing.read(&*self.open_direct(listing.name)?, block, buffer)? {
-            if found.as_ref().is_none_or(|(head, record)| head.sound_body(record).is_none()) {
+        let len = self.read_block(listing.name, block, buffer)?;
+        for (copy, found) in listing.find(block, &buffer[..len]) {
+            if found
+                .as_ref()
+                .is_none_or(|(head, at)| head.sound_body(&buffer[at.clone()]).is_none())
+            {
                 self.mark_damaged(copy.group, copy.entry.chunk, copy.entry.place());
             }
             headers.extend(found.map(|(head, _)| head.header));

@@ -4,42 +4,25 @@ use std::time::Duration;
 
 use keyfall_member::Percentiles;
 
+use super::limits::{Judge, Verdict};
+
 /// Below this nothing would ever finish, whatever the deadline.
 pub const MIN_BYTES_PER_S: f64 = 24e6;
 const FIRST_BYTES_PER_S: f64 = 64e6;
-/// The rate is cut when a percentile passes its limit. Percentiles are rounded up, and a few bad
-/// samples are enough for a cut, so over ten seconds p99 settles under the 50 ms that is promised.
-/// A request waits for a disk or two, and for the network, so the disk's limits are lower.
-const DISK_LIMITS: Limits = Limits { p90: ms(14), p99: ms(26) };
-const CLIENT_LIMITS: Limits = Limits { p90: ms(34), p99: ms(50) };
 /// Latency that is seen this soon after a cut was caused before it.
-const CUT_TAKES: Duration = ms(250);
+pub const CUT_TAKES: Duration = ms(250);
 
 /// A disk wait this long is no queue that built up, but a disk that stopped.
 pub const STALL: Duration = ms(65);
-/// Stalls this close together are taken for a cap on the disk, and not for chance.
-const STALLS_REPEAT_WITHIN: Duration = Duration::from_secs(2);
 /// The promise holds in every such window, which has room for two stalls but not for a third. So
-/// the second marks a cliff, unless one is known and the rate is well under it.
+/// the second is taken for a cap on the disk, and marks a cliff.
 const WINDOW: Duration = Duration::from_secs(10);
 /// The rate stays this far under a cliff at first, and reaches it again after about 20 s.
 const CLIFF_MARGIN: f64 = 0.85;
 const CLIFF_DOUBLES_IN: Duration = Duration::from_secs(36);
 
-const fn ms(millis: u64) -> Duration {
+pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
-}
-
-struct Limits {
-    p90: Duration,
-    p99: Duration,
-}
-
-impl Limits {
-    /// 1 at the limit.
-    fn pressure(&self, seen: &Percentiles) -> f64 {
-        seen.p90.div_duration_f64(self.p90).max(seen.p99.div_duration_f64(self.p99))
-    }
 }
 
 /// What happened since the last one.
@@ -48,11 +31,13 @@ pub struct Observation {
     pub elapsed: Duration,
     pub background_bytes: u64,
     pub disk_waits: Percentiles,
+    /// How late this node's tasks ran.
+    pub lag: Percentiles,
     pub requests: Percentiles,
 }
 
 impl Observation {
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         self.disk_waits.samples + self.requests.samples == 0
     }
 }
@@ -77,7 +62,10 @@ impl Cliff {
 #[derive(Clone, Debug)]
 pub struct Controller {
     bytes_per_s: f64,
+    /// The rate before the present run of cuts.
+    calm_bytes_per_s: f64,
     floor_bytes_per_s: f64,
+    judge: Judge,
     /// `None` before the first cut.
     since_cut: Option<Duration>,
     since_stall: Duration,
@@ -90,7 +78,9 @@ impl Default for Controller {
     fn default() -> Self {
         Self {
             bytes_per_s: FIRST_BYTES_PER_S,
+            calm_bytes_per_s: FIRST_BYTES_PER_S,
             floor_bytes_per_s: 0.0,
+            judge: Judge::default(),
             since_cut: None,
             since_stall: Duration::MAX,
             mean_used_bytes_per_s: 0.0,
@@ -102,7 +92,12 @@ impl Default for Controller {
 impl Controller {
     pub fn bytes_per_s(&self) -> f64 {
         let ceiling = self.cliff.map_or(f64::INFINITY, |cliff| cliff.ceiling());
-        self.bytes_per_s.min(ceiling).max(self.floor_bytes_per_s).max(MIN_BYTES_PER_S)
+        let wanted = if self.judge.is_resting() { 0.0 } else { self.bytes_per_s.min(ceiling) };
+        wanted.max(self.least_bytes_per_s())
+    }
+
+    pub fn least_bytes_per_s(&self) -> f64 {
+        self.floor_bytes_per_s.max(MIN_BYTES_PER_S)
     }
 
     /// The rate that keeps the deadlines, which no latency overrides.
@@ -113,10 +108,19 @@ impl Controller {
     pub fn observe(&mut self, seen: Observation) {
         let rate = self.bytes_per_s();
         let used = seen.background_bytes as f64 / seen.elapsed.as_secs_f64();
-        let pressure =
-            DISK_LIMITS.pressure(&seen.disk_waits).max(CLIENT_LIMITS.pressure(&seen.requests));
         self.since_cut = self.since_cut.map(|since| since.saturating_add(seen.elapsed));
         self.watch_for_cliff(&seen, used);
+        match self.judge.observe(&seen) {
+            Verdict::Pressure(pressure) => self.steer(&seen, pressure, rate, used),
+            Verdict::Resting => {}
+            Verdict::Cleared => self.bytes_per_s = self.bytes_per_s.max(self.calm_bytes_per_s),
+        }
+    }
+
+    fn steer(&mut self, seen: &Observation, pressure: f64, rate: f64, used: f64) {
+        if self.judge.is_calm() {
+            self.calm_bytes_per_s = rate;
+        }
         if pressure > 1.0 {
             if self.since_cut.is_none_or(|since| since >= CUT_TAKES) {
                 // Cutting an allowance that is not used would change nothing.
@@ -129,6 +133,7 @@ impl Controller {
                 * match pressure {
                     ..0.5 if seen.is_idle() || self.since_cut.is_none() => 2.0,
                     ..0.5 => 1.1,
+                    ..0.85 => 1.06,
                     _ => 1.03,
                 };
         }
@@ -145,10 +150,11 @@ impl Controller {
         if seen.disk_waits.p99 > STALL && !is_crawling && self.since_stall >= CUT_TAKES {
             let bytes_per_s = self.mean_used_bytes_per_s;
             let at_cliff = self.cliff.is_some_and(|cliff| bytes_per_s > 0.9 * cliff.bytes_per_s);
-            let repeat_within = if self.cliff.is_some() { STALLS_REPEAT_WITHIN } else { WINDOW };
-            if at_cliff || self.since_stall < repeat_within {
-                self.cliff = Some(Cliff { bytes_per_s, age: Duration::ZERO });
-            }
+            // A stall well under a cliff shows that the cliff was not the cause, or has moved. Were
+            // it lowered instead, chance stalls would walk the rate down to the floor.
+            let is_repeat = self.cliff.is_none() && self.since_stall < WINDOW;
+            self.cliff =
+                (at_cliff || is_repeat).then_some(Cliff { bytes_per_s, age: Duration::ZERO });
             self.since_stall = Duration::ZERO;
         }
     }
@@ -183,6 +189,7 @@ mod tests {
                 elapsed: TICK,
                 background_bytes,
                 disk_waits,
+                lag: Percentiles::default(),
                 requests,
             });
             if tick >= 100 {
@@ -222,6 +229,7 @@ mod tests {
                     elapsed: TICK,
                     background_bytes,
                     disk_waits: seen,
+                    lag: seen,
                     requests: seen,
                 });
             }
@@ -230,6 +238,55 @@ mod tests {
         let stalled = Percentiles { samples: 50, p50: ms(90), p90: ms(90), p99: ms(90) };
         assert!(observe(300, stalled) <= MIN_BYTES_PER_S);
         assert!(observe(10, Percentiles::default()) > 1e9);
+    }
+
+    fn all_at(wait: Duration) -> Percentiles {
+        Percentiles { samples: 50, p50: wait, p90: wait, p99: wait }
+    }
+
+    /// Two minutes on a node that can sweep at `MOST`. `waits` gives the disk's, the lag and clients'
+    /// latency in ms, from the tick and the rate. Returns the mean rate.
+    fn mean_rate(waits: impl Fn(u64, f64) -> [u64; 3]) -> f64 {
+        let (mut controller, mut total) = (Controller::default(), 0.0);
+        for tick in 0..1200 {
+            let rate = controller.bytes_per_s().min(MOST);
+            let [disk_waits, lag, requests] = waits(tick, rate).map(ms).map(all_at);
+            let background_bytes = (rate * TICK.as_secs_f64()) as u64;
+            controller.observe(Observation {
+                elapsed: TICK,
+                background_bytes,
+                disk_waits,
+                lag,
+                requests,
+            });
+            total += rate;
+        }
+        total / 1200.0
+    }
+
+    const MOST: f64 = 600e6;
+
+    #[test]
+    fn slowness_that_the_background_does_not_cause_hardly_holds_it_back() {
+        type Waits = fn(u64, f64) -> [u64; 3];
+        let cases: [(&str, Waits); 5] = [
+            ("other nodes are slow", |_, _| [3, 2, 80]),
+            ("clients do not mind the lag", |_, _| [3, 9, 20]),
+            ("the lag is there anyway", |tick, _| [3, 5 + tick * 7 % 5, 80]),
+            ("the disk is slow anyway", |tick, _| [13 + tick * 7 % 9, 2, 45]),
+            ("the disk stalls by chance", |tick, _| [if tick % 40 == 0 { 90 } else { 3 }, 2, 45]),
+        ];
+        let shares = cases.map(|(case, waits)| (case, mean_rate(waits) / MOST));
+        assert!(shares.iter().all(|(_, share)| *share > 0.7), "{shares:?}");
+    }
+
+    #[test]
+    fn rule_12_the_background_backs_off_for_lag_that_it_causes() {
+        for at_rest in [1, 7] {
+            let rate = mean_rate(|_, rate| [3, at_rest + if rate > 200e6 { 6 } else { 0 }, 60]);
+            assert!((140e6..210e6).contains(&rate), "{rate} with a lag of {at_rest} ms at rest");
+        }
+        assert!(mean_rate(|_, _| [3, 30, 200]) < 1.1 * MIN_BYTES_PER_S);
     }
 
     #[test]

@@ -1,6 +1,8 @@
 //! One budget for all background I/O on a node: sweeps, compaction, scrubs and repair (rule 12).
 
 mod controller;
+mod lag;
+mod limits;
 #[cfg(test)]
 mod model;
 
@@ -9,7 +11,9 @@ use std::time::Duration;
 
 pub use controller::floor_for;
 use controller::{Controller, Observation, STALL};
+use keyfall_disk::Queue;
 use keyfall_member::{ForegroundLatency, Member};
+use lag::Lag;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -25,6 +29,8 @@ const BURST: Duration = Duration::from_millis(10);
 /// A client's I/O may queue behind a few blocks, so each is worth about this long at the rate.
 const BLOCK_TAKES: Duration = Duration::from_millis(4);
 const MIN_BLOCK_BYTES: usize = 256 << 10;
+/// Work on spare threads may stall. The floor's share is saved up for this long, to make up for it.
+const FLOOR_SAVED_FOR: Duration = Duration::from_secs(10);
 
 /// Spaces out takers to a rate, first come first served.
 #[derive(Debug, Default)]
@@ -45,6 +51,7 @@ impl Throttle {
 pub struct Pacer {
     member: Member,
     disk_waits: ForegroundLatency,
+    lag: Lag,
     saw_long_wait: AtomicBool,
     budget: Mutex<Budget>,
 }
@@ -53,8 +60,23 @@ struct Budget {
     controller: Controller,
     throttle: Throttle,
     floor_bytes_per_s: f64,
+    /// When the floor's share will be saved up in full again.
+    floor_used_until: Instant,
     observed_at: Instant,
     bytes_since: u64,
+}
+
+impl Budget {
+    /// The floor must hold on a busy node too, so its share does not wait for an idle core.
+    fn queue_for(&mut self, now: Instant, bytes: usize) -> Queue {
+        let takes = Duration::from_secs_f64(bytes as f64 / self.controller.least_bytes_per_s());
+        let used_until = self.floor_used_until.max(now) + takes;
+        if used_until > now + FLOOR_SAVED_FOR {
+            return Queue::Spare;
+        }
+        self.floor_used_until = used_until;
+        Queue::Background
+    }
 }
 
 impl Pacer {
@@ -63,11 +85,12 @@ impl Pacer {
             controller: Controller::default(),
             throttle: Throttle::default(),
             floor_bytes_per_s: 0.0,
+            floor_used_until: Instant::now(),
             observed_at: Instant::now(),
             bytes_since: 0,
         };
-        let (disk_waits, saw_long_wait) = Default::default();
-        Self { member, disk_waits, saw_long_wait, budget: Mutex::new(budget) }
+        let (disk_waits, lag, saw_long_wait) = Default::default();
+        Self { member, disk_waits, lag, saw_long_wait, budget: Mutex::new(budget) }
     }
 
     pub(crate) fn record_disk_wait(&self, wait: Duration) {
@@ -77,19 +100,21 @@ impl Pacer {
         }
     }
 
-    /// Waits for the turn of `bytes` of background work.
-    pub async fn take(&self, bytes: usize) {
+    /// Waits for the turn of `bytes` of background work. Returns the threads to compute on.
+    pub async fn take(&self, bytes: usize) -> Queue {
         let now = Instant::now();
-        let start = {
+        let (start, queue) = {
             let mut budget = self.budget.lock();
             self.observe(&mut budget, now);
             budget.bytes_since += bytes as u64;
             let bytes_per_s = budget.controller.bytes_per_s();
-            budget.throttle.book(now, bytes, bytes_per_s)
+            let start = budget.throttle.book(now, bytes, bytes_per_s);
+            (start, budget.queue_for(start.max(now), bytes))
         };
         if start > now {
             sleep_until(start).await;
         }
+        queue
     }
 
     /// Driven by takers, so that an idle node runs no timer.
@@ -104,11 +129,16 @@ impl Pacer {
         }
         let disk_waits = self.disk_waits.recent(OBSERVE_EVERY);
         let requests = self.member.foreground().recent(CLIENT_WINDOW);
-        let seen = Observation { elapsed, background_bytes, disk_waits, requests };
+        let lag = self.lag.recent(OBSERVE_EVERY);
+        let seen = Observation { elapsed, background_bytes, disk_waits, lag, requests };
+        if !seen.is_idle() {
+            self.lag.keep_measuring();
+        }
         budget.controller.set_floor(budget.floor_bytes_per_s);
         budget.controller.observe(seen);
         budget.observed_at = now;
-        tracing::debug!(bytes_per_s = budget.controller.bytes_per_s(), ?seen, "paced");
+        let controller = &budget.controller;
+        tracing::debug!(bytes_per_s = controller.bytes_per_s(), ?seen, ?controller, "paced");
     }
 
     /// A stall is acted on at once: the rate that caused it would cause another within the tick.
