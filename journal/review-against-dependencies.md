@@ -48,8 +48,8 @@ a stolen identity is still a new CA.
 
 ## Left open
 
-- Any further panic in s3s ends a node. After the fix, 20,000 malformed requests met only the debug-build one above. Unwinding, with a hook that
-  aborts for every panic outside s3s, would contain the class; its cost was not measured.
+- After the fix, 20,000 malformed requests met only the debug-build panic above. Any further one in s3s has since been
+  [contained](containing-panics.md).
 - If a group's one member is lost and another returns with an old disk, neither the refill nor the eviction can go on. The runbook has the way
   out, which is derived from the code and was not tried.
 - Leases use a clock that stops while a machine is suspended, and keys may be swapped out. Both are now stated limits.

@@ -108,6 +108,21 @@ def test_unsigned_and_version_2_requests_are_refused(tenant: Tenant, s3: S3Clien
     assert b"signature_version=" in raw.send(tenant, "GET", version_2).body
 
 
+def test_a_panic_in_s3s_fails_only_its_request(tenant: Tenant, s3: S3Client) -> None:
+    """s3s overflows on this date: a panic in a debug build, and an error in a release."""
+    with closing(raw.connect(tenant)) as connection:
+        headers = raw.sign(tenant, "GET", "/data")
+        connection.request("GET", "/data", b"", headers | {"X-Amz-Date": "!0270105T000000Z"})
+        response = connection.getresponse()
+        assert raw.Answer(response.status, response.read()).code in {
+            "InternalError",
+            "InvalidRequest",
+        }
+        connection.request("GET", "/data", b"", headers)
+        assert connection.getresponse().status == 200
+    assert s3.list_objects_v2(Bucket="data")["KeyCount"] == 0
+
+
 def test_a_large_body_may_come_as_one_unsigned_chunk(tenant: Tenant, s3: S3Client) -> None:
     body = os.urandom(20 * MIB)
     framed = in_one_chunk(body, crc32(body))

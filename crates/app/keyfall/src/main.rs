@@ -103,6 +103,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    keyfall_node::abort_on_panics_outside_requests();
     let Cli { config, json, command } = Cli::parse();
     exit::report(run(command, &Session { config, out: Output { json } }))
 }

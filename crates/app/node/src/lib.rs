@@ -9,4 +9,5 @@ mod storage;
 
 pub use config::{KeyNode, NodeConfig, S3Config, read_toml};
 pub use identities::{Identities, TRUST_FILE, identity_file};
+pub use keyfall_gateway::abort_on_panics_outside_requests;
 pub use run::{Exit, run};

@@ -11,6 +11,7 @@ mod config;
 mod data;
 mod error;
 mod front;
+mod panics;
 
 use std::io;
 use std::net::SocketAddr;
@@ -26,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use config::{GatewayConfig, Limits, TlsSource};
+pub use panics::abort_on_panics_outside_requests;
 
 /// How long a stop waits for running requests.
 const DRAIN: Duration = Duration::from_secs(5);

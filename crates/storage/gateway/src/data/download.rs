@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Backend;
 use crate::error::unavailable;
+use crate::panics::uncontained;
 
 type Slice = (ChunkRef, Range<u32>);
 
@@ -85,7 +86,7 @@ impl Download {
 }
 
 async fn read(backend: Arc<Backend>, tenant: TenantId, (chunk, wanted): Slice) -> S3Result<Bytes> {
-    let plain = backend.replicas.read(tenant, &chunk).await;
+    let plain = uncontained(backend.replicas.read(tenant, &chunk)).await;
     Ok(plain
         .map_err(|error| unavailable("store", error))?
         .slice(wanted.start as usize..wanted.end as usize))

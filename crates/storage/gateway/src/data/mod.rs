@@ -21,6 +21,7 @@ pub(crate) use self::upload::{Staged, stage};
 
 use crate::budget::Budget;
 use crate::error::{refused, slow_down, unavailable};
+use crate::panics::uncontained;
 
 /// Chunks of one body that are being written or read at once, at most.
 const CHUNKS_IN_FLIGHT: usize = 3;
@@ -79,11 +80,11 @@ impl Backend {
     }
 
     pub async fn read<T: TryFrom<Answer>>(&self, query: Query) -> Result<T, Failure> {
-        expect(self.catalog.read(query).await)
+        expect(uncontained(self.catalog.read(query)).await)
     }
 
     async fn write<T: TryFrom<Answer>>(&self, command: Command) -> Result<T, Failure> {
-        expect(self.catalog.write(command).await)
+        expect(uncontained(self.catalog.write(command)).await)
     }
 
     /// Writes, first finishing any change of the bucket that is in the way.

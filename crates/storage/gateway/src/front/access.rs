@@ -19,6 +19,7 @@ use crate::checksum::Claims;
 use crate::config::MAX_XML_BYTES;
 use crate::data::Backend;
 use crate::error::{lacking, unavailable};
+use crate::panics::uncontained;
 
 /// How long an unknown access key is waited for. It may be newer than this node's view.
 const NEW_KEY_PATIENCE: Duration = Duration::from_secs(1);
@@ -40,7 +41,7 @@ impl S3Auth for Secrets {
                 return Err(unknown_key());
             }
         }
-        let secret = self.keys.secret(access_key).await;
+        let secret = uncontained(self.keys.secret(access_key)).await;
         Ok(secret.map_err(|error| unavailable("key service", error))?.0.as_str().into())
     }
 }

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::Front;
 use super::slow_clients::Impatient;
 use crate::config::{GatewayConfig, TlsSource};
+use crate::panics::contain;
 
 /// hyper's buffer in each direction, for each connection.
 const BUFFER_BYTES: usize = 192 << 10;
@@ -60,7 +61,8 @@ pub(crate) async fn serve(
                 server.make_room.notify_one();
                 drop(timeout(ROOM_PATIENCE, connections.join_next()).await);
             }
-            connections.spawn(server.clone().connect(stream));
+            // hyper and the body of a response run outside any one request.
+            connections.spawn(contain(server.clone().connect(stream)));
         }
     };
     server.stopping.run_until_cancelled::<_>(accept).await;

@@ -140,7 +140,7 @@ fn adopt_query_headers(head: &mut Parts, parameters: &Parameters) -> S3Result {
     Ok(())
 }
 
-/// s3s takes this word for both ends of an RFC 2047 encoding and panics, which would end the node.
+/// s3s takes this word for both ends of an RFC 2047 encoding and panics, which would give a 500.
 fn check_metadata(head: &Parts) -> S3Result {
     let has_word = |value: &HeaderValue| {
         String::from_utf8_lossy(value.as_bytes()).split_whitespace().any(|word| word == "=?=")

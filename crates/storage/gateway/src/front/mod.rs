@@ -29,6 +29,7 @@ use crate::api::{self, Operations};
 use crate::budget::Budget;
 use crate::config::{GatewayConfig, MAX_XML_BYTES};
 use crate::data::Backend;
+use crate::panics::contain;
 
 const LEASE_PATIENCE: Duration = Duration::from_secs(3);
 /// Requests up to this size are the foreground whose latency paces the sweep (rule 12).
@@ -70,7 +71,9 @@ impl Front {
         let skips_continue =
             request.body().is_end_stream() && request.headers().contains_key(EXPECT);
         let exchange = Exchange::new(request.body());
-        let outcome = self.route(request, &exchange).await;
+        let outcome = contain(self.route(request, &exchange)).await.unwrap_or_else(|| {
+            Err(s3_error!(InternalError, "This request met a bug. The node's log says where."))
+        });
         let mut state = exchange.lock();
         let mut response = state.failure.take().map_or(outcome, Err).unwrap_or_else(render);
         let (status, headers) = (response.status(), response.headers_mut());
