@@ -18,7 +18,7 @@ pub trait Jobs: Sync {
     /// Revokes all of the tenant's versions, to be destroyed on proof. Returns once the fence holds.
     async fn start(&self, tenant: &str) -> Result<()>;
 
-    /// The progress of the job that `start` began last.
+    /// The progress of the tenant's latest job, which `start` joins if it is still open.
     async fn progress(&self, tenant: &str) -> Result<Progress>;
 }
 
@@ -33,6 +33,19 @@ pub struct Progress {
     pub key_calls: Option<u64>,
     /// Each node's mean rate while it swept, if known.
     pub node_bytes_per_s: Vec<f64>,
+}
+
+impl Progress {
+    /// Leaves out the work that `earlier` had already counted.
+    fn since(self, earlier: &Self) -> Self {
+        let earlier_calls = earlier.key_calls.unwrap_or(0);
+        Self {
+            bytes_rewritten: self.bytes_rewritten.saturating_sub(earlier.bytes_rewritten),
+            copies_rewritten: self.copies_rewritten.saturating_sub(earlier.copies_rewritten),
+            key_calls: self.key_calls.map(|calls| calls.saturating_sub(earlier_calls)),
+            ..self
+        }
+    }
 }
 
 /// One job as it was observed. Times other than the start are seconds since the start.
@@ -57,9 +70,11 @@ pub async fn drive(args: &JobArgs, api: &dyn Jobs, clock: Clock) -> Vec<Job> {
     sleep_until(first_start).await;
     let mut jobs = Vec::new();
     loop {
+        let earlier = timeout(args.job_timeout, api.progress(tenant)).await;
+        let joins = matches!(earlier, Ok(Ok(job)) if !job.destroyed && job.bytes_rewritten > 0);
         let started = Instant::now();
         let mut job = Job { start_s: clock.unix_us(started) as f64 / 1e6, ..Job::default() };
-        let outcome = timeout(args.job_timeout, job.observe(api, tenant, started)).await;
+        let outcome = timeout(args.job_timeout, job.observe(api, tenant, started, joins)).await;
         job.ended_s = started.elapsed().as_secs_f64();
         job.samples.push((job.ended_s, job.last.bytes_rewritten));
         job.failure = match outcome {
@@ -79,15 +94,24 @@ pub async fn drive(args: &JobArgs, api: &dyn Jobs, clock: Clock) -> Vec<Job> {
 }
 
 impl Job {
-    async fn observe(&mut self, api: &dyn Jobs, tenant: &str, started: Instant) -> Result<()> {
+    /// A job that `joins` an open one inherits some of its totals, so it counts from its first poll.
+    async fn observe(
+        &mut self,
+        api: &dyn Jobs,
+        tenant: &str,
+        started: Instant,
+        joins: bool,
+    ) -> Result<()> {
         api.start(tenant).await.context("cannot start the job")?;
         self.revoked_s = started.elapsed().as_secs_f64();
         self.phases.push(("revoke".into(), 0.0));
         self.samples.push((self.revoked_s, 0));
+        let mut inherited = (!joins).then(Progress::default);
         loop {
             // A failed poll is no failed job: the control leader may be killed on purpose.
             if let Ok(progress) = api.progress(tenant).await {
-                self.note(progress, started.elapsed().as_secs_f64());
+                let inherited = inherited.get_or_insert_with(|| progress.clone());
+                self.note(progress.since(inherited), started.elapsed().as_secs_f64());
             }
             if self.last.destroyed {
                 return Ok(());
@@ -110,5 +134,46 @@ impl Job {
             self.samples.push((now_s, progress.bytes_rewritten));
         }
         self.last = progress;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use super::*;
+
+    /// Answers each poll with the next total, and whether the job is then done.
+    struct Script(Mutex<std::vec::IntoIter<(u64, bool)>>);
+
+    #[async_trait::async_trait]
+    impl Jobs for Script {
+        async fn start(&self, _: &str) -> Result<()> {
+            Ok(())
+        }
+
+        async fn progress(&self, _: &str) -> Result<Progress> {
+            let (bytes_rewritten, destroyed) = self.0.lock().unwrap().next().unwrap();
+            Ok(Progress { bytes_rewritten, destroyed, ..Progress::default() })
+        }
+    }
+
+    async fn bytes_counted(polls: &[(u64, bool)]) -> u64 {
+        let args = JobArgs {
+            tenant: Some("acme".into()),
+            job_after: Duration::ZERO,
+            jobs_for: None,
+            job_timeout: Duration::from_hours(1),
+        };
+        let clock = Clock { start: Instant::now(), start_s: 0 };
+        let jobs = drive(&args, &Script(Mutex::new(Vec::from(polls).into_iter())), clock).await;
+        jobs[0].samples.iter().map(|(_, bytes)| *bytes).max().unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_job_counts_only_the_bytes_rewritten_since_its_start() {
+        assert_eq!(bytes_counted(&[(900, false), (910, false), (950, true)]).await, 40);
+        assert_eq!(bytes_counted(&[(900, true), (910, false), (950, true)]).await, 950);
+        assert_eq!(bytes_counted(&[(0, false), (910, false), (950, true)]).await, 950);
     }
 }
