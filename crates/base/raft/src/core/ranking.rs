@@ -29,8 +29,15 @@ impl Ranking {
         ranking
     }
 
-    pub fn favourites(&self) -> &BTreeSet<ReplicaId> {
-        &self.favourites
+    /// The best voters that make a quorum with `part`.
+    pub fn completing(&self, part: &BTreeSet<ReplicaId>) -> BTreeSet<ReplicaId> {
+        let (mut quorum, mut candidates) = (part.clone(), self.order.iter());
+        while !self.members.is_quorum(&quorum)
+            && let Some(next) = candidates.next()
+        {
+            quorum.insert(*next);
+        }
+        &quorum - part
     }
 
     /// Learners never wait: they are catching up, and somebody waits for that. Nor does anyone
@@ -54,15 +61,8 @@ impl Ranking {
     }
 
     fn choose(&mut self) -> bool {
-        let mut quorum = BTreeSet::from([self.me]);
-        let mut candidates = self.order.iter();
-        while !self.members.is_quorum(&quorum)
-            && let Some(next) = candidates.next()
-        {
-            quorum.insert(*next);
-        }
-        quorum.remove(&self.me);
-        std::mem::replace(&mut self.favourites, quorum) != self.favourites
+        let favourites = self.completing(&[self.me].into());
+        std::mem::replace(&mut self.favourites, favourites) != self.favourites
     }
 }
 
@@ -84,16 +84,16 @@ mod tests {
     #[test]
     fn a_slow_favourite_makes_way_for_the_next_voter() {
         let mut ranking = ranking(4, &[&[1, 2, 3, 4, 5]]);
-        assert_eq!(*ranking.favourites(), [id(5), id(1)].into());
+        assert_eq!(ranking.favourites, [id(5), id(1)].into());
         assert!(ranking.can_wait(id(2)) && !ranking.can_wait(id(5)) && !ranking.can_wait(id(9)));
         assert!(ranking.demote(id(5)) && !ranking.demote(id(3)));
-        assert_eq!(*ranking.favourites(), [id(1), id(2)].into());
+        assert_eq!(ranking.favourites, [id(1), id(2)].into());
         assert!(ranking.promote(id(3)));
-        assert_eq!(*ranking.favourites(), [id(3), id(1)].into());
+        assert_eq!(ranking.favourites, [id(3), id(1)].into());
     }
 
     #[test]
     fn during_a_change_the_favourites_make_both_majorities() {
-        assert_eq!(*ranking(1, &[&[1, 2, 3], &[1, 4, 5]]).favourites(), [2, 3, 4].map(id).into());
+        assert_eq!(ranking(1, &[&[1, 2, 3], &[1, 4, 5]]).favourites, [2, 3, 4].map(id).into());
     }
 }

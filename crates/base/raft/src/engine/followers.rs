@@ -38,8 +38,8 @@ impl Followers {
         self.ranking.send_replace(Ranking::new(self.me, members));
     }
 
-    pub fn favourites(&self) -> BTreeSet<ReplicaId> {
-        self.ranking.borrow().favourites().clone()
+    pub fn completing(&self, part: &BTreeSet<ReplicaId>) -> BTreeSet<ReplicaId> {
+        self.ranking.borrow().completing(part)
     }
 
     pub fn promote(&self, follower: ReplicaId) {

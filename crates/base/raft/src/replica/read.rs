@@ -2,7 +2,8 @@
 //!
 //! A round finds an index that covers everything committed before the round began. Readers that
 //! arrive during one share the next. openraft's own round would call every member through its
-//! log path; this one asks just enough followers, who answer from memory.
+//! log path; this one asks just enough followers, who answer from memory. A follower's round asks
+//! them itself while it asks the leader for the index, so it too takes one round trip.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use keyfall_net::hedge;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -27,6 +29,13 @@ const ROUND_TRIPS_BETWEEN_ROUNDS: u32 = 8;
 const GAPS: RangeInclusive<Duration> = Duration::from_millis(4)..=Duration::from_millis(10);
 
 type Outcome = Option<Result<Commit, RaftError>>;
+
+/// Who asks the quorum in a follower's round. The leader does if this replica is behind on the
+/// term or the members, or does not reach the others.
+enum Confirmer {
+    ThisReplica,
+    Leader,
+}
 
 #[derive(Default)]
 pub struct Rounds {
@@ -108,7 +117,7 @@ impl Replica {
         let index = async {
             match leader {
                 Some(leader) if leader == self.id => self.lead_round().await,
-                Some(leader) => self.ask_leader(leader).await,
+                Some(leader) => self.follow_round(leader).await,
                 None => Err(self.not_leader()),
             }
         };
@@ -121,12 +130,43 @@ impl Replica {
         }
     }
 
-    async fn ask_leader(self: &Arc<Self>, leader: ReplicaId) -> Result<Commit, RaftError> {
+    async fn follow_round(self: &Arc<Self>, leader: ReplicaId) -> Result<Commit, RaftError> {
+        let ask = async |confirmer| match confirmer {
+            Confirmer::ThisReplica => self.confirm_for(leader).await,
+            Confirmer::Leader => self.ask_leader(leader).await,
+        };
+        let patience = 2 * self.network.followers.confirmations.limit();
+        let commit = hedge([Confirmer::ThisReplica, Confirmer::Leader], patience, |who| ask(who));
+        let commit =
+            commit.await.map_err(|mut errors| errors.pop().unwrap_or(RaftError::NoQuorum))?;
+        self.handle_leader_heard(leader, commit.term, true);
+        self.learn(leader, commit);
+        Ok(commit)
+    }
+
+    /// The index and the confirmations may come in any order: each needs only to be later than
+    /// the round's start. But they must be about the same term and the same members.
+    async fn confirm_for(&self, leader: ReplicaId) -> Result<Commit, RaftError> {
+        let (began, term, members) = (Instant::now(), self.vote().leader_id.term, self.members());
+        self.confirm_here(term, leader).or(Err(RaftError::NoQuorum))?;
+        let index = async {
+            match self.send(leader, Message::UnconfirmedIndex, QUORUM_TIMEOUT_TICKS).await {
+                Ok(Reply::UnconfirmedIndex(commit, since))
+                    if (commit.term, since) == (term, members.since) =>
+                {
+                    Ok(commit)
+                }
+                _ => Err(RaftError::NoQuorum),
+            }
+        };
+        let (commit, ()) = tokio::try_join!(biased; index, self.confirm(term, leader, &members))?;
+        self.reads.lock().record(began);
+        Ok(commit)
+    }
+
+    async fn ask_leader(&self, leader: ReplicaId) -> Result<Commit, RaftError> {
         match self.send(leader, Message::ReadIndex, QUORUM_TIMEOUT_TICKS).await {
-            Ok(Reply::ReadIndex(commit)) => commit.inspect(|commit| {
-                self.handle_leader_heard(leader, commit.term, true);
-                self.learn(leader, *commit);
-            }),
+            Ok(Reply::ReadIndex(commit)) => commit,
             _ => Err(RaftError::NoQuorum),
         }
     }
@@ -135,7 +175,7 @@ impl Replica {
         let (term, committed, members) = self.commit_as_leader().await?;
         self.timers.lock().leading().map(Leading::handle_quorum_needed);
         let began = Instant::now();
-        self.confirm(term, &members).await?;
+        self.confirm(term, self.id, &members).await?;
         self.reads.lock().record(began);
         self.timers.lock().leading().map(Leading::handle_quorum_acknowledged);
         Ok(Commit { term, upto: Some(committed) })
@@ -160,27 +200,33 @@ impl Replica {
         }
     }
 
-    /// Succeeds once a quorum says that it has voted in no later term.
-    async fn confirm(&self, term: u64, members: &Members) -> Result<(), RaftError> {
-        let mut confirmed = BTreeSet::from([self.id]);
+    /// Succeeds once a quorum says that it has voted in no later term. The caller answers for this
+    /// replica and for the leader.
+    async fn confirm(
+        &self,
+        term: u64,
+        leader: ReplicaId,
+        members: &Members,
+    ) -> Result<(), RaftError> {
+        let mut confirmed = BTreeSet::from([self.id, leader]);
         let mut spare = &members.voters() - &confirmed;
         let followers = &self.network.followers;
-        let mut chosen = &followers.favourites() & &spare;
+        let mut chosen = &followers.completing(&confirmed) & &spare;
         if !members.is_quorum(&(&chosen | &confirmed)) {
             chosen = spare.clone();
         }
         spare.retain(|voter| !chosen.contains(voter));
         let ask = |voter| async move {
-            let call = self.send(voter, Message::Confirm { term }, QUORUM_TIMEOUT_TICKS);
+            let call = self.send(voter, Message::Confirm { term, leader }, QUORUM_TIMEOUT_TICKS);
             (voter, followers.watch(voter, &followers.confirmations, call).await)
         };
         let mut answers: FuturesUnordered<_> = chosen.into_iter().map(ask).collect();
-        let mut hedge = std::pin::pin!(sleep(followers.confirmations.limit()));
+        let mut late = std::pin::pin!(sleep(followers.confirmations.limit()));
         while !members.is_quorum(&confirmed) {
             let answer = tokio::select! {
                 biased;
                 answer = answers.next() => answer,
-                () = &mut hedge, if !spare.is_empty() => None,
+                () = &mut late, if !spare.is_empty() => None,
             };
             match answer {
                 Some((voter, Ok(Reply::Yes))) => _ = confirmed.insert(voter),

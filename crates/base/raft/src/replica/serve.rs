@@ -16,11 +16,8 @@ use crate::wire::{Answer, Commit, Message, Refusal, Reply};
 
 impl Replica {
     pub async fn serve(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
-        tokio::select! {
-        biased;
-                   () = self.stopped.cancelled() => Err(Refusal::UnknownReplica),
-                   answer = self.dispatch(from, message) => answer,
-               }
+        let answer = self.stopped.run_until_cancelled(self.dispatch(from, message)).await;
+        answer.unwrap_or(Err(Refusal::UnknownReplica))
     }
 
     pub fn has_voter(&self, id: ReplicaId) -> bool {
@@ -46,6 +43,19 @@ impl Replica {
                 self.network.followers.hurry();
                 Ok(Reply::ReadIndex(commit))
             }
+            Message::UnconfirmedIndex => {
+                let (term, upto, members) = self.commit_as_leader().await.or(Err(Refusal::No))?;
+                self.network.followers.hurry();
+                Ok(Reply::UnconfirmedIndex(Commit { term, upto: Some(upto) }, members.since))
+            }
+            Message::Confirm { term, leader } => {
+                self.seek_pardon(leader).await;
+                self.confirm_here(term, leader)?;
+                if from == leader {
+                    self.handle_leader_heard(leader, term, true);
+                }
+                Ok(Reply::Yes)
+            }
             message => {
                 self.seek_pardon(from).await;
                 self.ensure_not_shunned(from)?;
@@ -70,13 +80,6 @@ impl Replica {
             }
             Message::CanLead => yes_if(self.may_campaign()),
             Message::TransferLeader(request) => self.accept_transfer(request).await,
-            Message::Confirm { term } => {
-                let current = self.vote().leader_id.term <= term;
-                if current {
-                    self.handle_leader_heard(from, term, true);
-                }
-                yes_if(current)
-            }
             Message::SnapshotOffer => yes_if(self.incoming_snapshot.try_lock().is_ok()),
             Message::SnapshotPieces { transfer, first, pieces } => {
                 self.spool(transfer, first, pieces).await
@@ -86,6 +89,12 @@ impl Replica {
             }
             _ => Err(Refusal::No),
         }
+    }
+
+    /// Whether this replica may count toward a quorum for `leader`'s reads (rule 11).
+    pub(super) fn confirm_here(&self, term: u64, leader: ReplicaId) -> Result<(), Refusal> {
+        yes_if(self.standing() != Standing::Recovering && self.vote().leader_id.term <= term)?;
+        self.ensure_not_shunned(leader)
     }
 
     async fn append(

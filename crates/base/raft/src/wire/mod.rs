@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use self::outbox::{Link, Outbox};
 use crate::core::recovery::Testimony;
 use crate::engine::{self, LogId, Types, Vote};
+use crate::machine::Position;
 use crate::{Applied, GroupKey, RaftError, ReplicaId};
 
 // An evicted voter takes part until its group has removed it.
@@ -53,12 +54,15 @@ pub enum Message {
         term: u64,
         last: Option<LogId>,
     },
-    /// Have you voted in no term above this one?
+    /// Have you voted in no term above this one, which `leader` won?
     Confirm {
         term: u64,
+        leader: ReplicaId,
     },
     /// How far must I apply before I serve a read?
     ReadIndex,
+    /// The same, but I will ask a quorum myself whether you still lead.
+    UnconfirmedIndex,
     /// What do you know? And shun these voters, who have not answered me (rule 11).
     Survey {
         shun: BTreeSet<ReplicaId>,
@@ -115,6 +119,8 @@ pub enum Reply {
     /// The sender is no member, and never will be again.
     Removed,
     ReadIndex(Result<Commit, RaftError>),
+    /// With the place in the log of the members, of whom a quorum must confirm it.
+    UnconfirmedIndex(Commit, Option<Position>),
     Testimony(Testimony),
     Installed(Vote),
 }

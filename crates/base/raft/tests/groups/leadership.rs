@@ -44,6 +44,28 @@ async fn a_follower_names_the_leader_and_reads_what_was_committed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_follower_reads_in_one_round_trip_and_in_more_if_it_reaches_only_the_leader() {
+    let cluster = Cluster::of(5).await;
+    let one_way = Duration::from_millis(4);
+    cluster.network.set_delay(one_way, one_way);
+    let began = Instant::now();
+    cluster.group(2).read_barrier().await.unwrap();
+    assert!(began.elapsed() < 3 * one_way, "{:?}", began.elapsed());
+    cluster.cut(2, &[3, 4, 5]);
+    cluster.commit("b").await;
+    cluster.group(2).read_barrier().await.unwrap();
+    assert_eq!(cluster.commands(2, GROUP).last().unwrap(), "b");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_is_cut_off_with_its_leader_serves_no_read() {
+    let cluster = Cluster::of(5).await;
+    cluster.cut(1, &[3, 4, 5]);
+    cluster.cut(2, &[3, 4, 5]);
+    assert!(cluster.group(2).read_barrier().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_largest_command_commits_and_a_larger_one_is_refused() {
     let cluster = Cluster::of(3).await;
     let command = Bytes::from(vec![7; MAX_COMMAND_BYTES + 1]);

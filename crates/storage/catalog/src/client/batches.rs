@@ -87,6 +87,7 @@ impl Client {
                 retention_now: self.member.retention_clock(),
                 commits,
             }];
+            route.note_write();
             let may_relay = route.spread().writes;
             let request = Write { target: route.target(), submissions, may_relay };
             let outcomes = self.reach(&route, request).await.unwrap_or_default();

@@ -27,6 +27,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a leader's request to spread calls is obeyed.
 const SPREAD_FOR: Duration = Duration::from_secs(3);
+/// A range that this node has not written to for this long is taken to be mostly read.
+const QUIET_AFTER: Duration = Duration::from_secs(1);
 
 /// All that this client keeps for one range.
 pub struct Route {
@@ -41,6 +43,7 @@ struct Known {
     leader: Option<NodeId>,
     spread_until: Option<(Spread, Instant)>,
     looked_up: Option<Instant>,
+    written: Option<Instant>,
     used: Instant,
     trouble: String,
 }
@@ -52,6 +55,7 @@ impl Route {
             leader: None,
             spread_until: None,
             looked_up: None,
+            written: None,
             used: Instant::now(),
             trouble: "no replica replied".into(),
         };
@@ -80,6 +84,14 @@ impl Route {
     pub fn spread(&self) -> Spread {
         let asked = self.known.lock().spread_until;
         asked.filter(|(_, until)| Instant::now() < *until).map(|asked| asked.0).unwrap_or_default()
+    }
+
+    pub fn note_write(&self) {
+        self.known.lock().written = Some(Instant::now());
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.known.lock().written.is_none_or(|at| at.elapsed() >= QUIET_AFTER)
     }
 
     pub fn note_trouble(&self, node: NodeId, cause: impl std::fmt::Display) {

@@ -39,6 +39,11 @@ pub trait RangeCall: Request<Reply = RangeReply<Self::Answer>> + Clone + Sync {
         false
     }
 
+    /// Whether this node's own replica, if it has one, is asked first.
+    fn starts_here(&self, _: &Route) -> bool {
+        false
+    }
+
     /// The leader does not answer this node, though it may answer its followers.
     fn go_around_leader(&mut self) {}
 }
@@ -49,6 +54,11 @@ impl RangeCall for Read {
 
     fn goes_to_any_voter(&self) -> bool {
         self.spread
+    }
+
+    /// That spares a hop, unless the replica must first be sent new entries.
+    fn starts_here(&self, route: &Route) -> bool {
+        route.is_quiet()
     }
 }
 
@@ -116,7 +126,14 @@ impl Client {
         let began = Instant::now();
         let (asking, declined, turn) = (BTreeMap::new(), BTreeSet::new(), rand::random::<u8>());
         let mut search = Search { client: self, route, asking, declined, turn: turn.into() };
-        let mut next = if request.goes_to_any_voter() { search.any_voter() } else { search.best() };
+        let me = self.net.me();
+        let mut next = if request.starts_here(route) && route.voters().contains(&me) {
+            Some(me)
+        } else if request.goes_to_any_voter() {
+            search.any_voter()
+        } else {
+            search.best()
+        };
         let mut calls = FuturesUnordered::new();
         let usual = next.map_or(Duration::ZERO, |node| self.net.latency(node));
         let mut patience = (usual * 4).min(LONGEST_PATIENCE).max(R::PATIENCE);
