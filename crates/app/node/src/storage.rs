@@ -48,7 +48,8 @@ impl Parts for StorageParts {
 
         let custodian_keys = CustodianKeys::new(custodian_net, member.clone());
         let opener = Opener::new(store.clone(), keys.clone(), custodian_keys, member.clone());
-        store.serve(net);
+        let replicas = Replicas::new(net.clone(), member.clone(), keys.clone());
+        store.serve(net, replicas.write_observer());
         opener.serve(net);
         let catalog = Catalog::new(net.clone(), member.clone());
         let repair =
@@ -56,7 +57,6 @@ impl Parts for StorageParts {
         let custodian = Custodian::start(opener, Arc::new(repair.clone()));
         let repairing = AbortOnDropHandle::new(tokio::spawn(repair.run()));
 
-        let replicas = Replicas::new(net.clone(), member.clone(), keys.clone());
         let gateway =
             Gateway::start(gateway_config, member.clone(), keys, catalog, replicas).await?;
         Ok(Self { member, ranges, custodian, repairing, gateway })

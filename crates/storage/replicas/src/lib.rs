@@ -1,6 +1,7 @@
 //! A gateway's side of the chunk store: seal and write to a group, or read from any holder.
 
 mod cache;
+mod locality;
 mod placement;
 mod read;
 mod write;
@@ -11,13 +12,16 @@ use std::time::Duration;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
 use keyfall_net::{Net, Patience};
+use keyfall_proto::chunk::RecordHeader;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::NodeId;
+use keyfall_types::{Backoff, NodeId};
 use tokio::sync::Semaphore;
 
 /// A chunk's read or write, retries included, gives up after this long.
 const PATIENCE: Duration = Duration::from_secs(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The first retry comes at once, since it goes elsewhere.
+const BACKOFF: Backoff = Backoff::between(Duration::from_millis(1), Duration::from_millis(200));
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReplicaError {
@@ -37,6 +41,7 @@ struct Inner {
     member: Member,
     keys: KeyClient,
     cache: cache::ChunkCache,
+    locality: locality::Locality,
     reads: Patience,
     /// One permit for each byte of third copies that are still on their way after the write returned.
     trailing_bytes: Arc<Semaphore>,
@@ -45,6 +50,7 @@ struct Inner {
 impl Replicas {
     pub fn new(net: Net, member: Member, keys: KeyClient) -> Self {
         Self(Arc::new(Inner {
+            locality: locality::Locality::new(net.me()),
             net,
             member,
             keys,
@@ -53,15 +59,20 @@ impl Replicas {
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
         }))
     }
+
+    /// To be told of each client's write that reaches this node's store, and of its gateway.
+    pub fn write_observer(&self) -> impl Fn(NodeId, &RecordHeader) + Send + Sync + use<> {
+        let Self(inner) = self.clone();
+        move |from, header| {
+            if let Some(group) = inner.member.view().groups.get(&header.chunk.group) {
+                inner.locality.count_received(from, header.owner.object.tenant, group);
+            }
+        }
+    }
 }
 
 impl Inner {
     fn looks_healthy(&self, view: &ClusterView, node: NodeId) -> bool {
         view.nodes.get(&node).is_some_and(|node| node.up) && !self.net.is_suspect(node)
     }
-}
-
-/// The pause before try number `tries + 1`. The first retry is immediate: it goes elsewhere.
-fn backoff(tries: u32) -> Duration {
-    Duration::from_millis(2 * u64::from(tries.saturating_sub(1)).pow(2).min(100))
 }

@@ -8,18 +8,22 @@ use keyfall_types::{GroupId, NodeId};
 
 /// How many groups are looked at for one with every member healthy, before a lesser one will do.
 const CANDIDATES: usize = 16;
+const PREFERRED_CANDIDATES: usize = 4;
 const LATENCY_NOISE: Duration = Duration::from_millis(3);
 
-/// Searches from a point that `draw` picks, so that each tenant's bytes spread evenly.
-pub fn choose_group(
-    view: &ClusterView,
+/// Draws at random, so that each tenant's bytes spread evenly: first from `preferred`, then from all.
+pub fn choose_group<'a>(
+    view: &'a ClusterView,
+    preferred: &[GroupId],
     is_healthy: impl Fn(NodeId) -> bool,
     mut draw: impl FnMut() -> u32,
-) -> Option<(GroupId, &Group)> {
+) -> Option<(GroupId, &'a Group)> {
     let (first, last) = (view.groups.get_min()?.0.0, view.groups.get_max()?.0.0);
-    let drawn = std::iter::repeat_with(|| GroupId(first + draw() % (last - first + 1)))
-        .take(CANDIDATES)
-        .filter_map(|id| view.groups.get_key_value(&id));
+    let draw_one = |nth| match preferred.len() {
+        count @ 1.. if nth < PREFERRED_CANDIDATES => preferred[draw() as usize % count],
+        _ => GroupId(first + draw() % (last - first + 1)),
+    };
+    let drawn = (0..CANDIDATES).map(draw_one).filter_map(|id| view.groups.get_key_value(&id));
     let everything = std::iter::once_with(|| view.groups.iter()).flatten();
     let mut best = None;
     for (looked_at, (id, group)) in drawn.chain(everything).enumerate() {
@@ -76,7 +80,7 @@ mod tests {
 
     fn chosen(view: &ClusterView, sick: u32) -> Option<u32> {
         let mut draws = 0..;
-        choose_group(view, |node| node.0 != sick, || draws.next().unwrap()).map(|(id, _)| id.0)
+        choose_group(view, &[], |node| node.0 != sick, || draws.next().unwrap()).map(|(id, _)| id.0)
     }
 
     #[test]

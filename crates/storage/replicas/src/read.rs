@@ -9,7 +9,7 @@ use keyfall_types::{NodeId, TenantId};
 use tokio::time::{Instant, sleep};
 
 use crate::placement::read_order;
-use crate::{CALL_TIMEOUT, Inner, PATIENCE, ReplicaError, Replicas, backoff};
+use crate::{BACKOFF, CALL_TIMEOUT, Inner, PATIENCE, ReplicaError, Replicas};
 
 pub const SOONEST_HEDGE: Duration = Duration::from_millis(15);
 pub const LATEST_HEDGE: Duration = Duration::from_millis(300);
@@ -25,7 +25,7 @@ impl Replicas {
 impl Inner {
     async fn fetch(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
         let began = Instant::now();
-        let mut tries = 0;
+        let mut backoff = BACKOFF;
         loop {
             let error = match self.ask_group(tenant, chunk).await {
                 Ok(content) => {
@@ -38,8 +38,7 @@ impl Inner {
             if began.elapsed() >= patience {
                 return Err(error);
             }
-            tries += 1;
-            sleep(backoff(tries)).await;
+            sleep(backoff.next_pause()).await;
         }
     }
 

@@ -12,7 +12,7 @@ use keyfall_types::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::placement::choose_group;
-use crate::{CALL_TIMEOUT, Inner, PATIENCE, ReplicaError, Replicas, backoff};
+use crate::{BACKOFF, CALL_TIMEOUT, Inner, PATIENCE, ReplicaError, Replicas};
 
 pub const MAX_TRAILING_BYTES: usize = 64 << 20;
 
@@ -28,7 +28,7 @@ impl Replicas {
     pub async fn write(&self, owner: &Owner, content: Bytes) -> Result<ChunkRef, ReplicaError> {
         let deadline = Instant::now() + PATIENCE;
         let (mut shunned, mut try_timeout) = (Vec::new(), FIRST_TRY_TIMEOUT);
-        let (mut tries, mut full_groups) = (0, 0);
+        let (mut backoff, mut full_groups) = (BACKOFF, 0);
         loop {
             let attempt = self.0.try_write(owner, &content, &mut shunned);
             let error = match timeout(try_timeout, attempt).await {
@@ -39,12 +39,11 @@ impl Replicas {
                     ReplicaError::Unavailable("no answer in time".into())
                 }
             };
-            tries += 1;
             full_groups += u32::from(error == ReplicaError::DiskFull);
             if full_groups == FULL_GROUPS_TO_GIVE_UP || Instant::now() >= deadline {
                 return Err(error);
             }
-            sleep(backoff(tries)).await;
+            sleep(backoff.next_pause()).await;
         }
     }
 }
@@ -61,7 +60,8 @@ impl Inner {
         let key = key.map_err(|error| ReplicaError::Unavailable(error.to_string()))?;
         let view = self.member.view();
         let is_healthy = |node| !shunned.contains(&node) && self.looks_healthy(&view, node);
-        let (id, group) = choose_group(&view, is_healthy, rand::random)
+        let preferred = self.locality.preferred_groups(&view, owner.object.tenant);
+        let (id, group) = choose_group(&view, &preferred, is_healthy, rand::random)
             .ok_or_else(|| ReplicaError::Unavailable("no placement group is open".into()))?;
         let record = keyfall_crypto::seal(&key, id, owner.clone(), content);
         let chunk = record.header.chunk;

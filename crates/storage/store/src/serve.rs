@@ -1,17 +1,26 @@
 //! The calls that other nodes make of the store. The custodian serves reads.
 
 use keyfall_net::Net;
-use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::chunk::{ChunkRef, RecordHeader};
 use keyfall_proto::store::{ConfirmCopies, DropCopies, PutCopy, StoreError};
+use keyfall_types::NodeId;
 
 use crate::bulk::ENTRIES_PER_LOCK;
 use crate::door::Admission;
 use crate::store::Store;
 
 impl Store {
-    pub fn serve(&self, net: &Net) {
+    /// `observe_write` is told the sender and the header of each client's write.
+    pub fn serve(
+        &self,
+        net: &Net,
+        observe_write: impl Fn(NodeId, &RecordHeader) + Send + Sync + 'static,
+    ) {
         let store = self.clone();
-        net.handle(move |_, call: PutCopy| store.clone().put(call));
+        net.handle(move |peer, call: PutCopy| {
+            observe_write(peer.node, &call.record.header);
+            store.clone().put(call)
+        });
         let store = self.clone();
         net.handle(move |_, call: ConfirmCopies| store.clone().witness(call));
         let store = self.clone();

@@ -121,7 +121,7 @@ async fn records_past_a_limit_under_an_unknown_key_or_without_a_lease_are_refuse
 async fn rule_4_only_a_witness_confirms_and_only_sound_unrevoked_copies_of_that_digest() {
     let node = Node::new().await;
     let net = Network::new(0).join(ME, Role::Storage);
-    node.store.serve(&net);
+    node.store.serve(&net, |_, _| ());
     let mut records = node.fill(1, 99).await;
     node.control.set_view(view(2)).await.unwrap();
     for number in 1..4 {

@@ -180,7 +180,8 @@ impl Node {
         member.start_renewing();
         let custodian_keys = CustodianKeys::new(custodian_net, member.clone());
         let opener = Opener::new(store.clone(), keys.clone(), custodian_keys, member.clone());
-        store.serve(&net);
+        let replicas = Replicas::new(net.clone(), member.clone(), keys.clone());
+        store.serve(&net, replicas.write_observer());
         opener.serve(&net);
         let catalog = Catalog::new(net.clone(), member.clone());
         let repair = Repair::new(
@@ -191,7 +192,6 @@ impl Node {
             catalog.clone(),
         );
         let _custodian = Custodian::start(opener.clone(), Arc::new(repair.clone()));
-        let replicas = Replicas::new(net, member.clone(), keys);
         let storage = Storage { member: member.clone(), store, opener, catalog, replicas, ended };
         self.process.lock().storage = Some(storage);
         tokio::select! {
