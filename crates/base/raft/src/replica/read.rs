@@ -136,7 +136,7 @@ impl Replica {
             Confirmer::Leader => self.ask_leader(leader).await,
         };
         let patience = 2 * self.network.followers.confirmations.limit();
-        let commit = hedge([Confirmer::ThisReplica, Confirmer::Leader], patience, |who| ask(who));
+        let commit = hedge([Confirmer::ThisReplica, Confirmer::Leader], patience, ask);
         let commit =
             commit.await.map_err(|mut errors| errors.pop().unwrap_or(RaftError::NoQuorum))?;
         self.handle_leader_heard(leader, commit.term, true);
