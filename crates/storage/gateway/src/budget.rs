@@ -45,6 +45,13 @@ impl Budget {
         Self(Arc::new(Mutex::new(Ledger { free: capacity, ..Ledger::default() })))
     }
 
+    /// Only if there is room now, and nobody is waiting for any.
+    pub fn take_spare(&self, tenant: TenantId, amount: u64) -> Option<Share> {
+        let mut ledger = self.0.lock();
+        let is_taken = ledger.waiting.is_empty() && ledger.try_take(tenant, amount);
+        is_taken.then(|| Share { budget: self.clone(), tenant, amount })
+    }
+
     /// Waits briefly, then gives `SlowDown`.
     pub async fn take(&self, tenant: TenantId, amount: u64) -> S3Result<Share> {
         let granted = {

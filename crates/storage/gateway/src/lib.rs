@@ -59,6 +59,7 @@ impl Gateway {
             catalog,
             replicas,
             buffers: budget::Budget::new(config.limits.buffer_memory.0),
+            guesses: data::Guesses::new(),
             region: config.region.clone(),
         });
         let front = front::Front::new(&config, member, keys, backend);

@@ -9,6 +9,7 @@ use futures::{Stream, StreamExt};
 use http::{HeaderMap, HeaderValue};
 use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::chunk::ChunkRef;
 use parking_lot::Mutex;
 use s3s::dto::{
     self, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectInput, GetObjectOutput,
@@ -32,6 +33,17 @@ struct Read {
     conditions: ReadConditions,
     with_checksum: bool,
     overrides: [(&'static str, Option<String>); 6],
+}
+
+impl Read {
+    /// Whether it asks for all of the newest version, and is likely to get it.
+    fn is_plain(&self) -> bool {
+        let ReadConditions { if_none_match, if_modified_since, .. } = &self.conditions;
+        self.version.is_none()
+            && self.selection == Selection::All
+            && if_none_match.is_none()
+            && if_modified_since.is_none()
+    }
 }
 
 macro_rules! read_of {
@@ -69,18 +81,37 @@ impl Caller {
     ) -> Reply<GetObjectOutput> {
         let read = read_of!(self, request.input);
         let name = read.name.clone();
-        let (headers, selected) = self.describe(read, &request.headers, Wanted::Chunks).await?;
+        let is_plain = read.is_plain();
+        let describe = self.describe(read, &request.headers, Wanted::Chunks);
+        let (headers, selected, early) = if is_plain {
+            let fetch = async |chunk| self.read_early(chunk).await;
+            self.backend.guesses.look_up_and_fetch(&name, describe, fetch).await?
+        } else {
+            describe.await.map(|(headers, selected)| (headers, selected, None))?
+        };
+        let body = match early {
+            Some(content) => s3s::Body::from(content?).into(),
+            None => self.stream(name, selected).await?,
+        };
+        let output = GetObjectOutput { body: Some(body), ..Default::default() };
+        Ok(S3Response::with_headers(output, headers))
+    }
+
+    /// `None` if there is no memory to spare for a chunk that may not be wanted.
+    async fn read_early(&self, chunk: ChunkRef) -> Option<S3Result<Bytes>> {
+        let buffers = Arc::new(self.backend.buffers.take_spare(self.tenant, chunk.len.into())?);
+        let content = self.backend.read_chunk(self.tenant, &chunk).await;
+        Some(content.map(|bytes| Bytes::from_owner(Frame { bytes, _buffers: buffers })))
+    }
+
+    async fn stream(&self, name: ObjectName, selected: Selected) -> S3Result<StreamingBlob> {
         let size = selected.bytes.end - selected.bytes.start;
         // A slice keeps its whole chunk in memory.
         let whole_chunks =
             selected.first.slices.iter().map(|(chunk, _)| u64::from(chunk.len)).sum();
         let buffers = Arc::new(self.buffers(data::window_bytes(size.max(whole_chunks))).await?);
         let bytes = data::download(&self.backend, name, selected).await?;
-        let output = GetObjectOutput {
-            body: Some(StreamingBlob::wrap(ResponseBody { bytes: Mutex::new(bytes), buffers })),
-            ..Default::default()
-        };
-        Ok(S3Response::with_headers(output, headers))
+        Ok(StreamingBlob::wrap(ResponseBody { bytes: Mutex::new(bytes), buffers }))
     }
 
     pub(super) async fn head_object(

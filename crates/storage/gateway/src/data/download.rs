@@ -86,8 +86,12 @@ impl Download {
 }
 
 async fn read(backend: Arc<Backend>, tenant: TenantId, (chunk, wanted): Slice) -> S3Result<Bytes> {
-    let plain = uncontained(backend.replicas.read(tenant, &chunk)).await;
-    Ok(plain
-        .map_err(|error| unavailable("store", error))?
-        .slice(wanted.start as usize..wanted.end as usize))
+    Ok(backend.read_chunk(tenant, &chunk).await?.slice(wanted.start as usize..wanted.end as usize))
+}
+
+impl Backend {
+    pub async fn read_chunk(&self, tenant: TenantId, chunk: &ChunkRef) -> S3Result<Bytes> {
+        let plain = uncontained(self.replicas.read(tenant, chunk)).await;
+        plain.map_err(|error| unavailable("store", error))
+    }
 }

@@ -2,6 +2,7 @@
 
 mod buckets;
 mod download;
+mod guess;
 mod upload;
 
 use std::time::Duration;
@@ -17,6 +18,7 @@ use keyfall_replicas::Replicas;
 use s3s::{S3Error, S3Result, s3_error};
 
 pub(crate) use self::download::download;
+pub(crate) use self::guess::Guesses;
 pub(crate) use self::upload::{Staged, stage};
 
 use crate::budget::Budget;
@@ -36,6 +38,7 @@ pub(crate) struct Backend {
     pub replicas: Replicas,
     /// In bytes.
     pub buffers: Budget,
+    pub guesses: Guesses,
     pub region: String,
 }
 
