@@ -11,6 +11,7 @@ pub mod memory;
 mod net;
 mod patience;
 pub mod pki;
+mod queue;
 mod request;
 mod tls;
 
@@ -18,4 +19,5 @@ pub use frame::MAX_FRAME_BYTES;
 pub use hedge::hedge;
 pub use net::Net;
 pub use patience::Patience;
+pub use queue::{Overloaded, Queue};
 pub use request::{Lane, Peer, Request, Role, RpcError};

@@ -49,7 +49,8 @@ impl ObjectName {
         let rest = &rest[1..];
         let key_len = rest.windows(2).position(|pair| pair == END_OF_KEY)?;
         // 0xFF is never part of UTF-8, so each one is an escape.
-        let key = rest[..key_len].iter().copied().filter(|byte| *byte != 0xFF).collect();
+        let mut key = rest[..key_len].to_vec();
+        key.retain(|byte| *byte != 0xFF);
         let name = Self {
             tenant: TenantId(u64::from_be_bytes(*tenant)),
             bucket: String::from_utf8(bucket.to_vec()).ok()?,

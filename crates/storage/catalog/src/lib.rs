@@ -15,7 +15,6 @@ mod client;
 mod disk;
 mod leader;
 pub mod machine;
-mod queue;
 mod server;
 pub mod wire;
 

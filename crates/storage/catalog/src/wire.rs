@@ -131,7 +131,7 @@ pub struct Hint {
     pub ranges: Vec<RangeDescriptor>,
 }
 
-/// The calls that a busy leader asks to have spread over all voters.
+/// The calls that a busy leader asks to have spread over its other voters too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spread {
     pub reads: bool,

@@ -8,7 +8,7 @@ use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::control::SurveyCounts;
 use keyfall_types::{NodeId, Start, Timestamp};
 
-use crate::rows::{decode, load, name_of, row_key, scan_span, store};
+use crate::rows::{decode, load, name_of, scan_span, store};
 use crate::{Rows, RowsMut, Table, Version, Written};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,20 +65,28 @@ pub fn scan<'a>(rows: &'a dyn Rows, span: &Span) -> impl Iterator<Item = Extent>
         .map(|(key, value)| Extent { owner: owner_of(&key), chunks: decode(&value) })
 }
 
-/// Where a [`scan`] goes on after `owner`. It lies within an object, so no range may be cut there.
-pub fn after(owner: &Owner) -> Position {
-    let exact = Position(key(&owner.object.position(), owner.write).into());
-    Position(row_key(&exact, &[0]).into())
+/// The first part of a span, for a survey.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    pub chunks: Vec<ChunkRef>,
+    pub counts: SurveyCounts,
+    /// It may start within an object, so no range may be cut there.
+    pub rest: Option<Span>,
 }
 
-pub fn count(rows: &dyn Rows, span: &Span, now: Timestamp) -> SurveyCounts {
-    let mut counts = SurveyCounts::default();
-    for (_, value) in scan_span(rows, Table::Extents, span) {
-        for chunk in decode::<Vec<ChunkRef>>(&value) {
-            counts.chunks += 1;
-            counts.bytes += u64::from(chunk.len);
-        }
+/// The chunks of the live writes in `span`, until there are `enough`, and the versions beside them.
+pub fn census(rows: &dyn Rows, span: &Span, now: Timestamp, enough: usize) -> Census {
+    let (mut chunks, mut extents) = (Vec::new(), scan_span(rows, Table::Extents, span));
+    while chunks.len() < enough
+        && let Some((_, value)) = extents.next()
+    {
+        chunks.extend(decode::<Vec<ChunkRef>>(&value));
     }
+    let resume = extents.next().map(|(key, _)| Position(key));
+    let rest = resume.clone().map(|start| Span { start, end: span.end.clone() });
+    let span = &Span { start: span.start.clone(), end: resume.or_else(|| span.end.clone()) };
+    let bytes = chunks.iter().map(|chunk| u64::from(chunk.len)).sum();
+    let mut counts = SurveyCounts { chunks: chunks.len() as u64, bytes, ..SurveyCounts::default() };
     let versions =
         scan_span(rows, Table::Current, span).chain(scan_span(rows, Table::History, span));
     for object in versions.filter_map(|(_, value)| decode::<Version>(&value).object) {
@@ -88,7 +96,7 @@ pub fn count(rows: &dyn Rows, span: &Span, now: Timestamp) -> SurveyCounts {
             counts.held_bytes += object.size;
         }
     }
-    counts
+    Census { chunks, counts, rest }
 }
 
 /// The writes released before `before`, among the first `max_rows` released ones in `span`.

@@ -5,11 +5,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tokio::sync::oneshot;
+use keyfall_net::{Patience, Queue};
 
 use super::directory::Route;
 use super::{CatalogError, Client};
-use crate::queue::{Full, Queue};
 use crate::wire::{Commit, Outcome, Read, Submission, Write};
 
 #[derive(Clone)]
@@ -26,7 +25,11 @@ pub struct Queues {
     commits: Queue<Commit, Outcome>,
 }
 
-type Waiter = oneshot::Sender<Outcome>;
+/// A second call saves waiting for the first. But a range that has asked to have its calls spread is
+/// short of CPU, and with one, the slower it gets the fewer and fuller they are.
+fn calls_under_way(spread: bool) -> usize {
+    if spread { 1 } else { 2 }
+}
 
 impl Client {
     pub(super) async fn send(
@@ -35,45 +38,47 @@ impl Client {
         item: Item,
     ) -> Result<Outcome, CatalogError> {
         let Queues { lookups, commits } = &route.queues;
-        let outcome =
-            match item {
-                Item::Listing(query) => {
-                    let (waiter, outcome) = oneshot::channel();
-                    self.read_together(route, vec![(query, waiter)]).await;
-                    Ok(outcome)
+        let spread = route.spread();
+        let only = |mut outcomes: Vec<Outcome>| Ok(outcomes.pop().unwrap_or(Outcome::Again));
+        let queued = match item {
+            Item::Listing(query) => {
+                return only(self.read(route, vec![query], &self.patience.scans).await);
+            }
+            Item::Lookup(query) => {
+                let start = || _ = tokio::spawn(self.clone().send_lookups(route.clone()));
+                if let Some(_turn) = lookups.turn().filter(|_| !spread.reads) {
+                    return only(self.read(route, vec![query], &self.patience.lookups).await);
                 }
-                Item::Lookup(query) => lookups
-                    .push(query, || _ = tokio::spawn(self.clone().send_lookups(route.clone()))),
-                Item::Commit(commit) => commits
-                    .push(commit, || _ = tokio::spawn(self.clone().send_commits(route.clone()))),
-            };
-        let outcome = outcome.map_err(|Full| CatalogError::Overloaded)?;
+                lookups.push(query, calls_under_way(spread.reads), start)
+            }
+            Item::Commit(commit) => {
+                let start = || _ = tokio::spawn(self.clone().send_commits(route.clone()));
+                if let Some(_turn) = commits.turn().filter(|_| !spread.writes) {
+                    return only(self.write(route, vec![commit]).await);
+                }
+                commits.push(commit, calls_under_way(spread.writes), start)
+            }
+        };
         // A call that reached nobody drops its waiters.
-        Ok(outcome.await.unwrap_or(Outcome::Again))
+        Ok(queued.map_err(|_| CatalogError::Overloaded)?.await.unwrap_or(Outcome::Again))
     }
 
     async fn send_lookups(self: Arc<Self>, route: Arc<Route>) {
         while let Some(batch) = route.queues.lookups.take(Bytes::len) {
-            self.read_together(&route, batch).await;
-        }
-    }
-
-    async fn read_together(self: &Arc<Self>, route: &Route, batch: Vec<(Bytes, Waiter)>) {
-        let mut queries = Vec::new();
-        let mut slots = HashMap::new();
-        let mut waiters = Vec::with_capacity(batch.len());
-        for (query, waiter) in batch {
-            let slot = *slots.entry(query).or_insert_with_key(|query: &Bytes| {
-                queries.push(query.clone());
-                queries.len() - 1
-            });
-            waiters.push((slot, waiter));
-        }
-        let request = Read { target: route.target(), queries, spread: route.spread().reads };
-        let outcomes = self.reach(route, request).await.unwrap_or_default();
-        for (slot, waiter) in waiters {
-            if let Some(outcome) = outcomes.get(slot) {
-                let _ = waiter.send(outcome.clone());
+            let (mut queries, mut slots) = (Vec::new(), HashMap::new());
+            let mut waiters = Vec::with_capacity(batch.len());
+            for (query, waiter) in batch {
+                let slot = *slots.entry(query).or_insert_with_key(|query: &Bytes| {
+                    queries.push(query.clone());
+                    queries.len() - 1
+                });
+                waiters.push((slot, waiter));
+            }
+            let outcomes = self.read(&route, queries, &self.patience.lookups).await;
+            for (slot, waiter) in waiters {
+                if let Some(outcome) = outcomes.get(slot) {
+                    let _ = waiter.send(outcome.clone());
+                }
             }
         }
     }
@@ -81,19 +86,32 @@ impl Client {
     async fn send_commits(self: Arc<Self>, route: Arc<Route>) {
         while let Some(batch) = route.queues.commits.take(|commit| commit.command.len()) {
             let (commits, waiters): (_, Vec<_>) = batch.into_iter().unzip();
-            let submissions = vec![Submission {
-                from: self.net.me(),
-                progress: self.sequences.progress(),
-                retention_now: self.member.retention_clock(),
-                commits,
-            }];
-            route.note_write();
-            let may_relay = route.spread().writes;
-            let request = Write { target: route.target(), submissions, may_relay };
-            let outcomes = self.reach(&route, request).await.unwrap_or_default();
-            for (waiter, outcome) in waiters.into_iter().zip(outcomes) {
+            for (waiter, outcome) in waiters.into_iter().zip(self.write(&route, commits).await) {
                 let _ = waiter.send(outcome);
             }
         }
+    }
+
+    async fn read(
+        self: &Arc<Self>,
+        route: &Route,
+        queries: Vec<Bytes>,
+        patience: &Patience,
+    ) -> Vec<Outcome> {
+        let request = Read { target: route.target(), queries, spread: route.spread().reads };
+        self.reach(route, request, patience).await.unwrap_or_default()
+    }
+
+    async fn write(self: &Arc<Self>, route: &Route, commits: Vec<Commit>) -> Vec<Outcome> {
+        let submissions = vec![Submission {
+            from: self.net.me(),
+            progress: self.sequences.progress(),
+            retention_now: self.member.retention_clock(),
+            commits,
+        }];
+        route.note_write();
+        let may_relay = route.spread().writes;
+        let request = Write { target: route.target(), submissions, may_relay };
+        self.reach(route, request, &self.patience.commits).await.unwrap_or_default()
     }
 }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Client;
 use super::batches::Queues;
+use crate::jittered;
 use crate::wire::{Hint, Spread, Target};
 
 const MAX_ROUTES: usize = 16_384;
@@ -126,7 +127,7 @@ impl Directory {
         known.used = Instant::now();
         known.leader = hint.leader.or(known.leader);
         if hint.spread != Spread::default() {
-            known.spread_until = Some((hint.spread, known.used + SPREAD_FOR));
+            known.spread_until = Some((hint.spread, known.used + jittered(SPREAD_FOR)));
         }
         // `route` may have been evicted while the call was under way.
         if let Some(own) =

@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use self::batches::Item;
 use self::directory::Directory;
+use self::reach::Patiences;
 use self::tickets::Sequences;
 pub use self::tickets::WriteTicket;
 use crate::wire::{AskProgress, Commit, Judge, Outcome, encode};
@@ -57,6 +58,7 @@ struct Client {
     member: Member,
     directory: Directory,
     sequences: Arc<Sequences>,
+    patience: Patiences,
 }
 
 impl Catalog {
@@ -65,7 +67,7 @@ impl Catalog {
         let asked = sequences.clone();
         net.handle(move |_, AskProgress| std::future::ready(asked.progress()));
         let directory = Directory::new(&member.view().first_ranges);
-        Self(Arc::new(Client { net, member, directory, sequences }))
+        Self(Arc::new(Client { net, member, directory, sequences, patience: Patiences::default() }))
     }
 
     /// Sees every write that finished before this call.
@@ -159,7 +161,8 @@ impl Client {
                 .map(|(_, (key, chunk))| (key.clone(), (*chunk).clone()))
                 .unzip();
             let request = Judge { target: route.target(), chunks };
-            let verdicts = self.reach(&route, request).await.unwrap_or_default();
+            let verdicts =
+                self.reach(&route, request, &self.patience.judgements).await.unwrap_or_default();
             let judged: Vec<_> =
                 keys.into_iter().zip(verdicts).filter_map(|(key, v)| Some((key, v?))).collect();
             if !judged.is_empty() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use keyfall_net::Request;
+use keyfall_net::{Patience, Request};
 use keyfall_types::NodeId;
 use tokio::time::{Instant, sleep_until};
 
@@ -20,8 +20,7 @@ use crate::wire::{Judge, Outcome, RangeReply, Read, Write};
 
 /// After this long a call gives up, so that requests whose callers have left are dropped from it.
 const ROUND: Duration = Duration::from_secs(4);
-/// Patience grows with the leader's latency and with each hedge, or hedges would turn a hiccup into a
-/// lasting overload. It stops growing here, so that a failover is still noticed soon.
+/// Patience stops growing here, so that a failover is still noticed soon.
 const LONGEST_PATIENCE: Duration = Duration::from_millis(250);
 const RESEND_AFTER: Duration = Duration::from_millis(700);
 /// When every replica has declined, as during an election or just after a split.
@@ -30,13 +29,33 @@ const LONGEST_RETRY: Duration = Duration::from_millis(50);
 /// After this long, the range may have moved to nodes that this client has not heard of.
 const ASK_CONTROL_AFTER: Duration = Duration::from_millis(100);
 
+/// For each kind of call, how long one replica has before the next is asked too.
+pub struct Patiences {
+    pub lookups: Patience,
+    pub scans: Patience,
+    pub commits: Patience,
+    pub judgements: Patience,
+}
+
+impl Default for Patiences {
+    fn default() -> Self {
+        let from = |ms| Patience::between(Duration::from_millis(ms), LONGEST_PATIENCE);
+        let judgements = Patience::between(LONGEST_PATIENCE * 2, LONGEST_PATIENCE * 4);
+        Self { lookups: from(40), scans: from(40), commits: from(60), judgements }
+    }
+}
+
+pub enum Asked {
+    Leader,
+    AnyVoter,
+    Follower,
+}
+
 pub trait RangeCall: Request<Reply = RangeReply<Self::Answer>> + Clone + Sync {
     type Answer: Send;
-    /// The least time that one replica has before the next is asked too.
-    const PATIENCE: Duration;
 
-    fn goes_to_any_voter(&self) -> bool {
-        false
+    fn first_asked(&self) -> Asked {
+        Asked::Leader
     }
 
     /// Whether this node's own replica, if it has one, is asked first.
@@ -50,10 +69,9 @@ pub trait RangeCall: Request<Reply = RangeReply<Self::Answer>> + Clone + Sync {
 
 impl RangeCall for Read {
     type Answer = Vec<Outcome>;
-    const PATIENCE: Duration = Duration::from_millis(40);
 
-    fn goes_to_any_voter(&self) -> bool {
-        self.spread
+    fn first_asked(&self) -> Asked {
+        if self.spread { Asked::AnyVoter } else { Asked::Leader }
     }
 
     /// That spares a hop, unless the replica must first be sent new entries.
@@ -64,10 +82,9 @@ impl RangeCall for Read {
 
 impl RangeCall for Write {
     type Answer = Vec<Outcome>;
-    const PATIENCE: Duration = Duration::from_millis(60);
 
-    fn goes_to_any_voter(&self) -> bool {
-        self.may_relay
+    fn first_asked(&self) -> Asked {
+        if self.may_relay { Asked::Follower } else { Asked::Leader }
     }
 
     fn go_around_leader(&mut self) {
@@ -77,7 +94,6 @@ impl RangeCall for Write {
 
 impl RangeCall for Judge {
     type Answer = Vec<Option<bool>>;
-    const PATIENCE: Duration = Duration::from_millis(500);
 }
 
 /// Which replica to ask next.
@@ -110,6 +126,14 @@ impl Search<'_> {
         voters.into_iter().min_by_key(|node| self.client.net.is_suspect(*node))
     }
 
+    /// The leader has work enough with what they pass on.
+    fn follower(&mut self) -> Option<NodeId> {
+        self.declined.extend(self.route.likely_leader());
+        let follower = self.any_voter().filter(|node| !self.client.net.is_suspect(*node));
+        self.declined.clear();
+        follower.or_else(|| self.best())
+    }
+
     fn best(&mut self) -> Option<NodeId> {
         let leader = self.leader().filter(|leader| !self.client.net.is_suspect(*leader));
         leader.or_else(|| self.any_voter())
@@ -122,55 +146,56 @@ impl Client {
         self: &Arc<Self>,
         route: &Route,
         request: R,
+        patience: &Patience,
     ) -> Option<R::Answer> {
         let began = Instant::now();
         let (asking, declined, turn) = (BTreeMap::new(), BTreeSet::new(), rand::random::<u8>());
         let mut search = Search { client: self, route, asking, declined, turn: turn.into() };
         let me = self.net.me();
-        let mut next = if request.starts_here(route) && route.voters().contains(&me) {
-            Some(me)
-        } else if request.goes_to_any_voter() {
-            search.any_voter()
-        } else {
-            search.best()
+        let mut next = match request.first_asked() {
+            _ if request.starts_here(route) && route.voters().contains(&me) => Some(me),
+            Asked::Leader => search.best(),
+            Asked::AnyVoter => search.any_voter(),
+            Asked::Follower => search.follower(),
         };
         let mut calls = FuturesUnordered::new();
-        let usual = next.map_or(Duration::ZERO, |node| self.net.latency(node));
-        let mut patience = (usual * 4).min(LONGEST_PATIENCE).max(R::PATIENCE);
-        let (mut wake, mut retry) = (began + patience, FIRST_RETRY);
+        let first_wait = patience.limit();
+        let (mut wait, mut wake, mut retry) = (first_wait, began + first_wait, FIRST_RETRY);
         while began.elapsed() < ROUND {
             if let Some(node) = next.take() {
-                search
-                    .asking
-                    .insert(node, Instant::now() + jittered(RESEND_AFTER.max(R::PATIENCE * 4)));
+                let sent = Instant::now();
+                search.asking.insert(node, sent + jittered(RESEND_AFTER.max(first_wait * 3)));
                 let mut request = request.clone();
                 if route.likely_leader().is_some_and(|leader| self.net.is_suspect(leader)) {
                     request.go_around_leader();
                 }
-                calls.push(async move { (node, self.net.call(node, request, ROUND).await) });
-                wake = Instant::now() + patience;
+                calls.push(async move { (node, sent, self.net.call(node, request, ROUND).await) });
+                wake = sent + wait;
             }
             let finished = tokio::select! {
                 biased;
                 Some(finished) = calls.next() => Some(finished),
                 () = sleep_until(wake) => None,
             };
-            let Some((node, reply)) = finished else {
-                if began.elapsed() >= ASK_CONTROL_AFTER.max(usual * 8) {
+            let Some((node, sent, reply)) = finished else {
+                if began.elapsed() >= ASK_CONTROL_AFTER.max(patience.usual() * 8) {
                     self.look_up(route, route.descriptor().span.start);
                 }
                 if !calls.is_empty() {
-                    patience = (patience * 2).min(LONGEST_PATIENCE).max(R::PATIENCE);
+                    wait = (wait * 2).min(LONGEST_PATIENCE).max(first_wait);
                 }
                 search.declined.clear();
-                (next, wake) = (search.best(), Instant::now() + patience);
+                (next, wake) = (search.best(), Instant::now() + wait);
                 continue;
             };
             match reply {
                 Ok(RangeReply { result, hint }) => {
                     self.directory.take_hint(route, hint);
                     match result {
-                        Ok(answer) => return Some(answer),
+                        Ok(answer) => {
+                            patience.record(sent.elapsed());
+                            return Some(answer);
+                        }
                         Err(cause) => route.note_trouble(node, cause),
                     }
                 }

@@ -11,7 +11,7 @@ use fjall::config::PartitioningPolicy;
 use fjall::{AbstractTree, KeyspaceCreateOptions, PersistMode, Readable};
 use keyfall_disk::Format;
 use keyfall_types::Incarnation;
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{damage, keys, recovery};
@@ -41,8 +41,8 @@ impl Format for Mark {
 pub struct Database {
     engine: fjall::Database,
     keyspace: fjall::Keyspace,
-    /// Locked for writing during a sync.
-    mark: RwLock<Mark>,
+    /// Locked during a sync.
+    mark: Mutex<Mark>,
     mark_path: PathBuf,
     dir: PathBuf,
     written_bytes: AtomicU64,
@@ -80,7 +80,7 @@ impl Database {
         if let Some(saved) = saved.filter(|saved| saved.syncs > syncs) {
             return Err(damage(format!("it holds {syncs} of {} syncs", saved.syncs)));
         }
-        let mark = RwLock::new(Mark { incarnation, syncs });
+        let mark = Mutex::new(Mark { incarnation, syncs });
         Ok(Self { engine, keyspace, mark, mark_path, dir: dir.into(), written_bytes: 0.into() })
     }
 
@@ -96,11 +96,6 @@ impl Database {
     /// syncs under a lock that every read takes.
     pub fn is_calm(&self) -> bool {
         self.engine.write_buffer_size() < MEMTABLE_BYTES && self.engine.active_compactions() == 0
-    }
-
-    /// `Some` if, while that is held, a commit will not have to wait for the disk either.
-    pub fn unhindered(&self) -> Option<impl Sized + '_> {
-        self.mark.try_read().filter(|_| self.is_calm())
     }
 
     /// Counts bytes written to the journal. True when it is time for [`Self::write_back`] and
@@ -139,7 +134,7 @@ impl Database {
     /// Makes every committed batch durable.
     pub fn sync(&self) -> io::Result<()> {
         self.write_back()?;
-        let mut mark = self.mark.write();
+        let mut mark = self.mark.lock();
         mark.syncs += 1;
         let mut batch = self.batch();
         batch.put(keys::MARK, &mark.encode());

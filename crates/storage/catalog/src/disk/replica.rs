@@ -1,5 +1,8 @@
 //! One replica of a range: the Raft machine that applies entries to the database, and the readers
 //! that see the result.
+//!
+//! Commits are applied in memory, and written to the database some hundreds at a time, behind the
+//! machine's back. Until then the Raft log has them.
 
 use std::io;
 use std::sync::Arc;
@@ -11,21 +14,26 @@ use keyfall_objects::Rows;
 use keyfall_proto::catalog::Span;
 use keyfall_raft::{Applied, Entry, Founding, GroupKey, Machine, ReplicaId, SnapshotStream};
 use keyfall_types::{NodeId, RangeId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use super::database::{Batch, View};
 use super::keys::{self, Litter, Shelf};
-use super::rows::ShelfRows;
+use super::rows::{Overlay, ShelfRows};
 use super::{Replicas, damage, snapshot};
 use crate::machine::ledger::{self, Ledger};
-use crate::machine::{Order, Range, Shape};
+use crate::machine::{Child, Order, Range, Shape};
 use crate::wire::{Progress, encode};
 
-const INLINE_BYTES: usize = 4 << 10;
+/// Waking another thread and being woken by it costs more than applying this much.
+const INLINE_BYTES: u64 = 16 << 10;
+/// Of entries and the rows that they made.
+const WRITE_OUT_BYTES: u64 = 256 << 10;
+/// Past this, entries wait for the database.
+const MAX_UNWRITTEN_BYTES: u64 = 4 << 20;
 
-/// Rewritten with every batch of entries.
+/// Written with every batch of rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
     pub shape: Shape,
@@ -58,9 +66,9 @@ impl Header {
     }
 
     /// Adds this header, and what has changed in its ledger.
-    pub fn write_to(&self, batch: &mut Batch, ledger: &mut Ledger) {
+    pub fn write_to(&self, batch: &mut Batch, ledger: ledger::Changes) {
         batch.put(&keys::header(self.id()), &self.encode());
-        for (key, value) in ledger.take_changes() {
+        for (key, value) in ledger {
             batch.set(&keys::ledger(self.id(), &key), value.as_deref());
         }
     }
@@ -70,9 +78,18 @@ impl Header {
 struct Published {
     /// `None` while the replica waits for its first snapshot, and once it is erased.
     header: Option<Arc<Header>>,
-    /// While a batch is being written, readers get the view from before it. They neither wait for
-    /// the write nor pair its rows with the old header.
-    before_write: Option<View>,
+    overlay: Overlay,
+    /// While the state is being replaced, readers get the view from before. They neither wait for
+    /// the write nor pair the new ledger with the old rows.
+    before_replace: Option<View>,
+}
+
+/// Locked while entries are applied.
+#[derive(Default)]
+struct Applying {
+    ledger: Ledger,
+    /// Zero only if the database has everything, or is being given it.
+    unwritten_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -81,8 +98,10 @@ pub struct Replica(Arc<Inner>);
 struct Inner {
     id: RangeId,
     home: Arc<Replicas>,
+    /// Held while this replica writes to the database. The three locks are taken in this order.
+    writing: Mutex<()>,
+    applying: Mutex<Applying>,
     published: Mutex<Published>,
-    ledger: Mutex<Ledger>,
     erased: CancellationToken,
 }
 
@@ -91,6 +110,7 @@ struct Inner {
 pub struct Reader {
     pub(super) header: Arc<Header>,
     pub(super) view: View,
+    overlay: Overlay,
     pub(super) home: Arc<Replicas>,
 }
 
@@ -104,7 +124,7 @@ impl Reader {
     }
 
     fn read<T>(&self, look: impl FnOnce(&dyn Rows) -> T) -> io::Result<T> {
-        let rows = ShelfRows::new(self.view.clone(), self.header.shelf);
+        let rows = ShelfRows::new(self.view.clone(), self.header.shelf, self.overlay.clone());
         let seen = look(&rows);
         self.home.watch_over(rows.check()).map(|()| seen)
     }
@@ -126,7 +146,8 @@ impl Reader {
         self.home.blocking(move || reader.read(look)).await
     }
 
-    /// The floors that the range has committed for a gateway (rule 7).
+    /// Floors that the range has committed for a gateway (rule 7): those of the latest
+    /// [`Order::Condemn`], or higher ones. They are never ahead of the rows.
     pub fn progress_of(&self, node: NodeId) -> io::Result<Progress> {
         let row = self.view.get(&keys::ledger(self.header.id(), &ledger::progress_key(node)));
         let row = self.home.watch_over(row)?;
@@ -144,8 +165,15 @@ impl Replica {
         Self(Arc::new(Inner {
             id,
             home,
-            published: Mutex::new(Published { header: header.map(Arc::new), before_write: None }),
-            ledger: Mutex::new(ledger.unwrap_or_default()),
+            writing: Mutex::default(),
+            applying: Mutex::new(Applying {
+                ledger: ledger.unwrap_or_default(),
+                unwritten_bytes: 0,
+            }),
+            published: Mutex::new(Published {
+                header: header.map(Arc::new),
+                ..Published::default()
+            }),
             erased: CancellationToken::new(),
         }))
     }
@@ -161,8 +189,8 @@ impl Replica {
     pub fn reader(&self) -> Option<Reader> {
         let published = self.0.published.lock();
         let header = published.header.clone()?;
-        let view = published.before_write.clone().unwrap_or_else(|| self.0.home.database.view());
-        Some(Reader { header, view, home: self.0.home.clone() })
+        let view = published.before_replace.clone().unwrap_or_else(|| self.0.home.database.view());
+        Some(Reader { header, view, overlay: published.overlay.clone(), home: self.0.home.clone() })
     }
 
     /// Present if the replica's Raft group may not have been created yet.
@@ -180,51 +208,83 @@ impl Replica {
         self.0.erased.cancelled().await;
     }
 
-    /// Commits `batch`, and shows it to readers together with `header`.
-    fn publish(&self, batch: Batch, header: Option<Header>) -> io::Result<()> {
-        self.0.published.lock().before_write = Some(self.0.home.database.view());
-        self.0.home.commit(batch)?;
-        *self.0.published.lock() = Published { header: header.map(Arc::new), before_write: None };
-        Ok(())
-    }
-
-    fn apply_now(&self, entries: Vec<(u64, Order)>, applied: Applied) -> io::Result<Vec<Bytes>> {
-        let home = &self.0.home;
-        let Some(Reader { header, view, .. }) = self.reader() else {
+    /// Applies in memory. Also returns the children of splits.
+    fn apply_now(&self, work: Work) -> io::Result<(Vec<Bytes>, Vec<Child>)> {
+        let Work { orders, bytes, applied } = work;
+        let mut state = self.0.applying.lock();
+        let Some(Reader { header, view, overlay, .. }) = self.reader() else {
             return Err(io::Error::other(format!("range {} has no state to apply to", self.0.id)));
         };
-        let mut ledger = self.0.ledger.lock();
-        let mut range = Range { shape: header.shape.clone(), ledger: std::mem::take(&mut ledger) };
-        let mut rows = ShelfRows::new(view, header.shelf);
-        let (mut replies, mut children) = (Vec::with_capacity(entries.len()), Vec::new());
-        for (index, order) in entries {
+        let ledger = std::mem::take(&mut state.ledger);
+        let mut range = Range { shape: header.shape.clone(), ledger };
+        let mut rows = ShelfRows::new(view, header.shelf, overlay);
+        let (mut replies, mut children) = (Vec::with_capacity(orders.len()), Vec::new());
+        let mut unwritten_bytes = state.unwritten_bytes + bytes.max(1);
+        for (index, order) in orders {
             let (outcomes, child) = range.apply(&mut rows, index, order);
-            range.shape.bytes += rows.take_bytes_put();
+            let bytes_put = rows.take_bytes_put();
+            range.shape.bytes += bytes_put;
+            unwritten_bytes += bytes_put;
             replies.push(encode(&outcomes));
             children.extend(child);
         }
         if applied.voters() != header.applied.voters() {
             range.change_voters(applied.index(), &applied.voters());
         }
-
-        let mut batch = home.database.batch();
-        rows.write_to(&mut batch)?;
         let header = Header { shape: range.shape, applied, shelf: header.shelf, birth: None };
-        header.write_to(&mut batch, &mut range.ledger);
-        *ledger = range.ledger;
-        if children.is_empty() {
-            self.publish(batch, Some(header))?;
-        } else {
-            let parent = (self.0.id, header.shelf);
-            home.bear(parent, children, batch, |batch| self.publish(batch, Some(header)))?;
+        let overlay = rows.into_overlay()?;
+        *self.0.published.lock() =
+            Published { header: Some(Arc::new(header)), overlay, before_replace: None };
+        if state.unwritten_bytes < WRITE_OUT_BYTES && unwritten_bytes >= WRITE_OUT_BYTES {
+            let replica = self.clone();
+            self.0.home.in_background(move || replica.write_out());
         }
-        Ok(replies)
+        *state = Applying { ledger: range.ledger, unwritten_bytes };
+        Ok((replies, children))
+    }
+
+    fn apply_and_write(&self, work: Work) -> io::Result<Vec<Bytes>> {
+        // Taken first, so that a split's parent is never written without its child.
+        let writing = self.0.writing.lock();
+        let (replies, children) = self.apply_now(work)?;
+        self.write_with(&writing, children).map(|()| replies)
+    }
+
+    /// Gives the database all that has been applied.
+    pub(super) fn write_out(&self) -> io::Result<()> {
+        self.write_with(&self.0.writing.lock(), Vec::new())
+    }
+
+    fn write_with(&self, _writing: &MutexGuard<()>, children: Vec<Child>) -> io::Result<()> {
+        let mut state = self.0.applying.lock();
+        let is_due = std::mem::take(&mut state.unwritten_bytes) > 0;
+        let Some(Reader { header, overlay, home, .. }) = self.reader().filter(|_| is_due) else {
+            return Ok(());
+        };
+        let ledger = state.ledger.take_changes();
+        drop(state);
+        let mut batch = home.database.batch();
+        overlay.write_to(&mut batch);
+        header.write_to(&mut batch, ledger);
+        if children.is_empty() {
+            home.commit(batch)?;
+        } else {
+            home.bear((self.0.id, header.shelf), children, batch)?;
+        }
+        let _state = self.0.applying.lock();
+        let mut rest = self.0.published.lock().overlay.clone();
+        rest.subtract(&overlay);
+        self.0.published.lock().overlay = rest;
+        Ok(())
     }
 
     /// Swaps the whole state for another, or for none, in one durable step.
     pub(super) fn replace(&self, new: Option<(Header, Ledger)>) -> io::Result<()> {
         let (id, home) = (self.0.id, &self.0.home);
-        let mut ledger = self.0.ledger.lock();
+        let writing = self.0.writing.lock();
+        // So that the ledger in memory names the rows to delete.
+        self.write_with(&writing, Vec::new())?;
+        let ledger = &mut self.0.applying.lock().ledger;
         let (header, new_ledger) = new.unzip();
         let new_ledger = new_ledger.unwrap_or_default();
         let mut rows: ledger::Changes = ledger.rows().map(|(key, _)| (key, None)).collect();
@@ -240,7 +300,10 @@ impl Replica {
         if let Some(litter) = &litter {
             batch.put(&litter.key(), &litter.encode());
         }
-        self.publish(batch, header)?;
+        self.0.published.lock().before_replace = Some(home.database.view());
+        home.commit(batch)?;
+        *self.0.published.lock() =
+            Published { header: header.map(Arc::new), ..Published::default() };
         *ledger = new_ledger;
         home.database.sync()?;
         litter.into_iter().for_each(|litter| home.clear_away(litter));
@@ -256,6 +319,12 @@ impl Replica {
     }
 }
 
+struct Work {
+    orders: Vec<(u64, Order)>,
+    bytes: u64,
+    applied: Applied,
+}
+
 #[async_trait]
 impl Machine for Replica {
     fn applied(&self) -> Applied {
@@ -264,27 +333,28 @@ impl Machine for Replica {
 
     async fn apply(&self, entries: Vec<Entry>, applied: Applied) -> io::Result<Vec<Bytes>> {
         let home = &self.0.home;
-        let bytes: usize = entries.iter().map(|entry| entry.command.len()).sum();
+        let bytes = entries.iter().map(|entry| entry.command.len() as u64).sum();
         let decode = |entry: &Entry| Ok((entry.index, Order::decode(&entry.command)?));
         let orders: Vec<_> = home.watch_over(entries.iter().map(decode).collect())?;
-        let syncs = orders.iter().any(|(_, order)| matches!(order, Order::Split(_)));
-        // Waking another thread and being woken by it costs more than a small batch does.
-        if bytes <= INLINE_BYTES
-            && !syncs
-            && let Some(_no_sync) = home.database.unhindered()
-        {
-            return home.watch_over(self.apply_now(orders, applied));
+        let only_commits = orders.iter().all(|(_, order)| matches!(order, Order::Commit { .. }));
+        let (replica, work) = (self.clone(), Work { orders, bytes, applied });
+        if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
+            home.blocking(move || replica.apply_and_write(work)).await
+        } else if bytes <= INLINE_BYTES && home.database.is_calm() {
+            Ok(home.watch_over(self.apply_now(work))?.0)
+        } else {
+            Ok(home.blocking(move || replica.apply_now(work)).await?.0)
         }
-        let replica = self.clone();
-        home.blocking(move || replica.apply_now(orders, applied)).await
     }
 
     async fn make_durable(&self) -> io::Result<()> {
-        let home = self.0.home.clone();
-        self.0.home.blocking(move || home.database.sync()).await
+        let (replica, home) = (self.clone(), self.0.home.clone());
+        self.0.home.blocking(move || replica.write_out().and_then(|()| home.database.sync())).await
     }
 
     async fn snapshot(&self) -> io::Result<SnapshotStream> {
+        let replica = self.clone();
+        self.0.home.blocking(move || replica.write_out()).await?;
         let reader = self.reader().ok_or_else(|| io::Error::other("the replica is empty"))?;
         Ok(snapshot::send(reader))
     }

@@ -125,13 +125,12 @@ impl Replicas {
         .await
     }
 
-    /// Adds the children of a split to the parent's `batch`, and has `commit` write it.
+    /// Adds the children of a split to the parent's `batch`, and writes it.
     pub(super) fn bear(
         self: &Arc<Self>,
         (parent, shelf): (RangeId, Shelf),
         children: Vec<Child>,
         mut batch: Batch,
-        commit: impl FnOnce(Batch) -> io::Result<()>,
     ) -> io::Result<()> {
         let _births = self.births.lock();
         let (mut born, mut unwanted) = (Vec::new(), Vec::new());
@@ -149,7 +148,7 @@ impl Replicas {
                 born.push(newborn(&mut batch, range, shelf, birth));
             }
         }
-        commit(batch)?;
+        self.commit(batch)?;
         unwanted.into_iter().for_each(|litter| self.clear_away(litter));
         self.announce_durably(born)
     }
@@ -208,6 +207,14 @@ impl Replicas {
         self.watch_over(result)
     }
 
+    pub(super) fn in_background(
+        self: &Arc<Self>,
+        work: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) {
+        let home = self.clone();
+        self.tasks.spawn_blocking(move || home.watch_over(work()));
+    }
+
     pub(super) fn watch_over<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.inspect_err(|error| {
             let _ = self.failure.set(io::Error::new(error.kind(), error.to_string()));
@@ -228,8 +235,13 @@ impl Replicas {
     }
 
     /// Waits for disk work under way, and lets go of the replicas so that the database can close.
-    pub async fn close(&self) {
+    pub async fn close(self: &Arc<Self>) {
         self.closed.cancel();
+        // Or the next start would have to apply it again.
+        for replica in self.all.lock().values() {
+            let replica = replica.clone();
+            self.in_background(move || replica.write_out());
+        }
         self.tasks.close();
         self.tasks.wait().await;
         self.all.lock().clear();
@@ -242,7 +254,7 @@ fn newborn(batch: &mut Batch, range: Range, shelf: Shelf, birth: Birth) -> (Head
     let Range { shape, mut ledger } = range;
     let applied = Applied::founded(&birth.founders);
     let header = Header { shape, applied, shelf, birth: Some(birth) };
-    header.write_to(batch, &mut ledger);
+    header.write_to(batch, ledger.take_changes());
     (header, ledger)
 }
 
@@ -268,7 +280,7 @@ mod tests {
         };
         let children = vec![child(2, vec![founder(2)]), child(3, vec![founder(2), founder(1)])];
         let (parent, batch) = ((RangeId(1), Shelf::fresh()), home.database.batch());
-        home.bear(parent, children, batch, |batch| batch.commit()).unwrap();
+        home.bear(parent, children, batch).unwrap();
         assert_eq!(arrivals.try_recv().unwrap().id(), RangeId(3));
         assert!(arrivals.is_empty());
 

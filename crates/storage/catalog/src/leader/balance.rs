@@ -22,6 +22,8 @@ const ASK_TIMEOUT: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_secs(1);
 /// While nothing changes here, peers are asked only this often.
 const TICKS_WHEN_CALM: u32 = 15;
+/// Under load, each round that hands nothing over doubles the wait, up to this.
+const MOST_TICKS_WHEN_BUSY: u32 = 8;
 /// A node whose clients wait less than this is not struggling, however its peers do.
 const STRUGGLING_P50: Duration = Duration::from_millis(15);
 const REST: Duration = Duration::from_mins(2);
@@ -85,7 +87,7 @@ pub async fn outweighs_peers(server: &Server, hosted: &Hosted) -> bool {
 }
 
 pub async fn keep_leaders_even(server: &Server) {
-    let (mut calm_ticks, mut before) = (0, Burden::default());
+    let (mut calm_ticks, mut ticks_when_busy, mut before) = (0, 1, Burden::default());
     loop {
         sleep(jittered(TICK)).await;
         let mine = burden(server);
@@ -94,9 +96,14 @@ pub async fn keep_leaders_even(server: &Server) {
         let before = std::mem::replace(&mut before, mine);
         let changed = before.ranges != mine.ranges || before.uncertain;
         let may_struggle = mine.busy_ranges > 0 && mine.client_p50 > STRUGGLING_P50;
-        if may_struggle
-            || mine.ranges > 1 && (changed || mine.busy_ranges > 1 || calm_ticks >= TICKS_WHEN_CALM)
+        if changed || before.requests_per_s * 2 + BUSY_REQUESTS_PER_S < mine.requests_per_s {
+            ticks_when_busy = 1;
+        }
+        let is_busy = may_struggle || mine.busy_ranges > 1;
+        if is_busy && calm_ticks >= ticks_when_busy
+            || mine.ranges > 1 && (changed || calm_ticks >= TICKS_WHEN_CALM)
         {
+            ticks_when_busy = (ticks_when_busy * 2).min(MOST_TICKS_WHEN_BUSY);
             calm_ticks = 0;
             while hand_over_one(server).await {}
         }

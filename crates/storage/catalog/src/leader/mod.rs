@@ -44,7 +44,7 @@ pub struct Office {
     moves: Semaphore,
     /// Long scans take turns, so that they leave half the cores to the foreground (rule 12).
     long_scans: Semaphore,
-    /// A survey's first batch is small and has its own queue, so no small tenant waits for a large one.
+    /// Surveys of a few rows have their own queue, so no small tenant waits for a large one.
     small_batches: Semaphore,
     large_batches: Semaphore,
 }
@@ -63,8 +63,20 @@ impl Default for Office {
             moves: Semaphore::new(4),
             long_scans: Semaphore::new(scans),
             small_batches: Semaphore::new(16),
-            large_batches: Semaphore::new(scans * 2 + 2),
+            large_batches: Semaphore::new(scans + 1),
         }
+    }
+}
+
+impl Server {
+    pub fn member_count(&self) -> usize {
+        self.office.members.count(&self.member.view())
+    }
+
+    /// In a small cluster, each of the few gateways batches well by itself.
+    pub fn has_many_gateways(&self, hosted: &Hosted) -> bool {
+        let voters = hosted.replica.header().map(|header| header.shape.descriptor.voters.len());
+        voters.is_some_and(|voters| self.member_count() > 3 * voters)
     }
 }
 

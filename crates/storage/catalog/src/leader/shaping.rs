@@ -15,13 +15,12 @@ use super::{Office, balance};
 use crate::disk::Reader;
 use crate::machine::{Order, Split};
 use crate::server::{Hosted, Server};
-use crate::wire::{Declined, Spread};
+use crate::wire::Declined;
 
-const WINDOW: Duration = Duration::from_secs(1);
-const CHECK_EVERY: Duration = Duration::from_secs(1);
-/// Going through a follower costs a further hop, so only a range this hot asks for it.
-const SPREAD_READS_PER_S: u64 = 1000;
-const SPREAD_WRITES_PER_S: u64 = 1000;
+/// How often a range's load is measured, and its shape looked at.
+const PERIOD: Duration = Duration::from_secs(1);
+/// A surging range has samples enough sooner, and must be cut several times over.
+const PERIOD_IN_SURGE: Duration = Duration::from_millis(250);
 
 pub async fn keep_in_shape(server: &Server, hosted: &Hosted) -> Infallible {
     let history = Mutex::new(History::default());
@@ -31,20 +30,18 @@ pub async fn keep_in_shape(server: &Server, hosted: &Hosted) -> Infallible {
     }
 }
 
+async fn pause(server: &Server, hosted: &Hosted) {
+    let hurries = hosted.meter.is_surging() && server.has_many_gateways(hosted);
+    sleep(if hurries { PERIOD_IN_SURGE } else { PERIOD }).await;
+}
+
 async fn measure(server: &Server, hosted: &Hosted, history: &Mutex<History>) -> Infallible {
     loop {
-        sleep(WINDOW).await;
-        let Some(window) = hosted.meter.close_window() else { continue };
-        // In a small cluster, each of the few gateways batches well by itself.
-        let gateways = server.office.members.count(&server.member.view());
-        let many = gateways > 3 * hosted.group.status().voters.len();
-        // A range that can be cut soon will be.
-        let many = many && history.lock().is_uncuttable();
-        hosted.meter.set_spread(Spread {
-            reads: many && window.reads >= SPREAD_READS_PER_S,
-            writes: many && window.writes >= SPREAD_WRITES_PER_S,
-        });
-        history.lock().push(window);
+        pause(server, hosted).await;
+        let mut history = history.lock();
+        if let Some(window) = hosted.meter.close_window(history.is_uncuttable()) {
+            history.push(window);
+        }
     }
 }
 
@@ -62,7 +59,7 @@ async fn reshape(server: &Server, hosted: &Hosted, history: &Mutex<History>) -> 
             tracing::debug!(range = %hosted.replica.id(), %error, "cannot reshape the range yet");
         }
         shaper.report();
-        sleep(CHECK_EVERY).await;
+        pause(server, hosted).await;
     }
 }
 

@@ -6,31 +6,33 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
-use keyfall_objects::Rows;
-use keyfall_objects::extents::{self, Extent};
+use keyfall_objects::extents::{self, Census, Extent};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::view::{Survey, changes};
 use keyfall_types::{Backoff, SurveyId, Timestamp};
-use tokio::sync::SemaphorePermit;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::witnesses::find_lacking;
+use super::witnesses::{find_lacking, give_way};
 use crate::disk::Reader;
 use crate::server::{Hosted, Server};
 use crate::wire::Declined;
 
-const FIRST_BATCH_ROWS: usize = 512;
-/// Rows or chunks, whichever comes first.
-const BATCH_ROWS: usize = 8192;
-const CHUNKS_PER_POLL: usize = 16_384;
+/// A span with no more chunks than this is a small survey.
+const FIRST_SLICE_CHUNKS: usize = 512;
+/// Read in one go: a few milliseconds of a core.
+const SLICE_CHUNKS: usize = 2048;
+/// A batch costs a call to nearly every node, so it grows with the cluster.
+const BATCH_CHUNKS_PER_NODE: usize = 256;
+const BATCH_CHUNKS: RangeInclusive<usize> = 4096..=32_768;
 /// With more lacking chunks than this, the range is scanned again once these are settled.
 const MAX_DOUBTS: usize = 8192;
 const LACKING_REPORTED: usize = 16;
@@ -79,6 +81,7 @@ enum Answered {
 }
 
 /// A chunk that had too few good copies.
+#[derive(Clone)]
 struct Doubt {
     owner: Owner,
     chunk: ChunkRef,
@@ -141,74 +144,114 @@ impl Surveyor<'_> {
             doubts: Vec::new(),
             overflowed: false,
         };
-        let mut next = self.read_batch(&reader, Some(span), true).await?;
-        while let Some((Batch { extents, counts, rest }, turn)) = next {
-            let checking = async move {
-                let _turn = turn;
-                self.check(&extents).await
-            };
-            let (doubts, read) = tokio::join!(checking, self.read_batch(&reader, rest, false));
-            next = read?;
+        let office = &self.server.office;
+        let mut turn = office.small_batches.acquire().await;
+        let (mut start, mut batch) = (span.start.clone(), Census::default());
+        self.read_into(&mut batch, &reader, span, FIRST_SLICE_CHUNKS).await?;
+        loop {
+            if batch.rest.is_some() {
+                // The permits bound the batches in memory on this node.
+                drop(turn);
+                turn = office.large_batches.acquire().await;
+                self.fill(&mut batch, &reader).await?;
+            }
+            let Census { chunks, counts, rest } = batch;
+            let end = rest.as_ref().map(|rest| rest.start.clone()).or(scanned.span.end.clone());
             add(&mut scanned.counts, counts);
-            scanned.doubts.extend(doubts);
+            scanned.doubts.extend(self.check(&reader, Span { start, end }, chunks).await?);
             scanned.overflowed |= scanned.doubts.len() >= MAX_DOUBTS;
             scanned.doubts.truncate(MAX_DOUBTS);
+            let Some(rest) = rest else { return Ok(Some(scanned)) };
+            (start, batch) = (rest.start.clone(), Census { rest: Some(rest), ..Census::default() });
         }
-        Ok(Some(scanned))
     }
 
-    /// The permit bounds the batches in memory on this node.
-    async fn read_batch(
+    async fn fill(&self, batch: &mut Census, reader: &Reader) -> Result<(), Declined> {
+        let full = self.server.member_count() * BATCH_CHUNKS_PER_NODE;
+        let full = full.clamp(*BATCH_CHUNKS.start(), *BATCH_CHUNKS.end());
+        while batch.chunks.len() < full
+            && let Some(span) = batch.rest.take()
+        {
+            let _core = self.server.office.long_scans.acquire().await;
+            let began = Instant::now();
+            self.read_into(batch, reader, span, SLICE_CHUNKS).await?;
+            give_way(&self.server.member, began).await;
+        }
+        Ok(())
+    }
+
+    /// Keeps only the chunks that the survey asks about.
+    async fn read_into(
+        &self,
+        batch: &mut Census,
+        reader: &Reader,
+        span: Span,
+        enough: usize,
+    ) -> Result<(), Declined> {
+        let read = reader.scan(move |rows| extents::census(rows, &span, Timestamp::now(), enough));
+        let Census { chunks, counts, rest } = read.await?;
+        let Survey { groups, copies_needed, .. } = &*self.survey;
+        let is_asked = |chunk: &ChunkRef| {
+            *copies_needed > 0 && groups.as_ref().is_none_or(|groups| groups.contains(&chunk.group))
+        };
+        batch.chunks.extend(chunks.into_iter().filter(is_asked));
+        add(&mut batch.counts, counts);
+        batch.rest = rest;
+        Ok(())
+    }
+
+    /// Polls `chunks`, which were read from `span`. Owners are looked up only for those that lack.
+    async fn check(
         &self,
         reader: &Reader,
-        span: Option<Span>,
-        first: bool,
-    ) -> Result<Option<(Batch, Option<SemaphorePermit<'_>>)>, Declined> {
-        let Some(span) = span else { return Ok(None) };
-        let office = &self.server.office;
-        let (queue, rows) = if first {
-            (&office.small_batches, FIRST_BATCH_ROWS)
-        } else {
-            (&office.large_batches, BATCH_ROWS)
-        };
-        let turn = queue.acquire().await.ok();
-        let _core = if first { None } else { office.long_scans.acquire().await.ok() };
-        let survey = self.survey.clone();
-        let batch = reader.scan(move |source| Batch::read(source, &survey, span, rows)).await?;
-        Ok(Some((batch, turn)))
-    }
-
-    async fn check(&self, extents: &[Extent]) -> Vec<Doubt> {
-        let owned = extents.iter().flat_map(|e| e.chunks.iter().map(|chunk| (&e.owner, *chunk)));
-        let (owners, chunks): (Vec<&Owner>, Vec<ChunkRef>) = owned.unzip();
-        let mut doubts = Vec::new();
-        for (owners, chunks) in owners.chunks(CHUNKS_PER_POLL).zip(chunks.chunks(CHUNKS_PER_POLL)) {
-            let Server { net, member, .. } = self.server;
-            for (index, good_copies) in find_lacking(net, member, &self.survey, chunks).await {
-                doubts.push(Doubt {
-                    owner: owners[index].clone(),
-                    chunk: chunks[index],
-                    good_copies,
-                });
-            }
+        span: Span,
+        chunks: Vec<ChunkRef>,
+    ) -> Result<Vec<Doubt>, Declined> {
+        let Server { net, member, .. } = self.server;
+        let lacking = find_lacking(net, member, &self.survey, &chunks).await;
+        if lacking.is_empty() {
+            return Ok(Vec::new());
         }
-        doubts
+        let lacking: BTreeMap<_, _> =
+            lacking.into_iter().map(|(index, good)| (chunks[index].id, good)).collect();
+        let count = lacking.len();
+        let doubts = reader.scan(move |rows| {
+            let mut doubts = Vec::new();
+            for Extent { owner, chunks } in extents::scan(rows, &span) {
+                doubts.extend(chunks.into_iter().filter_map(|chunk| {
+                    let good_copies = *lacking.get(&chunk.id)?;
+                    Some(Doubt { owner: owner.clone(), chunk, good_copies })
+                }));
+            }
+            doubts
+        });
+        let doubts = doubts.await?;
+        assert!(doubts.len() >= count, "one snapshot gave two answers");
+        Ok(doubts)
     }
 
     /// The doubts that are still live in `reader`, and still lacking.
-    async fn recheck(&self, reader: &Reader, doubts: Vec<Doubt>) -> Result<Vec<Doubt>, Declined> {
+    async fn recheck(
+        &self,
+        reader: &Reader,
+        mut doubts: Vec<Doubt>,
+    ) -> Result<Vec<Doubt>, Declined> {
         let live = reader.scan(move |rows| {
-            let mut live: Vec<Extent> = Vec::new();
-            for Doubt { owner, chunk, .. } in doubts {
-                match live.last_mut().filter(|last| last.owner == owner) {
-                    Some(last) => last.chunks.push(chunk),
-                    None => live.push(Extent { owner, chunks: vec![chunk] }),
-                }
-            }
-            live.retain(|extent| extents::is_live(rows, &extent.owner));
-            live
+            // The chunks of one large write come together, and its row is long.
+            let mut last: Option<(Owner, bool)> = None;
+            doubts.retain(|Doubt { owner, .. }| {
+                last.take_if(|(other, _)| other != owner);
+                last.get_or_insert_with(|| (owner.clone(), extents::is_live(rows, owner))).1
+            });
+            doubts
         });
-        Ok(self.check(&live.await?).await)
+        let live = live.await?;
+        let chunks: Vec<_> = live.iter().map(|doubt| doubt.chunk).collect();
+        let Server { net, member, .. } = self.server;
+        let lacking = find_lacking(net, member, &self.survey, &chunks).await.into_iter();
+        Ok(lacking
+            .map(|(index, good_copies)| Doubt { good_copies, ..live[index].clone() })
+            .collect())
     }
 
     fn report(&self, scanned: &Scanned) {
@@ -226,37 +269,6 @@ impl Surveyor<'_> {
             lacking: scanned.doubts.iter().take(LACKING_REPORTED).map(describe).collect(),
         };
         self.server.office.findings.post((self.id, range), finding);
-    }
-}
-
-/// The first part of a span.
-struct Batch {
-    /// With only the chunks that the survey asks about.
-    extents: Vec<Extent>,
-    counts: SurveyCounts,
-    rest: Option<Span>,
-}
-
-impl Batch {
-    fn read(rows: &dyn Rows, survey: &Survey, mut span: Span, max_rows: usize) -> Self {
-        let (mut extents, mut size, mut rest) = (Vec::new(), 0, None);
-        for mut extent in extents::scan(rows, &span) {
-            size += extent.chunks.len().max(1);
-            if size >= max_rows {
-                rest = Some(Span { start: extents::after(&extent.owner), end: span.end.clone() });
-            }
-            if let Some(groups) = &survey.groups {
-                extent.chunks.retain(|chunk| groups.contains(&chunk.group));
-            }
-            if survey.copies_needed > 0 && !extent.chunks.is_empty() {
-                extents.push(extent);
-            }
-            if let Some(rest) = &rest {
-                span.end = Some(rest.start.clone());
-                break;
-            }
-        }
-        Self { extents, counts: extents::count(rows, &span, Timestamp::now()), rest }
     }
 }
 

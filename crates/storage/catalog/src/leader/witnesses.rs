@@ -10,13 +10,16 @@ use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ConfirmCopies, MendCopies};
 use keyfall_proto::view::{COPIES, ClusterView, Survey};
 use keyfall_types::NodeId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const CHECK_PEER_EVERY: Duration = Duration::from_millis(150);
 /// Beside clients, a batch's calls go out in up to this many steps. All at once, every node calls
 /// every other in the same moment, and clients queue behind that (rule 12).
 const STEPS_BESIDE_CLIENTS: usize = 150;
+/// A small tenant's few calls are not worth delaying.
+const PACED_FROM_CHUNKS: usize = 1024;
+const LONGEST_REST: Duration = Duration::from_millis(50);
 
 /// What is known about one chunk. Bit `n` stands for member `n` of its group.
 #[derive(Clone, Copy, Default)]
@@ -44,9 +47,7 @@ pub async fn find_lacking(
     // One view throughout, so that a chunk's confirmations all come from one set of members.
     let view = member.view();
     let tallies = vec![Tally::default(); chunks.len()];
-    let has_clients = member.foreground().recent(Duration::from_secs(1)).samples > 0;
-    let steps = if has_clients { STEPS_BESIDE_CLIENTS } else { 1 };
-    let mut poll = Poll { net, view: &view, survey, chunks, tallies, steps };
+    let mut poll = Poll { net, member, view: &view, survey, chunks, tallies };
     poll.confirm().await;
     if poll.mend().await {
         poll.confirm().await;
@@ -56,11 +57,11 @@ pub async fn find_lacking(
 
 struct Poll<'a> {
     net: &'a Net,
+    member: &'a Member,
     view: &'a ClusterView,
     survey: &'a Survey,
     chunks: &'a [ChunkRef],
     tallies: Vec<Tally>,
-    steps: usize,
 }
 
 impl Poll<'_> {
@@ -143,13 +144,33 @@ impl Poll<'_> {
         questions: &Questions,
         request: impl Fn(Vec<ChunkRef>) -> R,
     ) -> Vec<Option<R::Reply>> {
+        let steps = if has_clients(self.member) { STEPS_BESIDE_CLIENTS } else { 1 };
+        let at_once = questions.len().div_ceil(steps).max(1);
         let mut calls = Vec::new();
         for (node, asked) in questions {
-            let chunks = asked.iter().map(|(index, _)| self.chunks[*index]).collect();
-            calls.push(call_while_alive(self.net, *node, request(chunks)));
+            let request = request(asked.iter().map(|(index, _)| self.chunks[*index]).collect());
+            calls.push(async move {
+                let began = Instant::now();
+                let reply = call_while_alive(self.net, *node, request).await;
+                if self.chunks.len() >= PACED_FROM_CHUNKS {
+                    give_way(self.member, began).await;
+                }
+                reply
+            });
         }
-        let at_once = calls.len().div_ceil(self.steps).max(1);
         stream::iter(calls).buffered(at_once).collect().await
+    }
+}
+
+fn has_clients(member: &Member) -> bool {
+    member.foreground().recent(Duration::from_secs(1)).samples > 0
+}
+
+/// Beside clients, rests for as long as the step that `began` took. So a survey's share of a
+/// machine falls as that gets busier (rule 12).
+pub async fn give_way(member: &Member, began: Instant) {
+    if has_clients(member) {
+        sleep(began.elapsed().min(LONGEST_REST)).await;
     }
 }
 

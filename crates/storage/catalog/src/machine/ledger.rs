@@ -1,7 +1,7 @@
 //! What a range remembers about each gateway: the replies to commits that may still be retried
 //! (rule 9), and the floor below which no write may commit (rule 7).
 //!
-//! It lives in memory, and notes each change as a row for the disk:
+//! It lives in memory, and gives what has changed as rows for the disk:
 //!
 //! | Key | Value |
 //! |---|---|
@@ -28,7 +28,8 @@ struct Account {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Ledger {
     accounts: BTreeMap<NodeId, Account>,
-    changes: Changes,
+    /// The accounts that have changed, as the disk has them. Most replies never get there.
+    written: BTreeMap<NodeId, Account>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -74,33 +75,39 @@ impl Ledger {
     /// A copy for the other half of a split, with every row still to be written.
     #[must_use]
     pub fn duplicate(&self) -> Self {
-        let changes = self.rows().map(|(key, value)| (key, Some(value))).collect();
-        Self { accounts: self.accounts.clone(), changes }
+        let written = self.accounts.keys().map(|node| (*node, Account::default())).collect();
+        Self { accounts: self.accounts.clone(), written }
     }
 
     pub fn take_changes(&mut self) -> Changes {
-        std::mem::take(&mut self.changes)
+        let mut changes = Changes::new();
+        for (node, written) in std::mem::take(&mut self.written) {
+            let Account { progress, replies } = &self.accounts[&node];
+            changes.extend(written.replies.keys().map(|at| (reply_key(node, *at), None)));
+            changes.extend(replies.iter().map(|(at, r)| (reply_key(node, *at), Some(r.clone()))));
+            changes.insert(progress_key(node), Some(encode(progress)));
+        }
+        changes
+    }
+
+    fn change(&mut self, node: NodeId) -> &mut Account {
+        let account = self.accounts.entry(node).or_default();
+        self.written.entry(node).or_insert_with(|| account.clone());
+        account
     }
 
     /// Raises `node`'s floors, which never fall, and forgets the replies below them.
     pub fn advance(&mut self, node: NodeId, told: Progress) {
-        let account = self.accounts.entry(node).or_default();
-        let known = account.progress;
-        let (progress, kept) = match told.start.cmp(&known.start) {
-            std::cmp::Ordering::Less => return,
-            std::cmp::Ordering::Greater => (told, BTreeMap::new()),
+        let Account { progress, replies } = self.change(node);
+        match told.start.cmp(&progress.start) {
+            std::cmp::Ordering::Less => {}
+            std::cmp::Ordering::Greater => (*progress, *replies) = (told, BTreeMap::new()),
             std::cmp::Ordering::Equal => {
-                let commit_floor = told.commit_floor.max(known.commit_floor);
-                let write_floor = told.write_floor.max(known.write_floor);
-                let kept = account.replies.split_off(&commit_floor);
-                (Progress { start: told.start, commit_floor, write_floor }, kept)
+                progress.commit_floor = told.commit_floor.max(progress.commit_floor);
+                progress.write_floor = told.write_floor.max(progress.write_floor);
+                replies.extract_if(..progress.commit_floor, |_, _| true).for_each(drop);
             }
-        };
-        for sequence in std::mem::replace(&mut account.replies, kept).into_keys() {
-            self.changes.insert(reply_key(node, sequence), None);
         }
-        account.progress = progress;
-        self.changes.insert(progress_key(node), Some(encode(&progress)));
     }
 
     /// Call [`Self::advance`] with `sender` first.
@@ -115,8 +122,7 @@ impl Ledger {
     }
 
     pub fn remember(&mut self, node: NodeId, sequence: u64, reply: Bytes) {
-        self.accounts.entry(node).or_default().replies.insert(sequence, reply.clone());
-        self.changes.insert(reply_key(node, sequence), Some(reply));
+        self.change(node).replies.insert(sequence, reply);
     }
 
     pub fn is_below_floor(&self, write: WriteId) -> bool {

@@ -4,6 +4,8 @@ pub mod ledger;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
+
 use keyfall_disk::Format;
 use keyfall_objects::{Clock, Command, RowsMut, extents};
 use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
@@ -71,7 +73,7 @@ pub struct Split {
 pub struct Shape {
     pub descriptor: RangeDescriptor,
     /// The nearest ranges to the right, as they were at birth, for callers that missed a split.
-    pub neighbours: Vec<RangeDescriptor>,
+    pub neighbours: Arc<[RangeDescriptor]>,
     /// At least the size of the rows: deletes and overwrites are not subtracted.
     pub bytes: u64,
     /// The range is still on the nodes of its overloaded parent.
@@ -98,7 +100,7 @@ impl Range {
         let first_generation = descriptor.generation;
         let shape = Shape {
             descriptor,
-            neighbours: Vec::new(),
+            neighbours: Arc::default(),
             bytes: 0,
             scatter: false,
             first_generation,
@@ -207,8 +209,8 @@ impl Range {
         range.shape.bytes = shape.bytes.saturating_sub(split.left_bytes);
         range.shape.scatter = split.scatter;
         shape.bytes = shape.bytes.saturating_sub(split.right_bytes);
-        shape.neighbours.insert(0, range.shape.descriptor.clone());
-        shape.neighbours.truncate(NEIGHBOURS_KEPT);
+        let neighbours = [&range.shape.descriptor].into_iter().chain(&*shape.neighbours);
+        shape.neighbours = neighbours.take(NEIGHBOURS_KEPT).cloned().collect();
         Some(Child { range, founders: split.founders, split_index: index })
     }
 }

@@ -93,7 +93,9 @@ impl Server {
         let leads = hosted.group.is_leader();
         let leader =
             if leads { Some(self.net.me()) } else { hosted.group.status().leader.map(|l| l.node) };
-        let spread = if leads { hosted.meter.spread() } else { Spread::default() };
+        let spread = Some(hosted.meter.spread()).filter(|spread| *spread != Spread::default());
+        let spread =
+            spread.filter(|_| leads && self.has_many_gateways(&hosted)).unwrap_or_default();
         let mut hint = Hint { leader, spread, ranges: Vec::new() };
         if let Some(header) = hosted.replica.header()
             && (header.shape.descriptor.generation > target.generation

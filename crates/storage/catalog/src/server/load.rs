@@ -9,7 +9,13 @@ use tokio::time::Instant;
 use crate::wire::Spread;
 
 const SAMPLES: usize = 128;
-const SHORTEST_WINDOW: Duration = Duration::from_millis(500);
+const SHORTEST_WINDOW: Duration = Duration::from_millis(200);
+/// Going through a follower costs a further hop, so only a range this hot asks for it, and only if
+/// no cut would share its load.
+const SPREAD_PER_S: u64 = 1000;
+/// More than one small machine can take as single calls. There is no time to wait for a cut.
+const SURGE_PER_S: u64 = 2000;
+const SURGE_WINDOW: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub struct Sample {
@@ -52,43 +58,78 @@ impl Window {
     }
 }
 
+/// Notices within a tenth of a second that one kind of request is surging.
+struct Surge {
+    since: Instant,
+    requests: u64,
+    was_surging: bool,
+}
+
+impl Default for Surge {
+    fn default() -> Self {
+        Self { since: Instant::now(), requests: 0, was_surging: false }
+    }
+}
+
+impl Surge {
+    fn note(&mut self, requests: u64) {
+        self.requests += requests;
+        let length = self.since.elapsed();
+        if length >= SURGE_WINDOW {
+            let was_surging = self.requests * 1000 >= SURGE_PER_S * length.as_millis() as u64;
+            *self = Self { was_surging, ..Self::default() };
+        }
+    }
+
+    fn is_on(&self) -> bool {
+        self.was_surging && self.since.elapsed() < 2 * SURGE_WINDOW
+    }
+}
+
 pub struct Meter(Mutex<Metered>);
 
 struct Metered {
     window: Window,
     opened: Instant,
     requests_per_s: Option<u64>,
-    spread: Spread,
-}
-
-impl Metered {
-    fn new() -> Self {
-        Self {
-            window: Window::default(),
-            opened: Instant::now(),
-            requests_per_s: None,
-            spread: Spread::default(),
-        }
-    }
+    lasting_spread: Spread,
+    reads: Surge,
+    writes: Surge,
 }
 
 impl Default for Meter {
     fn default() -> Self {
-        Self(Mutex::new(Metered::new()))
+        Self(Mutex::new(Metered {
+            window: Window::default(),
+            opened: Instant::now(),
+            requests_per_s: None,
+            lasting_spread: Spread::default(),
+            reads: Surge::default(),
+            writes: Surge::default(),
+        }))
     }
 }
 
 impl Meter {
     pub fn note_reads(&self, requests: usize, position: impl FnOnce() -> Option<Position>) {
-        self.0.lock().window.note(false, requests as u64, position);
+        let mut metered = self.0.lock();
+        metered.reads.note(requests as u64);
+        metered.window.note(false, requests as u64, position);
     }
 
     pub fn note_writes(&self, requests: usize, position: impl FnOnce() -> Option<Position>) {
-        self.0.lock().window.note(true, requests as u64, position);
+        let mut metered = self.0.lock();
+        metered.writes.note(requests as u64);
+        metered.window.note(true, requests as u64, position);
+    }
+
+    pub fn is_surging(&self) -> bool {
+        let metered = self.0.lock();
+        metered.reads.is_on() || metered.writes.is_on()
     }
 
     /// Ends the window, unless it has only just opened, and scales its counts to one second.
-    pub fn close_window(&self) -> Option<Window> {
+    pub fn close_window(&self, is_uncuttable: bool) -> Option<Window> {
         let mut metered = self.0.lock();
         let length = Some(metered.opened.elapsed()).filter(|length| *length >= SHORTEST_WINDOW)?;
         let mut window = std::mem::take(&mut metered.window);
@@ -97,12 +138,17 @@ impl Meter {
         }
         metered.opened = Instant::now();
         metered.requests_per_s = Some(window.reads + window.writes);
+        let spreads = |per_s| is_uncuttable && per_s >= SPREAD_PER_S;
+        metered.lasting_spread =
+            Spread { reads: spreads(window.reads), writes: spreads(window.writes) };
         Some(window)
     }
 
     /// Forgets what was counted under another leader, or with other bounds.
     pub fn reset(&self) {
-        *self.0.lock() = Metered::new();
+        let mut metered = self.0.lock();
+        (metered.window, metered.opened) = (Window::default(), Instant::now());
+        (metered.requests_per_s, metered.lasting_spread) = Default::default();
     }
 
     /// `None` until a window has closed.
@@ -110,11 +156,39 @@ impl Meter {
         self.0.lock().requests_per_s
     }
 
+    /// The calls that are too many for the leader alone, if there are many gateways.
     pub fn spread(&self) -> Spread {
-        self.0.lock().spread
+        let Metered { lasting_spread, reads, writes, .. } = &*self.0.lock();
+        Spread {
+            reads: lasting_spread.reads || reads.is_on(),
+            writes: lasting_spread.writes || writes.is_on(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn write_for(meter: &Meter, millis: u32, per_ms: usize) {
+        for _ in 0..millis {
+            tokio::time::advance(Duration::from_millis(1)).await;
+            meter.note_writes(per_ms, || None);
+        }
     }
 
-    pub fn set_spread(&self, spread: Spread) {
-        self.0.lock().spread = spread;
+    #[tokio::test(start_paused = true)]
+    async fn a_surge_is_spread_at_once_and_a_lesser_load_only_if_it_cannot_be_cut() {
+        let (meter, writes) = (Meter::default(), Spread { reads: false, writes: true });
+        write_for(&meter, 1000, 1).await;
+        meter.close_window(false);
+        assert_eq!(meter.spread(), Spread::default());
+        write_for(&meter, 100, 8).await;
+        meter.reset();
+        assert_eq!(meter.spread(), writes);
+        write_for(&meter, 1000, 1).await;
+        assert!(!meter.is_surging());
+        meter.close_window(true);
+        assert_eq!(meter.spread(), writes);
     }
 }

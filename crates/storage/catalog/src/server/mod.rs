@@ -14,7 +14,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use keyfall_disk::Format;
 use keyfall_member::Member;
-use keyfall_net::{Net, Role};
+use keyfall_net::{Net, Queue, Role};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_raft::{
     Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, ReplicaId, Status,
@@ -29,7 +29,6 @@ use self::load::Meter;
 use crate::disk::{self, Database, Reader, Replica, Replicas};
 use crate::leader::{self, Office};
 use crate::machine::Order;
-use crate::queue::Queue;
 use crate::wire::{Declined, Outcome, Submission};
 
 /// The server side of the catalog on one storage node.
@@ -125,6 +124,11 @@ impl Ranges {
     pub fn hosted(&self) -> Vec<(RangeDescriptor, Status)> {
         let describe = |hosted: &Arc<Hosted>| Some((hosted.descriptor()?, hosted.group.status()));
         self.server.all_hosted().iter().filter_map(describe).collect()
+    }
+
+    /// Counts those too that still wait for their first snapshot.
+    pub fn replica_count(&self) -> usize {
+        self.server.hosted.read().len()
     }
 
     /// Hands over this node's leaderships and syncs. Only then may a clean stop be recorded.

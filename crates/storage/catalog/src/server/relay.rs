@@ -11,6 +11,7 @@ use keyfall_raft::RaftError;
 use super::{Hosted, Server};
 use crate::wire::{Declined, Outcome, Submission, Target, Write};
 
+const CALLS_UNDER_WAY: usize = 2;
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn relay(
@@ -19,7 +20,8 @@ pub async fn relay(
     submission: Submission,
 ) -> Result<Vec<Outcome>, Declined> {
     let start = || server.spawn(send_queued(server.clone(), hosted.clone()));
-    let outcomes = hosted.relayed.push(submission, start).map_err(|_| RaftError::Busy)?;
+    let outcomes =
+        hosted.relayed.push(submission, CALLS_UNDER_WAY, start).map_err(|_| RaftError::Busy)?;
     Ok(outcomes.await.map_err(|_| RaftError::Uncertain)?)
 }
 

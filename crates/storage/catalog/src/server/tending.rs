@@ -4,6 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_net::Queue;
+use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::FindRanges;
 use keyfall_raft::{Group, GroupKey, Machine};
 use keyfall_types::Backoff;
@@ -12,13 +14,13 @@ use tokio::time::sleep;
 
 use super::{Hosted, Meter, Server};
 use crate::disk::Replica;
-use crate::queue::Queue;
 use crate::wire::AskMembership;
 use crate::{jittered, leader};
 
 /// A replica that was removed while its node was away is never told, so a quiet one asks.
 const FIRST_MEMBERSHIP_CHECK: Duration = Duration::from_secs(5);
 const LATER_MEMBERSHIP_CHECKS: Duration = Duration::from_mins(2);
+const RANGES_PER_PAGE: u32 = 4096;
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn tend_all(server: Arc<Server>, mut arrivals: mpsc::UnboundedReceiver<Replica>) {
@@ -116,12 +118,28 @@ async fn is_member(server: &Server, hosted: &Hosted) -> Option<bool> {
     {
         return Some(answer);
     }
-    let from = hosted.descriptor()?.span.start;
-    let found = server.member.call_control(FindRanges { from, limit: 1 }).await.ok()?;
-    for node in found.into_iter().next()?.voters {
+    for node in listing_of(server, hosted).await?.voters {
         if let Ok(Some(answer)) = ask(node).await {
             return Some(answer);
         }
     }
     None
+}
+
+/// Where control says that the range is. A replica that was removed before its first snapshot came
+/// does not know its span, and has to search the whole directory.
+async fn listing_of(server: &Server, hosted: &Hosted) -> Option<RangeDescriptor> {
+    let find =
+        async |from, limit| server.member.call_control(FindRanges { from, limit }).await.ok();
+    if let Some(known) = hosted.descriptor() {
+        return find(known.span.start, 1).await?.into_iter().next();
+    }
+    let mut from = Position::default();
+    loop {
+        let page = find(from.clone(), RANGES_PER_PAGE).await?;
+        if let Some(range) = page.iter().find(|range| range.id == hosted.replica.id()) {
+            return Some(range.clone());
+        }
+        from = page.last()?.span.end.clone().filter(|end| *end > from)?;
+    }
 }

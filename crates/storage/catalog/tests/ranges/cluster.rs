@@ -143,6 +143,10 @@ impl Cluster {
         self.running[&node].ranges.hosted().into_iter().map(|(range, _)| range).collect()
     }
 
+    pub fn replicas_on(&self, node: NodeId) -> usize {
+        self.running[&node].ranges.replica_count()
+    }
+
     /// Each led range, and its leader.
     pub fn leaders(&self) -> Vec<(RangeDescriptor, NodeId)> {
         let led = |(id, node): (&NodeId, &Running)| {

@@ -97,3 +97,21 @@ async fn a_replica_that_was_removed_while_away_is_erased() {
     assert_eq!(cluster.ranges_on(NodeId(3)), []);
     cluster.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_was_removed_before_its_first_snapshot_is_erased() {
+    let (mut cluster, newcomer) = (Cluster::start(5, 3, Settings::default()).await, NodeId(4));
+    // It hears that it is wanted, but cannot ask for the state.
+    nodes(1..=3).into_iter().for_each(|voter| cluster.network.cut_one_way(newcomer, voter));
+    drain(&mut cluster, &[NodeId(3)], nodes([1, 2, 4]));
+    eventually("an empty replica", || cluster.replicas_on(newcomer) == 1).await;
+    cluster.kill(newcomer).await;
+    cluster.network.heal();
+    cluster.world.lock().placement = nodes([1, 2, 5]);
+    let moved = || cluster.leaders().iter().any(|(range, _)| range.voters == nodes([1, 2, 5]));
+    eventually("the move", moved).await;
+    cluster.start_node(newcomer).await.unwrap();
+    eventually("the replica again", || cluster.replicas_on(newcomer) == 1).await;
+    eventually("the erasure", || cluster.replicas_on(newcomer) == 0).await;
+    cluster.stop().await;
+}
