@@ -32,6 +32,8 @@ pub struct GroupFilled {
     pub group: GroupId,
     pub epoch: GroupEpoch,
     pub incarnation: Incarnation,
+    /// A witness could not read a copy that no other supplied, so the caller may lack a chunk.
+    pub in_doubt: bool,
 }
 
 /// An evicted node has offered its chunks and erased its disk. It becomes an empty member.

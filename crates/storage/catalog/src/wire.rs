@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use keyfall_net::requests;
 use keyfall_proto::catalog::RangeDescriptor;
-use keyfall_proto::chunk::{Owner, WriteId};
+use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_raft::{RaftError, ReplicaId};
-use keyfall_types::{ChunkId, NodeId, RangeId, Start, Timestamp};
+use keyfall_types::{NodeId, RangeId, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub fn encode(value: &impl Serialize) -> Bytes {
@@ -91,7 +91,7 @@ pub enum Outcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Judge {
     pub target: Target,
-    pub chunks: Vec<(ChunkId, Owner)>,
+    pub chunks: Vec<(ChunkRef, Owner)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

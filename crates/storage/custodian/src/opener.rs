@@ -106,9 +106,13 @@ impl Opener {
         if self.member.is_evicted() {
             return records;
         }
-        let exported = self.reseal_revoked(records).await;
-        for (((group, chunk), place), record) in copies.into_iter().zip(places).zip(&exported) {
-            if let (Some(place), Err(StoreError::Damaged)) = (place, record) {
+        let mut exported = self.reseal_revoked(records).await;
+        for (((group, chunk), place), record) in copies.into_iter().zip(places).zip(&mut exported) {
+            let Some(place) = place.filter(|_| record.is_err()) else { continue };
+            if !self.store.is_at(group, chunk, place) {
+                // The copy was rewritten, and its key perhaps destroyed: start again (rule 6).
+                *record = Box::pin(self.export(vec![(group, chunk)])).await.remove(0);
+            } else if *record == Err(StoreError::Damaged) {
                 self.store.mark_damaged(group, chunk, place);
             }
         }

@@ -6,13 +6,14 @@ use keyfall_proto::store::StoreError;
 use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupId, NodeId};
 
-use crate::wire::FetchCopies;
+use crate::wire::{Content, FetchCopies};
 use crate::{Repair, RepairError, SLOW_CALL};
 
 const CHUNKS_PER_FETCH: usize = 256;
 
 impl Repair {
-    /// On success this node has each of `chunks` of which `peer` has a sound copy.
+    /// On success this node has each of `wanted` that `peer` has, except those that are returned:
+    /// the peer's copies of them are damaged, or have another digest.
     ///
     /// A record that a revocation overtakes is refused at the door (rule 1). That is an error
     /// here, and the next try gets it sealed again by the peer's custodian.
@@ -20,26 +21,39 @@ impl Repair {
         &self,
         peer: NodeId,
         group: GroupId,
-        chunks: Vec<ChunkId>,
-    ) -> Result<(), RepairError> {
-        let mut rest = &chunks[..];
+        wanted: &[Content],
+    ) -> Result<Vec<ChunkId>, RepairError> {
+        let (mut rest, mut withheld) = (wanted, Vec::new());
         while !rest.is_empty() {
             let _turn = self.fetches.acquire().await;
-            let chunks = rest[..rest.len().min(CHUNKS_PER_FETCH)].to_vec();
+            let chunks = rest.iter().take(CHUNKS_PER_FETCH).map(|wanted| wanted.chunk).collect();
             let mut records = self.net.call(peer, FetchCopies { group, chunks }, SLOW_CALL).await?;
             if self.member.view().is_evicted(peer) {
                 records = self.opener.reseal_revoked(records).await;
             }
-            rest = rest.get(records.len().max(1)..).unwrap_or_default();
-            try_join_all(records.into_iter().map(|record| self.admit_fetched(record))).await?;
+            let answered = records.len().max(1);
+            let admissions = (rest.iter().zip(records))
+                .map(|(wanted, record)| self.admit_fetched(group, *wanted, record));
+            withheld.extend(try_join_all(admissions).await?.into_iter().flatten());
+            rest = rest.get(answered..).unwrap_or_default();
         }
-        Ok(())
+        Ok(withheld)
     }
 
-    async fn admit_fetched(&self, record: Result<Record, StoreError>) -> Result<(), StoreError> {
+    /// Returns the chunk if the peer has withheld it.
+    async fn admit_fetched(
+        &self,
+        group: GroupId,
+        wanted: Content,
+        record: Result<Record, StoreError>,
+    ) -> Result<Option<ChunkId>, StoreError> {
         match record {
-            Ok(record) => self.store.admit(record, Admission::Repair).await,
-            Err(StoreError::NotHere | StoreError::Damaged) => Ok(()),
+            Ok(record) if Content::from(record.header.chunk) != wanted => Ok(Some(wanted.chunk)),
+            // A sound copy has come meanwhile, and only its range's word may remove that.
+            Ok(_) if self.store.has(group, wanted.chunk) => Ok(None),
+            Ok(record) => self.store.admit(record, Admission::Repair).await.map(|()| None),
+            Err(StoreError::NotHere) => Ok(None),
+            Err(StoreError::Damaged) => Ok(Some(wanted.chunk)),
             Err(error) => Err(error),
         }
     }

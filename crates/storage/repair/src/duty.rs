@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use keyfall_proto::view::{Group, MAJORITY};
 use keyfall_types::NodeId;
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Duty {
@@ -33,6 +34,65 @@ pub fn duty(me: NodeId, group: &Group) -> Duty {
 pub fn covers_every_write(group: &Group, nodes: &BTreeSet<NodeId>) -> bool {
     let needed = group.witnesses().count().min(MAJORITY);
     group.witnesses().filter(|node| nodes.contains(node)).count() >= needed
+}
+
+/// Whom a fill has heard from.
+#[derive(Default)]
+pub struct Sources {
+    /// The members that were asked: those that are up.
+    pub asked: BTreeSet<NodeId>,
+    /// Those that gave all that they could read.
+    pub copied: BTreeSet<NodeId>,
+    /// Those of them that have nothing, readable or not, that the fill still lacks.
+    pub exhausted: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fill {
+    Complete,
+    /// A chunk may be missing, but no node that is up has it. To wait for one that is down would
+    /// keep the group closed, and all its other chunks short of a copy.
+    InDoubt,
+    Unfinished,
+}
+
+/// A source is no witness of a write that it cannot read.
+pub fn judge_fill(group: &Group, sources: &Sources) -> Fill {
+    if covers_every_write(group, &sources.exhausted) {
+        Fill::Complete
+    } else if covers_every_write(group, &sources.copied) && sources.copied == sources.asked {
+        Fill::InDoubt
+    } else {
+        Fill::Unfinished
+    }
+}
+
+/// What a node has of a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Absent,
+    Sound,
+    /// Its head can be read, so its range can say whether it is garbage.
+    Damaged,
+    /// The disk will not show its head, which may pass.
+    Unreadable,
+    /// Its head is lost for good, and its wrapped key with it.
+    Headless,
+}
+
+/// Whether to drop a copy that names no owner, so that no range can condemn it. `others` are those
+/// of every other member, each a witness.
+///
+/// The only copy is of a chunk that was never acknowledged or is garbage, and copies that are all
+/// headless can never be opened. Were the chunk live, the survey would still block destruction and
+/// name its object.
+pub fn may_give_up(mine: Condition, others: &[Condition]) -> bool {
+    use Condition::{Absent, Headless, Unreadable};
+    match mine {
+        Unreadable => others.iter().all(|other| *other == Absent),
+        Headless => others.iter().all(|other| matches!(other, Absent | Headless)),
+        _ => false,
+    }
 }
 
 /// Whether a former member may drop copies that `takers` have confirmed they hold too.
@@ -71,6 +131,29 @@ mod tests {
     fn rule_10_one_old_member_is_too_few_to_copy_from() {
         assert!(!covers_every_write(&group([true; 3]), &nodes([1])));
         assert!(covers_every_write(&group([true; 3]), &nodes([1, 2])));
+    }
+
+    #[test]
+    fn rule_10_a_source_with_damage_counts_only_once_all_who_are_up_have_answered() {
+        let judge = |asked, copied, exhausted| {
+            judge_fill(&group([true; 3]), &Sources { asked, copied, exhausted })
+        };
+        assert_eq!(judge(nodes([0, 1, 2]), nodes([0, 1]), nodes([0, 1])), Fill::Complete);
+        assert_eq!(judge(nodes([0, 1, 2]), nodes([0, 1]), nodes([1])), Fill::Unfinished);
+        assert_eq!(judge(nodes([0, 1]), nodes([0, 1]), nodes([1])), Fill::InDoubt);
+        assert_eq!(judge(nodes([1]), nodes([1]), nodes([1])), Fill::Unfinished);
+    }
+
+    #[test]
+    fn a_copy_without_an_owner_stays_while_any_copy_may_yet_be_read() {
+        use Condition::*;
+        assert!(may_give_up(Headless, &[Headless, Absent]));
+        assert!(may_give_up(Unreadable, &[Absent, Absent]));
+        assert!(!may_give_up(Unreadable, &[Headless, Absent]));
+        for other in [Sound, Damaged, Unreadable] {
+            assert!(!may_give_up(Headless, &[other, Absent]));
+            assert!(!may_give_up(Unreadable, &[other, Absent]));
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
 use crate::compare::Take;
-use crate::duty::{Duty, covers_every_write, duty, may_drop};
+use crate::duty::{Duty, Fill, Sources, duty, judge_fill, may_drop};
 use crate::wire::OfferCopies;
 use crate::{Repair, RepairError, SLOW_CALL};
 
@@ -107,28 +107,34 @@ impl Repair {
     async fn fill(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
         // Every member that answers is a source, since a witness's copy may be damaged. Only
         // witnesses count.
-        let mut sources = self.peers_among(group.nodes());
-        let spread = id.0 as usize % sources.len().max(1);
-        sources.rotate_left(spread);
-        let mut copied = BTreeSet::new();
+        let mut peers = self.peers_among(group.nodes());
+        let spread = id.0 as usize % peers.len().max(1);
+        peers.rotate_left(spread);
+        let mut sources = Sources { asked: peers.iter().copied().collect(), ..Sources::default() };
+        let mut withheld = BTreeMap::new();
         let mut failure = RepairError::TooFewWitnesses;
-        for source in sources {
+        for peer in peers {
             let pulled = async {
-                let slices = self.compare_with(source, id, group.epoch).await?;
-                self.pull(source, id, &slices, Take::Everything).await
+                let comparison = self.compare_with(peer, id, group.epoch).await?;
+                let chunks = self.pull(peer, id, &comparison.slices, Take::Everything).await?;
+                withheld.extend((!comparison.has_unread_segments).then_some((peer, chunks)));
+                Ok(())
             };
             match pulled.await {
-                Ok(()) => drop(copied.insert(source)),
+                Ok(()) => drop(sources.copied.insert(peer)),
                 Err(error) => failure = error,
             }
         }
-        if !covers_every_write(group, &copied) {
-            return Err(failure);
-        }
-        let incarnation = self.member.incarnation();
+        withheld.retain(|_, chunks| chunks.iter().all(|chunk| self.store.has(id, *chunk)));
+        sources.exhausted = withheld.into_keys().collect();
+        let in_doubt = match judge_fill(group, &sources) {
+            Fill::Unfinished => return Err(failure),
+            fill => fill == Fill::InDoubt,
+        };
+        let (epoch, incarnation) = (group.epoch, self.member.incarnation());
         Ok(self
             .member
-            .call_control(GroupFilled { group: id, epoch: group.epoch, incarnation })
+            .call_control(GroupFilled { group: id, epoch, incarnation, in_doubt })
             .await?)
     }
 
@@ -136,14 +142,14 @@ impl Repair {
         let mut outcome = Ok(());
         for peer in self.peers_among(group.nodes()) {
             let pulled = async {
-                let first = self.compare_with(peer, id, group.epoch).await?;
+                let first = self.compare_with(peer, id, group.epoch).await?.slices;
                 if first.is_empty() {
                     return Ok(());
                 }
                 sleep(TIME_TO_ARRIVE).await;
-                let mut lasting = self.compare_with(peer, id, group.epoch).await?;
+                let mut lasting = self.compare_with(peer, id, group.epoch).await?.slices;
                 lasting.retain(|slice| first.contains(slice));
-                self.pull(peer, id, &lasting, Take::Uncondemned).await
+                self.pull(peer, id, &lasting, Take::Uncondemned).await.map(drop)
             };
             outcome = outcome.and(pulled.await);
         }
@@ -153,29 +159,33 @@ impl Repair {
     async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
         self.store.settle(id, group.epoch).await?;
         if self.store.summary(id).iter().any(|slice| *slice != 0) {
-            let offer = |peer| async move {
-                let offer = OfferCopies { group: id, epoch: group.epoch };
-                (peer, self.net.call(peer, offer, SLOW_CALL).await == Ok(true))
-            };
-            let answers: BTreeMap<_, _> =
-                join_all(self.peers_among(group.nodes()).into_iter().map(offer))
-                    .await
-                    .into_iter()
-                    .collect();
-            let takers =
-                answers.into_iter().filter_map(|(peer, took)| took.then_some(peer)).collect();
-            if !may_drop(group, &takers) {
-                return Err(RepairError::TooFewWitnesses);
-            }
+            self.offer(id, group).await?;
         }
-        self.store.drop_group(id).await;
-        Ok(())
+        // Read errors may pass, so a damaged copy is better than none. But a node is evicted only
+        // once all that is live has been found elsewhere.
+        let kept = if self.member.is_evicted() {
+            BTreeSet::new()
+        } else {
+            self.held_by_no_witness(id, group, self.damaged_in(id)).await
+        };
+        self.store.drop_group(id, &kept).await;
+        kept.first().map_or(Ok(()), |chunk| Err(RepairError::OnlyDamagedCopy(*chunk)))
+    }
+
+    async fn offer(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
+        let offer = |peer| async move {
+            let offer = OfferCopies { group: id, epoch: group.epoch };
+            (self.net.call(peer, offer, SLOW_CALL).await == Ok(true)).then_some(peer)
+        };
+        let takers = join_all(self.peers_among(group.nodes()).into_iter().map(offer)).await;
+        let takers = takers.into_iter().flatten().collect();
+        if may_drop(group, &takers) { Ok(()) } else { Err(RepairError::TooFewWitnesses) }
     }
 
     pub(crate) async fn take_offer(&self, from: NodeId, id: GroupId, epoch: GroupEpoch) -> bool {
         let pulled = async {
             self.store.settle(id, epoch).await?;
-            let slices = self.compare_with(from, id, epoch).await?;
+            let slices = self.compare_with(from, id, epoch).await?.slices;
             self.pull(from, id, &slices, Take::Uncondemned).await
         };
         // A node that has left the group may be dropping the very copies that it vouches for.

@@ -2,10 +2,12 @@
 //!
 //! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
 //! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
-//! disks and anti-entropy. `mend` replaces single copies, and `scrub` finds damage and garbage.
+//! disks and anti-entropy. `mend` replaces single copies, `damage` decides about those that it
+//! cannot, and `scrub` finds damage and garbage.
 
 mod compare;
 mod copy;
+mod damage;
 mod duty;
 mod groups;
 mod mend;
@@ -23,7 +25,7 @@ use keyfall_net::{Net, RpcError};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::store::StoreError;
 use keyfall_store::Store;
-use keyfall_types::NodeId;
+use keyfall_types::{ChunkId, NodeId};
 use tokio::sync::Semaphore;
 
 /// For calls that are answered from memory.
@@ -47,6 +49,10 @@ enum RepairError {
     Disk(#[from] std::io::Error),
     #[error("too few of the group's members answered")]
     TooFewWitnesses,
+    #[error("two copies of chunk {0} differ, and its range cannot yet say which is forged")]
+    Disputed(ChunkId),
+    #[error("no member has chunk {0}, so this node keeps its damaged copy")]
+    OnlyDamagedCopy(ChunkId),
 }
 
 #[derive(Clone)]

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use keyfall_proto::chunk::RecordHeader;
 use tokio::time::sleep;
 
-use crate::{Repair, RepairError};
+use crate::Repair;
 
 const LONGEST_TICK: Duration = Duration::from_mins(1);
 const FEWEST_TICKS_PER_PASS: u32 = 8;
@@ -39,14 +38,5 @@ impl Repair {
                 }
             }
         }
-    }
-
-    pub(crate) async fn drop_condemned(
-        &self,
-        headers: Vec<RecordHeader>,
-    ) -> Result<(), RepairError> {
-        let garbage = self.condemned_among(headers).await?;
-        self.store.drop_copies(&garbage).await;
-        Ok(())
     }
 }

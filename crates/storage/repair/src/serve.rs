@@ -1,11 +1,17 @@
 //! Answers other nodes' repairs.
 
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, stream};
 use keyfall_net::{Peer, Request};
 use keyfall_proto::chunk::Record;
 use keyfall_proto::store::{MendCopies, StoreError};
 
 use crate::Repair;
-use crate::wire::{CompareCopies, DescribeCopies, FetchCopies, ListCopies, OfferCopies};
+use crate::wire::{
+    CompareCopies, Comparison, DescribeCopies, DropCondemned, FetchCopies, InspectCopies,
+    ListCopies, ListedCopy, OfferCopies,
+};
 
 /// A fetch is answered once its reply has grown past this.
 const FETCH_REPLY_BYTES: usize = 2 << 20;
@@ -18,8 +24,13 @@ impl Repair {
             this.differing_slices(request).await
         });
         self.answer(|this, _, ListCopies { group, slices }| async move {
-            slices.into_iter().flat_map(|slice| this.store.list(group, slice)).collect()
+            let entries = slices.into_iter().flat_map(|slice| this.store.entries(group, slice));
+            entries.map(|e| ListedCopy { content: e.into(), is_damaged: e.is_damaged() }).collect()
         });
+        self.answer(|this, _, InspectCopies { group, chunks }| async move {
+            stream::iter(chunks).then(|chunk| this.condition(group, chunk)).collect().await
+        });
+        self.answer(|this, _, DropCondemned { chunks }| async move { this.discard(&chunks).await });
         self.answer(|this, _, DescribeCopies { group, chunks }| async move {
             this.store.headers(group, &chunks).await
         });
@@ -40,14 +51,20 @@ impl Repair {
         self.net.handle(move |peer, request| handler(this.clone(), peer, request));
     }
 
-    async fn differing_slices(&self, request: CompareCopies) -> Result<Vec<u8>, StoreError> {
+    async fn differing_slices(&self, request: CompareCopies) -> Result<Comparison, StoreError> {
         self.store.settle(request.group, request.epoch).await?;
+        // The summary leaves damage out, which may be found or mended while it is taken.
+        let has_unread_segments = self.store.has_unread_segments();
+        let mut damaged = self.damaged_in(request.group);
         let mine = self.store.summary(request.group);
+        damaged.extend(self.damaged_in(request.group));
         let differs = |slice: &u8| {
             let slice = usize::from(*slice);
             mine[slice] != 0 && request.summary.get(slice) != Some(&mine[slice])
         };
-        Ok((0..=u8::MAX).filter(differs).collect())
+        let mut slices: BTreeSet<_> = (0..=u8::MAX).filter(differs).collect();
+        slices.extend(damaged.iter().map(|chunk| chunk.0[0]));
+        Ok(Comparison { slices: slices.into_iter().collect(), has_unread_segments })
     }
 
     async fn export(

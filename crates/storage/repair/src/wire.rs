@@ -1,13 +1,33 @@
 //! What the members of a group say to each other.
 
 use keyfall_net::requests;
-use keyfall_proto::chunk::{Record, RecordHeader};
+use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::store::StoreError;
+use keyfall_store::format::footer::{Entry, ShortDigest};
 use keyfall_types::{ChunkId, GroupEpoch, GroupId};
 use serde::{Deserialize, Serialize};
 
-/// The slices (first bytes of chunk ids) in which the peer's copies differ from `summary`.
-///
+use crate::duty::Condition;
+
+/// A chunk's id, and as much of a copy's digest as the index keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Content {
+    pub chunk: ChunkId,
+    digest: [u8; 16],
+}
+
+impl From<Entry> for Content {
+    fn from(entry: Entry) -> Self {
+        Self { chunk: entry.chunk, digest: entry.digest.0 }
+    }
+}
+
+impl From<ChunkRef> for Content {
+    fn from(chunk: ChunkRef) -> Self {
+        Self { chunk: chunk.id, digest: ShortDigest::from(chunk.digest).0 }
+    }
+}
+
 /// Answered only once the peer knows `epoch` and has finished every write of an earlier one, so
 /// nothing that it acknowledged before the group closed is left out (rule 10).
 #[derive(Serialize, Deserialize)]
@@ -15,6 +35,20 @@ pub struct CompareCopies {
     pub group: GroupId,
     pub epoch: GroupEpoch,
     pub summary: Vec<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Comparison {
+    /// The slices (first bytes of chunk ids) in which the peer has damage, or other copies.
+    pub slices: Vec<u8>,
+    /// The peer may have copies that it cannot list.
+    pub has_unread_segments: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListedCopy {
+    pub content: Content,
+    pub is_damaged: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -27,6 +61,18 @@ pub struct ListCopies {
 pub struct DescribeCopies {
     pub group: GroupId,
     pub chunks: Vec<ChunkId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct InspectCopies {
+    pub group: GroupId,
+    pub chunks: Vec<ChunkId>,
+}
+
+/// On the word of their ranges.
+#[derive(Serialize, Deserialize)]
+pub struct DropCondemned {
+    pub chunks: Vec<ChunkRef>,
 }
 
 /// The reply covers as many of the first chunks as fit. Only an evicted node, which gets no keys,
@@ -45,9 +91,11 @@ pub struct OfferCopies {
 }
 
 requests! {
-    CompareCopies => Result<Vec<u8>, StoreError>, "repair.compare", Background, [Storage];
-    ListCopies => Vec<ChunkId>, "repair.list", Background, [Storage];
+    CompareCopies => Result<Comparison, StoreError>, "repair.compare", Background, [Storage];
+    ListCopies => Vec<ListedCopy>, "repair.list", Background, [Storage];
     DescribeCopies => Vec<RecordHeader>, "repair.describe", Background, [Storage];
+    InspectCopies => Vec<Condition>, "repair.inspect", Background, [Storage];
+    DropCondemned => (), "repair.drop", Background, [Storage];
     FetchCopies => Vec<Result<Record, StoreError>>, "repair.fetch", Background, [Storage];
     OfferCopies => bool, "repair.offer", Background, [Storage], OPEN_TO_EVICTED;
 }

@@ -54,6 +54,8 @@ pub struct Ledger {
     index: Index,
     segments: BTreeMap<SegmentId, Segment>,
     by_tenant: BTreeSet<(TenantId, SegmentId)>,
+    /// Unreadable, or claimed to be read again: their copies are not in the index.
+    unread: BTreeSet<SegmentId>,
     /// No file, and no drop on disk, has this id or a later one.
     next_id: u64,
     file_bytes: u64,
@@ -97,7 +99,12 @@ impl Ledger {
         let old = self.segments.insert(name.id, Segment { info, dropped_offsets: Vec::new() });
         assert!(old.is_none(), "two segments have one id");
         self.by_tenant.insert((name.key.tenant, name.id));
+        self.unread.extend((phase == Phase::Unreadable).then_some(name.id));
         self.never_reuse(name.id);
+    }
+
+    pub fn has_unread_segments(&self) -> bool {
+        !self.unread.is_empty()
     }
 
     fn segment_mut(&mut self, id: SegmentId) -> &mut Segment {
@@ -120,6 +127,9 @@ impl Ledger {
     pub fn release(&mut self, id: SegmentId, to: Phase) {
         if let Some(segment) = self.segments.get_mut(&id) {
             segment.info.phase = to;
+        }
+        if to != Phase::Unreadable {
+            self.unread.remove(&id);
         }
     }
 

@@ -5,8 +5,9 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use keyfall_disk::{Access, Disk, File};
+use keyfall_disk::{Access, Disk, File, Space};
 use parking_lot::Mutex;
 
 pub const BALLAST: &str = "ballast";
@@ -16,29 +17,41 @@ pub const MAX_SEGMENT_COPIES: usize = 8192;
 
 pub struct SpaceKeeper {
     disk: Arc<dyn Disk>,
-    segment_bytes: u64,
+    /// Grows with the disk. Reserves that were sized for a smaller one would not hold what the
+    /// next start needs.
+    segment_bytes: AtomicU64,
     /// `None` until it is measured or changed, as an earlier start may have left some.
     ballast_bytes: Mutex<Option<u64>>,
 }
 
+fn segment_bytes_for(space: Space) -> u64 {
+    (space.total_bytes / 64).min(MAX_SEGMENT_BYTES)
+}
+
 impl SpaceKeeper {
     pub fn new(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let segment_bytes = (disk.space()?.total_bytes / 64).min(MAX_SEGMENT_BYTES);
+        let segment_bytes = segment_bytes_for(disk.space()?).into();
         Ok(Self { disk, segment_bytes, ballast_bytes: Mutex::new(None) })
     }
 
     /// The size at which a segment is sealed. Smaller on a small disk, and the reserves with it.
     pub fn segment_bytes(&self) -> u64 {
-        self.segment_bytes
+        self.segment_bytes.load(Ordering::Relaxed)
+    }
+
+    fn measure_free_bytes(&self) -> io::Result<u64> {
+        let space = self.disk.space()?;
+        self.segment_bytes.fetch_max(segment_bytes_for(space), Ordering::Relaxed);
+        Ok(space.free_bytes)
     }
 
     fn headroom_bytes(&self) -> u64 {
-        4 * self.segment_bytes
+        4 * self.segment_bytes()
     }
 
     /// What even a rewrite leaves for the node's other files.
     fn floor_bytes(&self) -> u64 {
-        self.segment_bytes / 8
+        self.segment_bytes() / 8
     }
 
     fn check_free(&self, needed_bytes: u64) -> io::Result<()> {
@@ -76,9 +89,10 @@ impl SpaceKeeper {
     /// Sizes the ballast for one rewrite of what is stored. Returns the bytes free for records.
     pub fn tend(&self, stored_bytes: u64) -> io::Result<u64> {
         let mut ballast = self.ballast_bytes.lock();
-        let free_bytes = self.disk.space()?.free_bytes;
+        let free_bytes = self.measure_free_bytes()?;
         let step = self.floor_bytes().max(1);
-        let wanted = 2 * step + stored_bytes.next_multiple_of(step).min(self.segment_bytes * 5 / 4);
+        let wanted =
+            2 * step + stored_bytes.next_multiple_of(step).min(self.segment_bytes() * 5 / 4);
         let missing = wanted.saturating_sub(ballast.unwrap_or(0));
         if free_bytes < self.floor_bytes() {
             self.release(&mut ballast)?;

@@ -1,5 +1,6 @@
 //! The store's handle: opening it, admitting records, and what the index can answer.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -21,6 +22,7 @@ use crate::bulk::ENTRIES_PER_LOCK;
 use crate::door::{Admission, Door, Entrant};
 use crate::drops::DropLog;
 use crate::fence::{self, Fences};
+use crate::format::footer::{Entry, ShortDigest};
 use crate::format::record::Head;
 use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::ledger::{Ledger, Phase};
@@ -94,7 +96,13 @@ impl Store {
             member: member.clone(),
         });
         shared.tend().await;
-        shared.store_fences(&member.view()).await?;
+        match shared.store_fences(&member.view()).await {
+            // The node gets no lease until they are stored, but compaction may yet make the room.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                tracing::error!("the disk is full, so this node cannot serve; free some space");
+            }
+            other => other?,
+        }
         member.add_fence_keeper(Arc::new(Keeper(Arc::downgrade(&shared))));
         tokio::spawn(keep_tending(Arc::downgrade(&shared)));
         let store = Self(shared);
@@ -141,7 +149,17 @@ impl Store {
 
     /// Whether a sound copy is here.
     pub fn has(&self, group: GroupId, chunk: ChunkId) -> bool {
-        self.0.ledger.lock().index().get(group, chunk).is_some_and(|entry| !entry.is_damaged())
+        self.entry(group, chunk).is_some_and(|entry| !entry.is_damaged())
+    }
+
+    /// Of a damaged copy too.
+    pub fn entry(&self, group: GroupId, chunk: ChunkId) -> Option<Entry> {
+        self.0.ledger.lock().index().get(group, chunk)
+    }
+
+    /// Whether the disk may have copies that the index does not know.
+    pub fn has_unread_segments(&self) -> bool {
+        self.0.ledger.lock().has_unread_segments()
     }
 
     /// For each chunk, whether a sound copy with its digest is here, under an acceptable key.
@@ -167,11 +185,9 @@ impl Store {
         self.0.ledger.lock().index().summary(group)
     }
 
-    /// The sound copies, in order.
-    pub fn list(&self, group: GroupId, first_byte: u8) -> Vec<ChunkId> {
-        let ledger = self.0.ledger.lock();
-        let entries = ledger.index().entries(group, first_byte).iter();
-        entries.filter(|entry| !entry.is_damaged()).map(|entry| entry.chunk).collect()
+    /// In order, damaged copies included.
+    pub fn entries(&self, group: GroupId, first_byte: u8) -> Vec<Entry> {
+        self.0.ledger.lock().index().entries(group, first_byte).to_vec()
     }
 
     pub fn damaged(&self) -> Vec<(GroupId, ChunkId)> {
@@ -189,10 +205,24 @@ impl Store {
 
     /// Only for chunks that their range has condemned (rule 7). Compaction frees the space.
     pub async fn drop_copies(&self, copies: &[(GroupId, ChunkId)]) {
+        self.drop_each(copies, |ledger, (group, chunk)| ledger.drop_copy(*group, *chunk)).await;
+    }
+
+    /// The same, but spares a copy with another digest: it may have replaced a forged one just now.
+    pub async fn drop_matching(&self, copies: &[(GroupId, ChunkId, ShortDigest)]) {
+        self.drop_each(copies, |ledger, &(group, chunk, digest)| {
+            if ledger.index().get(group, chunk).is_some_and(|entry| entry.digest == digest) {
+                ledger.drop_copy(group, chunk);
+            }
+        })
+        .await;
+    }
+
+    async fn drop_each<T>(&self, copies: &[T], drop_one: impl Fn(&mut Ledger, &T)) {
         for slice in copies.chunks(ENTRIES_PER_LOCK) {
             {
                 let mut ledger = self.0.ledger.lock();
-                slice.iter().for_each(|(group, chunk)| ledger.drop_copy(*group, *chunk));
+                slice.iter().for_each(|copy| drop_one(&mut ledger, copy));
             }
             tokio::task::yield_now().await;
         }
@@ -200,9 +230,10 @@ impl Store {
     }
 
     /// Only for a group that has moved away (rule 10).
-    pub async fn drop_group(&self, group: GroupId) {
+    pub async fn drop_group(&self, group: GroupId, spared: &BTreeSet<ChunkId>) {
         let copies: Vec<_> = (0..=u8::MAX)
-            .flat_map(|first_byte| self.0.ledger.lock().index().entries(group, first_byte).to_vec())
+            .flat_map(|first_byte| self.entries(group, first_byte))
+            .filter(|entry| !spared.contains(&entry.chunk))
             .map(|entry| (group, entry.chunk))
             .collect();
         self.drop_copies(&copies).await;
@@ -214,7 +245,7 @@ impl Store {
         loop {
             self.0.seal_where(|_| true);
             for group in self.groups() {
-                self.drop_group(group).await;
+                self.drop_group(group, &BTreeSet::new()).await;
             }
             for id in self.segments() {
                 {

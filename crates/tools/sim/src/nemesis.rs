@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_control::state::{Command, Step};
+use keyfall_control::state::{Command, KeyOrder, Step};
 use keyfall_disk::Disk;
 use keyfall_proto::view::{Group, Move};
 use keyfall_store::SegmentName;
@@ -12,7 +12,10 @@ use keyfall_types::{GroupId, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{CAPACITY_BYTES, Cluster, Crash, Drive, KEY_NODES, LONGEST_STALL, Node};
+use crate::cluster::{
+    CAPACITY_BYTES, Cluster, Crash, Drive, KEY_NODES, LONGEST_STALL, Node, TENANTS,
+};
+use crate::operator::change_keys;
 use crate::oracle::{good_copies, records_in};
 use crate::{pick, random_ms};
 
@@ -42,9 +45,14 @@ enum Fault {
     FailedReads,
     /// Of many groups at once, while messages are slow, so that writes straddle them.
     SuddenMoves,
+    /// After another node has missed writes, so that the unreadable copy is one of two.
+    MovesWithFailedReads,
+    /// From a slow disk, so that a copy is on its way while its key is destroyed.
+    MovesDuringJob,
+    StartOnFullDisk,
 }
 
-const FAULTS: [Fault; 18] = {
+const FAULTS: [Fault; 21] = {
     use Fault::*;
     [
         Crash,
@@ -65,6 +73,9 @@ const FAULTS: [Fault; 18] = {
         FlippedBit,
         FailedReads,
         SuddenMoves,
+        MovesWithFailedReads,
+        MovesDuringJob,
+        StartOnFullDisk,
     ]
 };
 
@@ -73,9 +84,15 @@ pub async fn inject_faults(cluster: Arc<Cluster>) {
     let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| rand::random_bool(0.4)).collect();
     // A disk that cannot be read is the one loss that each chunk can bear.
     let losses = [Fault::EmptyDisk, Fault::OldDisk, Fault::FlippedBit];
-    if losses.iter().any(|loss| kinds.contains(loss)) {
-        kinds.retain(|kind| *kind != Fault::FailedReads);
-    }
+    let failed_reads = [Fault::FailedReads, Fault::MovesWithFailedReads];
+    let left_out: &[Fault] = if rand::random_bool(0.2) {
+        &losses
+    } else if losses.iter().any(|loss| kinds.contains(loss)) {
+        &failed_reads
+    } else {
+        &[]
+    };
+    kinds.retain(|kind| !left_out.contains(kind));
     let longest_gap_ms = pick([500, 2000, 5000]).expect("there are choices");
     let (mut images, mut running) = (BTreeMap::new(), JoinSet::new());
     let mut views = cluster.control.views.subscribe();
@@ -133,27 +150,21 @@ async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Fault, old: Drive
         Fault::Isolation | Fault::CutFromControl | Fault::Cuts | Fault::Delay | Fault::Loss => {
             return upset_network(&cluster, node.id, fault).await;
         }
-        Fault::SlowDisk => {
-            *node.slowest_job_ms.lock() = rand::random_range(20..400);
-            a_while().await;
-            return *node.slowest_job_ms.lock() = USUAL_JOB_MS;
-        }
+        Fault::SlowDisk => return slow_disk(&node).await,
         Fault::StalledDisk => {
             return *node.stalled_until.lock() =
                 Instant::now() + LONGEST_STALL.mul_f64(rand::random());
         }
         Fault::FailedSync => return files.fail_syncs(rand::random_range(1..4)),
-        Fault::FailedReads => {
-            files.fail_reads(*cluster.failing_reader.get_or_init(|| node.id) == node.id);
-            a_while().await;
-            return files.fail_reads(false);
-        }
+        Fault::FailedReads => return fail_reads(&cluster, &node).await,
         Fault::SuddenMoves => return move_groups(&cluster).await,
-        Fault::FullDisk => {
-            let used = files.space().map_or(0, |space| space.total_bytes - space.free_bytes);
-            files.set_capacity(used.max(CAPACITY_BYTES / 32) + rand::random_range(0..20_000));
-            a_while().await;
-            return files.set_capacity(CAPACITY_BYTES);
+        Fault::MovesWithFailedReads => return move_with_failed_reads(&cluster, &node).await,
+        Fault::MovesDuringJob => return move_during_job(&cluster, &node).await,
+        Fault::FullDisk => return fill_disk(&node).await,
+        Fault::StartOnFullDisk => {
+            node.crash(&cluster, Crash::random());
+            node.start(&cluster);
+            return fill_disk(&node).await;
         }
         Fault::EmptyDisk => swap_drive(&cluster, &node, Drive::default()),
         Fault::OldDisk => swap_drive(&cluster, &node, old),
@@ -161,6 +172,45 @@ async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Fault, old: Drive
     }
     a_while().await;
     down.iter().for_each(|node| node.start(&cluster));
+}
+
+async fn slow_disk(node: &Node) {
+    *node.slowest_job_ms.lock() = rand::random_range(20..400);
+    a_while().await;
+    *node.slowest_job_ms.lock() = USUAL_JOB_MS;
+}
+
+async fn fill_disk(node: &Node) {
+    let files = node.drive.lock().files.clone();
+    let used = files.space().map_or(0, |space| space.total_bytes - space.free_bytes);
+    files.set_capacity(used.max(CAPACITY_BYTES / 32) + rand::random_range(0..20_000));
+    a_while().await;
+    files.set_capacity(CAPACITY_BYTES);
+}
+
+async fn fail_reads(cluster: &Cluster, node: &Node) {
+    let files = node.drive.lock().files.clone();
+    files.fail_reads(*cluster.failing_reader.get_or_init(|| node.id) == node.id);
+    a_while().await;
+    files.fail_reads(false);
+}
+
+async fn move_with_failed_reads(cluster: &Cluster, absent: &Node) {
+    let any_node = || pick(cluster.storage_nodes()).expect("there are nodes").id;
+    let reader = cluster.node(*cluster.failing_reader.get_or_init(any_node));
+    cluster.network.isolate(absent.id);
+    sleep(random_ms(500..=2000)).await;
+    cluster.network.heal();
+    let cuts = upset_network(cluster, absent.id, Fault::Cuts);
+    tokio::join!(fail_reads(cluster, &reader), move_groups(cluster), cuts);
+}
+
+async fn move_during_job(cluster: &Cluster, node: &Node) {
+    let job = async {
+        sleep(random_ms(0..=500)).await;
+        _ = change_keys(cluster, TENANTS[0], KeyOrder::Reprotect { again: true }).await;
+    };
+    tokio::join!(slow_disk(node), move_groups(cluster), job);
 }
 
 async fn upset_network(cluster: &Cluster, node: NodeId, fault: Fault) {
@@ -234,7 +284,7 @@ fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
     if let Some((_, header)) = records.iter().find(|(bytes, _)| bytes.contains(&offset)) {
         let chunk = header.chunk;
         let has_it = |id| good_copies(&cluster.node(id), &view).contains(&(chunk.id, chunk.digest));
-        let is_safe = cluster.ranges.is_condemned(chunk.id, &header.owner)
+        let is_safe = cluster.ranges.is_condemned(&chunk, &header.owner)
             || (losses_are_made_good(cluster) && view.groups[&chunk.group].nodes().all(has_it));
         (is_safe && cluster.rotted.lock().insert(chunk.id)).then_some(())?;
         cluster.trace.note("rot", chunk);

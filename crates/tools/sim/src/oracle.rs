@@ -16,7 +16,7 @@ use keyfall_types::{ChunkId, Digest, KeyVersion, NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::cluster::{Cluster, LONGEST_STALL, Node};
+use crate::cluster::{Cluster, LONGEST_STALL, Node, Storage};
 
 /// A write that was admitted just before a lease ended may wait behind one stalled job, and stall too.
 const LAST_WRITE_LANDS_WITHIN: Duration = LONGEST_STALL.saturating_mul(3);
@@ -89,13 +89,22 @@ pub fn check_key_states(old: &ClusterView, new: &ClusterView) {
 /// P1 and rule 10: an acknowledged chunk is on a majority of its group's present members. This asks
 /// the running stores, since it is checked after every write and every move.
 pub fn check_majority(cluster: &Cluster, chunk: &ChunkRef) {
-    if cluster.failing_reader.get().is_some() || cluster.rotted.lock().contains(&chunk.id) {
+    let failing_reader = cluster.failing_reader.get();
+    let is_doubted = failing_reader.is_some() && cluster.doubted.lock().contains(&chunk.group);
+    if is_doubted || cluster.rotted.lock().contains(&chunk.id) {
         return;
     }
     let view = cluster.control.view();
     let group = &view.groups[&chunk.group];
     let lacks = |node: &NodeId| {
-        cluster.node(*node).storage().is_some_and(|up| !up.store.has(chunk.group, chunk.id))
+        cluster.node(*node).storage().is_some_and(|Storage { store, .. }| {
+            // Its files are sound, though it may not be able to read them.
+            if failing_reader == Some(node) {
+                store.entry(chunk.group, chunk.id).is_none() && !store.has_unread_segments()
+            } else {
+                !store.has(chunk.group, chunk.id)
+            }
+        })
     };
     let lacking: Vec<_> = group.witnesses().filter(lacks).collect();
     assert!(lacking.len() <= COPIES - MAJORITY, "P1: {lacking:?} lack {chunk:?} of {group:?}");
@@ -179,9 +188,8 @@ pub fn unfinished_work(cluster: &Cluster) -> Option<String> {
         }
     }
     stores.iter().find_map(|(node, store)| {
-        let in_group = |group| (0..=u8::MAX).flat_map(move |slice| store.list(group, slice));
-        let sound = store.groups().into_iter().flat_map(in_group);
-        let mut all = sound.chain(store.damaged().into_iter().map(|(_, chunk)| chunk));
+        let in_group = |group| (0..=u8::MAX).flat_map(move |slice| store.entries(group, slice));
+        let mut all = store.groups().into_iter().flat_map(in_group).map(|entry| entry.chunk);
         let garbage = all.find(|chunk| !wanted.contains(&(*node, *chunk)))?;
         Some(format!("node {node} keeps chunk {garbage}, which it should not have"))
     })

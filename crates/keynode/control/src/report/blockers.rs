@@ -100,7 +100,10 @@ impl Reporter {
             }
             Gap::NeededAsSource(node) => {
                 let advice = "Some chunks may be only on this node and the one that is leaving. \
-                              Start either, and let any refill finish (see `keyfall node list`).";
+                              Start either, and let any refill finish (see `keyfall node list`). \
+                              To give up what only the leaving node has, run `keyfall server` with \
+                              its config on an empty disk; `keyfall node token` makes that config \
+                              again.";
                 (node, "data-at-risk", advice)
             }
         };

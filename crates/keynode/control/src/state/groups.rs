@@ -93,6 +93,12 @@ impl State {
         for member in self.view.groups[&id].members.iter_mut().filter(|m| m.node == replaced) {
             *member = GroupMember { node, filled: true };
         }
+        if filled.in_doubt {
+            // What the ranges have confirmed may not hold for these members (rule 4).
+            self.void_catalog_proofs();
+            self.advance_jobs(self.jobs.keys().copied().collect::<Vec<_>>());
+            self.void_departure_surveys();
+        }
         if replaced != node {
             self.left_group(replaced, id);
         }

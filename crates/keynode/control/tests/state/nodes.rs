@@ -56,7 +56,12 @@ fn rule_11_a_new_incarnation_is_no_witness_until_it_is_refilled() {
     let incarnation = world.wipe(11).disk.incarnation;
     let is_witness = |world: &World| world.state.view.groups[&group].witnesses().any(|n| n == node);
     assert!(
-        world.apply(Command::GroupFilled(node, GroupFilled { group, epoch, incarnation })).is_err()
+        world
+            .apply(Command::GroupFilled(
+                node,
+                GroupFilled { group, epoch, incarnation, in_doubt: false }
+            ))
+            .is_err()
     );
     assert!(!is_witness(&world));
     world.fill(group, node).unwrap();

@@ -116,7 +116,12 @@ fn zones_stay_apart_through_growth_and_come_apart_when_there_are_enough() {
 fn rule_10_a_move_ends_only_at_the_epoch_that_closed_the_group() {
     let (mut world, group) = moving();
     let closed = world.state.view.groups[&group].clone();
-    let filled = GroupFilled { group, epoch: closed.epoch, incarnation: Incarnation::FIRST };
+    let filled = GroupFilled {
+        group,
+        epoch: closed.epoch,
+        incarnation: Incarnation::FIRST,
+        in_doubt: false,
+    };
     world.kill(16);
     world.plan();
     let reopened = world.state.view.groups[&group].clone();

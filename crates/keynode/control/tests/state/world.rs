@@ -193,7 +193,10 @@ impl World {
     pub fn fill(&mut self, group: GroupId, node: NodeId) -> ControlResult<Outcome> {
         let epoch = self.state.view.groups[&group].epoch;
         let incarnation = self.state.view.nodes[&node].incarnation;
-        self.apply(Command::GroupFilled(node, GroupFilled { group, epoch, incarnation }))
+        self.apply(Command::GroupFilled(
+            node,
+            GroupFilled { group, epoch, incarnation, in_doubt: false },
+        ))
     }
 
     pub fn plan(&mut self) -> usize {

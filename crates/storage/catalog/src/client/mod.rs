@@ -17,8 +17,7 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_objects::{Command, Query, Reply};
 use keyfall_proto::catalog::Position;
-use keyfall_proto::chunk::Owner;
-use keyfall_types::ChunkId;
+use keyfall_proto::chunk::{ChunkRef, Owner};
 use tokio::time::{sleep, timeout};
 
 use self::batches::Item;
@@ -93,9 +92,10 @@ impl Catalog {
     }
 
     /// For each chunk, whether its range has decided that nothing refers to it or ever can (rule 7).
+    /// That holds too for a live chunk's id with another digest.
     pub async fn condemned(
         &self,
-        chunks: Vec<(ChunkId, Owner)>,
+        chunks: Vec<(ChunkRef, Owner)>,
     ) -> Result<Vec<bool>, CatalogError> {
         let mut waiting: BTreeMap<_, _> = (chunks.iter().enumerate())
             .map(|(index, (_, owner))| ((owner.object.position(), index), &chunks[index]))
@@ -113,7 +113,7 @@ impl Catalog {
 }
 
 /// Chunks by position, then by their index in the caller's list.
-type Docket<'a> = BTreeMap<(Position, usize), &'a (ChunkId, Owner)>;
+type Docket<'a> = BTreeMap<(Position, usize), &'a (ChunkRef, Owner)>;
 
 fn first<'a>(docket: &'a Docket<'_>) -> &'a Position {
     &docket.first_key_value().expect("the docket is not empty").0.0

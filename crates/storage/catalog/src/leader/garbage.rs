@@ -15,7 +15,7 @@ use keyfall_net::Net;
 use keyfall_objects::Table;
 use keyfall_objects::extents::{self, Extent};
 use keyfall_proto::catalog::{Position, Span};
-use keyfall_proto::chunk::{Owner, WriteId};
+use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::store::DropCopies;
 use keyfall_proto::view::Membership;
 use keyfall_raft::{Machine, RaftError};
@@ -132,7 +132,7 @@ pub fn drop_copies<I: Iterator<Item = (GroupId, ChunkId)>>(
 pub async fn judge(
     server: &Server,
     hosted: &Hosted,
-    chunks: Vec<(ChunkId, Owner)>,
+    chunks: Vec<(ChunkRef, Owner)>,
 ) -> Result<Vec<Option<bool>>, Declined> {
     if !hosted.group.is_leader() {
         return Err(RaftError::NotLeader { leader: None }.into());
@@ -152,19 +152,21 @@ pub async fn judge(
 /// The verdicts, and the writes that a higher floor would condemn.
 async fn verdicts_of(
     reader: Reader,
-    chunks: Arc<Vec<(ChunkId, Owner)>>,
+    chunks: Arc<Vec<(ChunkRef, Owner)>>,
 ) -> Result<(Vec<Option<bool>>, BTreeSet<WriteId>), Declined> {
     let (span, asked) = (reader.span().clone(), chunks.clone());
     let scan = reader.scan(move |rows| {
+        // A copy with another digest is forged, and nothing refers to that.
+        let content_of = |chunk: &ChunkRef| (chunk.id, chunk.digest);
         let mut listed = (None, BTreeSet::new());
-        let unlisted = |(chunk, owner): &(ChunkId, Owner)| {
+        let unlisted = |(chunk, owner): &(ChunkRef, Owner)| {
             span.contains(&owner.object.position()).then(|| {
                 // The chunks of one large write come together, and its row is long.
                 if listed.0.as_ref() != Some(owner) {
                     let row = extents::find(rows, owner).unwrap_or_default();
-                    listed = (Some(owner.clone()), row.iter().map(|chunk| chunk.id).collect());
+                    listed = (Some(owner.clone()), row.iter().map(content_of).collect());
                 }
-                !listed.1.contains(chunk)
+                !listed.1.contains(&content_of(chunk))
             })
         };
         asked.iter().map(unlisted).collect::<Vec<_>>()

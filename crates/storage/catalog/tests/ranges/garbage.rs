@@ -1,12 +1,12 @@
 use std::time::Duration;
 
 use keyfall_catalog::CatalogError;
-use keyfall_proto::chunk::Owner;
+use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::settings::Settings;
-use keyfall_types::ChunkId;
+use keyfall_types::{ChunkId, Digest};
 
 use crate::cluster::{Cluster, eventually, nodes};
-use crate::traffic::{bucket, delete, put, put_command, put_many};
+use crate::traffic::{bucket, delete, put, put_command, put_many, reference};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rule_7_a_chunk_is_condemned_only_once_its_write_can_never_commit() {
@@ -18,21 +18,24 @@ async fn rule_7_a_chunk_is_condemned_only_once_its_write_can_never_commit() {
     let (ticket, chunk) = (catalog.begin_write(), ChunkId::random());
     let write = ticket.id();
     let asked = vec![
-        (chunk, Owner { object: bucket().object("slow"), write }),
-        (live.chunk, live.owner.clone()),
-        (released.chunk, released.owner),
+        (reference(chunk), Owner { object: bucket().object("slow"), write }),
+        (reference(live.chunk), live.owner.clone()),
+        (reference(released.chunk), released.owner),
         // Stored for a committed write, which then used another chunk in its place.
-        (ChunkId::random(), live.owner),
+        (reference(ChunkId::random()), live.owner.clone()),
+        // Forged.
+        (ChunkRef { digest: Digest([7; 32]), ..reference(live.chunk) }, live.owner),
     ];
-    assert_eq!(catalog.condemned(asked.clone()).await.unwrap(), [false, false, false, true]);
+    assert_eq!(catalog.condemned(asked.clone()).await.unwrap(), [false, false, false, true, true]);
 
     drop(ticket);
-    assert_eq!(catalog.condemned(asked).await.unwrap(), [true, false, false, true]);
+    assert_eq!(catalog.condemned(asked).await.unwrap(), [true, false, false, true, true]);
     let late = catalog.write(put_command("slow", write, chunk)).await;
     assert_eq!(late, Err(CatalogError::WriteClosed));
 
     let ticket = catalog.begin_write();
-    let orphan = vec![(chunk, Owner { object: bucket().object("orphan"), write: ticket.id() })];
+    let orphan =
+        vec![(reference(chunk), Owner { object: bucket().object("orphan"), write: ticket.id() })];
     assert_eq!(catalog.condemned(orphan.clone()).await.unwrap(), [false]);
     cluster.restart_gateway();
     assert_eq!(cluster.catalog.condemned(orphan).await.unwrap(), [true]);
@@ -52,7 +55,7 @@ async fn deleted_chunks_are_dropped_after_their_grace_and_no_others() {
         expected.extend(nodes(1..=3).into_iter().map(|node| (node, one.chunk)));
     }
     eventually("the drops", || cluster.world.lock().dropped == expected).await;
-    let asked = stored.iter().map(|one| (one.chunk, one.owner.clone())).collect();
+    let asked = stored.iter().map(|one| (reference(one.chunk), one.owner.clone())).collect();
     let condemned: Vec<_> = (0..300).map(|n| n % 3 == 0).collect();
     assert_eq!(cluster.catalog.condemned(asked).await.unwrap(), condemned);
     cluster.stop().await;

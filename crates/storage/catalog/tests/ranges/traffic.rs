@@ -22,9 +22,12 @@ pub fn open_bucket() -> Command {
     Command::Install { bucket: bucket(), at: bucket().span("").start, state }
 }
 
+pub fn reference(chunk: ChunkId) -> ChunkRef {
+    ChunkRef { id: chunk, group: GroupId(1), digest: Digest::default(), len: 10 }
+}
+
 pub fn put_command(key: &str, write: WriteId, chunk: ChunkId) -> Command {
-    let chunks =
-        vec![ChunkRef { id: chunk, group: GroupId(1), digest: Digest::default(), len: 10 }];
+    let chunks = vec![reference(chunk)];
     let body = Body { written: Written { write, chunks }, md5: [0; 16], checksum: None };
     let commit = Commit { nonce: rand::random(), ..Commit::default() };
     let put = ObjectChange::Put { body, attributes: Attributes::default(), commit };

@@ -8,7 +8,7 @@ use keyfall_proto::keys::{CustodianUnwrap, KeyError, Keys, Purpose};
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_types::{KeyVersion, TenantId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
 
@@ -39,16 +39,34 @@ async fn rule_6_a_read_that_outlives_its_key_starts_again() {
             Ok(Keys { keys: vec![Err(KeyError::Destroyed)], revision: asked.unwrap.revision })
         });
     }
-    let finish_the_job = async {
+    let meanwhile = async {
         sleep(Duration::from_millis(5)).await;
-        node.set_view(view(2)).await;
-        node.swept(2).await;
-        let mut destroyed = view(2);
-        let tenant = Arc::make_mut(&mut destroyed.tenants[&TENANT]);
-        (_, tenant.job) = (tenant.live_keys.remove(&KeyVersion(1)), None);
-        node.set_view(destroyed).await;
+        finish_the_job(&node).await;
     };
-    tokio::join!(node.assert_holds(&chunks), finish_the_job);
+    tokio::join!(node.assert_holds(&chunks), meanwhile);
+}
+
+async fn finish_the_job(node: &Node) {
+    node.set_view(view(2)).await;
+    node.swept(2).await;
+    let mut destroyed = view(2);
+    let tenant = Arc::make_mut(&mut destroyed.tenants[&TENANT]);
+    (_, tenant.job) = (tenant.live_keys.remove(&KeyVersion(1)), None);
+    node.set_view(destroyed).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_6_an_export_that_outlives_its_key_starts_again() {
+    let node = Node::new().await;
+    let chunk = node.fill(1, 900).await.remove(0);
+    node.set_view(steered(2, true, None)).await;
+    node.disk.hold_jobs();
+    let mut export = std::pin::pin!(node.opener.export(vec![(GROUP, chunk.id)]));
+    assert!(timeout(Duration::from_millis(50), &mut export).await.is_err());
+    // The old record is read now, and looked at only after the job.
+    node.disk.release_jobs();
+    finish_the_job(&node).await;
+    assert_eq!(export.await.remove(0).unwrap().header.key_version, KeyVersion(2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! Power cuts, flipped bits, full disks and failed syncs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_disk::{Access, Disk, MemoryDisk};
@@ -91,7 +92,7 @@ async fn a_scrub_finds_damage_and_a_repair_replaces_it_for_good() {
     }
     assert_eq!(headers.len(), 99);
     assert_eq!(node.store.damaged().len(), 2);
-    assert!(!node.store.has(GROUP, id(2)) && !node.store.list(GROUP, id(2).0[0]).contains(&id(2)));
+    assert!(!node.store.has(GROUP, id(2)) && node.store.entry(GROUP, id(2)).unwrap().is_damaged());
     assert_ne!(node.store.summary(GROUP), summary);
     for at in [2, 40] {
         node.store.admit(records[at].clone(), Admission::Repair).await.unwrap();
@@ -151,6 +152,32 @@ async fn a_full_disk_refuses_records_but_keeps_room_for_the_node_and_its_fences(
 }
 
 #[tokio::test(start_paused = true)]
+async fn rule_2_the_reserves_grow_with_the_disk() {
+    let node = Node::start(MemoryDisk::new(DISK_BYTES / 64), view(1)).await;
+    node.disk.set_capacity(DISK_BYTES);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let mut count = 0;
+    while node.put(&record(count, 1, 20_000)).await.is_ok() {
+        count += 1;
+    }
+    let node = Node::start(node.disk.power_loss(0), view(2)).await;
+    assert!(node.disk.space().unwrap().free_bytes > 3 * node.store.segment_bytes());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_opens_with_no_room_for_its_fences_but_does_not_call_them_stored() {
+    let node = Node::new().await;
+    let records = node.fill(1, 500).await;
+    node.disk.set_capacity(0);
+    let node = Node::start(node.disk.crash(), view(2)).await;
+    node.assert_holds(&records).await;
+    assert!(node.control.set_view(view(2)).await.is_err());
+    assert!(node.store.fenced_view().borrow().tenants.is_empty());
+    node.disk.set_capacity(DISK_BYTES);
+    node.control.set_view(view(2)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn rule_6_a_read_whose_segment_is_unlinked_in_flight_starts_again() {
     let node = Node::new().await;
     let old = node.fill(1, 500).await.remove(0);
@@ -179,7 +206,7 @@ async fn rule_2_a_segment_has_one_owner_and_is_not_unlinked_while_a_copy_is_live
     assert!(!claim.unlink_if_empty().await.unwrap());
     node.assert_holds(&records).await;
     let open_files = node.disk.open_files();
-    node.store.drop_group(GROUP).await;
+    node.store.drop_group(GROUP, &[].into()).await;
     assert!(claim.unlink_if_empty().await.unwrap());
     // One descriptor is closed, and that of the log of drops is opened.
     assert_eq!(node.disk.open_files(), open_files);

@@ -29,7 +29,8 @@ async fn follow_a_model(steps: Vec<(u8, u32)>) {
         fresh.put(&record(*number, 1, 9000)).await.unwrap();
     }
     assert_eq!(node.store.summary(GROUP), fresh.store.summary(GROUP));
-    let listed: BTreeSet<_> = (0..=255).flat_map(|byte| node.store.list(GROUP, byte)).collect();
+    let listed: BTreeSet<_> =
+        (0..=255).flat_map(|byte| node.store.entries(GROUP, byte)).map(|e| e.chunk).collect();
     assert_eq!(listed, model.iter().copied().map(id).collect());
     let live: u64 = node.store.segment_infos().iter().map(|segment| segment.live_copies).sum();
     assert_eq!(live, model.len() as u64);

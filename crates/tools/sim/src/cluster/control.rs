@@ -192,6 +192,10 @@ impl Cluster {
             timeout(LONGEST_POLL, cluster.control.update_from(have)).await.ok()
         });
         self.answer(net, |cluster, node, filled: GroupFilled| async move {
+            if filled.in_doubt {
+                cluster.trace.note("fill-in-doubt", (node, filled.group));
+                cluster.doubted.lock().insert(filled.group);
+            }
             cluster.commit(Command::GroupFilled(node, filled)).await.map(drop)
         });
         self.answer(net, |cluster, node, DiskErased { incarnation }| async move {

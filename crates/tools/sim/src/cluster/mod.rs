@@ -13,7 +13,7 @@ use keyfall_control::state::State;
 use keyfall_net::memory::Network;
 use keyfall_proto::settings::{Founder, Genesis, Settings};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{ChunkId, NodeId, TenantId};
+use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -42,6 +42,8 @@ pub struct Cluster {
     pub rotted: Mutex<BTreeSet<ChunkId>>,
     /// The one node whose reads may fail. With another down, a chunk can then seem lost for a time.
     pub failing_reader: OnceLock<NodeId>,
+    /// Groups that were filled while no node that was up could read some copy.
+    pub doubted: Mutex<BTreeSet<GroupId>>,
     nodes: Mutex<BTreeMap<NodeId, Arc<Node>>>,
 }
 
@@ -79,6 +81,7 @@ impl Cluster {
             fences: Fences::default(),
             rotted: Mutex::default(),
             failing_reader: OnceLock::new(),
+            doubted: Mutex::default(),
             nodes: Mutex::default(),
         });
         cluster.network.set_delay(Duration::ZERO, Duration::from_millis(2));

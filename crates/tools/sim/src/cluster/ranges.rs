@@ -18,7 +18,7 @@ use keyfall_proto::catalog::{ObjectName, RangeDescriptor, Span};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyFinding};
 use keyfall_proto::view::Survey;
-use keyfall_types::{ChunkId, RangeId, SurveyId, Timestamp};
+use keyfall_types::{RangeId, SurveyId, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -67,10 +67,11 @@ impl Ranges {
     }
 
     /// Rule 7.
-    pub fn is_condemned(&self, chunk: ChunkId, owner: &Owner) -> bool {
+    pub fn is_condemned(&self, chunk: &ChunkRef, owner: &Owner) -> bool {
         let Inner { range, rows, .. } = &*self.0.lock();
         let listed = extents::find(rows, owner).unwrap_or_default();
-        range.ledger.is_below_floor(owner.write) && listed.iter().all(|other| other.id != chunk)
+        range.ledger.is_below_floor(owner.write)
+            && listed.iter().all(|other| (other.id, other.digest) != (chunk.id, chunk.digest))
     }
 
     /// Each version that has been the object's newest at some time from `since` on.
@@ -186,10 +187,10 @@ impl Leader {
         ranges.commit(Order::Condemn { floors, released }).await
     }
 
-    async fn judge(self, chunks: Vec<(ChunkId, Owner)>) -> RangeReply<Vec<Option<bool>>> {
+    async fn judge(self, chunks: Vec<(ChunkRef, Owner)>) -> RangeReply<Vec<Option<bool>>> {
         let ranges = &self.cluster.ranges;
         self.condemn(&chunks.iter().map(|(_, owner)| owner).collect::<Vec<_>>(), Vec::new()).await;
-        reply(chunks.iter().map(|(id, owner)| Some(ranges.is_condemned(*id, owner))).collect())
+        reply(chunks.iter().map(|(chunk, owner)| Some(ranges.is_condemned(chunk, owner))).collect())
     }
 
     async fn collect_garbage(self) {

@@ -1,5 +1,6 @@
 //! Races and faults that are too rare to leave to a seed, forced on the simulated cluster.
 
+mod bad_copies;
 mod lone_copy;
 mod repair;
 mod scene;

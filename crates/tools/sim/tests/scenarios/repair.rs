@@ -1,16 +1,16 @@
 //! Repair and the chunk client, against the rest of the cluster.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keyfall_key_client::FakeKeyService;
+use keyfall_control::state::Gap;
 use keyfall_proto::operator::{NodeChange, Steer};
 use keyfall_proto::view::Membership;
 use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET, until};
 use keyfall_sim::{operator, oracle};
-use keyfall_store::Admission;
 use tokio::time::{Instant, sleep};
 
-use crate::scene::{FIRST_KEY, LONG, Scene, TENANT, eventually, has, name, rot};
+use crate::scene::{FIRST_KEY, LONG, Scene, eventually, forge, has, name, rot};
 
 #[tokio::test(start_paused = true)]
 async fn rule_1_a_repair_after_the_fence_spreads_nothing_under_the_old_key() {
@@ -60,13 +60,9 @@ async fn a_copy_forged_with_the_leaked_key_is_never_served_and_is_replaced() {
     let scene = Scene::of(3).await;
     let object = name(PLAIN_BUCKET, "0");
     let (chunk, victim) = (scene.put(&object).await, scene.gateway());
-    let owner = victim.store.read(chunk.group, chunk.id).await.unwrap().header.owner;
-    let leaked = FakeKeyService::tenant_key(TENANT, FIRST_KEY.version);
-    let key = leaked.mint(&[chunk.id], victim.member.me()).remove(0);
-    let forged = keyfall_crypto::seal(&key, chunk.group, owner, &vec![7; chunk.len as usize + 1]);
     // The sound copy that is left is too few for the proof.
     for node in &scene.nodes[..2] {
-        node.storage().unwrap().store.admit(forged.clone(), Admission::Repair).await.unwrap();
+        forge(node, &chunk).await;
     }
     scene.clients.get(&victim, &object, None).await.unwrap();
     scene.reprotect().await;
@@ -250,4 +246,26 @@ async fn copies_that_become_readable_after_their_group_has_left_are_handed_over(
     scene.reprotect().await;
     eventually("the destruction", || scene.is_destroyed()).await;
     eventually("the drop", || !has(&node, &chunk)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_node_beside_an_old_disk_holds_up_a_job_until_it_starts_on_an_empty_disk() {
+    let scene = Scene::of(4).await;
+    let cluster = &scene.cluster;
+    let old: BTreeMap<_, _> = scene.nodes.iter().map(|n| (n.id, n.drive.lock().image())).collect();
+    let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+    sleep(Duration::from_secs(3)).await;
+    let [lost, rolled_back, _] = &scene.placement(chunk.group).0[..] else { unreachable!() };
+    lost.crash(cluster, Crash::PowerLoss);
+    rolled_back.swap_drive(cluster, old[&rolled_back.id].clone());
+    rolled_back.start(cluster);
+    scene.reprotect().await;
+    assert!(!until(LONG, || scene.is_destroyed()).await);
+    assert_eq!(cluster.state().departure_gaps(lost.id), [Gap::NeededAsSource(rolled_back.id)]);
+    assert!(has(rolled_back, &chunk), "it has copied what it could meanwhile");
+
+    lost.swap_drive(cluster, Drive::default());
+    lost.start(cluster);
+    eventually("the destruction", || scene.is_destroyed()).await;
+    scene.come_to_rest().await;
 }

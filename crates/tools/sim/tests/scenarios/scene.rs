@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_control::state::{Command, KeyOrder, Step};
+use keyfall_key_client::FakeKeyService;
 use keyfall_proto::catalog::{ObjectName, Span};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::view::Move;
 use keyfall_sim::clients::Clients;
 use keyfall_sim::cluster::{Cluster, Node, Storage, TENANTS, until};
 use keyfall_sim::{operator, oracle};
-use keyfall_store::{SegmentKey, SegmentName};
+use keyfall_store::{Admission, SegmentKey, SegmentName};
 use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
 
 pub const TENANT: TenantId = TENANTS[0];
@@ -48,6 +49,21 @@ pub fn rot(node: &Node, chunk: &ChunkRef, in_head: bool) {
         }
     }
     panic!("node {} has no such record", node.id);
+}
+
+/// Puts other content, sealed with the first key as if it had leaked, in place of the node's copy.
+pub async fn forge(node: &Node, chunk: &ChunkRef) {
+    let store = node.storage().unwrap().store;
+    let owner = store.read(chunk.group, chunk.id).await.unwrap().header.owner;
+    let leaked = FakeKeyService::tenant_key(TENANT, FIRST_KEY.version);
+    let key = leaked.mint(&[chunk.id], node.id).remove(0);
+    let forged = keyfall_crypto::seal(&key, chunk.group, owner, &vec![7; chunk.len as usize + 1]);
+    store.admit(forged, Admission::Repair).await.unwrap();
+}
+
+/// As if the write had never reached the node.
+pub async fn lose(node: &Node, chunk: &ChunkRef) {
+    node.storage().unwrap().store.drop_copies(&[(chunk.group, chunk.id)]).await;
 }
 
 impl Scene {

@@ -1,0 +1,97 @@
+//! Damaged copies that no peer has replaced: when they may go.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use keyfall_proto::store::StoreError;
+use keyfall_proto::view::{Group, Membership, Node, NodeKind};
+use keyfall_types::{ChunkId, GroupId};
+use tokio::time::Instant;
+
+use crate::duty::{Condition, may_give_up};
+use crate::wire::InspectCopies;
+use crate::{Repair, SLOW_CALL};
+
+const CHUNKS_PER_INSPECTION: usize = 256;
+
+impl Repair {
+    pub(crate) fn damaged_in(&self, group: GroupId) -> Vec<ChunkId> {
+        let damaged = self.store.damaged().into_iter();
+        damaged.filter_map(|(id, chunk)| (id == group).then_some(chunk)).collect()
+    }
+
+    pub(crate) async fn condition(&self, group: GroupId, chunk: ChunkId) -> Condition {
+        if self.store.has(group, chunk) {
+            return Condition::Sound;
+        }
+        match self.store.header(group, chunk).await {
+            Ok(_) => Condition::Damaged,
+            Err(StoreError::NotHere) => Condition::Absent,
+            Err(StoreError::Damaged) => Condition::Headless,
+            Err(_) => Condition::Unreadable,
+        }
+    }
+
+    /// From each other witness that answers, the condition of each chunk.
+    async fn inspect(&self, id: GroupId, group: &Group, chunks: &[ChunkId]) -> Vec<Vec<Condition>> {
+        let ask = async |peer| {
+            let inspect = InspectCopies { group: id, chunks: chunks.to_vec() };
+            self.net.call(peer, inspect, SLOW_CALL).await.ok()
+        };
+        let answers = join_all(self.peers_among(group.witnesses()).into_iter().map(ask)).await;
+        answers.into_iter().flatten().collect()
+    }
+
+    pub(crate) async fn held_by_no_witness(
+        &self,
+        id: GroupId,
+        group: &Group,
+        chunks: Vec<ChunkId>,
+    ) -> BTreeSet<ChunkId> {
+        let mut unheld = BTreeSet::from_iter(chunks.iter().copied());
+        for batch in chunks.chunks(CHUNKS_PER_INSPECTION) {
+            for answer in self.inspect(id, group, batch).await {
+                let held =
+                    batch.iter().zip(answer).filter(|(_, theirs)| *theirs == Condition::Sound);
+                held.for_each(|(chunk, _)| _ = unheld.remove(chunk));
+            }
+        }
+        unheld
+    }
+
+    async fn is_beyond_hope(&self, id: GroupId, chunk: ChunkId) -> bool {
+        let view = self.member.view();
+        let Some(group) = view.groups.get(&id) else { return false };
+        // After a fill in doubt, the chunk's other copy may be on a former member.
+        let is_missed = |node: &Node| {
+            node.kind == NodeKind::Storage && !node.up && node.membership != Membership::Evicted
+        };
+        if view.nodes.values().any(is_missed) {
+            return false;
+        }
+        let others = self.inspect(id, group, &[chunk]).await.concat();
+        let mine = self.condition(id, chunk).await;
+        others.len() == group.nodes().filter(|node| *node != self.net.me()).count()
+            && may_give_up(mine, &others)
+            && self.member.view().groups.get(&id) == Some(group)
+            && !self.store.has(id, chunk)
+    }
+
+    /// `since` says when each such copy was first found. Read errors may pass, so a copy is given
+    /// as long to come back as a silent node is.
+    pub(crate) async fn give_up_ownerless(
+        &self,
+        copies: Vec<(GroupId, ChunkId)>,
+        since: &mut BTreeMap<(GroupId, ChunkId), Instant>,
+    ) {
+        let first_found = |copy| (copy, since.get(&copy).copied().unwrap_or_else(Instant::now));
+        *since = copies.into_iter().map(first_found).collect();
+        let patience = self.member.view().settings.evict_after;
+        for (&(group, chunk), found) in &*since {
+            if found.elapsed() >= patience && self.is_beyond_hope(group, chunk).await {
+                tracing::warn!(%group, %chunk, "dropping a copy that no node can read");
+                self.store.drop_copies(&[(group, chunk)]).await;
+            }
+        }
+    }
+}
