@@ -83,7 +83,7 @@ impl Default for Controller {
             judge: Judge::default(),
             since_cut: None,
             since_stall: Duration::MAX,
-            mean_used_bytes_per_s: 0.0,
+            mean_used_bytes_per_s: FIRST_BYTES_PER_S,
             cliff: None,
         }
     }
@@ -147,7 +147,10 @@ impl Controller {
         self.cliff.take_if(|cliff| cliff.age > 2 * CLIFF_DOUBLES_IN || seen.is_idle());
         // At the least rate, a stall is the clients' own doing, and says nothing about a cap.
         let is_crawling = self.mean_used_bytes_per_s < 1.5 * MIN_BYTES_PER_S;
-        if seen.disk_waits.p99 > STALL && !is_crawling && self.since_stall >= CUT_TAKES {
+        let has_stalled = seen.disk_waits.p99 > STALL;
+        if has_stalled && is_crawling {
+            self.cliff = None;
+        } else if has_stalled && self.since_stall >= CUT_TAKES {
             let bytes_per_s = self.mean_used_bytes_per_s;
             let at_cliff = self.cliff.is_some_and(|cliff| bytes_per_s > 0.9 * cliff.bytes_per_s);
             // A stall well under a cliff shows that the cliff was not the cause, or has moved. Were

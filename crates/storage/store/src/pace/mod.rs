@@ -22,6 +22,8 @@ use crate::bulk::MAX_BLOCK_BYTES;
 const OBSERVE_EVERY: Duration = Duration::from_millis(100);
 /// Over less, p99 would be the one slowest request, which usually waited on another node.
 const CLIENT_WINDOW: Duration = Duration::from_secs(1);
+/// Waits seen after this long without background work are none of its doing.
+const PAUSE: Duration = Duration::from_secs(1);
 /// After this long without background work, what was learnt about the load no longer holds.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 /// Timers are coarse, so a taker that woke late may catch up by this much.
@@ -124,8 +126,13 @@ impl Pacer {
             return;
         }
         let background_bytes = std::mem::take(&mut budget.bytes_since);
+        budget.observed_at = now;
         if elapsed > FORGET_AFTER {
             budget.controller = Controller::default();
+        }
+        budget.controller.set_floor(budget.floor_bytes_per_s);
+        if elapsed > PAUSE {
+            return;
         }
         let disk_waits = self.disk_waits.recent(OBSERVE_EVERY);
         let requests = self.member.foreground().recent(CLIENT_WINDOW);
@@ -134,9 +141,7 @@ impl Pacer {
         if !seen.is_idle() {
             self.lag.keep_measuring();
         }
-        budget.controller.set_floor(budget.floor_bytes_per_s);
         budget.controller.observe(seen);
-        budget.observed_at = now;
         let controller = &budget.controller;
         tracing::debug!(bytes_per_s = controller.bytes_per_s(), ?seen, ?controller, "paced");
     }
