@@ -2,10 +2,11 @@
 //!
 //! ```text
 //! frame   = length: u32le | call id: u64le | payload     length counts the payload
-//! request = postcard(method: str) | postcard(request)
-//! reply   = postcard(Result<reply, RpcError>)            under the id of its request
+//! request = postcard(method: str) | postcard(request) | attachment
+//! reply   = postcard(Result<reply, RpcError>) | attachment      under the id of its request
 //! ```
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -17,50 +18,62 @@ pub(crate) const HEADER_BYTES: usize = 12;
 /// The largest encoded request or reply.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 
-/// A header and a payload in one buffer, ready for the socket.
-pub(crate) struct Frame(Vec<u8>);
+/// Ready for the socket.
+pub(crate) struct Frame {
+    /// The header, and the payload up to the attachment.
+    head: Vec<u8>,
+    attachment: Bytes,
+}
 
 impl Frame {
-    pub fn request<R: Request>(request: &R) -> Result<Self, RpcError> {
-        Self::encode(&(R::METHOD, request))
+    pub fn request<R: Request>(mut request: R) -> Result<Self, RpcError> {
+        let attachment = request.attachment().map(std::mem::take).unwrap_or_default();
+        Self::encode(&(R::METHOD, request), attachment)
     }
 
-    pub fn reply<T: Serialize>(reply: &T) -> Self {
-        Self::encode(&Ok::<_, RpcError>(reply)).unwrap_or_else(Self::refusal)
+    pub fn reply<R: Request>(mut reply: R::Reply) -> Self {
+        let attachment = R::reply_attachment(&mut reply).map(std::mem::take).unwrap_or_default();
+        Self::encode(&Ok::<_, RpcError>(reply), attachment).unwrap_or_else(Self::refusal)
     }
 
     pub fn refusal(error: RpcError) -> Self {
-        Self::encode(&Err::<(), _>(error)).expect("an error is small")
+        Self::encode(&Err::<(), _>(error), Bytes::new()).expect("an error is small")
     }
 
-    fn encode(value: &impl Serialize) -> Result<Self, RpcError> {
-        // Sizing first costs a pass, but a chunk is then copied once and never reallocated.
-        let length = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
-            .map_err(malformed)?;
+    fn encode(value: &impl Serialize, attachment: Bytes) -> Result<Self, RpcError> {
+        // Sizing first costs a pass, but a large message is then copied once and never reallocated.
+        let encoded =
+            postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+                .map_err(malformed)?;
+        let length = encoded + attachment.len();
         if length > MAX_FRAME_BYTES {
             return Err(malformed(format!("{length} bytes is over the limit of 32 MiB")));
         }
-        let mut bytes = Vec::with_capacity(HEADER_BYTES + length);
-        bytes.extend_from_slice(&(length as u32).to_le_bytes());
-        bytes.resize(HEADER_BYTES, 0);
-        postcard::to_io(value, bytes).map(Self).map_err(malformed)
+        let mut head = Vec::with_capacity(HEADER_BYTES + encoded);
+        head.extend_from_slice(&(length as u32).to_le_bytes());
+        head.resize(HEADER_BYTES, 0);
+        Ok(Self { head: postcard::to_io(value, head).map_err(malformed)?, attachment })
     }
 
     pub fn with_id(mut self, id: u64) -> Self {
-        self.0[4..HEADER_BYTES].copy_from_slice(&id.to_le_bytes());
+        self.head[4..HEADER_BYTES].copy_from_slice(&id.to_le_bytes());
         self
     }
 
     pub fn id(&self) -> u64 {
-        parse_header(self.0.first_chunk().expect("a frame starts with its header")).1
+        parse_header(self.head.first_chunk().expect("a frame starts with its header")).1
     }
 
-    pub fn bytes(&self) -> &[u8] {
-        &self.0
+    pub fn len(&self) -> usize {
+        self.head.len() + self.attachment.len()
     }
 
-    pub fn into_payload(mut self) -> Vec<u8> {
-        self.0.split_off(HEADER_BYTES)
+    pub fn parts(&self) -> impl Iterator<Item = &[u8]> {
+        [&self.head[..], &self.attachment].into_iter().filter(|part| !part.is_empty())
+    }
+
+    pub fn into_payload(self) -> Bytes {
+        [&self.head[HEADER_BYTES..], &self.attachment].concat().into()
     }
 }
 
@@ -71,12 +84,28 @@ pub(crate) fn parse_header(header: &[u8; HEADER_BYTES]) -> (usize, u64) {
 }
 
 /// Splits a request's payload into its method and its body.
-pub(crate) fn split_request(payload: &[u8]) -> Result<(&str, &[u8]), RpcError> {
-    postcard::take_from_bytes(payload).map_err(malformed)
+pub(crate) fn split_request(payload: &Bytes) -> Result<(&str, Bytes), RpcError> {
+    let (method, body) = postcard::take_from_bytes(payload).map_err(malformed)?;
+    Ok((method, payload.slice_ref(body)))
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, RpcError> {
-    postcard::from_bytes(bytes).map_err(malformed)
+pub(crate) fn decode_request<R: Request>(body: &Bytes) -> Result<R, RpcError> {
+    decode(body, R::attachment)
+}
+
+pub(crate) fn decode_reply<R: Request>(payload: &Bytes) -> Result<R::Reply, RpcError> {
+    decode(payload, |reply: &mut Result<_, RpcError>| R::reply_attachment(reply.as_mut().ok()?))?
+}
+
+fn decode<T: DeserializeOwned>(
+    bytes: &Bytes,
+    attachment: impl Fn(&mut T) -> Option<&mut Bytes>,
+) -> Result<T, RpcError> {
+    let (mut value, rest) = postcard::take_from_bytes(bytes).map_err(malformed)?;
+    if let Some(attachment) = attachment(&mut value) {
+        *attachment = bytes.slice_ref(rest);
+    }
+    Ok(value)
 }
 
 fn malformed(cause: impl ToString) -> RpcError {

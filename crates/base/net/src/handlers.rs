@@ -4,6 +4,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use keyfall_types::NodeId;
@@ -13,7 +14,7 @@ use crate::frame::{self, Frame};
 use crate::{Peer, Request, Role, RpcError};
 
 type Typed<R> = Box<dyn Fn(Peer, R) -> BoxFuture<'static, <R as Request>::Reply> + Send + Sync>;
-type Encoded = fn(&Handler, Peer, &[u8]) -> Result<BoxFuture<'static, Frame>, RpcError>;
+type Encoded = fn(&Handler, Peer, &Bytes) -> Result<BoxFuture<'static, Frame>, RpcError>;
 type Observer = Arc<dyn Fn(Peer, &'static str, &RpcError) + Send + Sync>;
 
 struct Handler {
@@ -62,8 +63,8 @@ impl Roll {
 impl Handlers {
     pub fn insert<R: Request>(&self, typed: Typed<R>) {
         let encoded: Encoded = |handler, peer, body| {
-            let reply = handler.run::<R>(peer, frame::decode(body)?)?;
-            Ok(reply.map(|reply| Frame::reply(&reply)).boxed())
+            let reply = handler.run::<R>(peer, frame::decode_request(body)?)?;
+            Ok(reply.map(Frame::reply::<R>).boxed())
         };
         let handler = Handler {
             method: R::METHOD,
@@ -107,10 +108,10 @@ impl Handlers {
         self.admit(peer, R::METHOD)?.run(peer, request)
     }
 
-    pub fn serve_encoded(&self, peer: Peer, payload: &[u8]) -> BoxFuture<'static, Frame> {
+    pub fn serve_encoded(&self, peer: Peer, payload: &Bytes) -> BoxFuture<'static, Frame> {
         let started = frame::split_request(payload).and_then(|(method, body)| {
             let handler = self.admit(peer, method)?;
-            (handler.encoded)(&handler, peer, body)
+            (handler.encoded)(&handler, peer, &body)
         });
         started.unwrap_or_else(|error| std::future::ready(Frame::refusal(error)).boxed())
     }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -114,7 +115,7 @@ impl Network {
         to: NodeId,
         lane: Lane,
         request: Frame,
-    ) -> Result<Vec<u8>, RpcError> {
+    ) -> Result<Bytes, RpcError> {
         let caller = Peer { node: net.me(), role: net.role };
         // In its own task, since a message that has left arrives whatever becomes of its sender.
         match tokio::spawn(self.clone().round_trip(caller, to, lane, request)).await {
@@ -131,7 +132,7 @@ impl Network {
         to: NodeId,
         lane: Lane,
         request: Frame,
-    ) -> Option<Result<Vec<u8>, RpcError>> {
+    ) -> Option<Result<Bytes, RpcError>> {
         self.travel(caller.node, to).await.then_some(())?;
         let host = self.0.lock().hosts.get(&to).cloned();
         let Some(host) = host.filter(|host| !host.stopped.is_cancelled()) else {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use keyfall_types::NodeId;
 use parking_lot::{Mutex, RwLock};
@@ -72,7 +73,7 @@ impl Host {
     }
 
     pub fn count_sent(&self, lane: Lane, frame: &Frame) {
-        self.bytes_sent[lane as usize].fetch_add(frame.bytes().len() as u64, Ordering::Relaxed);
+        self.bytes_sent[lane as usize].fetch_add(frame.len() as u64, Ordering::Relaxed);
     }
 
     pub fn stop(&self) {
@@ -206,11 +207,10 @@ impl Net {
         let reply = if to == self.me() {
             self.call_self(request, timeout).await
         } else {
-            let frame = Frame::request(&request)?;
-            drop(request);
+            let frame = Frame::request(request)?;
             *self.host.calls_sent.lock().entry(R::METHOD).or_default() += 1;
             let payload = self.exchange(to, R::LANE, frame, timeout).await?;
-            frame::decode::<Result<R::Reply, RpcError>>(&payload)?
+            frame::decode_reply::<R>(&payload)
         };
         if let Some(stopwatch) = &mut stopwatch {
             stopwatch.answered = reply.is_ok();
@@ -235,7 +235,7 @@ impl Net {
         lane: Lane,
         frame: Frame,
         timeout: Duration,
-    ) -> Result<Vec<u8>, RpcError> {
+    ) -> Result<Bytes, RpcError> {
         self.host.count_sent(lane, &frame);
         self.host.health.asked(to);
         let mut reply = std::pin::pin!(async {

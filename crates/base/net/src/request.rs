@@ -1,5 +1,6 @@
 //! What a call is: its name, its reply, its lane and who may make it.
 
+use bytes::Bytes;
 use keyfall_types::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,15 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// that has never joined gets [`RpcError::NotJoined`].
     const OPEN_TO_EVICTED: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// A large field that travels behind the rest, so that neither end copies it.
+    fn attachment(&mut self) -> Option<&mut Bytes> {
+        None
+    }
+
+    fn reply_attachment(_: &mut Self::Reply) -> Option<&mut Bytes> {
+        None
+    }
 }
 
 /// Why a call got no reply. Only after `Timeout` and `Broken` may the handler have run.
@@ -65,11 +75,12 @@ pub enum RpcError {
 
 /// Implements [`Request`]: `Type => Reply, "method", Lane, [Role, ...];`
 ///
-/// `, OPEN_TO_EVICTED` may follow the roles.
+/// `, OPEN_TO_EVICTED` may follow the roles, and then methods in braces.
 #[macro_export]
 macro_rules! requests {
     ($(
-        $request:ty => $reply:ty, $method:literal, $lane:ident, [$($role:ident),+] $(, $flag:ident)?;
+        $request:ty => $reply:ty, $method:literal, $lane:ident, [$($role:ident),+] $(, $flag:ident)?
+        $({ $($methods:tt)* })?;
     )*) => {$(
         impl $crate::Request for $request {
             const METHOD: &'static str = $method;
@@ -77,6 +88,7 @@ macro_rules! requests {
             const CALLERS: &'static [$crate::Role] = &[$($crate::Role::$role),+];
             $(const $flag: bool = true;)?
             type Reply = $reply;
+            $($($methods)*)?
         }
     )*};
 }

@@ -73,8 +73,16 @@ pub struct MendCopies {
 }
 
 requests! {
-    PutCopy => Result<(), StoreError>, "store.put", Foreground, [Storage];
-    ReadChunk => Result<Bytes, StoreError>, "store.read", Foreground, [Storage];
+    PutCopy => Result<(), StoreError>, "store.put", Foreground, [Storage] {
+        fn attachment(&mut self) -> Option<&mut Bytes> {
+            Some(&mut self.record.ciphertext)
+        }
+    };
+    ReadChunk => Result<Bytes, StoreError>, "store.read", Foreground, [Storage] {
+        fn reply_attachment(reply: &mut Self::Reply) -> Option<&mut Bytes> {
+            reply.as_mut().ok()
+        }
+    };
     ConfirmCopies => Result<Vec<bool>, StoreError>, "store.confirm", Background, [Storage];
     DropCopies => Result<(), StoreError>, "store.drop", Background, [Storage];
     MendCopies => Result<(), StoreError>, "repair.mend", Background, [Storage];

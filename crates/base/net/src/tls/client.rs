@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -34,12 +35,7 @@ impl Client {
         self.links.lock().clear();
     }
 
-    pub async fn exchange(
-        &self,
-        to: NodeId,
-        lane: Lane,
-        frame: Frame,
-    ) -> Result<Vec<u8>, RpcError> {
+    pub async fn exchange(&self, to: NodeId, lane: Lane, frame: Frame) -> Result<Bytes, RpcError> {
         match self.begin(to, lane) {
             Ok(call) => call.finish(frame).await,
             Err(error) => {

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -32,7 +33,7 @@ const SILENT_INTERVALS: u32 = 4;
 /// No call has this id, so nobody waits for its reply.
 const PING_ID: u64 = 0;
 
-type Reply = Result<Vec<u8>, RpcError>;
+type Reply = Result<Bytes, RpcError>;
 
 pub(super) struct Route {
     pub node: NodeId,
@@ -211,7 +212,7 @@ impl Link {
     }
 
     async fn expect_pulse_after(&self, before: u64) -> io::Result<()> {
-        let ping = Frame::request(&Ping).map_err(io::Error::other)?.with_id(PING_ID);
+        let ping = Frame::request(Ping).map_err(io::Error::other)?.with_id(PING_ID);
         let _ = timeout(WATCH_INTERVAL, self.outbox.send(ping)).await;
         // Counted in intervals, not by a deadline, so that a pause of this process is not blamed.
         for _ in 0..SILENT_INTERVALS {

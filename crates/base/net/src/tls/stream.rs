@@ -3,6 +3,7 @@
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -16,7 +17,7 @@ const FRAMES_PER_WRITE: usize = 64;
 type Queued = (Frame, OwnedSemaphorePermit);
 
 /// Returns the next frame's call id and payload.
-pub(super) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Vec<u8>)> {
+pub(super) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Bytes)> {
     let mut header = [0; HEADER_BYTES];
     from.read_exact(&mut header).await?;
     let (length, id) = frame::parse_header(&header);
@@ -30,7 +31,7 @@ pub(super) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Resul
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    Ok((id, payload))
+    Ok((id, payload.into()))
 }
 
 /// Frames on their way to a socket, bounded in bytes.
@@ -51,7 +52,7 @@ impl Outbox {
 
     /// Waits for room. The frame is dropped if the connection has ended.
     pub async fn send(&self, frame: Frame) {
-        let cost = (frame.bytes().len() + FRAME_OVERHEAD_BYTES) as u32;
+        let cost = (frame.len() + FRAME_OVERHEAD_BYTES) as u32;
         if let Ok(permit) = self.room.clone().acquire_many_owned(cost).await {
             let _ = self.queue.send((frame, permit));
         }
@@ -73,7 +74,7 @@ impl Writer {
         let mut batch = Vec::new();
         while self.0.recv_many(&mut batch, FRAMES_PER_WRITE).await > 0 {
             let frames = batch.iter().map(|(frame, _)| frame).filter(|frame| wanted(frame));
-            let mut slices: Vec<_> = frames.map(|frame| IoSlice::new(frame.bytes())).collect();
+            let mut slices: Vec<_> = frames.flat_map(Frame::parts).map(IoSlice::new).collect();
             let mut unwritten = &mut slices[..];
             while !unwritten.is_empty() {
                 match to.write_vectored(unwritten).await? {

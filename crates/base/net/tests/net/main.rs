@@ -22,7 +22,15 @@ struct Bulk(Bytes);
 struct Secret;
 
 keyfall_net::requests! {
-    Echo => Bytes, "test.echo", Foreground, [Storage, Key];
+    Echo => Bytes, "test.echo", Foreground, [Storage, Key] {
+        fn attachment(&mut self) -> Option<&mut Bytes> {
+            Some(&mut self.0)
+        }
+
+        fn reply_attachment(reply: &mut Bytes) -> Option<&mut Bytes> {
+            Some(reply)
+        }
+    };
     Bulk => (), "test.bulk", Background, [Storage];
     Secret => keyfall_net::Peer, "test.secret", Foreground, [Custodian];
 }
