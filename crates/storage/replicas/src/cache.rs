@@ -1,7 +1,7 @@
 //! Hot chunks, in plaintext. A chunk never changes, so nothing here goes stale.
 
 use bytes::Bytes;
-use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES};
+use keyfall_proto::chunk::ChunkRef;
 use keyfall_types::ChunkId;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -9,7 +9,9 @@ use quick_cache::sync::Cache;
 const CAPACITY_BYTES: u64 = 256 << 20;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 const EXPECTED_CHUNKS: usize = 8192;
-const REMEMBERED_FULL_CHUNKS: usize = 1024;
+const LARGE_CHUNK_BYTES: u32 = 32 << 10;
+/// About as many as the cache could hold.
+const REMEMBERED_LARGE_CHUNKS: usize = 1024;
 
 #[derive(Clone)]
 struct ByLength;
@@ -22,7 +24,8 @@ impl Weighter<ChunkId, Bytes> for ByLength {
 
 pub struct ChunkCache {
     content: Cache<ChunkId, Bytes, ByLength>,
-    /// Full chunks are kept from their second read on, so one long download takes no memory.
+    /// Large chunks are kept from their second read on. Most have no second, and their memory can
+    /// then be used again while it is still in the processor's cache.
     read_once: Cache<ChunkId, ()>,
 }
 
@@ -30,7 +33,7 @@ impl ChunkCache {
     pub fn new() -> Self {
         Self {
             content: Cache::with_weighter(EXPECTED_CHUNKS, CAPACITY_BYTES, ByLength),
-            read_once: Cache::new(REMEMBERED_FULL_CHUNKS),
+            read_once: Cache::new(REMEMBERED_LARGE_CHUNKS),
         }
     }
 
@@ -40,8 +43,7 @@ impl ChunkCache {
         chunk: &ChunkRef,
         fetch: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
-        let is_full = chunk.len as usize == MAX_CHUNK_BYTES;
-        if is_full
+        if chunk.len >= LARGE_CHUNK_BYTES
             && !self.content.contains_key(&chunk.id)
             && self.read_once.get(&chunk.id).is_none()
         {
