@@ -5,9 +5,11 @@ mod disk;
 mod memory;
 mod real;
 mod small_file;
+mod threads;
 
 pub use buffer::AlignedBuffer;
 pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 pub use small_file::{Format, FormatError, create_dir, frame, remove, replace, sync_dir, unframe};
+pub use threads::Threads;

@@ -12,9 +12,8 @@ use thread_priority::{
     NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy,
     set_thread_priority_and_policy, thread_native_id,
 };
-use tokio::runtime::{Builder, Runtime};
 
-use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
+use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space, Threads};
 
 const FOREGROUND_THREADS: usize = 16;
 const BACKGROUND_THREADS: usize = 8;
@@ -28,25 +27,6 @@ pub struct RealDisk {
     writes: Threads,
     background: Threads,
     spare: Threads,
-}
-
-/// Threads that start on need and end when idle: the blocking pool of an otherwise unused runtime.
-struct Threads(Option<Runtime>);
-
-impl Threads {
-    fn new(name: &str, limit: usize, on_start: fn()) -> io::Result<Self> {
-        let mut builder = Builder::new_current_thread();
-        builder.thread_name(name).max_blocking_threads(limit).on_thread_start(on_start);
-        Ok(Self(Some(builder.build()?)))
-    }
-}
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
 }
 
 fn lower_priority() {
@@ -107,7 +87,7 @@ impl Disk for RealDisk {
             Queue::Background => &self.background,
             Queue::Spare => &self.spare,
         };
-        threads.0.as_ref().expect("only a drop takes the runtime").spawn_blocking(job);
+        threads.handle().spawn_blocking(job);
     }
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {

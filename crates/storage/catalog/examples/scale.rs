@@ -58,8 +58,8 @@ async fn run() {
     let open = Command::Install { bucket: bucket(), at: bucket().span("").start, state };
     catalog.write(open).await.unwrap().unwrap();
 
-    let fill = stream::iter(0..to_write).for_each_concurrent(256, |number| put(catalog, number));
-    measure("object written, 256 at once", objects, fill).await;
+    let fill = stream::iter(0..to_write).for_each_concurrent(1024, |number| put(catalog, number));
+    measure("object written, 1,024 at once", objects, fill).await;
     tokio::time::sleep(Duration::from_secs(3)).await;
     let any = || rand::random_range(0..objects);
     measure("page of 1,000", 500, repeat(500, || list(catalog, any()))).await;

@@ -143,7 +143,7 @@ impl Reader {
         look: impl FnOnce(&dyn Rows) -> T + Send + 'static,
     ) -> io::Result<T> {
         let reader = self.clone();
-        self.home.blocking(move || reader.read(look)).await
+        self.home.promptly(move || reader.read(look)).await
     }
 
     /// Floors that the range has committed for a gateway (rule 7): those of the latest
@@ -236,8 +236,7 @@ impl Replica {
         *self.0.published.lock() =
             Published { header: Some(Arc::new(header)), overlay, before_replace: None };
         if state.unwritten_bytes < WRITE_OUT_BYTES && unwritten_bytes >= WRITE_OUT_BYTES {
-            let replica = self.clone();
-            self.0.home.in_background(move || replica.write_out());
+            self.0.home.write_out_soon(self.clone());
         }
         *state = Applying { ledger: range.ledger, unwritten_bytes };
         Ok((replies, children))
@@ -339,11 +338,11 @@ impl Machine for Replica {
         let only_commits = orders.iter().all(|(_, order)| matches!(order, Order::Commit { .. }));
         let (replica, work) = (self.clone(), Work { orders, bytes, applied });
         if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
-            home.blocking(move || replica.apply_and_write(work)).await
+            home.promptly(move || replica.apply_and_write(work)).await
         } else if bytes <= INLINE_BYTES && home.database.is_calm() {
             Ok(home.watch_over(self.apply_now(work))?.0)
         } else {
-            Ok(home.blocking(move || replica.apply_now(work)).await?.0)
+            Ok(home.promptly(move || replica.apply_now(work)).await?.0)
         }
     }
 

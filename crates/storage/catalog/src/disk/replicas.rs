@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use keyfall_disk::Format;
+use keyfall_disk::{Format, Threads};
 use keyfall_objects::Table;
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_raft::{Applied, ReplicaId};
 use keyfall_types::{Incarnation, RangeId};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SetOnce, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -22,6 +23,11 @@ use crate::machine::ledger::Ledger;
 use crate::machine::{Child, Range};
 
 const DELETES_PER_BATCH: usize = 1024;
+/// Few, since each gets a heap of its own, which the rows and blocks that it made keep in memory.
+/// Long scans take at most half.
+const FOREGROUND_THREADS: usize = 4;
+/// Writes take turns at the journal anyway. The second thread is for while the first syncs.
+const BACKGROUND_THREADS: usize = 2;
 
 pub struct Replicas {
     pub(super) database: Database,
@@ -35,6 +41,9 @@ pub struct Replicas {
     failure: SetOnce<io::Error>,
     clearing: Semaphore,
     write_back_due: Notify,
+    foreground: Threads,
+    background: Threads,
+    runtime: Handle,
     tasks: TaskTracker,
     closed: CancellationToken,
 }
@@ -65,6 +74,9 @@ impl Replicas {
             failure: SetOnce::new(),
             write_back_due: Notify::new(),
             clearing: Semaphore::new(1),
+            foreground: Threads::new("catalog-read", FOREGROUND_THREADS, || ())?,
+            background: Threads::new("catalog-write", BACKGROUND_THREADS, || ())?,
+            runtime: Handle::current(),
             tasks: TaskTracker::new(),
             closed: CancellationToken::new(),
         });
@@ -173,7 +185,7 @@ impl Replicas {
     /// Deletes `litter`'s rows a batch at a time, then the row that lists it.
     pub(super) fn clear_away(self: &Arc<Self>, litter: Litter) {
         let home = self.clone();
-        self.tasks.spawn(self.closed.clone().run_until_cancelled_owned(async move {
+        let clear = self.closed.clone().run_until_cancelled_owned(async move {
             let _turn = home.clearing.acquire().await;
             for table in Table::ALL {
                 let mut keys = Some(litter.shelf.rows_in(table, &litter.span));
@@ -185,7 +197,8 @@ impl Replicas {
             let mut batch = home.database.batch();
             batch.delete(&litter.key());
             home.blocking(|| batch.commit()).await
-        }));
+        });
+        self.tasks.spawn_on(clear, &self.runtime);
     }
 
     /// Returns the keys that are left.
@@ -198,21 +211,35 @@ impl Replicas {
         Ok(last.map(|last| last.to_vec()..keys.end))
     }
 
-    /// Runs disk work off the async threads. If it fails, so does the node.
+    /// Runs disk work that no client waits for. If it fails, so does the node.
     pub(super) async fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let result = self.tasks.spawn_blocking(work).await.map_err(io::Error::other)?;
-        self.watch_over(result)
+        self.run_on(&self.background, work).await
     }
 
-    pub(super) fn in_background(
-        self: &Arc<Self>,
-        work: impl FnOnce() -> io::Result<()> + Send + 'static,
-    ) {
+    /// The same for work that must not queue behind syncs.
+    pub(super) async fn promptly<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.run_on(&self.foreground, work).await
+    }
+
+    async fn run_on<T: Send + 'static>(
+        &self,
+        threads: &Threads,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let result = self.tasks.spawn_blocking_on(work, threads.handle()).await;
+        self.watch_over(result.map_err(io::Error::other)?)
+    }
+
+    pub(super) fn write_out_soon(self: &Arc<Self>, replica: Replica) {
         let home = self.clone();
-        self.tasks.spawn_blocking(move || home.watch_over(work()));
+        let write = move || home.watch_over(replica.write_out());
+        self.tasks.spawn_blocking_on(write, self.background.handle());
     }
 
     pub(super) fn watch_over<T>(&self, result: io::Result<T>) -> io::Result<T> {
@@ -238,10 +265,7 @@ impl Replicas {
     pub async fn close(self: &Arc<Self>) {
         self.closed.cancel();
         // Or the next start would have to apply it again.
-        for replica in self.all.lock().values() {
-            let replica = replica.clone();
-            self.in_background(move || replica.write_out());
-        }
+        self.all.lock().values().for_each(|replica| self.write_out_soon(replica.clone()));
         self.tasks.close();
         self.tasks.wait().await;
         self.all.lock().clear();

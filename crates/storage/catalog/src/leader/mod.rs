@@ -30,7 +30,7 @@ use self::reports::Outbox;
 pub use self::witnesses::find_lacking;
 use crate::server::{Hosted, Server};
 
-const MOST_LONG_SCANS: usize = 4;
+const MOST_LONG_SCANS: usize = 2;
 
 /// What the leaders on one node share.
 pub struct Office {
