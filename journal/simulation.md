@@ -31,17 +31,19 @@ A seed costs 0.32 CPU-seconds in the dev profile, of which about a tenth is that
 an evicted node, which a real gateway refuses: each of the 90 traces that were looked at has such a node. The clients
 were changed, not the check.
 
-## Seeds that still fail
+## Five seeds of 100,000
 
-Seeds 200,000 to 299,999 on 28321eb: 99,995 passed and 5 failed. Build that commit to replay them, with `--seed N --trace info`. None is fixed, and no check was changed for them.
+Seeds 200,000 to 299,999 on 28321eb: 99,995 passed and 5 failed. Build that commit to replay them.
 
-| Seeds | What the check saw | What the traces suggest |
-|---|---|---|
-| 212139, 226460, 232076 | A key was destroyed while a live chunk had one good copy, not two | A read error marked one copy damaged, and its group moved at about that time. A fill counts a source as a witness although it withholds its damaged copies, and the leaver then drops those unoffered. A source with damage should not count until every member has answered |
-| 271074 | A move ended with an acknowledged chunk on one of the three members | Two members had started on old disks a few seconds apart, and the third crashed during the move. The cause is not found |
-| 280406 | A node never became a serving member again | It exits at every start because its disk is full. Why the space never came back is not found |
+| Seeds | What the check saw | Cause | Fix |
+|---|---|---|---|
+| 212139, 226460, 232076 | A key was destroyed while a live chunk had one good copy | A fill counted a source that could not read the chunk, and one that had never had it. The survey had passed before the move | [Such a source is no witness](damaged-sources.md) |
+| 271074 | A move ended with an acknowledged chunk on one member | A slow source read a record for the new member. Before it sealed that again, its sweep rewrote the copy and the key was destroyed, so it answered "not here". A line of logging in the replay showed it. The two old disks in the trace, suspected at first, played no part | An export starts again if the copy has moved, as a client's read did already (rule 6) |
+| 280406 | A node exited at every start with a full disk | It had started while the fault made its disk tiny, and sized its segments and reserves for that. When the disk grew, it filled all of it with small files, and the next start had no room for its fences. A volume that is extended under a running node would do the same | The reserves follow the disk's size. A store that cannot save its fences starts without a lease |
 
-In the first four a good copy was left when the run stopped, but one more lost disk would have lost the chunk.
+Three faults were added that aim at these: moves with failed reads, moves during a job, and a start on a full disk. The count of
+copies after each move used to be skipped in every run with failed reads, which is why the first three showed only when a
+destruction happened to follow. It now runs there too.
 
 ## Wrong guesses and limits
 

@@ -1,0 +1,41 @@
+# A source with a damaged or forged copy is no witness of it
+
+**Problem.** Two of three members cover every acknowledged write only if they can read it. Summaries and lists left
+damaged copies out, so a fill could not tell "never had it" from "cannot read it". [Three seeds](simulation.md) ended
+with one good copy. Lists also carried ids alone, so a forged copy stood for the chunk: a new member could take it,
+and the former member then dropped the good one.
+
+## Damage
+
+Lists now include damaged copies, and a comparison says whether the source has a segment that it could not read at all.
+
+| Option, when a source withholds a chunk | Verdict |
+|---|---|
+| Wait for all three members | With one dead, a single bad record would keep the group closed, and every other chunk of it on two copies |
+| Only survey again after every move | It protects the key but not the chunk, and a rebalance would restart every job's survey without end |
+| **Wait for every member that is up. If that is still too few, finish, and tell control, which voids its proofs** | Chosen. The former member keeps any damaged copy that no member has, since a start reads it again |
+
+These were weighed by argument. Two mistakes in the first version were found by tests:
+
+- Voiding a proof did not start the next survey, so the job hung (one of the first 64 seeds).
+- A copy that cannot be read was given up when no other member knew the chunk. After such a move the other copy may be
+  on a former member, so nothing is given up now while any storage node is down.
+
+Garbage whose head was damaged on two nodes blocked a job for ever, as each node waited for the other to forget it. A head
+that fails its checksum has lost the wrapped key, so copies that are all like that may go. Two disks that return read
+errors may recover, and their copies stay; the blocker names the eviction that clears it.
+
+## Forgery
+
+A range now condemns a live chunk's id with another digest, as it does any chunk that it does not list. Anti-entropy and the
+scrub asked it about every copy already, so they refuse and remove forged ones at no new cost. Lists carry digests (32 bytes a
+copy, from 16), two copies that differ are put to the range, and a fetched record must have the digest that was asked for
+before it reaches the door.
+
+A forgery that claims the right digest is seen only by opening it. To open every repaired copy would cost a key call for each, and
+was not built: once the key is revoked, every export and rewrite opens it anyway.
+
+## A lost member beside an old disk
+
+The refill could finish in doubt here too, but then a node would be a witness without having caught up, which P6 forbids. It
+stays the operator's decision. The blocker names the way out, and a scenario now walks it.
