@@ -51,7 +51,7 @@ a stolen identity is still a new CA.
 - After the fix, 20,000 malformed requests met only the debug-build panic above. Any further one in s3s has since been
   [contained](containing-panics.md).
 - If a group's one member is lost and another returns with an old disk, neither the refill nor the eviction can go on. The runbook has the way
-  out, which is derived from the code and was not tried.
+  out, which a scenario of the simulation has since tried.
 - Leases use a clock that stops while a machine is suspended, and keys may be swapped out. Both are now stated limits.
 
 ## Tests that had been rewritten
