@@ -7,7 +7,8 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 const CAPACITY_BYTES: u64 = 256 << 20;
-const ENTRY_OVERHEAD_BYTES: u64 = 128;
+/// A slot, in a table that grows by doubling, and what is remembered of evicted chunks.
+const ENTRY_OVERHEAD_BYTES: u64 = 256;
 const EXPECTED_CHUNKS: usize = 8192;
 const LARGE_CHUNK_BYTES: u32 = 32 << 10;
 /// About as many as the cache could hold.
@@ -50,6 +51,15 @@ impl ChunkCache {
             self.read_once.insert(chunk.id, ());
             return fetch.await;
         }
-        self.content.get_or_insert_async(&chunk.id, fetch).await
+        self.content.get_or_insert_async(&chunk.id, async { fetch.await.map(detach) }).await
+    }
+}
+
+/// Content is a slice of a record or a message, which may be many times the size of a small chunk.
+fn detach(content: Bytes) -> Bytes {
+    if content.len() < LARGE_CHUNK_BYTES as usize {
+        Bytes::copy_from_slice(&content)
+    } else {
+        content
     }
 }
