@@ -10,6 +10,8 @@ mod replica;
 mod replicas;
 mod rows;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 pub use database::Database;
 pub use replica::{Reader, Replica};

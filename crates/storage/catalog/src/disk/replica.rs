@@ -335,7 +335,9 @@ impl Machine for Replica {
         let bytes = entries.iter().map(|entry| entry.command.len() as u64).sum();
         let decode = |entry: &Entry| Ok((entry.index, Order::decode(&entry.command)?));
         let orders: Vec<_> = home.watch_over(entries.iter().map(decode).collect())?;
-        let only_commits = orders.iter().all(|(_, order)| matches!(order, Order::Commit { .. }));
+        let only_commits = orders
+            .iter()
+            .all(|(_, order)| matches!(order, Order::Commit { .. } | Order::Relayed { .. }));
         let (replica, work) = (self.clone(), Work { orders, bytes, applied });
         if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
             home.promptly(move || replica.apply_and_write(work)).await

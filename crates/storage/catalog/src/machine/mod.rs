@@ -15,7 +15,7 @@ use keyfall_types::{NodeId, RangeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::ledger::{Ledger, Seen};
-use crate::wire::{Commit, Outcome, Progress, encode};
+use crate::wire::{Commit, Outcome, Progress, Submission, encode};
 
 const NEIGHBOURS_KEPT: usize = 8;
 
@@ -40,6 +40,27 @@ pub enum Order {
     Weighed {
         excess_bytes: u64,
     },
+    /// What a follower passed on from several gateways, each applied as an `Order::Commit`.
+    Relayed {
+        stamp: Stamp,
+        submissions: Vec<Submission>,
+    },
+}
+
+impl Order {
+    /// `stamp` has the leader's clocks. Retention goes by the gateway's, where that is earlier.
+    pub fn of(mut submissions: Vec<Submission>, stamp: Stamp) -> Self {
+        match submissions.len() {
+            1 => Self::of_one(submissions.remove(0), stamp),
+            _ => Self::Relayed { stamp, submissions },
+        }
+    }
+
+    fn of_one(submission: Submission, mut stamp: Stamp) -> Self {
+        let Submission { from, progress, retention_now, commits } = submission;
+        stamp.retention_now = stamp.retention_now.min(retention_now);
+        Self::Commit { from, progress, stamp, commits }
+    }
 }
 
 impl Format for Order {
@@ -123,6 +144,9 @@ impl Range {
                 self.ledger.advance(from, progress);
                 commits.iter().map(|one| self.commit(rows, from, progress, stamp, one)).collect()
             }
+            Order::Relayed { stamp, submissions } => (submissions.into_iter())
+                .flat_map(|one| self.apply(rows, index, Order::of_one(one, stamp)).0)
+                .collect(),
             Order::Condemn { floors, released } => {
                 floors.into_iter().for_each(|(node, progress)| self.ledger.advance(node, progress));
                 released.iter().map(|owner| self.forget(rows, owner)).collect()

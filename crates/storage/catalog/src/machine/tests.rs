@@ -172,3 +172,19 @@ fn the_ledgers_changes_rebuild_it() {
         assert_eq!(Ledger::from_rows(rows).as_ref(), Some(&range.0.ledger));
     }
 }
+
+#[test]
+fn rule_9_relayed_commits_apply_in_order_and_once() {
+    let mut range = Whole::new();
+    let submission = |key, sequence| Submission {
+        from: GATEWAY,
+        progress: progress(1, 0, 0),
+        retention_now: Timestamp(1),
+        commits: vec![Commit { sequence, command: encode(&put(owner(key, sequence))) }],
+    };
+    let stamp = Stamp { now: Timestamp(1), retention_now: Timestamp(1) };
+    let order = Order::of(vec![submission("a", 0), submission("a", 1), submission("a", 0)], stamp);
+    let outcomes = range.0.apply(&mut range.1, 1, order).0;
+    assert!(outcomes[0] == outcomes[2] && outcomes[0] != outcomes[1]);
+    assert_eq!(range.versions(), 2);
+}

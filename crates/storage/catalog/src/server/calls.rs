@@ -142,27 +142,20 @@ async fn write(
     hosted: &Arc<Hosted>,
     call: Write,
 ) -> Result<Vec<Outcome>, Declined> {
-    let commit = |submission| commit(server, hosted, submission, call.may_relay);
-    Ok(try_join_all(call.submissions.into_iter().map(commit)).await?.concat())
-}
-
-async fn commit(
-    server: &Arc<Server>,
-    hosted: &Arc<Hosted>,
-    submission: Submission,
-    may_relay: bool,
-) -> Result<Vec<Outcome>, Declined> {
-    let spare = may_relay.then(|| submission.clone());
-    let Submission { from, progress, retention_now, commits } = submission;
-    hosted.meter.note_writes(commits.len(), || {
-        postcard::from_bytes::<Command>(&commits.first()?.command).ok().map(|one| one.position())
-    });
-    let retention_now = retention_now.min(server.member.retention_clock());
-    let stamp = Stamp { now: Timestamp::now(), retention_now };
+    for Submission { commits, .. } in &call.submissions {
+        hosted.meter.note_writes(commits.len(), || {
+            postcard::from_bytes::<Command>(&commits.first()?.command)
+                .ok()
+                .map(|one| one.position())
+        });
+    }
+    let spare = call.may_relay.then(|| call.submissions.clone());
+    let stamp = Stamp { now: Timestamp::now(), retention_now: server.member.retention_clock() };
     // A follower tries too, which makes it check on its leader.
-    match (hosted.commit(&Order::Commit { from, progress, stamp, commits }).await, spare) {
-        (Err(Declined::Raft(RaftError::NotLeader { leader: Some(_) })), Some(submission)) => {
-            relay(server, hosted, submission).await
+    match (hosted.commit(&Order::of(call.submissions, stamp)).await, spare) {
+        (Err(Declined::Raft(RaftError::NotLeader { leader: Some(_) })), Some(submissions)) => {
+            let relayed = submissions.into_iter().map(|one| relay(server, hosted, one));
+            Ok(try_join_all(relayed).await?.concat())
         }
         (result, _) => result,
     }

@@ -11,7 +11,8 @@ use keyfall_raft::RaftError;
 use super::{Hosted, Server};
 use crate::wire::{Declined, Outcome, Submission, Target, Write};
 
-const CALLS_UNDER_WAY: usize = 2;
+/// The slower the leader, the fewer and fuller its calls.
+const CALLS_UNDER_WAY: usize = 1;
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn relay(
