@@ -21,7 +21,7 @@ use crate::operate::Session;
 use crate::output::Output;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const AFTER_HELP: &str = "\
 After a leak:  keyfall reprotect TENANT --dry-run, then the same without --dry-run

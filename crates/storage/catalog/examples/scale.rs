@@ -25,7 +25,7 @@ use keyfall_types::*;
 use tokio::sync::watch;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const NODE: NodeId = NodeId(1);
 const CONTROL: NodeId = NodeId(2);

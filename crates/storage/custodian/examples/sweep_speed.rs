@@ -24,7 +24,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// The same as the server's, so that peak memory means the same.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const ME: NodeId = NodeId(1);
 const KEY_NODES: [NodeId; 2] = [NodeId(10), NodeId(11)];
