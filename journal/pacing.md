@@ -4,7 +4,7 @@
 1 GB/s, without p99 passing 50 ms in any 10 seconds.
 
 **Chosen.** One rate for the node. Every 100 ms a pure controller looks at p90 and p99 of this node's disk waits and of
-its gateway's requests. It doubles the rate until one first passes its limit, then cuts by 15% (40% if far over) and
+its gateway's requests (since changed: see the last section). It doubles the rate until one first passes its limit, then cuts by 15% (40% if far over) and
 climbs by 3 to 10%. Blocks are sized to 4 ms at the current rate, so a slow disk has little queued ahead of a client.
 The floor is 1.25 times what the deadlines need, and at least 24 MB/s. A deadline that is near or past counts as five
 minutes away, or a late job would take the whole disk.
@@ -29,8 +29,8 @@ old rate held until the next tick, which was long enough to stall again; now a s
 strict again. Of 40 seeds, those over its 40 ms went from 28 to 2 on the bucket (worst 57 ms), and from 6 to 3 on the
 budget (worst 46 ms). The price: two chance stalls in ten seconds hold a healthy disk's rate down for 20 s.
 
-**A known weakness.** The controller cannot tell who made clients slow. If they are slow for another reason, such as a
-closed-loop benchmark, the background runs at its floor.
+**A weakness, until the last section.** The controller could not tell who made clients slow. If they were slow for another
+reason, such as a closed-loop benchmark, the background ran at its floor.
 
 ## Against a fixed rate
 
@@ -95,3 +95,40 @@ On 150 machines that the reference load had saturated, disk waits passed 65 ms f
 for a cap near its least rate, and the job had not ended 45 s after the load stopped. That is the likely cause, from reading
 the controller; the nodes' decisions were not logged. Stalls at the least rate now mark no cliff, and a node with no clients
 forgets one.
+
+## Only for harm that it does
+
+**Problem.** On separate machines, clients' p99 was often 30 to 80 ms because of other nodes and the network. Every node then
+sat at its floor with cores idle. In another run most nodes were done in 25 s and a few took 72 s. No decisions were logged
+there, so the causes are from reading the controller. Three slow requests in a second made four cuts. And each pair of chance
+stalls marked a cliff at a rate that the last cliff had already lowered.
+
+**Chosen** (`pace/limits.rs`, `pace/lag.rs`).
+
+- **Only this node's waits count:** for its disk, and for its cores. The second is the *lag* of a 5 ms timer, which runs only
+  while there are both clients and background work. Unlike CPU use, lag also shows a host that takes the processor away.
+  Clients' latency can only excuse lag: it never causes a cut by itself.
+- **A rest tells noise from harm.** When waits have been over their limits for about half of the last second, the node drops
+  to its floor for one second, at most every eight. A quarter more than the worst that it sees then becomes the limit for 20 s.
+  The limits cannot rise past two or three times their first values, so an overloaded node still stays at its floor.
+- **A stall well under a cliff removes the cliff** and does not lower it. If the cap is real, the next stall marks it again.
+- **Sealing runs under `SCHED_IDLE`,** so it leaves a core at once, where even nice 19 keeps it for a time slice. The floor's
+  share, saved up for 10 s, stays at nice 10. With two, and then six, busy loops on its two cores, one store swept 1 GB at 79 and
+  45 MB/s (240 MB of it from the saved share); with one loop, at 644 MB/s.
+
+**What failed.** At first a block's read and write ran on the idle thread too. Reading showed two faults before it was
+committed. The write holds a pass, so a fence, and with it the lease, could have waited on a starved thread. And Linux gives
+such a thread's I/O the idle class, which `mq-deadline` may hold back for ten seconds. So a block now changes threads twice, and the
+idle thread only computes.
+
+| Model, 40 seeds | Share of the spare capacity | Seeds whose worst window passed 40 ms, and the worst |
+|---|---|---|
+| A steady queue | 93% | None; 18 ms |
+| A budget for each 100 ms | 82% (91% with no rests) | 2; 43 ms (4 and 46 ms with no rests) |
+| A token bucket | 82% | 2; 57 ms |
+
+The bucket first had 13 seeds over, and I blamed the new rules. The cause was older: the mean rate began at zero, so a stall in a
+job's first second counted as one at the least rate, and the first window had three.
+
+**Limits.** Priorities act only within one control group or session, so the sweep does not yield at once to other services; their
+wait shows only as far as it makes this node lag too. Harm that is neither a disk wait nor lag, such as taking memory bandwidth, goes unseen.

@@ -61,3 +61,21 @@ calls and switches 23%.
 | Rule 4: the walk, or its directory sync | `rule_4_no_clean_report_while_a_file_is_unreadable_or_hidden_under_another_name` |
 | Rule 6: reading again | `rule_6_a_read_whose_segment_is_unlinked_in_flight_starts_again`, `rule_6_a_read_that_outlives_its_key_starts_again` |
 | Rule 10: closing, or settling | `rule_10_a_closed_group_takes_only_repairs_and_settles_after_its_last_write` |
+
+## Fewer CPU-seconds for each GB
+
+The whole job cost 6.3 CPU-s a logical GB. In its profile the passes over the data were 43%: opening 13, sealing 7, opening
+again 7, BLAKE3 13 and the CRC 2. The cipher was already the AVX-512 one. Most of the rest went with the number of blocks: system
+calls, thread switches and exits to the host. The key service was under 1%.
+
+- **Blocks are sized as they are needed,** up to 4 MiB. They had been laid out at the start of a step, so the first steps of
+  every job, and any that began after a cut, used 256 KiB throughout.
+- **A record is rewritten where it was read.** It is opened into a scratch buffer and sealed back, a little towards the start, so
+  there is no cold output buffer, and no plaintext in a buffer that goes to the disk.
+
+One store on two cores, alternately, with the machine busy: 1.83, 1.42 and 1.22 CPU-s a GB of copies before; 1.15, 1.05 and 1.06
+after. (That was before a block changed threads; see `pacing.md`.)
+
+No pass can go. The old tag proves nothing against whoever has the leaked key, so the digest is needed; rule 2 asks for the second
+opening; and the CRC is in the format. The first opening costs twice the second, as it waits for memory. Touching each cache line
+first only moved that time: 28 and 24% of the profile without, 27 and 27% with.

@@ -42,15 +42,6 @@ pub fn seal(key: &MintedKey, group: GroupId, owner: Owner, plaintext: &[u8]) -> 
     Record { header, ciphertext: ciphertext.into() }
 }
 
-/// `buffer` holds the plaintext, followed by [`TAG_BYTES`] of room.
-pub fn seal_in_place(key: &DataKey, header: &RecordHeader, buffer: &mut [u8]) {
-    let (body, room) = buffer.split_at_mut(header.chunk.len as usize);
-    let (cipher, nonce, aad) = prepare(key, header);
-    room.copy_from_slice(
-        cipher.seal_in_place_separate_tag(nonce, aad, body).expect(SEALS).as_ref(),
-    );
-}
-
 /// `ciphertext` is exactly [`TAG_BYTES`] longer than `plaintext`.
 pub fn seal_into(key: &DataKey, header: &RecordHeader, plaintext: &[u8], ciphertext: &mut [u8]) {
     let (body, tag) = ciphertext.split_at_mut(header.chunk.len as usize);
@@ -150,10 +141,7 @@ mod tests {
     fn all_forms_agree() {
         let (MintedKey { key, .. }, record) = sealed();
         let header = &record.header;
-        let mut buffer = [TEXT, &[0; TAG_BYTES]].concat();
-        seal_in_place(&key, header, &mut buffer);
-        assert_eq!(buffer, record.ciphertext);
-        buffer.fill(0);
+        let mut buffer = vec![0; TEXT.len() + TAG_BYTES];
         seal_into(&key, header, TEXT, &mut buffer);
         assert_eq!(buffer, record.ciphertext);
         assert_eq!(open(&key, &record).unwrap(), TEXT);

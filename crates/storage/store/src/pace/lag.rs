@@ -43,3 +43,23 @@ impl Probe {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{advance, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_shows_as_lag_and_the_probe_stops_by_itself() {
+        let (lag, window) = (Lag::default(), Duration::from_secs(1));
+        lag.keep_measuring();
+        sleep(Duration::from_millis(100)).await;
+        assert!(lag.recent(window).p99 < Duration::from_millis(2));
+        advance(Duration::from_millis(60)).await;
+        sleep(PROBE_EVERY).await;
+        assert!(lag.recent(window).p90 > Duration::from_millis(30));
+        sleep(2 * window).await;
+        assert_eq!(lag.recent(window).samples, 0);
+    }
+}

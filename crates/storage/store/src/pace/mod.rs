@@ -167,3 +167,27 @@ impl Pacer {
         (bytes as usize).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keyfall_proto::view::ClusterView;
+    use keyfall_types::NodeId;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn rule_12_only_the_floor_takes_a_core_that_others_want() {
+        let (pacer, began) =
+            (Pacer::new(Member::fake(NodeId(1), ClusterView::default()).0), Instant::now());
+        pacer.set_floor(50e6);
+        let (mut floor_mb, mut spare_mb) = (0, 0);
+        while began.elapsed() < Duration::from_secs(30) {
+            let queue = pacer.take(1_000_000).await;
+            *if queue == Queue::Spare { &mut spare_mb } else { &mut floor_mb } += 1;
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        // Thirty seconds' share, and the ten that were saved up.
+        assert!((1900..=2000).contains(&floor_mb), "{floor_mb} MB");
+        assert!(spare_mb > 4 * floor_mb, "{spare_mb} MB");
+    }
+}
