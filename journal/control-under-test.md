@@ -38,7 +38,7 @@ Revocation was under 250 ms in 15 of 22 tries. It has not been timed on a quiet 
 
 In the 16-second run, live nodes were silent for over 3 s and were shown as down. Each could send 1,000 disk reports in a renewal, so
 150,000 could be queued ahead of a lease. The nodes now share a budget of 40,000. Afterwards the longest silence seen was 2 s, but the
-load was lower too, so that is no proof of the cause. The state machine is not the limit: `--example scale`, with 1,000 nodes and 3,000 jobs,
+load was lower too, so that is no proof of the cause. The state machine is not the limit: `--example reports`, with 1,000 nodes and 3,000 jobs,
 applied 3 million reports in 3.5 s, took 71 ms for a plan, and 0.5 s for a checkpoint of 37 MB.
 
 ## Growth and loss, on real processes

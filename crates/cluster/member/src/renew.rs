@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use keyfall_proto::control::{KeyReport, NodeLoad};
 use keyfall_proto::lease::{CleanReport, Grant, RelayRenewal, Renew, Renewal};
-use keyfall_types::{DiskCounter, Revision, TenantId, Timestamp};
+use keyfall_types::{DiskCounter, NodeId, Revision, TenantId, Timestamp};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::member::Shared;
 
 const RENEWALS_PER_LEASE: u32 = 5;
+const NODES_PER_COHORT: usize = 32;
 /// Shared out among the nodes, so that control's queue is short even when all have thousands.
 const MAX_REPORTS_IN_FLIGHT: usize = 40_000;
 const MAX_REPORTS_PER_RENEWAL: usize = 1000;
@@ -44,11 +45,26 @@ impl Outbox {
     }
 }
 
+/// How long after a renewal at `now`, by control's clock, the next is due: about `period` at most.
+///
+/// Nodes renew in cohorts, which share a Raft entry and its syncs. All at once, they would keep
+/// control's leader from its key calls.
+fn until_turn(now: Timestamp, period: Duration, me: NodeId, nodes: usize) -> Duration {
+    let period_ms = (period.as_millis() as u64).max(1);
+    let cohorts = nodes.div_ceil(NODES_PER_COHORT).max(1) as u64;
+    let turn_ms = u64::from(me.0) % cohorts * period_ms / cohorts;
+    // Or a renewal that is a little early for its turn would be followed at once by another.
+    let latest_ms = period_ms + period_ms / 10;
+    Duration::from_millis(latest_ms - (now.0 % period_ms + latest_ms - turn_ms) % period_ms)
+}
+
 impl Shared {
     pub async fn keep_renewing(&self) {
         while !self.superseded.is_cancelled() {
             let period = self.view.load().settings.lease / RENEWALS_PER_LEASE;
-            let due = Instant::now() + period;
+            let (clock, nodes) = (*self.control_clock.lock(), self.view.load().nodes.len());
+            let now = clock.map(|(time, at)| time.plus(at.elapsed())).unwrap_or_default();
+            let due = Instant::now() + until_turn(now, period, self.me, nodes);
             match self.renew().await {
                 Ok(()) => _ = timeout_at(due, self.renew_now.notified()).await,
                 Err(error) => {
@@ -127,5 +143,26 @@ impl Shared {
         load.foreground_p99_us = p99.as_micros().try_into().unwrap_or(u32::MAX);
         load.sweeps.truncate(MAX_SWEEPS_PER_RENEWAL);
         load
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn renewals_fall_into_a_few_turns_and_are_never_late() {
+        let period = Duration::from_secs(1);
+        let mut turns = BTreeSet::new();
+        for (id, now) in (1..=150).flat_map(|id| (0..2000).map(move |ms| (id, Timestamp(ms)))) {
+            let wait = until_turn(now, period, NodeId(id), 150);
+            assert!(period / 10 < wait && wait <= period * 11 / 10, "{wait:?}");
+            let next = now.plus(wait);
+            assert_eq!(until_turn(next, period, NodeId(id), 150), period);
+            turns.insert(next.0 % 1000);
+        }
+        assert_eq!(turns, [0, 200, 400, 600, 800].into());
     }
 }

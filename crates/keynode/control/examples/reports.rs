@@ -1,6 +1,6 @@
 //! Times the state machine and the planner while every tenant is re-protected at once.
 //!
-//! `cargo run --release -p keyfall-control --example scale -- NODES TENANTS`
+//! `cargo run --release -p keyfall-control --example reports -- NODES TENANTS`
 
 use std::time::{Duration, Instant};
 
