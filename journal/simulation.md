@@ -43,7 +43,12 @@ Seeds 200,000 to 299,999 on 28321eb: 99,995 passed and 5 failed. Build that comm
 
 Three faults were added that aim at these: moves with failed reads, moves during a job, and a start on a full disk. The count of
 copies after each move used to be skipped in every run with failed reads, which is why the first three showed only when a
-destruction happened to follow. It now runs there too.
+destruction happened to follow. It now runs there too. With three of the fixes taken out again, 8 of 1,500 seeds fail.
+
+The next 22,000 seeds found one more (329419 on 65e185b): a node whose disk was full never got a lease again. Each power cut
+tore the footers of its segments, and each start wrote new ones into the reserves. Then it had no room for a fence, though all but one of
+its segments were empty: those were the sweep's to remove, and the sweep waits for the fence. A start now writes no footer into
+the reserves, and a fence that meets a full disk unlinks empty segments.
 
 ## Wrong guesses and limits
 

@@ -11,10 +11,11 @@ use keyfall_types::GroupId;
 
 use crate::append::append_footer;
 use crate::drops;
-use crate::format::footer::{Entry, Footer};
+use crate::format::footer::{Entry, Footer, footer_len};
 use crate::format::{Place, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
 use crate::index::{Census, IndexBuilder};
 use crate::ledger::{Ledger, Phase};
+use crate::space::can_spare;
 
 const FILES_AT_ONCE: usize = 8;
 
@@ -98,9 +99,12 @@ pub fn load_segment(disk: &dyn Disk, name: SegmentName) -> io::Result<Loaded> {
     // Likewise, the page cache may hold records that the disk does not.
     file.sync()?;
     let records = scan::scan(&*file, name.id)?;
-    let cached = disk.open(&name.file_name(), Access::Cached)?;
-    if let Err(error) = append_footer(&*cached, name, &records) {
-        tracing::warn!(file = name.file_name(), %error, "no footer");
+    // A footer only speeds up the next start, and each power cut may tear one and ask for another.
+    if can_spare(disk, footer_len(records.len()) as u64)? {
+        let cached = disk.open(&name.file_name(), Access::Cached)?;
+        if let Err(error) = append_footer(&*cached, name, &records) {
+            tracing::warn!(file = name.file_name(), %error, "no footer");
+        }
     }
     let entries = records.iter().map(|record| (record.group, record.entry)).collect();
     Ok(Loaded { file_bytes: file.size()?, entries })

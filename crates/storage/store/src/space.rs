@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 pub const BALLAST: &str = "ballast";
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
+const HEADROOM_SEGMENTS: u64 = 4;
 /// Bounds a footer, and the memory that a rewrite needs for keys.
 pub const MAX_SEGMENT_COPIES: usize = 8192;
 
@@ -26,6 +27,12 @@ pub struct SpaceKeeper {
 
 fn segment_bytes_for(space: Space) -> u64 {
     (space.total_bytes / 64).min(MAX_SEGMENT_BYTES)
+}
+
+/// Whether something that the node can do without leaves the headroom alone.
+pub fn can_spare(disk: &dyn Disk, bytes: u64) -> io::Result<bool> {
+    let space = disk.space()?;
+    Ok(space.free_bytes >= HEADROOM_SEGMENTS * segment_bytes_for(space) + bytes)
 }
 
 impl SpaceKeeper {
@@ -46,7 +53,7 @@ impl SpaceKeeper {
     }
 
     fn headroom_bytes(&self) -> u64 {
-        4 * self.segment_bytes()
+        HEADROOM_SEGMENTS * self.segment_bytes()
     }
 
     /// What even a rewrite leaves for the node's other files.

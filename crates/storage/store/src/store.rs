@@ -97,7 +97,7 @@ impl Store {
         });
         shared.tend().await;
         match shared.store_fences(&member.view()).await {
-            // The node gets no lease until they are stored, but compaction may yet make the room.
+            // The node gets no lease until they are stored, and keeps trying to make the room.
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 tracing::error!("the disk is full, so this node cannot serve; free some space");
             }
@@ -239,6 +239,15 @@ impl Store {
         self.drop_copies(&copies).await;
     }
 
+    async fn unlink_empty_segments(&self) -> io::Result<()> {
+        for segment in self.segment_infos().into_iter().filter(|s| s.live_copies == 0) {
+            if let Some(claim) = self.claim(segment.name.id) {
+                claim.unlink_if_empty().await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Removes every segment for good. For an evicted node, which takes no more records.
     pub async fn erase_all(&self) -> io::Result<()> {
         const OWNERS_FINISH_IN: Duration = Duration::from_millis(20);
@@ -321,8 +330,14 @@ impl Shared {
         });
         self.door.raise(fences.clone()).await;
         self.seal_where(|key| fences.covers(key));
-        if let Some(saving) = saving {
-            saving.await?;
+        if let Some(saving) = saving
+            && let Err(error) = saving.await
+        {
+            // Room for the next try. The sweep would make it, but waits for these very fences.
+            if error.kind() == io::ErrorKind::StorageFull {
+                Store(self.clone()).unlink_empty_segments().await?;
+            }
+            return Err(error);
         }
         *saved = fences;
         self.fenced_view.send_replace(Arc::new(view.clone()));

@@ -178,6 +178,29 @@ async fn a_store_opens_with_no_room_for_its_fences_but_does_not_call_them_stored
 }
 
 #[tokio::test(start_paused = true)]
+async fn rule_2_a_start_writes_no_footer_into_the_reserves() {
+    let node = Node::new().await;
+    let records = node.fill(10, 500).await;
+    let used_bytes = DISK_BYTES - node.disk.space().unwrap().free_bytes;
+    node.disk.set_capacity(used_bytes + 5000);
+    let node = Node::start(node.disk.crash(), view(1)).await;
+    assert_eq!(node.disk.space().unwrap().free_bytes, 5000);
+    node.assert_holds(&records).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_segments_make_room_for_the_fences_that_their_sweep_waits_for() {
+    let node = Node::new().await;
+    node.fill(10, 500).await;
+    node.store.drop_group(GROUP, &[].into()).await;
+    node.disk.remove("ballast").unwrap();
+    node.disk.set_capacity(DISK_BYTES - node.disk.space().unwrap().free_bytes);
+    let node = Node::start(node.disk.crash(), view(2)).await;
+    node.control.set_view(view(2)).await.unwrap();
+    assert_eq!(node.store.segments(), []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn rule_6_a_read_whose_segment_is_unlinked_in_flight_starts_again() {
     let node = Node::new().await;
     let old = node.fill(1, 500).await.remove(0);
