@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::panic::{self, AssertUnwindSafe};
-use std::pin::pin;
+use std::pin::Pin;
 use std::task::Poll;
 
 thread_local! {
@@ -27,19 +27,18 @@ pub fn abort_on_panics_outside_requests() {
 }
 
 /// `None` if `work` panicked. Tasks that it spawns are not covered.
-pub(crate) async fn contain<T>(work: impl Future<Output = T>) -> Option<T> {
-    let mut work = pin!(work);
-    poll_fn(|cx| {
+///
+/// It is borrowed, as a future that is moved in takes its room twice and is copied.
+pub(crate) fn contain<F: Future>(mut work: Pin<&mut F>) -> impl Future<Output = Option<F::Output>> {
+    poll_fn(move |cx| {
         let poll = AssertUnwindSafe(|| with_containment(true, || work.as_mut().poll(cx)));
         panic::catch_unwind(poll).map_or(Poll::Ready(None), |poll| poll.map(Some))
     })
-    .await
 }
 
 /// For a request's calls into state that outlives it, which a panic could leave half changed.
-pub(crate) async fn uncontained<T>(call: impl Future<Output = T>) -> T {
-    let mut call = pin!(call);
-    poll_fn(|cx| with_containment(false, || call.as_mut().poll(cx))).await
+pub(crate) fn uncontained<F: Future>(mut call: Pin<&mut F>) -> impl Future<Output = F::Output> {
+    poll_fn(move |cx| with_containment(false, || call.as_mut().poll(cx)))
 }
 
 fn with_containment<T>(contained: bool, work: impl FnOnce() -> T) -> T {
@@ -56,6 +55,7 @@ fn with_containment<T>(contained: bool, work: impl FnOnce() -> T) -> T {
 #[cfg(test)]
 mod tests {
     use std::os::unix::process::ExitStatusExt;
+    use std::pin::pin;
     use std::process::Command;
 
     use super::*;
@@ -73,14 +73,15 @@ mod tests {
         rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)
             .unwrap();
         abort_on_panics_outside_requests();
-        assert_eq!(contain(fail()).await, None);
-        assert_eq!(contain(contain(fail())).await, Some(None));
-        assert_eq!(contain(async { (uncontained(async {}).await, fail().await) }).await, None);
-        assert_eq!(contain(async { 7 }).await, Some(7));
+        assert_eq!(contain(pin!(fail())).await, None);
+        assert_eq!(contain(pin!(contain(pin!(fail())))).await, Some(None));
+        let after_a_call = async { (uncontained(pin!(async {})).await, fail().await) };
+        assert_eq!(contain(pin!(after_a_call)).await, None);
+        assert_eq!(contain(pin!(async { 7 })).await, Some(7));
         match case {
-            "task" => drop(contain(tokio::spawn(fail())).await),
+            "task" => drop(contain(pin!(tokio::spawn(fail()))).await),
             "thread" => drop(std::thread::spawn(|| panic!("on purpose")).join()),
-            "shared state" => _ = contain(uncontained(fail())).await,
+            "shared state" => _ = contain(pin!(uncontained(pin!(fail())))).await,
             _ => {}
         }
     }

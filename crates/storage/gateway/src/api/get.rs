@@ -1,6 +1,6 @@
 //! `GetObject`, `HeadObject` and `GetObjectAttributes`.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -82,12 +82,14 @@ impl Caller {
         let read = read_of!(self, request.input);
         let name = read.name.clone();
         let is_plain = read.is_plain();
-        let describe = self.describe(read, &request.headers, Wanted::Chunks);
-        let (headers, selected, early) = if is_plain {
-            let fetch = async |chunk| self.read_early(chunk).await;
-            self.backend.guesses.look_up_and_fetch(&name, describe, fetch).await?
-        } else {
-            describe.await.map(|(headers, selected)| (headers, selected, None))?
+        let (headers, selected, early) = {
+            let describe = pin!(self.describe(read, &request.headers, Wanted::Chunks));
+            if is_plain {
+                let fetch = async |chunk| self.read_early(chunk).await;
+                self.backend.guesses.look_up_and_fetch(&name, describe, fetch).await?
+            } else {
+                describe.await.map(|(headers, selected)| (headers, selected, None))?
+            }
         };
         let body = match early {
             Some(content) => s3s::Body::from(content?).into(),

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -91,7 +92,7 @@ async fn read(backend: Arc<Backend>, tenant: TenantId, (chunk, wanted): Slice) -
 
 impl Backend {
     pub async fn read_chunk(&self, tenant: TenantId, chunk: &ChunkRef) -> S3Result<Bytes> {
-        let plain = uncontained(self.replicas.read(tenant, chunk)).await;
+        let plain = uncontained(pin!(self.replicas.read(tenant, chunk))).await;
         plain.map_err(|error| unavailable("store", error))
     }
 }

@@ -32,13 +32,12 @@ impl Guesses {
     pub async fn look_up_and_fetch<T, C>(
         &self,
         name: &ObjectName,
-        look_up: impl Future<Output = S3Result<(T, Selected)>>,
+        mut look_up: impl Future<Output = S3Result<(T, Selected)>> + Unpin,
         fetch: impl AsyncFnOnce(ChunkRef) -> Option<C>,
     ) -> S3Result<(T, Selected, Option<C>)> {
         let key = (name.tenant, self.hasher.hash_one((&name.bucket, &name.key)));
         let guess = self.chunks.get(&key);
-        let (mut look_up, mut fetch) =
-            (pin!(look_up), pin!(maybe_done(async { fetch(guess?).await })));
+        let mut fetch = pin!(maybe_done(async { fetch(guess?).await }));
         let found = tokio::select! {
             biased;
             found = &mut look_up => found,
@@ -85,7 +84,7 @@ mod tests {
 
     async fn early_byte(guesses: &Guesses, tenant: u64, version: Option<u8>) -> Option<u8> {
         let fetch = async |chunk: ChunkRef| Some(chunk.id.0[0]);
-        let read = guesses.look_up_and_fetch(&name(tenant), catalog(version), fetch).await;
+        let read = guesses.look_up_and_fetch(&name(tenant), pin!(catalog(version)), fetch).await;
         assert_eq!(read.is_ok(), version.is_some());
         read.ok()?.2
     }
@@ -106,7 +105,7 @@ mod tests {
         let guesses = Guesses::new();
         early_byte(&guesses, 1, Some(1)).await;
         let stalled = async |_| std::future::pending::<Option<u8>>().await;
-        let read = guesses.look_up_and_fetch(&name(1), catalog(Some(2)), stalled).await;
+        let read = guesses.look_up_and_fetch(&name(1), pin!(catalog(Some(2))), stalled).await;
         assert_eq!(read.unwrap().2, None);
     }
 }

@@ -5,6 +5,7 @@ mod download;
 mod guess;
 mod upload;
 
+use std::pin::pin;
 use std::time::Duration;
 
 use keyfall_catalog::{Catalog, CatalogError};
@@ -83,11 +84,11 @@ impl Backend {
     }
 
     pub async fn read<T: TryFrom<Answer>>(&self, query: Query) -> Result<T, Failure> {
-        expect(uncontained(self.catalog.read(query)).await)
+        expect(uncontained(pin!(self.catalog.read(query))).await)
     }
 
     async fn write<T: TryFrom<Answer>>(&self, command: Command) -> Result<T, Failure> {
-        expect(uncontained(self.catalog.write(command)).await)
+        expect(uncontained(pin!(self.catalog.write(command))).await)
     }
 
     /// Writes, first finishing any change of the bucket that is in the way.

@@ -1,5 +1,6 @@
 //! Who is asking, whether they may, and whether there is room for them.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,7 +42,7 @@ impl S3Auth for Secrets {
                 return Err(unknown_key());
             }
         }
-        let secret = uncontained(self.keys.secret(access_key)).await;
+        let secret = uncontained(pin!(self.keys.secret(access_key))).await;
         Ok(secret.map_err(|error| unavailable("key service", error))?.0.as_str().into())
     }
 }

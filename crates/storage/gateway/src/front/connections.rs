@@ -6,6 +6,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -61,8 +63,9 @@ pub(crate) async fn serve(
                 server.make_room.notify_one();
                 drop(timeout(ROOM_PATIENCE, connections.join_next()).await);
             }
+            let server = server.clone();
             // hyper and the body of a response run outside any one request.
-            connections.spawn(contain(server.clone().connect(stream)));
+            connections.spawn(async move { contain(pin!(server.connect(stream))).await });
         }
     };
     server.stopping.run_until_cancelled::<_>(accept).await;
@@ -72,7 +75,7 @@ pub(crate) async fn serve(
 
 impl Server {
     /// A failure is the client's affair, and ends only its connection.
-    async fn connect(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
+    async fn connect(&self, stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let stream = Impatient::new(stream, self.front.client_timeout);
         let Some(tls) = &self.tls else { return self.converse(stream).await };
@@ -93,10 +96,12 @@ impl Server {
                     .max_buf_size(BUFFER_BYTES)
                     .serve_connection(TokioIo::new(&mut stream), service_fn(respond))
             );
+            // This polls it only once it is woken. Each poll takes locks that all connections share.
+            let mut closing = FuturesUnordered::from_iter([self.asked_to_close()]);
             let ended = tokio::select! {
                 biased;
                 ended = connection.as_mut() => ended,
-                () = self.asked_to_close() => {
+                _ = closing.next() => {
                     connection.as_mut().graceful_shutdown();
                     return connection.await.map_err(io::Error::other);
                 }

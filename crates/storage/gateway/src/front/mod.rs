@@ -7,6 +7,7 @@ mod connections;
 mod guards;
 mod slow_clients;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,7 +72,7 @@ impl Front {
         let skips_continue =
             request.body().is_end_stream() && request.headers().contains_key(EXPECT);
         let exchange = Exchange::new(request.body());
-        let outcome = contain(self.route(request, &exchange)).await.unwrap_or_else(|| {
+        let outcome = contain(pin!(self.route(request, &exchange))).await.unwrap_or_else(|| {
             Err(s3_error!(InternalError, "This request met a bug. The node's log says where."))
         });
         let mut state = exchange.lock();
