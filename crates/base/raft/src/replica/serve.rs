@@ -44,7 +44,9 @@ impl Replica {
                 Ok(Reply::ReadIndex(commit))
             }
             Message::UnconfirmedIndex => {
-                let (term, upto, members) = self.commit_as_leader().await.or(Err(Refusal::No))?;
+                // It shares a call with other groups' messages, so it cannot wait long for a commit.
+                let commit = tokio::time::timeout(self.ticks(1), self.commit_as_leader()).await;
+                let Ok(Ok((term, upto, members))) = commit else { return Err(Refusal::No) };
                 self.network.followers.hurry();
                 Ok(Reply::UnconfirmedIndex(Commit { term, upto: Some(upto) }, members.since))
             }
