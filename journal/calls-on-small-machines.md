@@ -38,5 +38,5 @@ The last row mixes two changes, and the machines' own speed drifted between runs
 
 A node still makes about 900 calls a second: 200 catalog reads, 55 catalog writes, 330 Raft calls, 165 copies, 85 chunk
 reads and 60 unwraps. The process takes half a core for them, the tunnels as much again, and no symbol has over 3% of the
-profile. Untried: passing a fresh chunk's data key along with it, preferring groups that include the gateway, and reading
-from a quorum with no leader (one hop fewer, but no fewer calls).
+profile. Untried: passing a fresh chunk's data key along with it. [Local copies](local-copies.md) and
+[reads at followers](reads-at-followers.md) came later, and have not run on such machines.
