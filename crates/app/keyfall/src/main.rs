@@ -110,6 +110,9 @@ fn main() -> ExitCode {
 
 fn run(command: Command, session: &Session) -> Result<()> {
     server::raise_open_file_limit()?;
+    if matches!(command, Command::Server(_) | Command::Bench(_)) {
+        server::grow_file_table()?;
+    }
     let out = session.out;
     match command {
         Command::Reprotect(args) => wait(operate::reprotect::run(args, session)),

@@ -16,6 +16,7 @@ use tracing_subscriber::EnvFilter;
 use crate::pid_file;
 
 const DEFAULT_LOG_FILTER: &str = "info,openraft=error,fjall=warn,lsm_tree=warn";
+const FILE_TABLE_ENTRIES: u64 = 32_768;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,6 +68,15 @@ pub fn raise_open_file_limit() -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("cannot raise the limit on open files")
+}
+
+/// Once a process has threads, Linux stops whoever opens a socket for tens of milliseconds each time
+/// that the table of open files must double. That is just when a burst of connections comes.
+pub fn grow_file_table() -> Result<()> {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let highest = limit.min(FILE_TABLE_ENTRIES) as i32 - 1;
+    let copy = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest);
+    copy.map(drop).context("cannot make room for open files")
 }
 
 /// Cancelled by SIGTERM or Ctrl-C.

@@ -22,7 +22,7 @@ use keyfall_catalog::Catalog;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
 use keyfall_replicas::Replicas;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -39,6 +39,15 @@ pub struct Gateway {
     server: AbortOnDropHandle<()>,
 }
 
+/// With the usual backlog of 128, a burst of clients loses some for the second that TCP takes to
+/// try again.
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
 impl Gateway {
     pub async fn start(
         config: GatewayConfig,
@@ -48,7 +57,7 @@ impl Gateway {
         replicas: Replicas,
     ) -> io::Result<Self> {
         config.limits.check()?;
-        let listener = TcpListener::bind(config.listen).await.map_err(|error| {
+        let listener = listen(config.listen).map_err(|error| {
             let advice = "free that address, or change the S3 listener in the node's config";
             let text = format!("cannot listen for S3 on {}: {error}; {advice}", config.listen);
             io::Error::new(error.kind(), text)
