@@ -18,12 +18,12 @@ Lists now include damaged copies, and a comparison says whether the source has a
 These were weighed by argument. Two mistakes in the first version were found by tests:
 
 - Voiding a proof did not start the next survey, so the job hung (one of the first 64 seeds).
-- A copy that cannot be read was given up when no other member knew the chunk. After such a move the other copy may be
-  on a former member, so nothing is given up now while any storage node is down.
+- A copy with read errors was given up after `evict_after` if no other member knew the chunk. After a fill in doubt that may be
+  a live chunk's last copy. Waiting for nodes that are down closed one such case, and a review found another (a wiped member
+  beside one that had missed the write). Now no copy that may yet be read is given up; the blocker names the eviction that clears it.
 
 Garbage whose head was damaged on two nodes blocked a job for ever, as each node waited for the other to forget it. A head
-that fails its checksum has lost the wrapped key, so copies that are all like that may go. Two disks that return read
-errors may recover, and their copies stay; the blocker names the eviction that clears it.
+that fails its checksum has lost the wrapped key, so copies that are all like that may go.
 
 ## Forgery
 

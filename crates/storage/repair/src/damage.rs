@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use keyfall_proto::store::StoreError;
-use keyfall_proto::view::{Group, Membership, Node, NodeKind};
+use keyfall_proto::view::Group;
 use keyfall_types::{ChunkId, GroupId};
 use tokio::time::Instant;
 
@@ -25,10 +25,9 @@ impl Repair {
             return Condition::Sound;
         }
         match self.store.header(group, chunk).await {
-            Ok(_) => Condition::Damaged,
             Err(StoreError::NotHere) => Condition::Absent,
             Err(StoreError::Damaged) => Condition::Headless,
-            Err(_) => Condition::Unreadable,
+            Ok(_) | Err(_) => Condition::Damaged,
         }
     }
 
@@ -62,13 +61,6 @@ impl Repair {
     async fn is_beyond_hope(&self, id: GroupId, chunk: ChunkId) -> bool {
         let view = self.member.view();
         let Some(group) = view.groups.get(&id) else { return false };
-        // After a fill in doubt, the chunk's other copy may be on a former member.
-        let is_missed = |node: &Node| {
-            node.kind == NodeKind::Storage && !node.up && node.membership != Membership::Evicted
-        };
-        if view.nodes.values().any(is_missed) {
-            return false;
-        }
         let others = self.inspect(id, group, &[chunk]).await.concat();
         let mine = self.condition(id, chunk).await;
         others.len() == group.nodes().filter(|node| *node != self.net.me()).count()
@@ -77,8 +69,8 @@ impl Repair {
             && !self.store.has(id, chunk)
     }
 
-    /// `since` says when each such copy was first found. Read errors may pass, so a copy is given
-    /// as long to come back as a silent node is.
+    /// `since` says when each such copy was first found. A write that is on its way to the peers is
+    /// given as long as a silent node is.
     pub(crate) async fn give_up_ownerless(
         &self,
         copies: Vec<(GroupId, ChunkId)>,

@@ -72,10 +72,8 @@ pub fn judge_fill(group: &Group, sources: &Sources) -> Fill {
 pub enum Condition {
     Absent,
     Sound,
-    /// Its head can be read, so its range can say whether it is garbage.
+    /// Its head can be read, or may be once the disk's errors have passed.
     Damaged,
-    /// The disk will not show its head, which may pass.
-    Unreadable,
     /// Its head is lost for good, and its wrapped key with it.
     Headless,
 }
@@ -83,16 +81,11 @@ pub enum Condition {
 /// Whether to drop a copy that names no owner, so that no range can condemn it. `others` are those
 /// of every other member, each a witness.
 ///
-/// The only copy is of a chunk that was never acknowledged or is garbage, and copies that are all
-/// headless can never be opened. Were the chunk live, the survey would still block destruction and
-/// name its object.
+/// Copies that are all headless can never be opened, so nothing is lost. Were the chunk live, the
+/// survey would still block destruction and name its object.
 pub fn may_give_up(mine: Condition, others: &[Condition]) -> bool {
-    use Condition::{Absent, Headless, Unreadable};
-    match mine {
-        Unreadable => others.iter().all(|other| *other == Absent),
-        Headless => others.iter().all(|other| matches!(other, Absent | Headless)),
-        _ => false,
-    }
+    mine == Condition::Headless
+        && others.iter().all(|other| matches!(other, Condition::Absent | Condition::Headless))
 }
 
 /// Whether a former member may drop copies that `takers` have confirmed they hold too.
@@ -148,12 +141,9 @@ mod tests {
     fn a_copy_without_an_owner_stays_while_any_copy_may_yet_be_read() {
         use Condition::*;
         assert!(may_give_up(Headless, &[Headless, Absent]));
-        assert!(may_give_up(Unreadable, &[Absent, Absent]));
-        assert!(!may_give_up(Unreadable, &[Headless, Absent]));
-        for other in [Sound, Damaged, Unreadable] {
-            assert!(!may_give_up(Headless, &[other, Absent]));
-            assert!(!may_give_up(Unreadable, &[other, Absent]));
-        }
+        assert!(!may_give_up(Damaged, &[Absent, Absent]));
+        assert!(!may_give_up(Headless, &[Damaged, Absent]));
+        assert!(!may_give_up(Headless, &[Sound, Absent]));
     }
 
     #[test]
