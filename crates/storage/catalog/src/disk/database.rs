@@ -119,6 +119,11 @@ impl Database {
         Ok(())
     }
 
+    #[cfg(test)]
+    pub fn flush(&self) {
+        self.keyspace.rotate_memtable_and_wait().unwrap();
+    }
+
     /// Syncs the journal behind fjall's back. Its own syncs hold up every commit, so they should
     /// find little left to write.
     pub fn write_back(&self) -> io::Result<()> {
@@ -245,7 +250,7 @@ mod tests {
             batch.put(&key(number), &number.to_le_bytes());
             batch.commit().unwrap();
             if number == ROWS / 2 {
-                database.keyspace.rotate_memtable_and_wait().unwrap();
+                database.flush();
             }
         }
         database.sync().unwrap();

@@ -90,6 +90,9 @@ struct Applying {
     ledger: Ledger,
     /// Zero only if the database has everything, or is being given it.
     unwritten_bytes: u64,
+    /// An apply failed, and took the ledger with it. Rows that were written without their replies
+    /// and floors would not be applied again, so nothing more may be written (rules 7 and 9).
+    is_torn: bool,
 }
 
 #[derive(Clone)]
@@ -168,7 +171,7 @@ impl Replica {
             writing: Mutex::default(),
             applying: Mutex::new(Applying {
                 ledger: ledger.unwrap_or_default(),
-                unwritten_bytes: 0,
+                ..Applying::default()
             }),
             published: Mutex::new(Published {
                 header: header.map(Arc::new),
@@ -216,6 +219,7 @@ impl Replica {
             return Err(io::Error::other(format!("range {} has no state to apply to", self.0.id)));
         };
         let ledger = std::mem::take(&mut state.ledger);
+        state.is_torn = true;
         let mut range = Range { shape: header.shape.clone(), ledger };
         let mut rows = ShelfRows::new(view, header.shelf, overlay);
         let (mut replies, mut children) = (Vec::with_capacity(orders.len()), Vec::new());
@@ -238,7 +242,7 @@ impl Replica {
         if state.unwritten_bytes < WRITE_OUT_BYTES && unwritten_bytes >= WRITE_OUT_BYTES {
             self.0.home.write_out_soon(self.clone());
         }
-        *state = Applying { ledger: range.ledger, unwritten_bytes };
+        *state = Applying { ledger: range.ledger, unwritten_bytes, is_torn: false };
         Ok((replies, children))
     }
 
@@ -256,6 +260,9 @@ impl Replica {
 
     fn write_with(&self, _writing: &MutexGuard<()>, children: Vec<Child>) -> io::Result<()> {
         let mut state = self.0.applying.lock();
+        if state.is_torn {
+            return Err(io::Error::other(format!("range {} failed to apply", self.0.id)));
+        }
         let is_due = std::mem::take(&mut state.unwritten_bytes) > 0;
         let Some(Reader { header, overlay, home, .. }) = self.reader().filter(|_| is_due) else {
             return Ok(());

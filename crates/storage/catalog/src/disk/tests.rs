@@ -31,6 +31,10 @@ fn state(epoch: u64) -> BucketState {
 
 /// Commit number `epoch` gives that epoch to a bucket.
 async fn install(replica: &Replica, bucket: BucketName, epoch: u64) {
+    try_install(replica, bucket, epoch).await.unwrap();
+}
+
+async fn try_install(replica: &Replica, bucket: BucketName, epoch: u64) -> io::Result<()> {
     let install = Command::Install { at: bucket.span("").start, bucket, state: state(epoch) };
     let order = Order::Commit {
         from: ME,
@@ -39,7 +43,7 @@ async fn install(replica: &Replica, bucket: BucketName, epoch: u64) {
         commits: vec![Commit { sequence: epoch, command: encode(&install) }],
     };
     let entry = Entry { index: epoch, term: 1, command: order.encode().into() };
-    replica.apply(vec![entry], replica.applied()).await.unwrap();
+    replica.apply(vec![entry], replica.applied()).await.map(drop)
 }
 
 async fn epoch_in(reader: &Reader, bucket: BucketName) -> Option<u64> {
@@ -80,5 +84,21 @@ async fn making_a_replica_durable_writes_out_its_rows_and_its_ledger() {
     install(&replica, bucket(11), 11).await;
     replica.erase().await.unwrap();
     assert_eq!((stored(b"l"), stored(keys::HEADERS)), (0, 0));
+    home.close().await;
+}
+
+#[tokio::test]
+async fn rule_9_after_a_failed_apply_no_rows_are_written_without_their_ledger() {
+    let dir = tempfile::tempdir().unwrap();
+    let (home, replica) = found(&dir);
+    install(&replica, bucket(1), 1).await;
+    replica.make_durable().await.unwrap();
+    install(&replica, bucket(2), 2).await;
+    home.database.flush();
+    let mut tables = keyfall_testing::files_under(dir.path());
+    tables.retain(|file| file.parent().is_some_and(|folder| folder.ends_with("tables")));
+    tables.iter().for_each(|table| std::fs::write(table, []).unwrap());
+    assert!(try_install(&replica, bucket(1), 3).await.is_err());
+    assert!(replica.make_durable().await.is_err());
     home.close().await;
 }
