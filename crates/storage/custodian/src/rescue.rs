@@ -12,7 +12,7 @@ const RESCUES_AT_ONCE: usize = 8;
 pub enum Rescue {
     /// A peer's copy has been admitted in its place.
     Replaced,
-    /// Its range says that nothing refers to it, or ever can (rule 7).
+    /// Its range says that nothing refers to this copy's content, or ever can (rule 7).
     Condemned,
     NoGoodCopy,
 }
@@ -38,11 +38,13 @@ async fn rescue_one(
     rescuer: &dyn Rescuer,
     (group, chunk): (GroupId, ChunkId),
 ) -> Option<(ChunkId, Option<Owner>)> {
+    // A verdict is about one digest. A good copy may take a forged one's place while it is awaited.
+    let digest = store.entry(group, chunk)?.digest;
     let owner = store.header(group, chunk).await.ok().map(|header| header.owner);
     match rescuer.rescue(group, chunk, owner.clone()).await {
         Rescue::Replaced => None,
         Rescue::Condemned => {
-            store.drop_copies(&[(group, chunk)]).await;
+            store.drop_matching(&[(group, chunk, digest)]).await;
             None
         }
         // Even without its head: the survey would miss a chunk whose write has yet to commit.

@@ -94,12 +94,14 @@ pub struct Peers {
 impl Rescuer for Peers {
     async fn rescue(&self, _: GroupId, chunk: ChunkId, _: Option<Owner>) -> Rescue {
         let copy = self.copies.lock().get(&chunk).cloned();
-        match copy {
-            Some(copy) if self.store.admit(copy.clone(), Admission::Repair).await.is_ok() => {
-                Rescue::Replaced
-            }
+        let is_replaced = match copy {
+            Some(copy) => self.store.admit(copy, Admission::Repair).await.is_ok(),
+            None => false,
+        };
+        match is_replaced {
             _ if self.condemned.lock().contains(&chunk) => Rescue::Condemned,
-            _ => Rescue::NoGoodCopy,
+            true => Rescue::Replaced,
+            false => Rescue::NoGoodCopy,
         }
     }
 }

@@ -170,6 +170,19 @@ async fn rule_3_a_record_that_does_not_open_is_replaced_or_blocks_while_the_rest
 }
 
 #[tokio::test(start_paused = true)]
+async fn rule_7_a_forged_copys_condemnation_spares_the_good_one_that_came_meanwhile() {
+    let (node, good) = (Node::new().await, Chunk::new(0, 900));
+    let forged = Chunk { plaintext: vec![7; 900], ..good.clone() };
+    node.put(forged.sealed(1)).await.unwrap();
+    node.damage(&forged, 4).await;
+    node.peers.copies.lock().insert(good.id, good.sealed(2));
+    node.peers.condemned.lock().insert(good.id);
+    node.set_view(view(2)).await;
+    node.swept(2).await;
+    node.assert_holds(&[good]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn rule_3_a_record_without_a_head_or_hidden_by_the_disk_is_kept_and_blocks() {
     let node = Node::new().await;
     let chunks = node.fill(4, 900).await;
