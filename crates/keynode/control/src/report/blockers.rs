@@ -40,8 +40,8 @@ fn lacking(chunk: &LackingChunk) -> Blocker {
 
 /// Those that need the operator come before those that pass by themselves.
 fn sorted(mut blockers: Vec<Blocker>) -> Vec<Blocker> {
-    let order =
-        |b: &Blocker| (b.kind == "sweeping", b.kind.clone(), b.node.clone(), b.object.clone());
+    let passes = |b: &Blocker| matches!(&*b.kind, "key-not-spread" | "sweeping");
+    let order = |b: &Blocker| (passes(b), b.kind.clone(), b.node.clone(), b.object.clone());
     blockers.sort_by_cached_key(order);
     blockers.dedup();
     blockers.truncate(MAX_BLOCKERS);

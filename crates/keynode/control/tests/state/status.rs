@@ -61,3 +61,15 @@ fn rule_3_blockers_name_the_object_and_the_command_that_helps() {
     assert!(blockers[1].advice.contains("`keyfall node evict node-13`"));
     assert!(blockers[2].advice.contains("`keyfall sweep resume acme`"));
 }
+
+#[test]
+fn a_pause_is_named_before_a_key_that_is_still_on_its_way() {
+    let mut world = World::new(3);
+    let pause = Command::Steer { order: order(), tenants: vec![TENANT], steer: Steer::Pause };
+    world.apply(pause).unwrap();
+    world.revoke();
+    let blockers = status(&world, Vec::new()).blockers;
+    let mut kinds: Vec<_> = blockers.iter().map(|blocker| &blocker.kind).collect();
+    kinds.dedup();
+    assert_eq!(kinds, ["paused", "key-not-spread"]);
+}
