@@ -44,9 +44,9 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
-    /// A client of any storage node, whose requests are not recorded.
+    /// A client of any storage node that may get writes, whose requests are not recorded.
     pub fn client(&self, tenant: &str) -> Client {
-        self.client_of(tenant, self.recorder.endpoints())
+        self.client_of(tenant, &self.recorder.writable_endpoints())
     }
 
     pub fn client_of(&self, tenant: &str, endpoints: &[Endpoint]) -> Client {

@@ -33,6 +33,8 @@ pub enum Problem {
     GarbageKept,
     /// A certificate or the audit is missing or does not verify.
     BadEvidence,
+    /// A node that an operator evicted came back in without `node resume`.
+    EvictionUndone,
     /// A job or a node's return did not finish.
     Stuck,
     Panic,

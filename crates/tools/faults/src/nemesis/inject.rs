@@ -14,8 +14,11 @@ use super::Kind;
 use crate::cluster::network::{self, Cut};
 use crate::cluster::{Node, Role, disk};
 use crate::context::Context;
+use crate::report::Problem;
 
 const CLOCK_OFFSETS: [&str; 8] = ["+90", "-90", "+14m", "-14m", "+3h", "-3h", "+400d", "-400d"];
+/// Longer than a lease.
+const KEPT_OUT_SECONDS: u32 = 6;
 
 /// Returns the nodes that it added. A node that it leaves stopped is started by the wait for recovery.
 pub async fn inject(
@@ -56,11 +59,7 @@ pub async fn inject(
             change_membership(context, node, "drain", "drained").await?;
             resume(context, node).await?;
         }
-        Kind::Evict => {
-            cluster.kill(node).await?;
-            change_membership(context, node, "evict", "evicted").await?;
-            resume(context, node).await?;
-        }
+        Kind::Evict => evict(context, node, rng).await?,
         Kind::Grow => {
             cluster.cli.run("dev add").await?;
             return cluster.adopt_new_nodes().await;
@@ -167,6 +166,37 @@ async fn jump_clock(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> R
     }
     set_offset("+0")?;
     sleep(Duration::from_secs(2)).await;
+    Ok(())
+}
+
+/// The node is dead until it is resumed, comes back before that, or runs throughout.
+async fn evict(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
+    let (dies, runs_while_out) =
+        [(true, false), (true, true), (false, true)][rng.random_range(0..3)];
+    if dies {
+        context.cluster.kill(node).await?;
+    }
+    change_membership(context, node, "evict", "evicted").await?;
+    if runs_while_out {
+        context.note(format!("{} runs while evicted, and had died: {dies}", node.name));
+        confirm_kept_out(context, node).await?;
+    }
+    resume(context, node).await
+}
+
+async fn confirm_kept_out(context: &Context<'_>, node: &Node) -> Result<()> {
+    for _ in 0..KEPT_OUT_SECONDS {
+        context.cluster.start(node).await?;
+        sleep(Duration::from_secs(1)).await;
+    }
+    let url = node.s3_url.as_deref().context("it is no storage node")?;
+    let serves = context.recorder.is_served_by(url).await;
+    let look = async || context.cluster.membership(node).await;
+    let member = context.eventually("`node list`", look).await?;
+    if serves || member.state != "evicted" {
+        context.find(Problem::EvictionUndone, format!("{member:?}; serves S3: {serves}"));
+    }
+    context.tally("evicted nodes kept out", 1);
     Ok(())
 }
 

@@ -32,7 +32,7 @@ pub enum Kind {
     RestartAll,
     /// A storage node is drained, and then put back to use
     Drain,
-    /// A storage node dies and is evicted, and then returns with its old disk
+    /// A storage node is evicted, dead or alive, and then returns with its old disk
     Evict,
     /// A storage node is added
     Grow,

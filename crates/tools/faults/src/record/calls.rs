@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use keyfall_s3_client::{Client, Entry, Error, Meta};
+use keyfall_s3_client::{Client, Entry, Error, Meta, Method, Object, Request};
 
 use super::{Recorder, body};
 use crate::history::{Answer, Call, Event, Key, ReadMethod, Seen, Tag, now_us};
+
+/// The share of GETs that are followed by one of a range.
+const TAIL_SHARE: f64 = 0.1;
 
 /// One client's way to one endpoint. Each method says whether it got an answer.
 pub struct Session {
@@ -69,8 +72,9 @@ impl Session {
 
     pub async fn get(&self, key: Key, version: Option<&str>) -> bool {
         let (client, bucket, name) = self.address(key);
+        let mut whole = None;
         let request = async {
-            let object = client.get(&bucket, &name, version).await?;
+            let object = whole.insert(client.get(&bucket, &name, version).await?);
             if object.meta.etag != body::etag(&object.body, object.meta.etag.contains('-')) {
                 return Ok(Answer::Wrong(format!(
                     "the {} bytes do not match their ETag",
@@ -78,6 +82,27 @@ impl Session {
                 )));
             }
             Ok(self.found(key, &object.meta))
+        };
+        let answered =
+            self.ask(key, Call::Read(version.map(Tag::of), ReadMethod::Get), request).await;
+        match whole.filter(|_| rand::random_bool(TAIL_SHARE)) {
+            Some(whole) => self.get_tail(key, version, &whole).await,
+            None => answered,
+        }
+    }
+
+    /// Reads the last bytes, which any version has. They must be those of `whole` if its ETag is.
+    async fn get_tail(&self, key: Key, version: Option<&str>, whole: &Object) -> bool {
+        let (client, bucket, name) = self.address(key);
+        let tail = &whole.body[rand::random_range(0..whole.body.len().max(1))..];
+        let range = format!("bytes=-{}", tail.len());
+        let request = async {
+            let get = Request::new(Method::GET, &bucket, &name).version(version);
+            let response = client.send(get.header("range", &range)).await?;
+            if response.meta().etag == whole.meta.etag && response.body != tail {
+                return Ok(Answer::Wrong(format!("{range} differ from those of the whole")));
+            }
+            Ok(self.found(key, &response.meta()))
         };
         self.ask(key, Call::Read(version.map(Tag::of), ReadMethod::Get), request).await
     }

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use body::{PLAINTEXT_MARKER, fresh as fresh_body};
 
-use crate::history::{Event, Key, Writer};
+use crate::history::{Event, Key, Writer, now_us};
 use calls::Session;
 use memory::Memory;
 use worker::Worker;
@@ -36,7 +36,7 @@ pub struct Load {
     /// Clients, each with one request under way, spread over the endpoints
     #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..=1000))]
     pub clients: u32,
-    /// The most requests a second from all clients together
+    /// The most requests a second from all clients together. Each endpoint gets 25 more reads
     #[arg(long, default_value_t = 2500, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
 }
@@ -98,6 +98,9 @@ impl Recorder {
                     .run(gap, stop.clone()),
             );
         }
+        for number in 0..self.endpoints.len() {
+            clients.spawn(worker::glance(self.session(number), stop.clone()));
+        }
         clients.join_all().await;
     }
 
@@ -121,6 +124,13 @@ impl Recorder {
 
     pub fn endpoints(&self) -> &[Endpoint] {
         &self.endpoints
+    }
+
+    /// All but those that are in their spell of reads.
+    pub fn writable_endpoints(&self) -> Vec<Endpoint> {
+        let (count, at_us) = (self.endpoints.len(), now_us());
+        let writable = |(_, number): &(_, u16)| !worker::only_reads(*number, count, at_us);
+        self.endpoints.iter().zip(0..).filter(writable).map(|(own, _)| own.clone()).collect()
     }
 
     /// Whether an endpoint answers reads and writes, of a key that is not recorded.

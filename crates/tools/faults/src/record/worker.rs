@@ -2,9 +2,11 @@
 //!
 //! Half of the requests race on a few hot keys, a quarter spread over many that are written once or
 //! twice, and a quarter go back to old keys. Every two seconds, all recorders move on to new keys.
+//! The endpoints take turns to get only reads, since a gateway that does not write reads another way.
 
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{MissedTickBehavior, interval, sleep};
@@ -20,6 +22,11 @@ const SLOT_US: u64 = 2_000_000;
 const HOT_KEYS: u32 = 3;
 const SPREAD_KEYS: std::ops::Range<u32> = 16..80;
 const FIRST_COPY_SOURCE: u32 = 1 << 16;
+/// About as long as the longest fault.
+const SPELL_US: u64 = 8_000_000;
+/// Each endpoint gets only reads in one of this many spells.
+const SPELLS: u64 = 4;
+const GLANCE_EVERY: Duration = Duration::from_millis(40);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 pub struct Worker {
@@ -44,20 +51,18 @@ impl Worker {
 
     /// Returns false after an error.
     async fn take_turn(&mut self) -> bool {
-        let tenant = self.rng.random_range(0..self.session.recorder.tenants.len()) as u16;
-        let fresh = Key {
-            tenant,
-            versioned: self.rng.random(),
-            slot: (now_us() / SLOT_US) as u32,
-            index: 0,
-        };
+        let fresh = hot_key(&self.session, &mut self.rng);
         let (key, change_share) = match self.rng.random_range(0..4) {
-            0 | 1 => (Key { index: self.rng.random_range(0..HOT_KEYS), ..fresh }, 0.45),
-            2 => (Key { index: self.rng.random_range(SPREAD_KEYS), ..fresh }, 0.45),
-            _ => (self.session.recorder.memory.lock().any_key(&mut self.rng).unwrap_or(fresh), 0.1),
+            0 | 1 => (fresh, 0.6),
+            2 => (Key { index: self.rng.random_range(SPREAD_KEYS), ..fresh }, 0.6),
+            _ => {
+                (self.session.recorder.memory.lock().any_key(&mut self.rng).unwrap_or(fresh), 0.14)
+            }
         };
+        let endpoints = self.session.recorder.endpoints.len();
+        let may_change = !only_reads(self.session.endpoint, endpoints, now_us());
         // The source of a copy whose answer was lost must stay as it is.
-        if key.index < FIRST_COPY_SOURCE && self.rng.random_bool(change_share) {
+        if may_change && key.index < FIRST_COPY_SOURCE && self.rng.random_bool(change_share) {
             !matches!(self.change(key).await, Some(Answer::Failed { .. }))
         } else {
             self.read(key).await
@@ -135,5 +140,53 @@ impl Worker {
             }
             _ => session.put(key, body, held, Guard::None).await,
         }
+    }
+}
+
+/// Reads hot keys without waiting for earlier answers. A fault soon has every client of its node
+/// waiting, and then only these reads can show that the node would give a stale answer.
+pub async fn glance(session: Session, stop: CancellationToken) {
+    let turns = stream::repeat(()).then(|()| sleep(GLANCE_EVERY)).take_until(stop.cancelled());
+    let read = |()| {
+        let key = hot_key(&session, &mut rand::rng());
+        let session = &session;
+        async move {
+            if rand::random() {
+                session.head(key).await
+            } else {
+                session.get(key, None).await
+            };
+        }
+    };
+    // The timeout of a request bounds how many are under way.
+    turns.for_each_concurrent(None, read).await;
+}
+
+fn hot_key(session: &Session, rng: &mut impl Rng) -> Key {
+    Key {
+        tenant: rng.random_range(0..session.recorder.tenants.len()) as u16,
+        versioned: rng.random(),
+        slot: (now_us() / SLOT_US) as u32,
+        index: rng.random_range(0..HOT_KEYS),
+    }
+}
+
+pub fn only_reads(endpoint: u16, endpoints: usize, at_us: u64) -> bool {
+    endpoints > 1 && (at_us / SPELL_US + u64::from(endpoint)).is_multiple_of(SPELLS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_endpoint_has_its_spell_of_reads_while_another_writes() {
+        let spells = || (0..SPELLS).map(|spell| spell * SPELL_US);
+        for endpoints in 2..10 {
+            let only_reads = |endpoint, at_us| only_reads(endpoint, endpoints.into(), at_us);
+            assert!((0..endpoints).all(|own| spells().any(|at_us| only_reads(own, at_us))));
+            assert!(spells().all(|at_us| (0..endpoints).any(|own| !only_reads(own, at_us))));
+        }
+        assert!(spells().all(|at_us| !only_reads(0, 1, at_us)));
     }
 }
