@@ -125,7 +125,8 @@ impl DevCluster {
     pub async fn start(&self, nodes: &[NodeEntry]) -> Result<()> {
         // The nodes share this machine's cores. A thread for each core in each would only add wake-ups.
         let cores = std::thread::available_parallelism()?.get();
-        let threads = (2 * cores).div_ceil(self.nodes().len()).max(2);
+        let storage_nodes = self.nodes().iter().filter(|node| node.is_storage()).count();
+        let threads = (cores / storage_nodes.max(1)).max(2);
         let processes = self.processes(nodes);
         join_all(processes.iter().map(|process| process.start(threads))).await.into_iter().collect()
     }
