@@ -158,17 +158,23 @@ impl Repair {
 
     async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
         self.store.settle(id, group.epoch).await?;
-        if self.store.summary(id).iter().any(|slice| *slice != 0) {
+        // Only these are dropped. What an unread segment adds meanwhile waits for the next offer.
+        let copies: Vec<_> =
+            (0..=u8::MAX).flat_map(|slice| self.store.entries(id, slice)).collect();
+        if copies.iter().any(|copy| !copy.is_damaged()) {
             self.offer(id, group).await?;
         }
+        let mut damaged = BTreeSet::from_iter(self.damaged_in(id));
+        damaged.extend(copies.iter().filter(|copy| copy.is_damaged()).map(|copy| copy.chunk));
         // Read errors may pass, so a damaged copy is better than none. But a node is evicted only
         // once all that is live has been found elsewhere.
         let kept = if self.member.is_evicted() {
             BTreeSet::new()
         } else {
-            self.held_by_no_witness(id, group, self.damaged_in(id)).await
+            self.held_by_no_witness(id, group, Vec::from_iter(damaged)).await
         };
-        self.store.drop_group(id, &kept).await;
+        let dropped = copies.into_iter().filter(|copy| !kept.contains(&copy.chunk));
+        self.store.drop_copies(&dropped.map(|copy| (id, copy.chunk)).collect::<Vec<_>>()).await;
         kept.first().map_or(Ok(()), |chunk| Err(RepairError::OnlyDamagedCopy(*chunk)))
     }
 

@@ -1,6 +1,5 @@
 //! The store's handle: opening it, admitting records, and what the index can answer.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -230,10 +229,9 @@ impl Store {
     }
 
     /// Only for a group that has moved away (rule 10).
-    pub async fn drop_group(&self, group: GroupId, spared: &BTreeSet<ChunkId>) {
+    pub async fn drop_group(&self, group: GroupId) {
         let copies: Vec<_> = (0..=u8::MAX)
             .flat_map(|first_byte| self.entries(group, first_byte))
-            .filter(|entry| !spared.contains(&entry.chunk))
             .map(|entry| (group, entry.chunk))
             .collect();
         self.drop_copies(&copies).await;
@@ -254,7 +252,7 @@ impl Store {
         loop {
             self.0.seal_where(|_| true);
             for group in self.groups() {
-                self.drop_group(group, &BTreeSet::new()).await;
+                self.drop_group(group).await;
             }
             for id in self.segments() {
                 {

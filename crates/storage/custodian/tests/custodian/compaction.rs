@@ -29,7 +29,7 @@ async fn disk_use_levels_off_under_endless_overwrites() {
     }
     let node = Node::start(node.disk.power_loss(0), view(1)).await;
     node.assert_holds(&chunks).await;
-    node.store.drop_group(GROUP, &[].into()).await;
+    node.store.drop_group(GROUP).await;
     until(|| node.store.segments().is_empty()).await;
 }
 

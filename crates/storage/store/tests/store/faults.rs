@@ -192,7 +192,7 @@ async fn rule_2_a_start_writes_no_footer_into_the_reserves() {
 async fn empty_segments_make_room_for_the_fences_that_their_sweep_waits_for() {
     let node = Node::new().await;
     node.fill(10, 500).await;
-    node.store.drop_group(GROUP, &[].into()).await;
+    node.store.drop_group(GROUP).await;
     node.disk.remove("ballast").unwrap();
     node.disk.set_capacity(DISK_BYTES - node.disk.space().unwrap().free_bytes);
     let node = Node::start(node.disk.crash(), view(2)).await;
@@ -229,7 +229,7 @@ async fn rule_2_a_segment_has_one_owner_and_is_not_unlinked_while_a_copy_is_live
     assert!(!claim.unlink_if_empty().await.unwrap());
     node.assert_holds(&records).await;
     let open_files = node.disk.open_files();
-    node.store.drop_group(GROUP, &[].into()).await;
+    node.store.drop_group(GROUP).await;
     assert!(claim.unlink_if_empty().await.unwrap());
     // One descriptor is closed, and that of the log of drops is opened.
     assert_eq!(node.disk.open_files(), open_files);
