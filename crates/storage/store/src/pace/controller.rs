@@ -96,11 +96,6 @@ impl Controller {
         wanted.max(self.least_bytes_per_s())
     }
 
-    /// With no client to protect, the allowance can be far above what a slow or shared disk gives.
-    pub fn likely_bytes_per_s(&self) -> f64 {
-        self.bytes_per_s().min(4.0 * self.mean_used_bytes_per_s)
-    }
-
     pub fn least_bytes_per_s(&self) -> f64 {
         self.floor_bytes_per_s.max(MIN_BYTES_PER_S)
     }

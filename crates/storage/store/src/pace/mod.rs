@@ -163,7 +163,7 @@ impl Pacer {
 
     /// How much to read or write at once.
     pub fn block_bytes(&self) -> usize {
-        let bytes = self.budget.lock().controller.likely_bytes_per_s() * BLOCK_TAKES.as_secs_f64();
+        let bytes = self.bytes_per_s() * BLOCK_TAKES.as_secs_f64();
         (bytes as usize).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES)
     }
 }
