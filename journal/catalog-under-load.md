@@ -2,7 +2,7 @@
 
 All figures are from one 32-core machine that other builds kept at a load average of 70 to 200. They compare
 versions and show behaviour. **The latencies say little about Keyfall**, and the target of p99 under 50 ms at 8,000
-writes and 30,000 reads a second was not shown here.
+writes and 30,000 reads a second was not shown here. [Surges and stalls](catalog-surges.md) has the later runs.
 
 ## Splitting by load
 

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -46,6 +47,8 @@ pub struct Database {
     mark_path: PathBuf,
     dir: PathBuf,
     written_bytes: AtomicU64,
+    /// Left to itself, fjall frees an old memtable row by row under the lock that every read takes.
+    sealed_memtables: Mutex<Vec<Arc<dyn Send + Sync>>>,
 }
 
 /// The database at one moment. Holding one for long delays compaction.
@@ -81,7 +84,15 @@ impl Database {
             return Err(damage(format!("it holds {syncs} of {} syncs", saved.syncs)));
         }
         let mark = Mutex::new(Mark { incarnation, syncs });
-        Ok(Self { engine, keyspace, mark, mark_path, dir: dir.into(), written_bytes: 0.into() })
+        Ok(Self {
+            engine,
+            keyspace,
+            mark,
+            mark_path,
+            dir: dir.into(),
+            written_bytes: 0.into(),
+            sealed_memtables: Mutex::default(),
+        })
     }
 
     pub fn view(&self) -> View {
@@ -113,9 +124,12 @@ impl Database {
     /// Left to fjall, each commit to a full memtable queues a request for the worker. A compaction
     /// lets that queue fill, and the worker then blocks for ever adding the flush to it.
     pub fn flush_if_due(&self) -> io::Result<()> {
+        let mut sealed = self.sealed_memtables.lock();
         if self.is_flush_due() {
+            sealed.push(self.keyspace.tree.active_memtable());
             self.keyspace.rotate_memtable().map_err(explain)?;
         }
+        sealed.retain(|memtable| Arc::strong_count(memtable) > 1);
         Ok(())
     }
 
