@@ -124,7 +124,7 @@ idle thread only computes.
 | Model, 40 seeds | Share of the spare capacity | Seeds whose worst window passed 40 ms, and the worst |
 |---|---|---|
 | A steady queue | 93% | None; 18 ms |
-| A budget for each 100 ms | 82% (91% with no rests) | 2; 43 ms (4 and 46 ms with no rests) |
+| A budget for each 100 ms | 82% (91% with no rests) | 2; 43 ms (6 and 46 ms with no rests) |
 | A token bucket | 82% | 2; 57 ms |
 
 The bucket first had 13 seeds over, and I blamed the new rules. The cause was older: the mean rate began at zero, so a stall in a

@@ -66,7 +66,7 @@ calls and switches 23%.
 
 The whole job cost 6.3 CPU-s a logical GB. In its profile the passes over the data were 43%: opening 13, sealing 7, opening
 again 7, BLAKE3 13 and the CRC 2. The cipher was already the AVX-512 one. Most of the rest went with the number of blocks: system
-calls, thread switches and exits to the host. The key service was under 1%.
+calls, thread switches and exits to the host. Wrapping and unwrapping keys was under 1%.
 
 - **Blocks are sized as they are needed,** up to 4 MiB. They had been laid out at the start of a step, so the first steps of
   every job, and any that began after a cut, used 256 KiB throughout.

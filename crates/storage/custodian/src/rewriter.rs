@@ -178,16 +178,26 @@ impl Rewriter {
         let read = move |buffers: &mut Buffers| {
             store.read_block(name, &block, &mut buffers.block[READ_AT..])
         };
-        let (loan, len) = self.on(Queue::Background, loan, read).await;
-        let len = len?;
-        let convert = move |buffers: &mut Buffers| transfer.convert(len, place, buffers);
-        let (loan, Outcome { records, damaged }) = self.on(queue, loan, convert).await;
+        let convert = move |len, buffers: &mut Buffers| transfer.convert(len, place, buffers);
+        let (output, span) = (output.clone(), start..start + amount.bytes as usize);
+        let write = move |buffers: &mut Buffers| output.write(&mut buffers.block, span);
+        let Outcome { records, damaged } = if queue == Queue::Spare {
+            let (loan, len) = self.on(Queue::Background, loan, read).await;
+            let len = len?;
+            let (loan, outcome) = self.on(queue, loan, move |buffers| convert(len, buffers)).await;
+            self.on(Queue::Background, loan, write).await.1?;
+            outcome
+        } else {
+            // One job saves the wake-ups between three.
+            let all = move |buffers: &mut Buffers| {
+                let outcome = convert(read(buffers)?, buffers);
+                Ok::<_, RewriteError>(write(buffers).map(|()| outcome)?)
+            };
+            self.on(queue, loan, all).await.1?
+        };
         for copy in damaged {
             self.store.mark_damaged(copy.group, copy.entry.chunk, copy.entry.place());
         }
-        let (output, span) = (output.clone(), start..start + amount.bytes as usize);
-        let write = move |buffers: &mut Buffers| output.write(&mut buffers.block, span);
-        self.on(Queue::Background, loan, write).await.1?;
         overseer.after_block(amount);
         Ok(records)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_disk::{Disk, MemoryDisk};
+use keyfall_disk::{Disk, MemoryDisk, Queue};
 use keyfall_key_client::FakeKeyService;
 use keyfall_proto::keys::{Bulk, Keys, Mint, Purpose};
 use keyfall_store::all_records;
@@ -40,6 +40,24 @@ async fn a_sweep_leaves_nothing_that_the_old_keys_open_and_no_plaintext() {
         assert!(unwrap(&new.header).is_err());
         assert!(keyfall_crypto::open(&unwrap(&old.header).unwrap(), &new).is_err());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_on_spare_threads_keeps_every_chunk() {
+    let node = Node::start(MemoryDisk::new(256 << 20), view(1)).await;
+    let (chunks, member) = (node.fill(200, 200_000).await, node.member.clone());
+    tokio::spawn(async move {
+        loop {
+            member.foreground().record(Duration::from_millis(1));
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    // Uses up the floor's share.
+    while node.store.pacer().take(1 << 20).await != Queue::Spare {}
+    node.set_view(view(2)).await;
+    node.swept(2).await;
+    node.assert_holds(&chunks).await;
+    assert_only_under(&node.disk, 2);
 }
 
 #[tokio::test(start_paused = true)]

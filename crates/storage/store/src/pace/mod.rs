@@ -64,17 +64,19 @@ struct Budget {
     floor_bytes_per_s: f64,
     /// When the floor's share will be saved up in full again.
     floor_used_until: Instant,
+    has_clients: bool,
     observed_at: Instant,
     bytes_since: u64,
 }
 
 impl Budget {
-    /// The floor must hold on a busy node too, so its share does not wait for an idle core.
+    /// The floor must hold on a busy node too, so its share does not wait for an idle core. Nor does
+    /// anything on a node with no clients, as a change of threads costs CPU.
     fn queue_for(&mut self, now: Instant, bytes: usize) -> Queue {
         let takes = Duration::from_secs_f64(bytes as f64 / self.controller.least_bytes_per_s());
         let used_until = self.floor_used_until.max(now) + takes;
         if used_until > now + FLOOR_SAVED_FOR {
-            return Queue::Spare;
+            return if self.has_clients { Queue::Spare } else { Queue::Background };
         }
         self.floor_used_until = used_until;
         Queue::Background
@@ -88,6 +90,7 @@ impl Pacer {
             throttle: Throttle::default(),
             floor_bytes_per_s: 0.0,
             floor_used_until: Instant::now(),
+            has_clients: false,
             observed_at: Instant::now(),
             bytes_since: 0,
         };
@@ -138,7 +141,8 @@ impl Pacer {
         let requests = self.member.foreground().recent(CLIENT_WINDOW);
         let lag = self.lag.recent(OBSERVE_EVERY);
         let seen = Observation { elapsed, background_bytes, disk_waits, lag, requests };
-        if !seen.is_idle() {
+        budget.has_clients = !seen.is_idle();
+        if budget.has_clients {
             self.lag.keep_measuring();
         }
         budget.controller.observe(seen);
@@ -182,6 +186,7 @@ mod tests {
         pacer.set_floor(50e6);
         let (mut floor_mb, mut spare_mb) = (0, 0);
         while began.elapsed() < Duration::from_secs(30) {
+            pacer.record_disk_wait(Duration::from_millis(1));
             let queue = pacer.take(1_000_000).await;
             *if queue == Queue::Spare { &mut spare_mb } else { &mut floor_mb } += 1;
             tokio::time::sleep(Duration::from_millis(2)).await;
