@@ -61,3 +61,20 @@ the node shrink.
   that its head did. Now it goes only if both other members are witnesses and answer that they have no copy, sound or
   damaged, as an acknowledged chunk has two. The price: the blocker names the chunk and not its object, and garbage that
   lost its head on two nodes blocks the job until one of them is evicted.
+
+## Six million, measured whole
+
+`bench/count OBJECTS`: three nodes on twelve cores of a quiet machine, each with a copy of every object. Reads of another tenant's
+128 KiB objects fill the chunk caches before the job. One run of each size.
+
+| | 600,000 | 6 million |
+|---|---|---|
+| Peak memory of each node, after the writes | 253, 249, 249 MiB | 630, 687, 616 MiB |
+| After the reads | 540, 533, 520 MiB | 893, 946, 861 MiB |
+| After the job | 571, 553, 548 MiB | 922, 984, 881 MiB |
+| The job, proofs included | 3.3 s: 181,000 copies/s | 31.7 s: 189,000 copies/s |
+| From the start after a kill until it has served reads | 1.7 s | 3.1 s |
+
+The index did not have to shrink. The gains were a change of allocator, fewer threads in the catalog, and the chunk cache. A heap
+profile showed a cached chunk of 64 bytes taking 400 and counted as 192, because it held on to its whole record; small chunks are now
+copied out. The margin is only 40 MiB. Entries of 40 bytes would add 48 MB to it, at the price of a table of segment numbers.

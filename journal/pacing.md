@@ -113,7 +113,7 @@ stalls marked a cliff at a rate that the last cliff had already lowered.
   The limits cannot rise past two or three times their first values, so an overloaded node still stays at its floor.
 - **A stall well under a cliff removes the cliff** and does not lower it. If the cap is real, the next stall marks it again.
 - **Sealing runs under `SCHED_IDLE`,** so it leaves a core at once, where even nice 19 keeps it for a time slice. The floor's
-  share, saved up for 10 s, stays at nice 10. With two, and then six, busy loops on its two cores, one store swept 1 GB at 79 and
+  share, saved up for 10 s, stays at nice 10, and so does all work on a node with no clients. Before that last exception, with two, and then six, busy loops on its two cores, one store swept 1 GB at 79 and
   45 MB/s (240 MB of it from the saved share); with one loop, at 644 MB/s.
 
 **What failed.** At first a block's read and write ran on the idle thread too. Reading showed two faults before it was
@@ -129,6 +129,19 @@ idle thread only computes.
 
 The bucket first had 13 seeds over, and I blamed the new rules. The cause was older: the mean rate began at zero, so a stall in a
 job's first second counted as one at the least rate, and the first window had three.
+
+**On two cores.** `DURATION=10s bench/two-cores` puts three storage nodes and three key nodes on two cores of a quiet machine, with
+three nodes' share of the reference load and 3 GB of copies. It is harsher than one node on two cores: there are three floors, and
+jobs so short that the saved share is a large part of them.
+
+| Run | No job: cores used; read, write p99 | Jobs: cores used; read, write p99 | Each job |
+|---|---|---|---|
+| 1 | 1.07; 12, 17 ms | 1.60; 44, 41 ms | 7.7, 3.6 s |
+| 2 | 1.31; 18, 24 ms | 1.58; **92, 98 ms** | 11 s |
+| 3 | 1.16; 14, 17 ms | 1.57; **78, 72 ms** | 9.8, 4.1 s |
+
+So p99 missed 50 ms in two runs of three, and the cause was not found. None of this section has run on separate machines, or on a
+disk with a real cap, and the limits for lag are a guess.
 
 **Limits.** Priorities act only within one control group or session, so the sweep does not yield at once to other services; their
 wait shows only as far as it makes this node lag too. Harm that is neither a disk wait nor lag, such as taking memory bandwidth, goes unseen.

@@ -79,3 +79,17 @@ after. (That was before a block changed threads; see `pacing.md`.)
 No pass can go. The old tag proves nothing against whoever has the leaked key, so the digest is needed; rule 2 asks for the second
 opening; and the CRC is in the format. The first opening costs twice the second, as it waits for memory. Touching each cache line
 first only moved that time: 28 and 24% of the profile without, 27 and 27% with.
+
+**The whole job gained little, and the target of 3 CPU-s is missed.** With every block changing threads twice,
+`bench/reference-load idle_job` on a quiet machine gave 5.8, 6.3 and 6.1 CPU-s a logical GB, the same as before. Runs of three
+nodes on the busy machine had given 2.9 to 4.5, and I had believed them. On six nodes a block cost about 16 wake-ups, at up to 100 us
+each on this virtual machine. And the job waits for the one disk, while the nine idle processes alone take a tenth to a fifth of a core.
+So a block is one job again, unless it must wait for an idle core beside clients.
+
+| Six nodes, 1.3 GB, busy machine, three jobs in a row | CPU-s a logical GB | Wake-ups, thousands |
+|---|---|---|
+| Before all this | 6.9, 5.8, 5.9 | 48, 26, 26 |
+| Three jobs a block | 7.2, 6.9, 5.7 | 50, 43, 38 |
+| One job a block (kept) | 4.6, 4.9, 5.9 | 27, 20, 25 |
+
+The machine's speed drifted by as much as these differ. The passes alone take about 2 CPU-s for three copies.
