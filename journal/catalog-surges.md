@@ -33,3 +33,15 @@ split, and a thread of the load tool was waiting in `expand_files`.
 
 With the first two, 8,000 cold writes a second on tmpfs had a p99 of 14 and 27 ms, against 68 and 217 in shorter runs of an older build. The third gave 21 and 24,
 so its gain is within the noise. fjall still syncs its manifest under that lock, so a slow disk stalls lookups at each flush.
+
+**The target of p99 under 50 ms at 30,000 reads and 8,000 writes a second is not shown.** The quiet machine was not tried
+again after these changes. On the busy one, with a load average of 65 to 80 on 32 cores:
+
+| After the changes | Read p99 | Write p99 | Refused by the load tool's cap |
+|---|---|---|---|
+| The best of seven runs | 40 ms | 64 ms | 0 |
+| The other six, one of them on tmpfs | 369 ms or worse | 377 ms or worse | 0.2 to 2% |
+| Only the writes, on a cold range, on disk | | 35 ms | 0 |
+
+Those runs stalled in their first seconds, when a quarter of the nodes' CPU went to page faults, and a few times later.
+Some later stalls came about as often as flushes do, but in the one profiled run they did not coincide. Their cause is not known.
