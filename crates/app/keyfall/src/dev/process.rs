@@ -110,17 +110,23 @@ impl Process {
 
     /// Asks for a clean stop, and kills the node if that takes too long.
     pub async fn stop(&self) -> Result<()> {
+        let pid = self.pid()?;
         self.signal(Signal::TERM)?;
         self.signal(Signal::CONT)?;
         if tokio::time::timeout(STOP_TIMEOUT, self.gone()).await.is_err() {
             eprintln!("{} did not stop in {STOP_TIMEOUT:?}, so it is killed", self.node.name);
         }
-        self.kill().await
+        self.kill().await?;
+        wait_for_last_thread(pid).await;
+        Ok(())
     }
 
     pub async fn kill(&self) -> Result<()> {
+        let pid = self.pid()?;
         self.signal(Signal::KILL)?;
-        self.gone().await
+        self.gone().await?;
+        wait_for_last_thread(pid).await;
+        Ok(())
     }
 
     /// A node that restarts itself lets go of its pid file for a moment, so this looks twice.
@@ -156,6 +162,18 @@ pub fn check_ports(node: &NodeEntry) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A process lets go of its pid file before its ports and its data directory.
+async fn wait_for_last_thread(pid: Option<Pid>) {
+    let Some(pid) = pid else { return };
+    let deadline = Instant::now() + DYING_TIME;
+    while let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status"))
+        && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
+        && Instant::now() < deadline
+    {
+        sleep(POLL).await;
+    }
 }
 
 /// Whether the kernel has a SIGKILL for `pid`, or has begun to take the process apart.
