@@ -22,6 +22,9 @@ These were weighed by argument. Two mistakes in the first version were found by 
   a live chunk's last copy. Waiting for nodes that are down closed one such case, and a review found another (a wiped member
   beside one that had missed the write). Now no copy that may yet be read is given up; the blocker names the eviction that clears it.
 
+A review also found that a former member dropped whatever it had after its offer, including copies from a segment that became
+readable during it. It now drops only what it listed before. No test forces that race.
+
 Garbage whose head was damaged on two nodes blocked a job for ever, as each node waited for the other to forget it. A head
 that fails its checksum has lost the wrapped key, so copies that are all like that may go.
 

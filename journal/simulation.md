@@ -50,6 +50,9 @@ tore the footers of its segments, and each start wrote new ones into the reserve
 its segments were empty: those were the sweep's to remove, and the sweep waits for the fence. A start now writes no footer into
 the reserves, and a fence that meets a full disk unlinks empty segments.
 
+No seed has failed since: 26,000 from 510,000 on 5da99ff, 22,000 from 610,000 on 3a0cc97, and 20,000 from 710,000 on a91399a.
+Each run was stopped when the code changed.
+
 ## Wrong guesses and limits
 
 - The first checks did not notice rule 11's counter being taken out, because a loss that control had not heard of
