@@ -46,3 +46,9 @@ test of the search, were found.
 
 **Cost.** On a busy 32-core machine, checking took 0.3 s for 107,000 operations. A whole round took 2.3 to 2.5 ms of CPU an
 operation, nodes and commands included, so ten million need about seven core-hours.
+
+**Gateways that only read.** A gateway reads from its own replica once it has not written to the range for a second. Every client wrote all the
+time, so the run hardly reached that path. Now each gateway gets only reads for a quarter of the time, and the share of changes is a third higher
+in the rest. A fault also had all eight clients of its node waiting within moments, after which nobody asked that node anything; 25 reads a second
+that wait for no earlier answer close that. No build with a planted stale read has been run against the new load, so how much sharper it is has not
+been measured. At 7,000 requests a second offered, a round took 1.4 ms of CPU an operation.
