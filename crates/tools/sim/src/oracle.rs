@@ -11,7 +11,7 @@ use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, Membership, changes};
 use keyfall_store::format::scan::for_each_record;
-use keyfall_store::{SegmentKey, SegmentName, all_records};
+use keyfall_store::{Phase, SegmentInfo, SegmentKey, SegmentName, Store, all_records};
 use keyfall_types::{ChunkId, Digest, KeyVersion, NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -86,6 +86,27 @@ pub fn check_key_states(old: &ClusterView, new: &ClusterView) {
     }
 }
 
+/// A sync that fails during a start keeps its segment out of the index until the store tries again.
+/// A copy in it counts if it would outlast a power cut, and opens.
+fn is_in_unread_segment(node: &Node, store: &Store, view: &ClusterView, chunk: &ChunkRef) -> bool {
+    let segments = view.tenants.keys().flat_map(|tenant| store.segments_of(*tenant));
+    segments.filter(|segment| segment.phase == Phase::Unreadable).any(
+        |SegmentInfo { name, .. }| {
+            let files = node.drive.lock().files.image().power_loss(0);
+            let Ok(file) = files.open(&name.file_name(), Access::Direct) else { return false };
+            let mut is_there = false;
+            let scanned = for_each_record(&*file, name.id, |_, head, body| {
+                let ciphertext = body.filter(|_| head.header.chunk == *chunk).map(<[u8]>::to_vec);
+                is_there |= ciphertext.is_some_and(|body| {
+                    opens(&Record { header: head.header, ciphertext: body.into() })
+                });
+            });
+            let state = view.tenants[&name.key.tenant].key_state(name.key.version);
+            scanned.is_ok() && is_there && state != Some(KeyState::Destroyed)
+        },
+    )
+}
+
 /// P1 and rule 10: an acknowledged chunk is on a majority of its group's present members. This asks
 /// the running stores, since it is checked after every write and every move.
 pub fn check_majority(cluster: &Cluster, chunk: &ChunkRef) {
@@ -103,6 +124,7 @@ pub fn check_majority(cluster: &Cluster, chunk: &ChunkRef) {
                 store.entry(chunk.group, chunk.id).is_none() && !store.has_unread_segments()
             } else {
                 !store.has(chunk.group, chunk.id)
+                    && !is_in_unread_segment(&cluster.node(*node), &store, &view, chunk)
             }
         })
     };
