@@ -24,6 +24,7 @@ mod store;
 pub use bulk::{Block, Listing, MAX_BLOCK_BYTES};
 pub use claim::Claim;
 pub use door::Admission;
+pub use drops::read as dropped_records;
 pub use format::{Place, SegmentId, SegmentKey, SegmentName};
 pub use inspect::{Holding, all_records, inspect, segments_dir};
 pub use ledger::{Phase, SegmentInfo};

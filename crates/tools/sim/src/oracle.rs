@@ -10,8 +10,11 @@ use keyfall_key_client::FakeKeyService;
 use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, Membership, changes};
+use keyfall_store::format::record::Head;
 use keyfall_store::format::scan::for_each_record;
-use keyfall_store::{Phase, SegmentInfo, SegmentKey, SegmentName, Store, all_records};
+use keyfall_store::{
+    Phase, SegmentInfo, SegmentKey, SegmentName, Store, all_records, dropped_records,
+};
 use keyfall_types::{ChunkId, Digest, KeyVersion, NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -86,23 +89,27 @@ pub fn check_key_states(old: &ClusterView, new: &ClusterView) {
     }
 }
 
-/// A sync that fails during a start keeps its segment out of the index until the store tries again.
-/// A copy in it counts if it would outlast a power cut, and opens.
+/// A sync that fails during a start keeps its segment out of the index. A copy in it counts if it
+/// was not dropped, opens, and outlasts each of many power cuts.
 fn is_in_unread_segment(node: &Node, store: &Store, view: &ClusterView, chunk: &ChunkRef) -> bool {
+    const POWER_CUTS: u64 = 32;
+    let image = || node.drive.lock().files.image();
+    let holds = |files: &dyn Disk, name: SegmentName| {
+        let dropped = dropped_records(&image()).expect("an image has no faults");
+        let Ok(file) = files.open(&name.file_name(), Access::Direct) else { return false };
+        let mut is_there = false;
+        let scanned = for_each_record(&*file, name.id, |place, Head { header, .. }, body| {
+            let body = body.filter(|_| header.chunk == *chunk && !dropped.contains(&place));
+            is_there |= body
+                .is_some_and(|body| opens(&Record { header, ciphertext: body.to_vec().into() }));
+        });
+        scanned.is_ok() && is_there
+    };
     let segments = view.tenants.keys().flat_map(|tenant| store.segments_of(*tenant));
     segments.filter(|segment| segment.phase == Phase::Unreadable).any(
         |SegmentInfo { name, .. }| {
-            let files = node.drive.lock().files.image().power_loss(0);
-            let Ok(file) = files.open(&name.file_name(), Access::Direct) else { return false };
-            let mut is_there = false;
-            let scanned = for_each_record(&*file, name.id, |_, head, body| {
-                let ciphertext = body.filter(|_| head.header.chunk == *chunk).map(<[u8]>::to_vec);
-                is_there |= ciphertext.is_some_and(|body| {
-                    opens(&Record { header: head.header, ciphertext: body.into() })
-                });
-            });
-            let state = view.tenants[&name.key.tenant].key_state(name.key.version);
-            scanned.is_ok() && is_there && state != Some(KeyState::Destroyed)
+            view.key_state(name.key.tenant, name.key.version) != Some(KeyState::Destroyed)
+                && (0..POWER_CUTS).all(|cut| holds(&image().power_loss(cut), name))
         },
     )
 }
