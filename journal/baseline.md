@@ -19,3 +19,24 @@ Peak rates did not improve, and GET may have got worse: I did not find out. The 
 later commit's third run the virtual processors waited 18 s for the host, against under 1.5 s in all others, and MinIO was
 slower then too. Only the later commit's jobs came just after a `dd` copy, which may have left the disk quicker to write,
 so the job's gain is not certain either.
+
+## Against e0715f7
+
+The same method, with `bench/two-cores` too. The virtual processors waited for the host for 22, 1 and 43 s in the baseline's runs,
+and for 25, 158 and 274 s in the later commit's, which also ran `bench/skew` on all cores.
+
+| Three runs each | Baseline | e0715f7 | Medians |
+|---|---|---|---|
+| GET 4 KiB, a second | 18,717 / 24,050 / 17,696 | 25,315 / 26,134 / 26,100 | 39% better; 9% over the baseline's best |
+| PUT 4 KiB | 4,496 / 5,658 / 4,238 | 5,490 / 6,751 / 6,884 | 50% better; the ranges overlap |
+| GET 128 KiB | 8,025 / 11,698 / 11,192 | 9,809 / 12,408 / 6,942 | 12% worse; the ranges overlap |
+| PUT 128 KiB | 2,342 / 2,956 / 3,213 | 3,182 / 3,592 / 1,873 | 8% better; the ranges overlap |
+| CPU of a read at the reference rate, us | 1,592 / 1,166 / 1,321 | 1,918 / 1,160 / 1,192 | 10% better; the ranges overlap |
+| CPU of a write, us | 7,358 / 6,239 / 6,290 | 6,327 / 4,931 / 5,053 | 20% better |
+| Idle job on 4 GB, s | 11.1 / 12.6 / 11.9 | 7.2 / 19.1 / 16.4 | 38% worse; `dd` took 14 s before the one and 17 s before the other |
+| Its CPU, s | 26.8 / 23.0 / 26.7 | 20.7 / 25.5 / 23.6 | 12% better; the ranges overlap |
+| Two cores, with jobs: read p99, ms | 76 / 76 / 60 | 45 / 113 / 56 | 26% better; the ranges overlap |
+| The same: write p99, ms | 72 / 70 / 61 | 51 / 106 / 76 | 9% worse; the ranges overlap |
+
+Only small GETs are outside the baseline's range in every run. The two slow jobs came in the runs with the longest waits for the host,
+but that this caused them is a guess.

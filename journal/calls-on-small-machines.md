@@ -39,4 +39,36 @@ The last row mixes two changes, and the machines' own speed drifted between runs
 A node still makes about 900 calls a second: 200 catalog reads, 55 catalog writes, 330 Raft calls, 165 copies, 85 chunk
 reads and 60 unwraps. The process takes half a core for them, the tunnels as much again, and no symbol has over 3% of the
 profile. Untried: passing a fresh chunk's data key along with it. [Local copies](local-copies.md) and
-[reads at followers](reads-at-followers.md) came later, and have not run on such machines.
+[reads at followers](reads-at-followers.md) came later.
+
+## 150 machines again
+
+With those, jemalloc and [a pacer that judges only its own node](pacing.md), e0715f7 finishes a job under the reference load, where the
+earlier build stayed at 14 to 23 MB/s. [The figures](../docs/performance.md) show two bottlenecks next.
+
+| At the reference load, hundredths of a core | Least | Median | Most |
+|---|---|---|---|
+| The node | 40 | 58 | 67 |
+| The tunnels' own process, without the kernel's share | 21 | 25 | 27 |
+| Stolen by the host | 1 | 13 | 37 |
+| Idle | 12 | 46 | 88 |
+
+- **Leaders are uneven.** At the end of that run 53 nodes led under 40 requests a second, the median node 198, and the busiest 1,597.
+  A range can be handed only to its own five voters, so idle nodes elsewhere get nothing. Moving replicas by load is untried.
+- **The slowest node is four or five times slower than the median.** At half the load the median node swept at over 500 MB/s, more than the goal
+  asks, and the slowest at 112 to 148. The eight that took longest had 58 to 68 hundredths of a core idle and 4 to 18 stolen, against 91 and 1
+  for the median, and they led little. So they are slow machines. Giving such a node less data, or fewer clients, is untried.
+
+The runs of 8d1fb0a, for comparison:
+
+| Nodes, load | Read, write p99 during a job | Worst 10 s | Sweep |
+|---|---|---|---|
+| 150, reference | 623, 606 ms | 2,753 ms | 14 MB/s on the slowest node, median 23; unfinished after 200 s |
+| 150, a quarter | 38, 38 ms | 160 ms, in the survey | 7.6 GB a node in 74 s |
+| 12, reference, no job | 82, 82 ms | 107 ms | |
+| 12, half | 48, 48 ms | 59 ms | 83 MB/s on the slowest, median 132 |
+| 12, reference, uniform reads | 180, 143 ms | 213 ms | 23 MB/s |
+| 12, reference, two nodes killed | 113, 104 ms | 135 ms | 23 MB/s |
+| 12, half, one node evicted | 52, 52 ms | 119 ms | 4.8 GB a node in 73 s |
+
+On twelve nodes the new pacer buys its speed with latency: the eviction's p99 doubled, and it was no faster.

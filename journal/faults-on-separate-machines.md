@@ -9,6 +9,9 @@ certificate. Garbage was collected after 20 s, and ranges split at 2 MB.
 | Commit | Faults | Jobs | Checked operations | Result |
 |---|---|---|---|---|
 | e9ccc57 with the change of 286c04e | 41 power cuts of one node; all storage nodes and then at once all key nodes; all storage nodes again; one more cut of a node whose disk was capped at 60 operations a second, beside 80-120 ms of delay and 10% loss on others | 231 | 309,954 | No broken promise; the audit verified |
+| e0715f7; five storage nodes, one core each, 400 requests a second asked for | 33 power cuts of one node; one of all eight at once; then 20 s with a disk capped at 60 operations a second, beside 80 ms of delay and 10% loss on another node | 264 | 131,618 | No broken promise; every certificate and the audit verified |
+
+A first try on e0715f7, with 35 cuts and one of all nodes, passed its 119,975 operations too. But its loop lacked `--again`, so it had almost no jobs.
 
 This method does not search the disks, and the recorder was not told when faults were in force, so it says nothing about the
 waits of healthy nodes' clients.
@@ -25,4 +28,4 @@ checked operations. There was no wrong answer, but two rounds got stuck, which 2
 
 ## What could not be run
 
-A cluster of 1,000 machines could not be had, nor later one of 24 or of 12. So the final code has not run on separate machines.
+A cluster of 1,000 machines could not be had.

@@ -20,5 +20,5 @@ from a gateway inside it for one and a half.
 | Fullest node over the mean | 1.02 | 1.02 | 1.04 | 1.08 | 1.13 | 1.08 | 1.03 |
 | Chunks with a copy at their gateway | 10% | 10% | 13% | 28% | 61% | 97% | 99.6% |
 
-In a cluster of five processes under even load, a PUT then made 2.0 calls with copies, where chance gives 2.4. On 150 it would spare a
-node about 55 of its 305 transfers a second; that is arithmetic, and has not been run.
+In a cluster of five processes under even load, a PUT then made 2.0 calls with copies, where chance gives 2.4. On 150 machines at the
+reference load, two nodes that were looked at sent 121 and 125 copies a second, where they had sent about 165.

@@ -140,8 +140,8 @@ jobs so short that the saved share is a large part of them.
 | 2 | 1.31; 18, 24 ms | 1.58; **92, 98 ms** | 11 s |
 | 3 | 1.16; 14, 17 ms | 1.57; **78, 72 ms** | 9.8, 4.1 s |
 
-So p99 missed 50 ms in two runs of three, and the cause was not found. None of this section has run on separate machines, or on a
-disk with a real cap, and the limits for lag are a guess.
+So p99 missed 50 ms in two runs of three, and the cause was not found. The limits for lag are a guess. [Performance](../docs/performance.md) has this pacer
+on separate machines.
 
 **Limits.** Priorities act only within one control group or session, so the sweep does not yield at once to other services; their
 wait shows only as far as it makes this node lag too. Harm that is neither a disk wait nor lag, such as taking memory bandwidth, goes unseen.

@@ -18,7 +18,8 @@ each read would force an append. Reads that a hot range spreads over its followe
 
 **Wrong guess.** I expected a third more. The load had split the bucket into eight ranges, so each of 40 pairs of gateway and
 range ran its own rounds, at 1.6 calls a GET. The hop that was saved had also been where reads were gathered. The gain is
-in three-node clusters, where a read is one call, and for hot ranges; [the figures](../docs/performance.md) have both sizes.
+in three-node clusters, where a read is one call: 24,019 / 29,211 / 24,039 GETs a second on c9426a7, and 37,340 / 33,981 / 36,279 on
+e0715f7, which also has a new allocator and build.
 
 ## Cheaper calls
 

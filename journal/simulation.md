@@ -50,8 +50,16 @@ tore the footers of its segments, and each start wrote new ones into the reserve
 its segments were empty: those were the sweep's to remove, and the sweep waits for the fence. A start now writes no footer into
 the reserves, and a fence that meets a full disk unlinks empty segments.
 
-No seed has failed since: 26,000 from 510,000 on 5da99ff, 22,000 from 610,000 on 3a0cc97, and 20,000 from 710,000 on a91399a.
+These then passed: 26,000 from 510,000 on 5da99ff, 22,000 from 610,000 on 3a0cc97, and 20,000 from 710,000 on a91399a.
 Each run was stopped when the code changed.
+
+Seeds 5,000,000 to 5,099,999 then ran on e0715f7, and one failed: 5087471, "a move left a chunk on one member". A sync had failed while a
+member started, so one of its segments was not in its index, and the check asked the index. The copy was on that disk, synced, and it
+opened. The check now reads such a segment itself, and all 100,000 seeds pass. A second reading agreed that no promise was broken, and found
+that the new check would count a dropped or unsynced copy; it no longer does. Only that seed, the one that needs the new clause, was run again after that.
+
+That reading also found a weakness, which is **not fixed**: only a sweep tries an unread segment again. Under an active key it stays unread
+until the node restarts. Repair fetches its copies from peers meanwhile, but each fill that depends on that node ends in doubt.
 
 ## Wrong guesses and limits
 
