@@ -3,7 +3,7 @@
 //! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
 //! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
 //! disks and anti-entropy. `mend` replaces single copies, `damage` decides about those that it
-//! cannot, and `scrub` finds damage and garbage.
+//! cannot, `scrub` finds damage and garbage, and `unread` retries what a start could not load.
 
 mod compare;
 mod copy;
@@ -13,6 +13,7 @@ mod groups;
 mod mend;
 mod scrub;
 mod serve;
+mod unread;
 mod wire;
 
 use std::sync::Arc;
@@ -76,7 +77,12 @@ impl Repair {
 
     /// Never returns; drop it to stop.
     pub async fn run(self) {
-        tokio::join!(self.tend_groups(), self.mend_damage(), self.scrub());
+        tokio::join!(
+            self.tend_groups(),
+            self.mend_damage(),
+            self.scrub(),
+            self.reload_unread_segments()
+        );
     }
 
     /// Those of `nodes` that are worth a call.

@@ -9,7 +9,6 @@ use keyfall_types::{ChunkId, GroupId, TenantId};
 
 use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::ledger::{Phase, SegmentInfo};
-use crate::load::load_segment;
 use crate::store::{Shared, Store};
 use crate::{drops, fence, space};
 
@@ -95,35 +94,6 @@ impl Store {
     /// Starts to seal the key's open segment, so that it can be claimed.
     pub fn seal(&self, key: SegmentKey) {
         self.0.seal_soon(key);
-    }
-
-    /// Tries again to load a segment that was unreadable. Copies that are here by now stand.
-    pub async fn reload(&self, id: SegmentId) -> io::Result<()> {
-        let job = self.0.run(Queue::Background, move |shared| {
-            let Some(info) = shared.ledger.lock().claim(id, Phase::Unreadable) else {
-                return Ok(());
-            };
-            let loaded = load_segment(&*shared.disk, info.name);
-            let mut ledger = shared.ledger.lock();
-            match loaded {
-                Ok(loaded) => {
-                    ledger.set_file_bytes(id, loaded.file_bytes);
-                    for (group, entry) in loaded.entries {
-                        if ledger.index().get(group, entry.chunk).is_none_or(|e| e.is_damaged()) {
-                            ledger.install(group, entry);
-                        }
-                    }
-                }
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => {
-                    ledger.release(id, Phase::Unreadable);
-                    return Err(error);
-                }
-            }
-            ledger.release(id, Phase::Sealed);
-            Ok(())
-        });
-        job.await
     }
 
     /// The keys that any file is under, each with one such file: the ground for a clean report

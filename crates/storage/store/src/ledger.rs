@@ -103,8 +103,8 @@ impl Ledger {
         self.never_reuse(name.id);
     }
 
-    pub fn has_unread_segments(&self) -> bool {
-        !self.unread.is_empty()
+    pub fn unread(&self) -> impl Iterator<Item = SegmentId> {
+        self.unread.iter().copied()
     }
 
     fn segment_mut(&mut self, id: SegmentId) -> &mut Segment {
@@ -174,6 +174,14 @@ impl Ledger {
         }
     }
 
+    /// A record that turns up late replaces only a damaged copy, and only if it is sound itself.
+    pub fn install_unless_held(&mut self, group: GroupId, entry: Entry) {
+        match self.index.get(group, entry.chunk) {
+            Some(held) if !held.is_damaged() || entry.is_damaged() => self.bury(entry.place()),
+            _ => self.install(group, entry),
+        }
+    }
+
     /// Moves the index to a rewritten record, unless the copy was dropped or replaced meanwhile.
     pub fn swap(&mut self, Move { group, from, to }: Move) -> bool {
         let Some(old) = self.entry_at(group, to.chunk, from) else {
@@ -213,6 +221,10 @@ impl Ledger {
         self.segment_mut(place.segment).dropped_offsets.push(place.offset);
         self.dropped_count += 1;
         self.unsaved_drops.push(place);
+    }
+
+    pub fn dropped_offsets(&self, id: SegmentId) -> BTreeSet<u32> {
+        self.segments[&id].dropped_offsets.iter().copied().collect()
     }
 
     pub fn dropped_count(&self) -> usize {

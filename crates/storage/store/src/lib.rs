@@ -17,6 +17,7 @@ mod load;
 mod output;
 pub mod pace;
 mod read;
+mod reload;
 mod serve;
 mod space;
 mod store;

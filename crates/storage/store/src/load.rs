@@ -19,6 +19,7 @@ use crate::space::can_spare;
 
 const FILES_AT_ONCE: usize = 8;
 
+#[derive(Default)]
 pub struct Loaded {
     pub file_bytes: u64,
     pub entries: Vec<(GroupId, Entry)>,
@@ -59,6 +60,8 @@ pub async fn load(
             Err(error) => {
                 tracing::error!(file = name.file_name(), %error, "cannot read a segment");
                 ledger.add_segment(name, Phase::Unreadable);
+                // The log is written afresh from the ledger, and the segment may be read later.
+                drops_in(name.id, &drops).iter().for_each(|place| ledger.bury(*place));
             }
         }
     }
@@ -119,8 +122,7 @@ fn add(
 ) {
     ledger.add_segment(name, Phase::Sealed);
     ledger.set_file_bytes(name.id, loaded.file_bytes);
-    let drops = &drops[drops.partition_point(|place| place.segment < name.id)..];
-    let drops = &drops[..drops.partition_point(|place| place.segment == name.id)];
+    let drops = drops_in(name.id, drops);
     for (group, entry) in loaded.entries {
         if drops.binary_search(&entry.place()).is_ok() {
             ledger.bury(entry.place());
@@ -128,6 +130,12 @@ fn add(
             builder.push(group, entry);
         }
     }
+}
+
+/// `drops` are in order of place.
+fn drops_in(segment: SegmentId, drops: &[Place]) -> &[Place] {
+    let drops = &drops[drops.partition_point(|place| place.segment < segment)..];
+    &drops[..drops.partition_point(|place| place.segment == segment)]
 }
 
 /// A crash between a swap and its unlink leaves two records of a chunk. Keeps a sound one, then an

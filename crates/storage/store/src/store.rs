@@ -156,11 +156,6 @@ impl Store {
         self.0.ledger.lock().index().get(group, chunk)
     }
 
-    /// Whether the disk may have copies that the index does not know.
-    pub fn has_unread_segments(&self) -> bool {
-        self.0.ledger.lock().has_unread_segments()
-    }
-
     /// For each chunk, whether a sound copy with its digest is here, under an acceptable key.
     pub fn confirm(&self, chunks: &[ChunkRef], accepts_revoked: bool) -> Vec<bool> {
         let is_fenced = self.0.door.fenced();

@@ -50,9 +50,11 @@ enum Fault {
     /// From a slow disk, so that a copy is on its way while its key is destroyed.
     MovesDuringJob,
     StartOnFullDisk,
+    /// While it loads its segments, so that some stay out of its index.
+    StartWithFailedSyncs,
 }
 
-const FAULTS: [Fault; 21] = {
+const FAULTS: [Fault; 22] = {
     use Fault::*;
     [
         Crash,
@@ -76,6 +78,7 @@ const FAULTS: [Fault; 21] = {
         MovesWithFailedReads,
         MovesDuringJob,
         StartOnFullDisk,
+        StartWithFailedSyncs,
     ]
 };
 
@@ -166,6 +169,7 @@ async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Fault, old: Drive
             node.start(&cluster);
             return fill_disk(&node).await;
         }
+        Fault::StartWithFailedSyncs => return start_with_failed_syncs(&cluster, &node).await,
         Fault::EmptyDisk => swap_drive(&cluster, &node, Drive::default()),
         Fault::OldDisk => swap_drive(&cluster, &node, old),
         Fault::FlippedBit => return flip_bit(&cluster, &node).unwrap_or_default(),
@@ -186,6 +190,14 @@ async fn fill_disk(node: &Node) {
     files.set_capacity(used.max(CAPACITY_BYTES / 32) + rand::random_range(0..20_000));
     a_while().await;
     files.set_capacity(CAPACITY_BYTES);
+}
+
+async fn start_with_failed_syncs(cluster: &Arc<Cluster>, node: &Arc<Node>) {
+    node.crash(cluster, Crash::random());
+    node.start(cluster);
+    // Too early, and the directory's sync takes the failures; too late, and a write does.
+    sleep(random_ms(0..=25)).await;
+    node.drive.lock().files.fail_syncs(rand::random_range(2..12));
 }
 
 async fn fail_reads(cluster: &Cluster, node: &Node) {

@@ -89,8 +89,8 @@ pub fn check_key_states(old: &ClusterView, new: &ClusterView) {
     }
 }
 
-/// A sync that fails during a start keeps its segment out of the index. A copy in it counts if it
-/// was not dropped, opens, and outlasts each of many power cuts.
+/// A read or sync that fails at a start keeps its segment out of the index, until repair has read it.
+/// A copy in it counts if it was not dropped, opens, and outlasts each of many power cuts.
 fn is_in_unread_segment(node: &Node, store: &Store, view: &ClusterView, chunk: &ChunkRef) -> bool {
     const POWER_CUTS: u64 = 32;
     let image = || node.drive.lock().files.image();
@@ -126,13 +126,11 @@ pub fn check_majority(cluster: &Cluster, chunk: &ChunkRef) {
     let group = &view.groups[&chunk.group];
     let lacks = |node: &NodeId| {
         cluster.node(*node).storage().is_some_and(|Storage { store, .. }| {
-            // Its files are sound, though it may not be able to read them.
-            if failing_reader == Some(node) {
-                store.entry(chunk.group, chunk.id).is_none() && !store.has_unread_segments()
-            } else {
-                !store.has(chunk.group, chunk.id)
-                    && !is_in_unread_segment(&cluster.node(*node), &store, &view, chunk)
-            }
+            // A failing reader's files are sound, though it marks what it cannot read as damaged.
+            let is_indexed = store
+                .entry(chunk.group, chunk.id)
+                .is_some_and(|entry| !entry.is_damaged() || failing_reader == Some(node));
+            !is_indexed && !is_in_unread_segment(&cluster.node(*node), &store, &view, chunk)
         })
     };
     let lacking: Vec<_> = group.witnesses().filter(lacks).collect();
@@ -198,6 +196,9 @@ pub fn unfinished_work(cluster: &Cluster) -> Option<String> {
                 ));
             }
         };
+    }
+    if let Some((node, _)) = stores.iter().find(|(_, store)| store.has_unread_segments()) {
+        return Some(format!("node {node} has segments that it has not read"));
     }
     for (id, group) in &view.groups {
         if group.moving.is_some() || group.members.iter().any(|member| !member.filled) {

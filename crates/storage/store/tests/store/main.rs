@@ -5,3 +5,4 @@ mod faults;
 mod fixture;
 mod format;
 mod index;
+mod reload;

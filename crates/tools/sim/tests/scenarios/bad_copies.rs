@@ -53,6 +53,22 @@ async fn rule_10_a_source_that_cannot_read_a_copy_is_no_witness_of_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_segment_that_a_start_could_not_read_comes_back_with_no_sweep_or_restart() {
+    let (scene, chunk, [reader, first, second, _]) = one_chunk().await;
+    let cluster = &scene.cluster;
+    [&first, &second].iter().for_each(|peer| cluster.network.cut(reader.id, peer.id));
+    reader.crash(cluster, Crash::Kill);
+    fail_reads(&scene, &reader, true);
+    reader.start(cluster);
+    eventually("its start", || reader.serving().is_some()).await;
+    assert!(!until(LONG, || has(&reader, &chunk)).await, "only its own disk can supply the copy");
+    fail_reads(&scene, &reader, false);
+    eventually("the copy", || has(&reader, &chunk)).await;
+    cluster.network.heal();
+    scene.come_to_rest().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn rule_4_a_move_that_may_have_left_a_chunk_behind_voids_the_proof() {
     let (scene, chunk, [leaver, holder, lacker, target]) = one_chunk().await;
     let cluster = &scene.cluster;
