@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::buffers::BufferPool;
 use crate::compact::keep_compacting;
+use crate::give_way::{GiveWay, watch_new_jobs};
 use crate::opener::Opener;
 use crate::progress::Progress;
 use crate::rescue::Rescuer;
@@ -37,11 +38,12 @@ pub struct Workshop {
     /// Small jobs have their own lane, so that they never queue behind a large one.
     pub small_lane: Semaphore,
     pub large_lane: Semaphore,
+    pub give_way: GiveWay,
 }
 
 /// Works until it is stopped or dropped.
 pub struct Custodian {
-    tasks: [AbortOnDropHandle<()>; 3],
+    tasks: [AbortOnDropHandle<()>; 4],
 }
 
 impl Custodian {
@@ -62,10 +64,12 @@ impl Custodian {
             progress,
             small_lane: Semaphore::new(SMALL_RUNS_AT_ONCE),
             large_lane: Semaphore::new(LARGE_RUNS_AT_ONCE),
+            give_way: GiveWay::default(),
         });
         let tasks = [
             tokio::spawn(keep_compacting(rewriter)),
             tokio::spawn(follow_jobs(shop.clone())),
+            tokio::spawn(watch_new_jobs(shop.clone())),
             tokio::spawn(
                 async move { shop.progress.keep_publishing(&shop.store, &shop.member).await },
             ),

@@ -8,6 +8,7 @@
 mod buffers;
 mod compact;
 mod custodian;
+mod give_way;
 mod opener;
 mod plan;
 mod progress;

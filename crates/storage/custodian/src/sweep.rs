@@ -201,7 +201,7 @@ impl Sweep {
                 return;
             }
             let turn = lane.acquire().await;
-            let outcome = self.rewrite_run(shop, steps).await;
+            let outcome = self.rewrite_run(shop, steps, is_small).await;
             drop(turn);
             match outcome {
                 Ok(()) => (self.state.lock().trouble, retry) = (None, BACKOFF),
@@ -228,6 +228,7 @@ impl Sweep {
         &self,
         shop: &Workshop,
         steps: Vec<Vec<Arc<Claim>>>,
+        is_small: bool,
     ) -> Result<(), RewriteError> {
         let step_lens: Vec<_> = steps.iter().map(Vec::len).collect();
         let claims: Vec<_> = steps.into_iter().flatten().collect();
@@ -235,7 +236,8 @@ impl Sweep {
         let mut sources: Vec<_> = sources.buffered(LISTINGS_AT_ONCE).try_collect().await?;
         let version = self.add_keys(shop, &mut sources).await?;
         for len in step_lens {
-            let (step, overseer) = (sources.drain(..len).collect(), StepOverseer::new(self, shop));
+            let step = sources.drain(..len).collect();
+            let overseer = StepOverseer { sweep: self, shop, is_small, written: Mutex::default() };
             let key = SegmentKey { tenant: self.tenant, version };
             let moved = shop.rewriter.rewrite(step, key, &overseer).await?;
             let totals = &mut self.state.lock().totals;
@@ -282,17 +284,12 @@ fn envelopes_of(source: &Source) -> impl Iterator<Item = Envelope> {
 struct StepOverseer<'a> {
     sweep: &'a Sweep,
     shop: &'a Workshop,
+    is_small: bool,
     written: Mutex<Amount>,
 }
 
-impl<'a> StepOverseer<'a> {
-    fn new(sweep: &'a Sweep, shop: &'a Workshop) -> Self {
-        Self { sweep, shop, written: Mutex::default() }
-    }
-}
-
-impl Overseer for StepOverseer<'_> {
-    async fn before_block(&self, bytes: usize) -> Result<(), RewriteError> {
+impl StepOverseer<'_> {
+    async fn obey_steering(&self, bytes: usize) -> Result<(), RewriteError> {
         let mut limit = self.sweep.limit.lock().await;
         let mut orders = self.sweep.orders.subscribe();
         loop {
@@ -309,6 +306,16 @@ impl Overseer for StepOverseer<'_> {
                 () = sleep_until(limit.book(Instant::now(), bytes, bytes_per_s)) => return Ok(()),
             }
         }
+    }
+}
+
+impl Overseer for StepOverseer<'_> {
+    async fn before_block(&self, bytes: usize) -> Result<(), RewriteError> {
+        self.obey_steering(bytes).await?;
+        if !self.is_small {
+            self.shop.give_way.wait().await;
+        }
+        Ok(())
     }
 
     fn after_block(&self, amount: Amount) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use keyfall_disk::{Disk, MemoryDisk, Queue};
 use keyfall_key_client::FakeKeyService;
 use keyfall_proto::keys::{Bulk, Keys, Mint, Purpose};
+use keyfall_proto::view::ClusterView;
 use keyfall_store::all_records;
 use keyfall_types::{KeyVersion, TenantId};
 use tokio::time::{Instant, sleep};
@@ -289,25 +290,52 @@ async fn a_sweep_obeys_pause_and_limit_and_takes_the_most_read_segment_first() {
     node.swept(2).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn small_jobs_finish_while_a_large_one_fills_its_lane() {
-    let tenants = || (100..400).map(TenantId);
-    let with_small = |mut view: keyfall_proto::view::ClusterView, active| {
-        let small = crate::fixture::view(active).tenants[&TENANT].clone();
-        view.tenants.extend(tenants().map(|id| (id, Arc::clone(&small))));
-        view
-    };
+fn small_tenants() -> impl Iterator<Item = TenantId> {
+    (100..400).map(TenantId)
+}
+
+fn with_small(mut others: ClusterView, active: u32) -> ClusterView {
+    let small = view(active).tenants[&TENANT].clone();
+    others.tenants.extend(small_tenants().map(|id| (id, Arc::clone(&small))));
+    others
+}
+
+/// A node whose large sweep is under way at a crawl, and the chunks of its small tenants.
+async fn beside_a_large_sweep() -> (Node, Vec<Chunk>) {
     let node = Node::start(MemoryDisk::new(64 << 20), with_small(view(1), 1)).await;
     node.fill(6000, 2000).await;
     let chunk = |tenant: TenantId| Chunk { tenant, ..Chunk::new(tenant.0 << 32, 500) };
-    let small: Vec<_> = tenants().step_by(2).map(chunk).collect();
+    let small: Vec<_> = small_tenants().step_by(2).map(chunk).collect();
     for chunk in &small {
         node.put(chunk.sealed(1)).await.unwrap();
     }
     node.set_view(with_small(steered(2, false, Some(1)), 1)).await;
     sleep(A_WHILE).await;
+    (node, small)
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_jobs_finish_while_a_large_one_fills_its_lane() {
+    let (node, small) = beside_a_large_sweep().await;
     node.set_view(with_small(steered(2, false, Some(1)), 2)).await;
     until(|| node.control.clean_reports().len() == 300).await;
     assert!(!node.is_clean(TENANT, 2));
     node.assert_holds(&small).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_sweep_gives_way_to_small_jobs_only_if_the_disk_is_slow() {
+    for (fence_ms, gives_way) in [(10, false), (200, true)] {
+        let (node, _) = beside_a_large_sweep().await;
+        node.disk.hold_jobs();
+        tokio::join!(node.set_view(with_small(steered(2, false, Some(1)), 2)), async {
+            sleep(Duration::from_millis(fence_ms)).await;
+            node.disk.release_jobs();
+        });
+        node.set_view(with_small(view(2), 2)).await;
+        sleep(Duration::from_millis(500)).await;
+        assert!(small_tenants().all(|tenant| node.is_clean(tenant, 2)));
+        assert_eq!(node.is_clean(TENANT, 2), !gives_way);
+        node.swept(2).await;
+    }
 }
