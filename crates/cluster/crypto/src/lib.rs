@@ -5,6 +5,6 @@ mod wrap;
 
 pub use record::{
     OpenError, TAG_BYTES, digest, header_for, open, open_in_place, open_into, rekeyed, seal,
-    seal_into,
+    seal_in_place,
 };
 pub use wrap::{RootKey, SealedKey, TenantKey, derive_secret, fingerprint, random_material};

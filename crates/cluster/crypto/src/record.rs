@@ -42,11 +42,11 @@ pub fn seal(key: &MintedKey, group: GroupId, owner: Owner, plaintext: &[u8]) -> 
     Record { header, ciphertext: ciphertext.into() }
 }
 
-/// `ciphertext` is exactly [`TAG_BYTES`] longer than `plaintext`.
-pub fn seal_into(key: &DataKey, header: &RecordHeader, plaintext: &[u8], ciphertext: &mut [u8]) {
-    let (body, tag) = ciphertext.split_at_mut(header.chunk.len as usize);
+/// `buffer` holds the plaintext, and then [`TAG_BYTES`] of room.
+pub fn seal_in_place(key: &DataKey, header: &RecordHeader, buffer: &mut [u8]) {
+    let (body, tag) = buffer.split_at_mut(header.chunk.len as usize);
     let (cipher, nonce, aad) = prepare(key, header);
-    cipher.seal_out_of_place_scatter(nonce, aad, plaintext, body, &[], tag).expect(SEALS);
+    tag.copy_from_slice(cipher.seal_in_place_separate_tag(nonce, aad, body).expect(SEALS).as_ref());
 }
 
 /// Does not compare the plaintext with the header's digest: a reader checks the catalog's.
@@ -141,8 +141,8 @@ mod tests {
     fn all_forms_agree() {
         let (MintedKey { key, .. }, record) = sealed();
         let header = &record.header;
-        let mut buffer = vec![0; TEXT.len() + TAG_BYTES];
-        seal_into(&key, header, TEXT, &mut buffer);
+        let mut buffer = [TEXT, &[0; TAG_BYTES]].concat();
+        seal_in_place(&key, header, &mut buffer);
         assert_eq!(buffer, record.ciphertext);
         assert_eq!(open(&key, &record).unwrap(), TEXT);
         assert_eq!(open_into(&key, header, &buffer, &mut [0; 99]).unwrap(), TEXT);

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Each block is read, then sealed, then written, so this many keep disk and cores busy.
-pub const BLOCKS_AT_ONCE: usize = 4;
+const BLOCKS_AT_ONCE: usize = 4;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub struct Buffers {

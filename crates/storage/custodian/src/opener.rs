@@ -161,11 +161,9 @@ impl Opener {
     }
 }
 
-fn reseal(key: &Rekey, record: Record) -> Result<Record, Flaw> {
-    let (mut ciphertext, mut scratch) =
-        (vec![0; record.ciphertext.len()], vec![0; record.ciphertext.len()]);
-    let plaintext = key.open(&record.header, &record.ciphertext, &mut scratch)?;
-    let header = key.seal(record.header, plaintext, &mut ciphertext);
-    key.check(&header, &ciphertext, &mut scratch)?;
-    Ok(Record { header, ciphertext: ciphertext.into() })
+fn reseal(key: &Rekey, Record { header, ciphertext }: Record) -> Result<Record, Flaw> {
+    let mut body = BytesMut::from(ciphertext);
+    let header = key.reseal(header, &mut body)?;
+    key.check(&header, &body, &mut vec![0; body.len()])?;
+    Ok(Record { header, ciphertext: body.freeze() })
 }

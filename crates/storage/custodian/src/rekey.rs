@@ -1,6 +1,6 @@
 //! Moves copies from their old data keys to fresh ones, and checks the result (rule 2).
 
-use keyfall_crypto::{TAG_BYTES, digest, open_into, rekeyed, seal_into};
+use keyfall_crypto::{digest, open_in_place, open_into, rekeyed, seal_in_place};
 use keyfall_key_client::{CustodianKeys, KeyClient};
 use keyfall_proto::chunk::RecordHeader;
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, MintedKey, Purpose};
@@ -52,24 +52,12 @@ pub async fn fetch_keys(
 }
 
 impl Rekey {
-    /// The old record's plaintext, at the start of `scratch`.
-    pub fn open<'a>(
-        &self,
-        header: &RecordHeader,
-        ciphertext: &[u8],
-        scratch: &'a mut [u8],
-    ) -> Result<&'a mut [u8], Flaw> {
-        if ciphertext.len() != header.chunk.len as usize + TAG_BYTES {
-            return Err(Flaw::OldRecord);
-        }
-        open_into(&self.old, header, ciphertext, scratch).map_err(|_| Flaw::OldRecord)
-    }
-
-    /// Fills `out`, which is as long as the old ciphertext. Returns the new header.
-    pub fn seal(&self, header: RecordHeader, plaintext: &[u8], out: &mut [u8]) -> RecordHeader {
+    /// Turns the old ciphertext into the new, in place. Returns the new header.
+    pub fn reseal(&self, header: RecordHeader, body: &mut [u8]) -> Result<RecordHeader, Flaw> {
+        open_in_place(&self.old, &header, body).map_err(|_| Flaw::OldRecord)?;
         let header = rekeyed(header, &self.new);
-        seal_into(&self.new.key, &header, plaintext, out);
-        header
+        seal_in_place(&self.new.key, &header, body);
+        Ok(header)
     }
 
     /// Opens the new record as a later reader would. One digest, taken here at the very end,

@@ -4,7 +4,7 @@
 //! stay until the index has left them, and an abandoned output is only dead space.
 
 use std::io;
-use std::ops::{AddAssign, Range, SubAssign};
+use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,11 +16,14 @@ use keyfall_store::format::record::{Head, head_len};
 use keyfall_store::pace::Pacer;
 use keyfall_store::{Block, Claim, Listing, Output, Place, Rewritten, SegmentKey, Store};
 
-use crate::buffers::{BLOCKS_AT_ONCE, BufferPool, Buffers, Loan};
+use crate::buffers::{BufferPool, Buffers, Loan};
 use crate::rekey::{Flaw, Rekey};
 
 /// Where in its buffer a block is read to, so that no new record reaches an old one that has yet to move.
 const READ_AT: usize = BLOCK_BYTES;
+/// Writes that overtake each other split the file into written and unwritten extents. Two make at
+/// most the four that fit an ext4 inode; more would allocate a block for them, and free it, over and over.
+const BLOCKS_PER_OUTPUT: usize = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RewriteError {
@@ -155,8 +158,7 @@ impl Rewriter {
     ) -> Result<Amount, RewriteError> {
         let transfers = stream::iter(lay_out(sources, self.store.pacer())).boxed();
         let transfers = transfers.map(|each| self.transfer(each, output, overseer));
-        let mut records = transfers.buffer_unordered(BLOCKS_AT_ONCE).try_concat().await?;
-        records.sort_by_key(|record| record.to.entry.offset);
+        let records = transfers.buffered(BLOCKS_PER_OUTPUT).try_concat().await?;
         let moved = output.swap(records).await?;
         Ok(Amount::of(moved.iter().map(|record| &record.to)))
     }
@@ -220,8 +222,8 @@ impl Rewriter {
 impl Transfer {
     /// Turns the `len` bytes that were read into the records that go at `first`.
     ///
-    /// Each record is finished before the next is touched, and the new one takes the old one's
-    /// memory, so all but the first pass over it find it in cache.
+    /// Each record is moved to its slot, and finished there before the next is touched. So only the
+    /// move waits for memory, and no plaintext is ever outside the slot and the scratch buffer.
     fn convert(
         &self,
         len: usize,
@@ -239,14 +241,16 @@ impl Transfer {
             end += new.len();
             let found = found.filter(|(head, old)| head.record_len() == old.len());
             let written = found.ok_or(Flaw::OldRecord).and_then(|(head, old)| {
-                let old = READ_AT + old.start..READ_AT + old.end;
-                let shift = Shift { block, old, new: new.clone(), place };
+                block.copy_within(READ_AT + old.start..READ_AT + old.end, new.start);
+                let slot = &mut block[new.clone()];
                 match keys {
-                    None => shift.copy(head),
-                    Some(keys) => shift.rekey(head, keys[at].as_ref().map_err(|f| *f)?, scratch),
+                    None => readdress(head, slot, place),
+                    Some(keys) => {
+                        rekey(head, slot, place, keys[at].as_ref().map_err(|f| *f)?, scratch)
+                    }
                 }
             });
-            // A slot that failed may hold ciphertext under the old key.
+            // A slot that failed may hold plaintext, or ciphertext under the old key.
             match written.inspect_err(|_| block[new].fill(0)) {
                 Ok(to) => outcome.records.push(Rewritten { from: copy.entry.place(), to }),
                 Err(Flaw::OldRecord) => outcome.damaged.push(*copy),
@@ -259,34 +263,26 @@ impl Transfer {
     }
 }
 
-/// One record's move towards the start of its buffer. The two ranges may overlap.
-struct Shift<'a> {
-    block: &'a mut [u8],
-    old: Range<usize>,
-    new: Range<usize>,
-    /// Of the new record.
-    place: Place,
+/// Makes the record that was moved into `slot` one that belongs at `place`.
+fn readdress(head: Head, slot: &mut [u8], place: Place) -> Result<Listed, Flaw> {
+    head.sound_body(slot).ok_or(Flaw::OldRecord)?;
+    let head = Head { synced_len: 0, ..head };
+    head.write(place, slot);
+    Ok(Listed::new(&head.header, place, slot.len()))
 }
 
-impl Shift<'_> {
-    fn copy(self, head: Head) -> Result<Listed, Flaw> {
-        self.block.copy_within(self.old, self.new.start);
-        let slot = &mut self.block[self.new];
-        head.sound_body(slot).ok_or(Flaw::OldRecord)?;
-        let head = Head { synced_len: 0, ..head };
-        head.write(self.place, slot);
-        Ok(Listed::new(&head.header, self.place, slot.len()))
-    }
-
-    /// The cipher's tag stands in for the old record's checksum.
-    fn rekey(self, head: Head, key: &Rekey, scratch: &mut [u8]) -> Result<Listed, Flaw> {
-        let body_start = head_len(&head.header);
-        let plaintext = key.open(&head.header, &self.block[self.old][body_start..], scratch)?;
-        let slot = &mut self.block[self.new];
-        let header = key.seal(head.header, plaintext, &mut slot[body_start..]);
-        Head::new(header, &slot[body_start..]).write(self.place, slot);
-        let stored = Head::parse(slot, self.place).ok_or(Flaw::NewRecord)?;
-        key.check(&stored.header, stored.body(slot).ok_or(Flaw::NewRecord)?, scratch)?;
-        Ok(Listed::new(&stored.header, self.place, slot.len()))
-    }
+/// The same, under a new key. The cipher's tag stands in for the old record's checksum.
+fn rekey(
+    head: Head,
+    slot: &mut [u8],
+    place: Place,
+    key: &Rekey,
+    scratch: &mut [u8],
+) -> Result<Listed, Flaw> {
+    let body = &mut slot[head_len(&head.header)..];
+    let header = key.reseal(head.header, body)?;
+    Head::new(header, body).write(place, slot);
+    let stored = Head::parse(slot, place).ok_or(Flaw::NewRecord)?;
+    key.check(&stored.header, stored.body(slot).ok_or(Flaw::NewRecord)?, scratch)?;
+    Ok(Listed::new(&stored.header, place, slot.len()))
 }

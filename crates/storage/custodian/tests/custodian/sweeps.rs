@@ -163,8 +163,8 @@ async fn rule_3_a_record_that_does_not_open_is_replaced_or_blocks_while_the_rest
     let mut forged = chunks[50].sealed(1);
     let leaked = FakeKeyService::tenant_key(TENANT, KeyVersion(1));
     let key = leaked.unwrap(chunks[50].id, &forged.header.wrapped_key).unwrap();
-    let mut lie = vec![0; forged.ciphertext.len()];
-    keyfall_crypto::seal_into(&key, &forged.header, &vec![7; chunks[50].plaintext.len()], &mut lie);
+    let mut lie = vec![7; forged.ciphertext.len()];
+    keyfall_crypto::seal_in_place(&key, &forged.header, &mut lie);
     forged.ciphertext = lie.into();
     node.put(forged).await.unwrap();
     for (at, distance) in [(3, 4), (9, -30), (20, 4)] {
@@ -233,8 +233,8 @@ async fn a_record_that_fails_its_check_leaves_only_zeroes_in_the_output() {
     misnamed.header.chunk.digest.0[0] ^= 1;
     let leaked = FakeKeyService::tenant_key(TENANT, KeyVersion(1));
     let key = leaked.unwrap(chunks[1].id, &misnamed.header.wrapped_key).unwrap();
-    let mut ciphertext = misnamed.ciphertext.to_vec();
-    keyfall_crypto::seal_into(&key, &misnamed.header, &chunks[1].plaintext, &mut ciphertext);
+    let mut ciphertext = [&chunks[1].plaintext[..], &[0; keyfall_crypto::TAG_BYTES]].concat();
+    keyfall_crypto::seal_in_place(&key, &misnamed.header, &mut ciphertext);
     misnamed.ciphertext = ciphertext.into();
     node.put(misnamed).await.unwrap();
     node.set_view(view(2)).await;
