@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use crate::cluster::{Cluster, Node};
+use crate::cluster::{Cluster, KeyVersion, Node};
 use crate::fault_log::{Fault, time_of_day};
 use crate::history::now_us;
 use crate::nemesis::Kind;
@@ -26,6 +26,8 @@ pub const LOADED_TENANTS: [&str; 2] = ["alpha", "beta"];
 pub const QUIET_TENANT: &str = "quiet";
 pub const SWEPT_TENANTS: [&str; 3] = [LOADED_TENANTS[0], LOADED_TENANTS[1], QUIET_TENANT];
 pub const NEVER_SWEPT_TENANT: &str = "unswept";
+/// Has jobs of its own beside the others', each with a scheduled destruction.
+pub const SCHEDULED_TENANT: &str = "scheduled";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -94,6 +96,15 @@ impl Context<'_> {
         faults.iter().any(|(kind, fault)| {
             fault.until_us >= since_us && fault.nodes.contains(&node.name) && matters(*kind)
         })
+    }
+
+    /// Runs a command that is safe to repeat, until it succeeds.
+    pub async fn order(&self, line: &str) -> Result<()> {
+        self.eventually("a command", async || self.cluster.cli.run(line).await).await.map(drop)
+    }
+
+    pub async fn keys(&self, tenant: &str) -> Result<Vec<KeyVersion>> {
+        self.eventually("`key list`", async || self.cluster.cli.keys(tenant).await).await
     }
 
     /// Repeats an attempt until it succeeds, or the round's patience ends.

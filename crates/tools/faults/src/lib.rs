@@ -10,7 +10,7 @@
 //! | `cluster` | The nodes of one dev cluster, and the means to hurt them |
 //! | `nemesis` | Which fault comes when, and the wait for recovery |
 //! | `jobs` | Re-protection after re-protection, with searches of the disks |
-//! | `watch` | Retention, key states and garbage, which no history shows |
+//! | `watch` | What no history shows, such as retention, access keys and the deletion of buckets |
 //! | `round` | All of that on one cluster; `campaign` runs many rounds side by side |
 
 pub mod campaign;

@@ -24,10 +24,16 @@ pub enum Problem {
     RevokedDataOnDisk,
     /// P4.
     DestroyedTooEarly,
+    /// P4: a key node still has the file of a destroyed key.
+    KeyKept,
     /// P3, P4.
     KeyWentBack,
     /// P5.
     RetentionEndedEarly,
+    /// P1, P5: a bucket was deleted with an object in it, or has one that it should not.
+    BucketRace,
+    /// An access key worked after its revocation, or beyond its rights or its tenant.
+    AccessAllowed,
     PlaintextOnDisk,
     /// Overwritten data still fills the disks.
     GarbageKept,

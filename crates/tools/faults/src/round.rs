@@ -18,14 +18,16 @@ pub use crate::nemesis::{Kind, Overlap};
 
 use crate::check::Check;
 use crate::cluster::{Cli, Cluster, disk};
-use crate::context::{Context, LOADED_TENANTS, NEVER_SWEPT_TENANT, SWEPT_TENANTS};
+use crate::context::{
+    Context, LOADED_TENANTS, NEVER_SWEPT_TENANT, SCHEDULED_TENANT, SWEPT_TENANTS,
+};
 use crate::fault_log::Fault;
 use crate::record::{Load, Recorder};
 use crate::report::{Finding, Problem, Report};
 use crate::{jobs, nemesis, watch};
 
-/// So that splits, scrubs and the collection of garbage all happen within a round.
-const QUICK_SETTINGS: &str = "--set delete_grace=30s --set compare_every=5s --set scrub_every=40s --set range_split_bytes=1000000";
+/// So that splits, scrubs, the collection of garbage and evictions for silence all happen within a round.
+const QUICK_SETTINGS: &str = "--set delete_grace=30s --set compare_every=5s --set scrub_every=40s --set range_split_bytes=1000000 --set evict_after=20s";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -144,7 +146,7 @@ impl Round {
             .await?;
         cluster.cli.run("dev up").await?;
         let (mut tenants, mut credentials) = (Vec::new(), BTreeMap::new());
-        for name in SWEPT_TENANTS.into_iter().chain([NEVER_SWEPT_TENANT]) {
+        for name in SWEPT_TENANTS.into_iter().chain([NEVER_SWEPT_TENANT, SCHEDULED_TENANT]) {
             let tenant: Tenant = cluster.cli.json(&format!("tenant create {name}")).await?;
             credentials.insert(name, Credentials::new(&tenant.access_key, &tenant.secret_key));
             tenants.extend(LOADED_TENANTS.contains(&name).then_some(tenant));
@@ -203,6 +205,7 @@ impl Round {
         }
         if !context.report.lock().problems.contains_key(&Problem::Stuck) {
             destroyed.check_disks(context).await?;
+            destroyed.check_key_files(context).await;
             destroyed.check_audit(context).await;
             overwritten.check_disks(context).await;
             let ranges =
@@ -230,7 +233,7 @@ impl Round {
 }
 
 fn find_panics(cluster: &Cluster, report: &mut Report) -> Result<()> {
-    for node in cluster.nodes() {
+    for node in cluster.nodes_ever() {
         let log = String::from_utf8_lossy(&fs::read(&node.log)?).into_owned();
         if let Some(start) = log.find("panicked at") {
             let message: Vec<&str> = log[start..].lines().take(2).collect();

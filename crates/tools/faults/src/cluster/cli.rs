@@ -31,7 +31,7 @@ impl Cli {
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(line.split_whitespace()).env("KEYFALL_CONFIG", self.dir.join("admin.toml"));
-        if line.starts_with("dev ") {
+        if ["dev ", "pki ", "node add "].iter().any(|start| line.starts_with(start)) {
             command.arg("--dir").arg(&self.dir);
         }
         command

@@ -32,6 +32,9 @@ pub struct Node {
     /// From 1, in order of joining.
     #[serde(skip)]
     pub number: u32,
+    /// Replaced by another, for good.
+    #[serde(skip)]
+    retired: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -56,11 +59,13 @@ pub struct Cluster {
     /// Whether this process has namespaces of its own, and so may mount and filter.
     isolated: bool,
     nodes: Mutex<Vec<Node>>,
+    /// So that each new node is adopted once.
+    growing: tokio::sync::Mutex<()>,
 }
 
 impl Cluster {
     pub fn new(cli: Cli, isolated: bool) -> Self {
-        Self { cli, isolated, nodes: Mutex::default() }
+        Self { cli, isolated, nodes: Mutex::default(), growing: Default::default() }
     }
 
     pub async fn up(&self, options: &str) -> Result<()> {
@@ -71,9 +76,23 @@ impl Cluster {
         self.adopt_new_nodes().await.map(drop)
     }
 
+    /// Runs a command that adds nodes, and returns them, started.
+    pub async fn grow(&self, line: &str) -> Result<Vec<Node>> {
+        let _turn = self.growing.lock().await;
+        self.cli.run(line).await?;
+        self.adopt_new_nodes().await
+    }
+
+    /// Ends a node for good, and erases its disk.
+    pub async fn retire(&self, node: &Node) -> Result<()> {
+        self.nodes.lock().iter_mut().for_each(|own| own.retired |= own.name == node.name);
+        self.kill(node).await?;
+        disk::empty(&node.data_dir)
+    }
+
     /// Takes over the nodes that `dev` has made. When isolated, each starts again on its own disk and group.
-    pub async fn adopt_new_nodes(&self) -> Result<Vec<Node>> {
-        let (known, mut new) = (self.nodes(), self.processes().await?);
+    async fn adopt_new_nodes(&self) -> Result<Vec<Node>> {
+        let (known, mut new) = (self.nodes_ever(), self.processes().await?);
         new.retain(|node| known.iter().all(|known| known.name != node.name));
         new.iter_mut()
             .zip(known.len() as u32 + 1..)
@@ -86,21 +105,27 @@ impl Cluster {
                 .await?;
             }
             for node in &new {
+                std::fs::create_dir_all(&node.data_dir)?;
                 disk::move_to_memory(&node.data_dir).await?;
                 network::watch_group(FIRST_GROUP_ID + node.number, node.number).await?;
             }
-            try_join_all(new.iter().map(|node| self.start(node))).await?;
         }
+        try_join_all(new.iter().map(|node| self.start(node))).await?;
         self.nodes.lock().extend(new.clone());
         Ok(new)
     }
 
     pub fn nodes(&self) -> Vec<Node> {
+        self.nodes_ever().into_iter().filter(|node| !node.retired).collect()
+    }
+
+    /// The retired ones too.
+    pub fn nodes_ever(&self) -> Vec<Node> {
         self.nodes.lock().clone()
     }
 
     pub fn nodes_of(&self, role: Role) -> Vec<Node> {
-        self.nodes.lock().iter().filter(|node| node.role == role).cloned().collect()
+        self.nodes().into_iter().filter(|node| node.role == role).collect()
     }
 
     /// The nodes with their present pids.
@@ -113,9 +138,16 @@ impl Cluster {
         Ok(process.and_then(|process| process.pid).and_then(Pid::from_raw))
     }
 
+    pub async fn members(&self) -> Result<Vec<Membership>> {
+        self.cli.json("node list").await
+    }
+
     pub async fn membership(&self, node: &Node) -> Result<Membership> {
-        let members: Vec<Membership> = self.cli.json("node list").await?;
-        members.into_iter().find(|member| member.name == node.name).context("`node list` lacks it")
+        self.members()
+            .await?
+            .into_iter()
+            .find(|member| member.name == node.name)
+            .context("`node list` lacks it")
     }
 
     pub async fn range_count(&self) -> Result<u64> {

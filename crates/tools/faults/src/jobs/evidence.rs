@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use serde::Deserialize;
 
 use super::audit::{self, Trace};
+use super::key_files;
 use super::search::{self, Sample};
 use crate::cluster::{Node, Role, execute};
 use crate::context::Context;
@@ -18,6 +19,7 @@ use crate::report::Problem;
 #[derive(Default)]
 pub struct Destroyed {
     versions: BTreeSet<(String, u32)>,
+    fingerprints: Vec<String>,
     samples: Vec<Sample>,
     traces: Vec<Trace>,
 }
@@ -47,9 +49,15 @@ struct Disk {
 }
 
 impl Destroyed {
-    pub fn new(tenant: &str, versions: &[u32], samples: Vec<Sample>) -> Self {
+    pub fn new(
+        tenant: &str,
+        versions: &[u32],
+        fingerprints: Vec<String>,
+        samples: Vec<Sample>,
+    ) -> Self {
         Self {
             versions: versions.iter().map(|version| (tenant.to_owned(), *version)).collect(),
+            fingerprints,
             samples,
             traces: Vec::new(),
         }
@@ -61,6 +69,7 @@ impl Destroyed {
 
     pub fn extend(&mut self, other: Self) {
         self.versions.extend(other.versions);
+        self.fingerprints.extend(other.fingerprints);
         self.samples.extend(other.samples);
         self.traces.extend(other.traces);
     }
@@ -96,18 +105,31 @@ impl Destroyed {
             .map(drop)
     }
 
+    /// Also on the key nodes that were down at a destruction, or have had an old disk since.
+    pub async fn check_key_files(&self, context: &Context<'_>) {
+        let are_erased = async || {
+            let kept = key_files::find(&context.cluster.nodes(), &self.fingerprints);
+            ensure!(kept.is_empty(), "{} files are left, such as {:?}", kept.len(), kept[0]);
+            Ok(())
+        };
+        if let Err(error) = context.eventually("destroyed keys to be erased", are_erased).await {
+            context.find(Problem::KeyKept, format!("{error:#}"));
+        }
+    }
+
     pub async fn check_audit(&self, context: &Context<'_>) {
         audit::check(context, &self.traces).await;
     }
 }
 
-/// It must verify, and account for the disk of each of `nodes`. Returns the copies that it says were rewritten.
+/// It must verify, and account for the disk of each of `nodes`. Returns the copies that it says
+/// were rewritten, and the key nodes that it says have erased the keys.
 pub async fn check_certificate(
     context: &Context<'_>,
     tenant: &str,
     versions: &[u32],
     nodes: &[Node],
-) -> Result<u64> {
+) -> Result<(u64, Vec<String>)> {
     let (cli, file) =
         (&context.cluster.cli, context.round.dir.join(format!("certificate-{tenant}.json")));
     let fetch = async || {
@@ -134,5 +156,5 @@ pub async fn check_certificate(
             "the certificate of {tenant} {versions:?} leaves out {name}"
         );
     }
-    Ok(certificate.rewritten.copies)
+    Ok((certificate.rewritten.copies, certificate.key_nodes_erased))
 }

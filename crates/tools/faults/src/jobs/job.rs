@@ -10,8 +10,8 @@ use tokio::time::{Instant, sleep};
 use super::audit::Trace;
 use super::canaries::Canaries;
 use super::evidence::{self, Destroyed};
-use super::search;
-use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, KeyState, KeyVersion, Node, Role, execute};
+use super::{key_files, search};
+use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, KeyState, Node, Role, execute};
 use crate::context::{Context, QUIET_TENANT};
 use crate::history::now_us;
 use crate::nemesis::Kind;
@@ -24,6 +24,7 @@ pub struct Job<'a> {
     context: &'a Context<'a>,
     tenant: &'a str,
     versions: Vec<u32>,
+    fingerprints: Vec<String>,
     canaries: Option<Canaries>,
     /// While the versions were revoked and the sweep was paused.
     chunks_read: u64,
@@ -38,12 +39,20 @@ impl<'a> Job<'a> {
         let (since_us, nodes) = (now_us(), context.cluster.nodes());
         let canaries =
             if tenant == QUIET_TENANT { Some(Canaries::write(context).await?) } else { None };
-        let mut job = Self { context, tenant, versions: Vec::new(), canaries, chunks_read: 0 };
+        let mut job = Self {
+            context,
+            tenant,
+            versions: Vec::new(),
+            fingerprints: Vec::new(),
+            canaries,
+            chunks_read: 0,
+        };
         if rng.random_bool(0.2) {
-            job.order(&format!("key rotate {tenant}")).await?;
+            context.order(&format!("key rotate {tenant}")).await?;
             sleep(Duration::from_millis(500)).await;
         }
         job.cover_every_version().await?;
+        context.tally("key files", key_files::find(&nodes, &job.fingerprints).len() as u64);
         let mut samples = Vec::new();
         for node in context.cluster.nodes_of(Role::Storage) {
             let (cli, scratch) = (&context.cluster.cli, context.round.scratch_dir());
@@ -63,7 +72,8 @@ impl<'a> Job<'a> {
         let elapsed_ms = started.elapsed().as_millis() as u64;
         context.note(format!("destroyed {tenant} {:?}", job.versions));
 
-        let mut destroyed = Destroyed::new(tenant, &job.versions, samples);
+        let mut destroyed =
+            Destroyed::new(tenant, &job.versions, job.fingerprints.clone(), samples);
         destroyed.check_disks(context).await?;
         context.note(format!("searched the disks for {} samples", destroyed.samples()));
         context.tally("ciphertext samples", destroyed.samples() as u64);
@@ -76,14 +86,20 @@ impl<'a> Job<'a> {
 
     /// `nodes` are those that the cluster had at `since_us`, when the job began.
     async fn check_certificate(self, mut nodes: Vec<Node>, since_us: u64) -> Trace {
-        let Self { context, tenant, versions, chunks_read, .. } = self;
+        let Self { context, tenant, versions, fingerprints, chunks_read, .. } = self;
         // An evicted node that has erased its disk owes no report.
-        nodes.retain(|node| !context.was_hit(node, since_us, |kind| kind == Kind::Evict));
+        nodes.retain(|node| !context.was_hit(node, since_us, Kind::evicts_storage));
         let checked = evidence::check_certificate(context, tenant, &versions, &nodes).await;
-        let copies_rewritten = checked.unwrap_or_else(|error| {
+        let (copies_rewritten, erased_on) = checked.unwrap_or_else(|error| {
             context.find(Problem::BadEvidence, format!("{error:#}"));
-            0
+            (0, Vec::new())
         });
+        for node in nodes.iter().filter(|node| erased_on.contains(&node.name)) {
+            let kept = key_files::find([node], &fingerprints);
+            if !kept.is_empty() && !context.was_hit(node, since_us, Kind::brings_back_data) {
+                context.find(Problem::KeyKept, format!("the certificate calls {kept:?} erased"));
+            }
+        }
         Trace { tenant: tenant.to_owned(), versions, copies_rewritten, chunks_read }
     }
 
@@ -99,7 +115,7 @@ impl<'a> Job<'a> {
 
     async fn in_steps(&mut self, rng: &mut SmallRng) -> Result<()> {
         let tenant = self.tenant;
-        self.order(&format!("sweep pause {tenant}")).await?;
+        self.context.order(&format!("sweep pause {tenant}")).await?;
         self.revoke().await?;
         let since_us = now_us();
         let before = self.copies_by_node().await;
@@ -120,20 +136,23 @@ impl<'a> Job<'a> {
                 self.context.find(Problem::WrittenAfterRevoke, detail);
             }
         }
-        self.order(&format!("sweep resume {tenant}")).await?;
+        self.context.order(&format!("sweep resume {tenant}")).await?;
         if rng.random_bool(0.3) {
             // A second leak, while the first is being swept.
             self.cover_every_version().await?;
             self.revoke().await?;
         }
-        self.order(&format!("key destroy {tenant} {} --wait --yes", self.version_options()))
+        self.context
+            .order(&format!("key destroy {tenant} {} --wait --yes", self.version_options()))
             .await?;
         self.confirm_destroyed().await
     }
 
     async fn revoke(&self) -> Result<()> {
         let started = Instant::now();
-        self.order(&format!("key revoke {} {} --yes", self.tenant, self.version_options())).await?;
+        self.context
+            .order(&format!("key revoke {} {} --yes", self.tenant, self.version_options()))
+            .await?;
         let (elapsed, context) = (started.elapsed(), self.context);
         context.note(format!("revoked {} {:?} in {elapsed:.2?}", self.tenant, self.versions));
         if context.round.options.single && elapsed > MAX_REVOKE_TIME {
@@ -183,12 +202,11 @@ impl<'a> Job<'a> {
     }
 
     async fn cover_every_version(&mut self) -> Result<()> {
-        let keys = self.keys().await?;
-        self.versions = keys
-            .iter()
+        let keys = self.context.keys(self.tenant).await?.into_iter();
+        (self.versions, self.fingerprints) = keys
             .filter(|key| key.state != KeyState::Destroyed)
-            .map(|key| key.version)
-            .collect();
+            .map(|key| (key.version, key.fingerprint))
+            .unzip();
         self.context
             .revoked
             .lock()
@@ -198,30 +216,21 @@ impl<'a> Job<'a> {
 
     async fn confirm_destroyed(&self) -> Result<()> {
         let is_left = self.any_version_is_before(KeyState::Destroyed).await?;
-        ensure!(!is_left, "the command succeeded, but the keys are {:?}", self.keys().await?);
+        ensure!(
+            !is_left,
+            "the command succeeded, but the keys are {:?}",
+            self.context.keys(self.tenant).await?
+        );
         Ok(())
     }
 
     async fn any_version_is_before(&self, state: KeyState) -> Result<bool> {
         Ok(self
-            .keys()
+            .context
+            .keys(self.tenant)
             .await?
             .iter()
             .any(|key| self.versions.contains(&key.version) && key.state < state))
-    }
-
-    async fn keys(&self) -> Result<Vec<KeyVersion>> {
-        self.context
-            .eventually("`key list`", async || self.context.cluster.cli.keys(self.tenant).await)
-            .await
-    }
-
-    /// Runs a command that is safe to repeat, until it succeeds.
-    async fn order(&self, line: &str) -> Result<()> {
-        self.context
-            .eventually("a command", async || self.context.cluster.cli.run(line).await)
-            .await
-            .map(drop)
     }
 
     fn covers(&self, holding: &Holding) -> bool {

@@ -4,6 +4,7 @@ mod audit;
 mod canaries;
 mod evidence;
 mod job;
+mod key_files;
 mod search;
 
 use std::time::Duration;

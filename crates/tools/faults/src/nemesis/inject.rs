@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
+use futures::future::try_join_all;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -20,14 +21,15 @@ const CLOCK_OFFSETS: [&str; 8] = ["+90", "-90", "+14m", "-14m", "+3h", "-3h", "+
 /// Longer than a lease.
 const KEPT_OUT_SECONDS: u32 = 6;
 
-/// Returns the nodes that it added. A node that it leaves stopped is started by the wait for recovery.
+/// Returns the nodes that it added, if it is those that must recover. A node that it leaves stopped is
+/// started by the wait for recovery.
 pub async fn inject(
     context: &Context<'_>,
     kind: Kind,
-    node: &Node,
+    victims: &[Node],
     rng: &mut SmallRng,
 ) -> Result<Vec<Node>> {
-    let (cluster, outage) = (context.cluster, draw_outage(rng));
+    let (cluster, node, outage) = (context.cluster, &victims[0], draw_outage(rng));
     match kind {
         Kind::Kill => cluster.kill(node).await?,
         Kind::Stop => cluster.stop(node).await?,
@@ -49,6 +51,7 @@ pub async fn inject(
             sleep(outage).await;
             network::heal(&node.number.to_string()).await?;
         }
+        Kind::StalePair => strand(context, victims, rng).await?,
         Kind::FullDisk => {
             disk::fill(&node.data_dir, rng.random_range(0..200_000)).await?;
             sleep(outage + Duration::from_secs(2)).await;
@@ -60,10 +63,9 @@ pub async fn inject(
             resume(context, node).await?;
         }
         Kind::Evict => evict(context, node, rng).await?,
-        Kind::Grow => {
-            cluster.cli.run("dev add").await?;
-            return cluster.adopt_new_nodes().await;
-        }
+        Kind::Grow => return cluster.grow("dev add").await,
+        Kind::Silence => fall_silent(context, node, rng).await?,
+        Kind::Replace => return replace(context, node, rng).await,
     }
     if matches!(kind, Kind::Kill | Kind::Stop | Kind::RestartAll | Kind::EmptyDisk | Kind::Evict) {
         sleep(outage).await;
@@ -84,7 +86,6 @@ fn draw_cuts(context: &Context<'_>, kind: Kind, node: &Node, rng: &mut SmallRng)
         let count = rng.random_range(1..others.len());
         others = others.into_iter().choose_multiple(rng, count);
     }
-    // Whether these are lost: its calls, the replies to it, the calls to it, its replies.
     let one_way = [
         ("what it sends", [true, false, false, true]),
         ("what it receives", [false, true, true, false]),
@@ -98,15 +99,32 @@ fn draw_cuts(context: &Context<'_>, kind: Kind, node: &Node, rng: &mut SmallRng)
     };
     let names: Vec<&str> = others.iter().map(|other| other.name.as_str()).collect();
     context.note(format!("{} loses {what}, towards {}", node.name, names.join(" ")));
-    let cuts = |other: &Node| {
-        let outgoing =
-            Cut { caller: node.number, callee: other.number, calls: lost[0], replies: lost[1] };
-        [
-            outgoing,
-            Cut { caller: other.number, callee: node.number, calls: lost[2], replies: lost[3] },
-        ]
-    };
-    others.iter().flat_map(cuts).collect()
+    others.iter().flat_map(|other| cuts(node, other, lost)).collect()
+}
+
+/// Whether these are `lost`: the node's calls, the replies to it, the calls to it, its replies.
+fn cuts(node: &Node, other: &Node, lost: [bool; 4]) -> [Cut; 2] {
+    [
+        Cut { caller: node.number, callee: other.number, calls: lost[0], replies: lost[1] },
+        Cut { caller: other.number, callee: node.number, calls: lost[2], replies: lost[3] },
+    ]
+}
+
+/// The nodes wake under their leases, as a leader that has been replaced and a follower that still
+/// believes in it. They reach the key nodes, so only asking a quorum keeps them from stale reads.
+async fn strand(context: &Context<'_>, pair: &[Node], rng: &mut SmallRng) -> Result<()> {
+    let cluster = context.cluster;
+    let mut others = cluster.nodes_of(Role::Storage);
+    others.retain(|other| pair.iter().all(|node| node.name != other.name));
+    let links = pair.iter().flat_map(|node| others.iter().map(move |other| (node, other)));
+    let lost: Vec<Cut> = links.flat_map(|(node, other)| cuts(node, other, [true; 4])).collect();
+    let signal = |signal| try_join_all(pair.iter().map(move |node| cluster.signal(node, signal)));
+    signal(Signal::STOP).await?;
+    network::partition("pair", &lost).await?;
+    sleep(Duration::from_millis(rng.random_range(1500..3500))).await;
+    signal(Signal::CONT).await?;
+    sleep(Duration::from_millis(rng.random_range(500..2000))).await;
+    network::heal("pair").await
 }
 
 /// The image is taken now, of a crashed or a cleanly stopped node, or was taken for an earlier rollback.
@@ -184,6 +202,35 @@ async fn evict(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result
     resume(context, node).await
 }
 
+/// No operator evicts the node, and none takes it back.
+async fn fall_silent(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
+    let cluster = context.cluster;
+    cluster.signal(node, if rng.random() { Signal::KILL } else { Signal::STOP }).await?;
+    let is_evicted = async || confirm_state(context, node, "evicted").await;
+    context.eventually("the cluster to evict the node", is_evicted).await?;
+    sleep(draw_outage(rng)).await;
+    cluster.signal(node, Signal::CONT).await.map(drop)
+}
+
+/// As `docs/deployment.md` has it. The old node is dead from the start, or runs until after its eviction.
+async fn replace(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<Vec<Node>> {
+    let (cluster, dies) = (context.cluster, rng.random());
+    if dies {
+        cluster.kill(node).await?;
+    }
+    let port = context.round.port;
+    let added = cluster
+        .grow(&format!("node add 127.0.0.1 --role key --port {port} --data-dir data"))
+        .await?;
+    let successor = added.first().context("no node was added")?;
+    context.note(format!("{} replaces {}, which has died: {dies}", successor.name, node.name));
+    super::recover(context, successor, Kind::Replace).await?;
+    change_membership(context, node, "evict", "evicted").await?;
+    sleep(draw_outage(rng)).await;
+    cluster.retire(node).await?;
+    Ok(added)
+}
+
 async fn confirm_kept_out(context: &Context<'_>, node: &Node) -> Result<()> {
     for _ in 0..KEPT_OUT_SECONDS {
         context.cluster.start(node).await?;
@@ -201,8 +248,7 @@ async fn confirm_kept_out(context: &Context<'_>, node: &Node) -> Result<()> {
 }
 
 async fn resume(context: &Context<'_>, node: &Node) -> Result<()> {
-    let attempt = async || context.cluster.cli.run(&format!("node resume {}", node.name)).await;
-    context.eventually("the node to resume", attempt).await.map(drop)
+    context.order(&format!("node resume {}", node.name)).await
 }
 
 async fn change_membership(
@@ -213,9 +259,13 @@ async fn change_membership(
 ) -> Result<()> {
     let attempt = async || {
         context.cluster.cli.run(&format!("node {command} {} --yes", node.name)).await?;
-        let member = context.cluster.membership(node).await?;
-        ensure!(member.state == goal, "it is {member:?}");
-        Ok(())
+        confirm_state(context, node, goal).await
     };
     context.eventually(&format!("the node to be {goal}"), attempt).await
+}
+
+async fn confirm_state(context: &Context<'_>, node: &Node, state: &str) -> Result<()> {
+    let member = context.cluster.membership(node).await?;
+    ensure!(member.state == state, "it is {member:?}");
+    Ok(())
 }

@@ -18,6 +18,8 @@ pub enum Kind {
     Partition,
     /// Only what it sends, what it receives, its calls or the calls to it are lost
     OneWay,
+    /// Two storage nodes reach only each other, and sleep through the others' elections
+    StalePair,
     /// It comes back with nothing in its data directory
     EmptyDisk,
     /// It comes back with an earlier copy of its data directory
@@ -36,25 +38,40 @@ pub enum Kind {
     Evict,
     /// A storage node is added
     Grow,
+    /// A storage node is dead or frozen until the cluster evicts it, and then returns
+    Silence,
+    /// A key node, dead or alive, is replaced by a new one
+    Replace,
 }
 
 impl Kind {
     pub fn needs_root(self) -> bool {
-        matches!(self, Self::Partition | Self::OneWay | Self::FullDisk | Self::ClockJump)
+        self.is_network() || matches!(self, Self::StalePair | Self::FullDisk | Self::ClockJump)
     }
 
     pub fn applies_to(self, role: Role) -> bool {
-        role == Role::Storage || !matches!(self, Self::Drain | Self::Evict | Self::Grow)
+        match self {
+            Self::Drain | Self::Evict | Self::Grow | Self::Silence | Self::StalePair => {
+                role == Role::Storage
+            }
+            Self::Replace => role == Role::Key,
+            _ => true,
+        }
+    }
+
+    pub fn evicts_storage(self) -> bool {
+        matches!(self, Self::Evict | Self::Silence)
     }
 
     /// Whether the node may come back with less than it acknowledged.
     pub fn loses_data(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::FlipBits | Self::Evict)
+        self.evicts_storage()
+            || matches!(self, Self::EmptyDisk | Self::OldDisk | Self::FlipBits | Self::Replace)
     }
 
     /// Whether the node's disk may hold data under destroyed keys until the node has recovered.
     pub fn brings_back_data(self) -> bool {
-        matches!(self, Self::OldDisk | Self::Evict)
+        self.evicts_storage() || self == Self::OldDisk
     }
 
     /// Whether the node does nothing but miss messages.
@@ -74,6 +91,7 @@ impl Kind {
                 2
             }
             Self::Stop | Self::RestartAll | Self::Drain | Self::Evict | Self::Grow => 1,
+            Self::Silence | Self::Replace | Self::StalePair => 1,
         }
     }
 }

@@ -25,6 +25,7 @@ use crate::context::Context;
 use crate::fault_log::Fault;
 use crate::history::now_us;
 
+/// Of each role. Three new key nodes may replace all the founders.
 const MAX_ADDED_NODES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -80,7 +81,7 @@ impl Lane<'_> {
             let role = *self.roles.choose(&mut self.rng).unwrap_or(&Role::Storage);
             let Some(kind) = self.draw_kind(role) else { continue };
             let _turn = match kind {
-                Kind::RestartAll => (Some(whole_cluster.write().await), None),
+                Kind::RestartAll | Kind::StalePair => (Some(whole_cluster.write().await), None),
                 _ => (None, Some(whole_cluster.read().await)),
             };
             if context.winding_down.is_cancelled() {
@@ -93,10 +94,16 @@ impl Lane<'_> {
     }
 
     fn draw_kind(&mut self, role: Role) -> Option<Kind> {
-        let has_room = self.context.cluster.nodes_of(Role::Storage).len()
-            < usize::from(self.context.round.options.nodes) + MAX_ADDED_NODES;
+        let options = &self.context.round.options;
+        let founders = if role == Role::Storage { options.nodes } else { options.key_nodes };
+        let so_far = self.context.cluster.nodes_ever().iter().filter(|it| it.role == role).count();
+        let has_room = so_far < usize::from(founders) + MAX_ADDED_NODES;
         let weight = |kind: &Kind| {
-            kind.weight() * u32::from(kind.applies_to(role) && (has_room || *kind != Kind::Grow))
+            kind.weight()
+                * u32::from(
+                    kind.applies_to(role)
+                        && (has_room || !matches!(kind, Kind::Grow | Kind::Replace)),
+                )
         };
         self.kinds.choose_weighted(&mut self.rng, weight).ok().copied()
     }
@@ -105,11 +112,13 @@ impl Lane<'_> {
         let (context, from_us) = (self.context, now_us());
         let mut free = context.cluster.nodes_of(role);
         free.retain(|node| !context.was_hit(node, from_us, |_| true));
-        let node = free.choose(&mut self.rng).context("every node has a fault")?.clone();
+        let count = if kind == Kind::StalePair { 2 } else { 1 };
+        let victims: Vec<Node> = free.choose_multiple(&mut self.rng, count).cloned().collect();
+        ensure!(victims.len() == count, "too many nodes have a fault");
         let (label, mut nodes) = match kind {
             Kind::RestartAll => (kind.to_string(), context.cluster.nodes()),
             Kind::Grow => (kind.to_string(), Vec::new()),
-            _ => (format!("{kind} {role:?}").to_lowercase(), vec![node.clone()]),
+            _ => (format!("{kind} {role:?}").to_lowercase(), victims.clone()),
         };
         let names: Vec<String> = nodes.iter().map(|node| node.name.clone()).collect();
         // A drained node serves on, so its clients count as those of a healthy node.
@@ -130,9 +139,12 @@ impl Lane<'_> {
         };
 
         let mut rng = SmallRng::from_rng(&mut self.rng);
-        nodes.extend(
-            inject::inject(context, kind, &node, &mut rng).await.with_context(|| title.clone())?,
-        );
+        let added = inject::inject(context, kind, &victims, &mut rng)
+            .await
+            .with_context(|| title.clone())?;
+        if !added.is_empty() {
+            nodes = added;
+        }
         context.note(format!("healed {title}"));
         try_join_all(nodes.iter().map(|node| recover(context, node, kind)))
             .await

@@ -1,8 +1,13 @@
 //! Promises that the clients' history cannot show. Each is watched beside the load, through the faults.
 
+mod access;
+mod buckets;
 mod garbage;
 mod key_states;
+mod members;
 mod retention;
+mod rotation;
+mod schedule;
 
 use std::time::Duration;
 
@@ -16,10 +21,15 @@ pub use garbage::Overwritten;
 
 /// Watches until `stop`.
 pub async fn run(context: &Context<'_>, stop: &CancellationToken) -> Overwritten {
-    let (overwritten, (), ()) = tokio::join!(
+    let (overwritten, ..) = tokio::join!(
         garbage::overwrite(context),
         key_states::watch(context, stop),
-        retention::watch(context, stop)
+        retention::watch(context, stop),
+        unless_stuck(context, "access keys", access::watch(context, stop)),
+        unless_stuck(context, "buckets", buckets::watch(context, stop)),
+        unless_stuck(context, "members", members::watch(context, stop)),
+        unless_stuck(context, "rotations", rotation::rotate(context, stop)),
+        unless_stuck(context, "schedules", schedule::watch(context, stop)),
     );
     overwritten
 }
@@ -27,7 +37,16 @@ pub async fn run(context: &Context<'_>, stop: &CancellationToken) -> Overwritten
 /// Makes the buckets, before any fault.
 pub async fn prepare(context: &Context<'_>) -> Result<()> {
     garbage::prepare(context).await?;
-    retention::prepare(context).await
+    retention::prepare(context).await?;
+    access::prepare(context).await?;
+    schedule::prepare(context).await?;
+    buckets::prepare(context).await
+}
+
+async fn unless_stuck(context: &Context<'_>, what: &str, watch: impl Future<Output = Result<()>>) {
+    if let Err(error) = watch.await {
+        context.give_up(format!("watching {what}: {error:#}")).await;
+    }
 }
 
 /// Waits, and says whether to go on.
