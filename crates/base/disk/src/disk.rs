@@ -1,7 +1,7 @@
 //! One directory of large files, and the threads that may block on them.
 
 use std::io::{self, IoSlice};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use tokio::sync::oneshot;
 
@@ -38,6 +38,10 @@ pub type Job = Box<dyn FnOnce() + Send>;
 /// Every method but `spawn` may block, so call them from a job.
 pub trait Disk: Send + Sync + 'static {
     fn spawn(&self, queue: Queue, job: Job);
+    /// For a job that will wait for this one. A disk with no threads runs it there and then.
+    fn spawn_from_job(&self, _: Queue, job: Job) {
+        job();
+    }
     /// Fails if the name is taken. Names are durable only after `sync_dir`.
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
@@ -78,6 +82,18 @@ impl dyn Disk {
         let (done, result) = oneshot::channel();
         self.spawn(queue, Box::new(move || drop(done.send(job()))));
         async move { result.await.expect("a disk job panicked") }
+    }
+
+    /// Blocks a job while a part of it runs on another queue, which wakes fewer threads than a task
+    /// that ran the parts in turn. The job's own queue must have threads to spare.
+    pub fn wait_for<T: Send + 'static>(
+        &self,
+        queue: Queue,
+        part: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (done, result) = mpsc::sync_channel(1);
+        self.spawn_from_job(queue, Box::new(move || drop(done.send(part()))));
+        result.recv().expect("a disk job panicked")
     }
 
     /// `None` if there is no such file.

@@ -90,6 +90,10 @@ impl Disk for RealDisk {
         threads.handle().spawn_blocking(job);
     }
 
+    fn spawn_from_job(&self, queue: Queue, job: Job) {
+        self.spawn(queue, job);
+    }
+
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         self.open_file(name, access, true)
     }
@@ -194,8 +198,11 @@ mod tests {
     async fn rule_12_spare_jobs_run_only_on_an_idle_core() {
         let dir = tempfile::tempdir().unwrap();
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(dir.path()).unwrap());
-        let policy = disk.run(Queue::Spare, thread_priority::thread_schedule_policy).await;
-        assert_eq!(policy, Ok(ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle)));
+        let (policy, same_disk) = (thread_priority::thread_schedule_policy, disk.clone());
+        let job = move || [same_disk.wait_for(Queue::Spare, policy), policy()];
+        let wanted = [NormalThreadSchedulePolicy::Idle, NormalThreadSchedulePolicy::Other];
+        let policies = disk.run(Queue::Background, job).await;
+        assert_eq!(policies, wanted.map(|each| Ok(ThreadSchedulePolicy::Normal(each))));
     }
 
     #[tokio::test]

@@ -169,57 +169,43 @@ impl Rewriter {
         output: &Arc<Output>,
         overseer: &impl Overseer,
     ) -> Result<Vec<Rewritten>, RewriteError> {
-        let (store, name) = (self.store.clone(), transfer.source.listing.name);
-        let (block, amount) = (transfer.block.clone(), transfer.amount);
-        let start = output.first_offset() + transfer.bytes_before;
-        let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
-        overseer.before_block(block.span.len()).await?;
+        let (store, output, amount) = (self.store.clone(), output.clone(), transfer.amount);
+        overseer.before_block(transfer.block.span.len()).await?;
         let loan = self.buffers.borrow().await;
-        let queue = store.pacer().take(block.span.len()).await;
-
-        let read = move |buffers: &mut Buffers| {
-            store.read_block(name, &block, &mut buffers.block[READ_AT..])
-        };
-        let convert = move |len, buffers: &mut Buffers| transfer.convert(len, place, buffers);
-        let (output, span) = (output.clone(), start..start + amount.bytes as usize);
-        let write = move |buffers: &mut Buffers| output.write(&mut buffers.block, span);
-        let Outcome { records, damaged } = if queue == Queue::Spare {
-            let (loan, len) = self.on(Queue::Background, loan, read).await;
-            let len = len?;
-            let (loan, outcome) = self.on(queue, loan, move |buffers| convert(len, buffers)).await;
-            self.on(Queue::Background, loan, write).await.1?;
-            outcome
-        } else {
-            // One job saves the wake-ups between three.
-            let all = move |buffers: &mut Buffers| {
-                let outcome = convert(read(buffers)?, buffers);
-                Ok::<_, RewriteError>(write(buffers).map(|()| outcome)?)
-            };
-            self.on(queue, loan, all).await.1?
-        };
+        let queue = store.pacer().take(transfer.block.span.len()).await;
+        let job = move || transfer.run(&store, &output, loan, queue);
+        let Outcome { records, damaged } = self.store.disk().run(Queue::Background, job).await?;
         for copy in damaged {
             self.store.mark_damaged(copy.group, copy.entry.chunk, copy.entry.place());
         }
         overseer.after_block(amount);
         Ok(records)
     }
-
-    /// Lends the buffers to a job, and takes them back.
-    async fn on<T: Send + 'static>(
-        &self,
-        queue: Queue,
-        mut loan: Loan,
-        job: impl FnOnce(&mut Buffers) -> T + Send + 'static,
-    ) -> (Loan, T) {
-        let job = move || {
-            let result = job(loan.buffers());
-            (loan, result)
-        };
-        self.store.disk().run(queue, job).await
-    }
 }
 
 impl Transfer {
+    /// Reads, converts on `queue`, and writes. Blocks.
+    fn run(
+        self,
+        store: &Store,
+        output: &Output,
+        mut loan: Loan,
+        queue: Queue,
+    ) -> Result<Outcome, RewriteError> {
+        let start = output.first_offset() + self.bytes_before;
+        let span = start..start + self.amount.bytes as usize;
+        let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
+        let buffer = &mut loan.buffers().block[READ_AT..];
+        let len = store.read_block(self.source.listing.name, &self.block, buffer)?;
+        let convert = move || (self.convert(len, place, loan.buffers()), loan);
+        let (outcome, mut loan) = match queue {
+            Queue::Background => convert(),
+            other => store.disk().wait_for(other, convert),
+        };
+        output.write(&mut loan.buffers().block, span)?;
+        Ok(outcome)
+    }
+
     /// Turns the `len` bytes that were read into the records that go at `first`.
     ///
     /// Each record is moved to its slot, and finished there before the next is touched. So only the
