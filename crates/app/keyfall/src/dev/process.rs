@@ -113,20 +113,16 @@ impl Process {
         let pid = self.pid()?;
         self.signal(Signal::TERM)?;
         self.signal(Signal::CONT)?;
-        if tokio::time::timeout(STOP_TIMEOUT, self.gone()).await.is_err() {
+        if tokio::time::timeout(STOP_TIMEOUT, self.gone(pid)).await.is_err() {
             eprintln!("{} did not stop in {STOP_TIMEOUT:?}, so it is killed", self.node.name);
         }
-        self.kill().await?;
-        wait_for_last_thread(pid).await;
-        Ok(())
+        self.kill().await
     }
 
     pub async fn kill(&self) -> Result<()> {
         let pid = self.pid()?;
         self.signal(Signal::KILL)?;
-        self.gone().await?;
-        wait_for_last_thread(pid).await;
-        Ok(())
+        self.gone(pid).await
     }
 
     /// A node that restarts itself lets go of its pid file for a moment, so this looks twice.
@@ -138,8 +134,14 @@ impl Process {
         Ok(self.pid()?.is_none())
     }
 
-    async fn gone(&self) -> Result<()> {
+    /// `pid` is from before the signal: a process lets go of its pid file before its ports and its
+    /// data directory.
+    async fn gone(&self, pid: Option<Pid>) -> Result<()> {
         while self.pid()?.is_some() {
+            sleep(POLL).await;
+        }
+        let deadline = Instant::now() + DYING_TIME;
+        while pid.is_some_and(has_threads) && Instant::now() < deadline {
             sleep(POLL).await;
         }
         Ok(())
@@ -164,16 +166,10 @@ pub fn check_ports(node: &NodeEntry) -> Result<()> {
     Ok(())
 }
 
-/// A process lets go of its pid file before its ports and its data directory.
-async fn wait_for_last_thread(pid: Option<Pid>) {
-    let Some(pid) = pid else { return };
-    let deadline = Instant::now() + DYING_TIME;
-    while let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status"))
-        && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
-        && Instant::now() < deadline
-    {
-        sleep(POLL).await;
-    }
+/// Whether any thread of `pid` is left, other than a zombie's first.
+fn has_threads(pid: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status"));
+    status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
 }
 
 /// Whether the kernel has a SIGKILL for `pid`, or has begun to take the process apart.
