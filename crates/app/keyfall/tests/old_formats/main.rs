@@ -7,6 +7,8 @@
 //! KEYFALL_SAVE_FIXTURE=format-2 cargo test -p keyfall --test old_formats this_release
 //! ```
 
+mod aging;
+#[path = "../common/mod.rs"]
 mod common;
 
 use std::fs;
@@ -14,6 +16,7 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use aging::{BUSY_ADMIN, RANGE_SPLIT_BYTES};
 use bytes::Bytes;
 use common::{Cluster, eventually};
 use keyfall_s3_client::{Client, Upload};
@@ -38,6 +41,10 @@ struct Seen {
     signed_certificate: Value,
     open_upload_id: String,
     open_upload_etag: String,
+    /// Only an aged cluster has these.
+    details: Option<Value>,
+    #[serde(default)]
+    busy_admins_entries: usize,
 }
 
 fn fixtures_dir() -> PathBuf {
@@ -51,7 +58,8 @@ fn empty_cluster() -> Cluster {
 
 fn tar(cluster: &Cluster, mode: &str, archive: &Path, arguments: &[&str]) {
     let mut tar = Command::new("tar");
-    tar.current_dir(cluster.dir()).arg(mode).arg(archive).args(arguments);
+    // The largest dictionary, which finds what replicas have in common.
+    tar.env("XZ_OPT", "-9").current_dir(cluster.dir()).arg(mode).arg(archive).args(arguments);
     assert!(tar.status().unwrap().success());
 }
 
@@ -104,29 +112,55 @@ fn read_keys(cluster: &Cluster) -> Value {
     TENANTS.map(|tenant| json!(cluster.key_states(tenant))).into()
 }
 
-async fn make_fixture(archive: &Path) {
+/// The busy admin's entries are only counted.
+fn read_audit(cluster: &Cluster) -> (Vec<Value>, usize) {
+    let entries = cluster.json_lines("audit list").into_iter();
+    let (busy, others): (Vec<_>, _) = entries.partition(|entry| entry["actor"] == BUSY_ADMIN);
+    (others, busy.len())
+}
+
+/// Aging takes minutes.
+async fn make_fixture(archive: &Path, ages: bool) {
     let cluster = empty_cluster();
     cluster.run(&format!(
         "init --dir . --key {HOST},{HOST},{HOST} --storage {HOST}@a,{HOST}@b,{HOST}@c \
-         --port {FIRST_PORT} --data-dir data --no-s3-tls --set delete_grace=1s"
+         --port {FIRST_PORT} --data-dir data --no-s3-tls --set delete_grace=1s \
+         --set range_split_bytes={RANGE_SPLIT_BYTES}"
     ));
     cluster.dev("up");
     let [finished, paused] = TENANTS.map(|tenant| cluster.tenant(tenant).remove(0));
     write_objects(&finished).await;
     write_objects(&paused).await;
+    if ages {
+        aging::age_catalog(&cluster, &finished).await;
+    }
     cluster.run("reprotect finished --yes");
+    if ages {
+        aging::write_details(&finished).await;
+    }
     let (upload, open_upload_etag) = upload_a_part(&finished, "open").await;
     cluster.run("key rotate finished");
     finished.put(BUCKET, "late", body("under the third key")).await.unwrap();
     cluster.run("sweep pause paused");
     cluster.run("key revoke paused --yes");
+    let mut details = None;
+    if ages {
+        aging::age_audit(&cluster);
+        aging::age_control(&cluster, "paused");
+        // So that a start has a log to replay on top of the checkpoint.
+        cluster.run("key rotate paused");
+        details = Some(aging::read_details(&finished).await);
+    }
     let drops = cluster.storage_nodes()[0].data_dir.join("segments/drops");
     eventually("a dropped copy", || fs::metadata(&drops).ok().filter(|file| file.len() > 0));
 
+    let (audit, busy_admins_entries) = read_audit(&cluster);
     let seen = Seen {
         objects: read_objects(&cluster).await,
         keys: read_keys(&cluster),
-        audit: cluster.json_lines("audit list"),
+        audit,
+        busy_admins_entries,
+        details,
         signed_certificate: cluster.json("certificate show finished"),
         open_upload_id: upload.id,
         open_upload_etag,
@@ -139,12 +173,12 @@ async fn make_fixture(archive: &Path) {
     cluster.dev("down");
     let leave_out = ["--exclude=ballast", "--exclude=keyfall.log", "--exclude=keyfall.pid"];
     let anonymous = ["--sparse", "--owner=0", "--group=0", "--numeric-owner", "."];
-    tar(&cluster, "-czf", archive, &[&leave_out[..], &anonymous].concat());
+    tar(&cluster, "-cJf", archive, &[&leave_out[..], &anonymous].concat());
 }
 
 fn unpack(archive: &Path) -> (Cluster, Seen) {
     let cluster = empty_cluster();
-    tar(&cluster, "-xzf", archive, &["--no-same-owner"]);
+    tar(&cluster, "-xf", archive, &["--no-same-owner"]);
     // The nodes' certificates may have expired since.
     cluster.run("pki renew --dir .");
     let seen = serde_json::from_slice(&fs::read(cluster.dir().join(SEEN_FILE)).unwrap()).unwrap();
@@ -155,7 +189,12 @@ async fn assert_as_seen(cluster: &Cluster, seen: &Seen) {
     assert_eq!(read_objects(cluster).await, seen.objects);
     assert_eq!(read_keys(cluster), seen.keys);
     cluster.run("audit verify");
-    let audit = cluster.json_lines("audit list");
+    if let Some(details) = &seen.details {
+        let now = aging::read_details(&cluster.tenant("finished")[0]).await;
+        assert!(has_all_of(&now, details), "{now} was {details}");
+    }
+    let (audit, busy_admins_entries) = read_audit(cluster);
+    assert_eq!(busy_admins_entries, seen.busy_admins_entries);
     for entry in &seen.audit {
         assert!(audit.iter().any(|now| has_all_of(now, entry)), "the audit lost {entry}");
     }
@@ -215,10 +254,11 @@ async fn every_released_format_is_read_back() {
 #[tokio::test(flavor = "multi_thread")]
 async fn this_release_makes_a_fixture_that_it_reads_back() {
     let scratch = tempfile::tempdir().unwrap();
-    let archive = scratch.path().join("fixture.tar.gz");
-    make_fixture(&archive).await;
+    let archive = scratch.path().join("fixture.tar.xz");
+    let name = std::env::var("KEYFALL_SAVE_FIXTURE").ok();
+    make_fixture(&archive, name.is_some()).await;
     assert_opens(&archive).await;
-    if let Ok(name) = std::env::var("KEYFALL_SAVE_FIXTURE") {
-        fs::copy(archive, fixtures_dir().join(format!("{name}.tar.gz"))).unwrap();
+    if let Some(name) = name {
+        fs::copy(archive, fixtures_dir().join(format!("{name}.tar.xz"))).unwrap();
     }
 }
