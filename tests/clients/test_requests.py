@@ -9,6 +9,7 @@ import zlib
 from contextlib import closing
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Any
+from xml.etree import ElementTree
 
 import pytest
 
@@ -44,6 +45,7 @@ def streaming(size: int, form: str = "STREAMING-UNSIGNED-PAYLOAD-TRAILER") -> ra
 WRONG_MD5 = {"Content-MD5": encoded(hashlib.md5(b"other").digest())}
 WRONG_SHA256 = {"X-Amz-Content-SHA256": hashlib.sha256(b"other").hexdigest()}
 SIGNED_CHUNKS = streaming(4, "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER")
+UNANNOUNCED_CHUNKS = {"Content-Encoding": "aws-chunked", "X-Amz-Decoded-Content-Length": "4"}
 CHUNK_SIGNATURE = b";chunk-signature=" + b"0" * 64 + b"\r\n"
 DELETE_KEPT = b"<Delete><Object><Key>kept</Key></Object></Delete>"
 NEW = "PUT /data/new"
@@ -56,6 +58,7 @@ REFUSALS: list[tuple[str, str, raw.Headers, bytes]] = [
     ("XAmzContentSHA256Mismatch", NEW, WRONG_SHA256, b"body"),
     ("XAmzContentSHA256Mismatch", "POST /data?delete", WRONG_SHA256, DELETE_KEPT),
     ("InvalidRequest", NEW, streaming(4), in_one_chunk(b"body", "")),
+    ("InvalidRequest", NEW, UNANNOUNCED_CHUNKS, in_one_chunk(b"body", "")),
     ("IncompleteBody", NEW, streaming(5), in_one_chunk(b"body", crc32(b"body"))),
     ("IncompleteBody", NEW, streaming(3), in_one_chunk(b"body", crc32(b"bod"))),
     ("SignatureDoesNotMatch", NEW, SIGNED_CHUNKS, b"4" + CHUNK_SIGNATURE + b"body\r\n"),
@@ -152,6 +155,20 @@ def test_a_connection_ends_with_an_upload_that_got_no_100_continue(tenant: Tenan
         connection.request("PUT", "/data/a", b"", headers)
         response = connection.getresponse()
         assert (response.status, response.will_close) == (200, True)
+
+
+def test_a_carriage_return_in_a_key_survives_an_xml_parser(tenant: Tenant, s3: S3Client) -> None:
+    key, body = "Icon\r", b"<?xml\r\n"
+    s3.put_object(Bucket="data", Key=key, Body=body)
+    for _ in range(2):
+        assert s3.get_object(Bucket="data", Key=key)["Body"].read() == body
+    # boto3 would ask for keys in URL encoding, which most other SDKs do not.
+    for listing in ["/data", "/data?list-type=2", "/data?versions"]:
+        page = ElementTree.fromstring(raw.send_signed(tenant, "GET", listing).body)
+        assert page.findtext(".//{*}Key") == key
+    assert s3.create_multipart_upload(Bucket="data", Key=key)["Key"] == key
+    deleted = s3.delete_objects(Bucket="data", Delete={"Objects": [{"Key": key}]})["Deleted"]
+    assert [each["Key"] for each in deleted] == [key]
 
 
 def test_retention_may_last_until_the_end_of_the_calendar(s3: S3Client) -> None:

@@ -33,6 +33,11 @@ pub(crate) fn amend_response(response: &mut HttpResponse) {
     {
         *response.body_mut() = amendment.apply(&xml).into();
     }
+    // s3s leaves a key's carriage return bare, and an XML parser takes that for a line feed. An
+    // object's own bytes are a stream, so they do not come this way.
+    if let Some(xml) = response.body().bytes().filter(|xml| xml.contains(&b'\r')) {
+        *response.body_mut() = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
+    }
 }
 
 impl Amendment {

@@ -16,6 +16,8 @@ use crate::config::MAX_BODY_BYTES;
 use crate::data::{self, Staged};
 use crate::error::sha256_mismatch;
 
+const DECODED_LENGTH: &str = "x-amz-decoded-content-length";
+
 /// A body that a client is about to send.
 struct Offered {
     size: u64,
@@ -31,10 +33,16 @@ impl Offered {
         trailers: Option<TrailingHeaders>,
     ) -> S3Result<Self> {
         // s3s makes a handle for trailers exactly when it decodes `aws-chunked`.
-        let header =
-            if trailers.is_some() { "x-amz-decoded-content-length" } else { "content-length" };
+        let header = if trailers.is_some() { DECODED_LENGTH } else { "content-length" };
         let size = number_header(headers, header)
             .ok_or_else(|| s3_error!(MissingContentLength, "The {header} header is missing."))?;
+        if number_header(headers, DECODED_LENGTH).is_some_and(|decoded| decoded != size) {
+            // The chunks' framing would be stored as part of the object.
+            return Err(s3_error!(
+                InvalidRequest,
+                "An aws-chunked body needs a STREAMING- value in x-amz-content-sha256."
+            ));
+        }
         check_body_size(size)?;
         Ok(Self { size, claims: Claims::from_headers(headers)?, body, trailers })
     }
