@@ -62,6 +62,8 @@ pub trait File: Send + Sync {
     fn write_parts_at(&self, parts: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
     /// After a failure, whatever was written since the last success may be lost for good.
     fn sync(&self) -> io::Result<()>;
+    /// See [`crate::drop_cache`].
+    fn drop_cache(&self) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Grows the file to `size` with zeroes, taking the space now.

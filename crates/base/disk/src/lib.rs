@@ -10,6 +10,6 @@ mod threads;
 pub use buffer::AlignedBuffer;
 pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
 pub use memory::MemoryDisk;
-pub use real::RealDisk;
+pub use real::{RealDisk, drop_cache};
 pub use small_file::{Format, FormatError, create_dir, frame, remove, replace, sync_dir, unframe};
 pub use threads::Threads;

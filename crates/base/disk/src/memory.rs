@@ -8,6 +8,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use rustix::io::Errno;
 
 use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
 
@@ -56,7 +57,16 @@ struct Inode {
     bytes: Vec<u8>,
     synced: Vec<u8>,
     unsynced: Vec<Range<usize>>,
+    /// A sync failed, so `bytes` has more than the disk will ever get.
+    has_lost_writes: bool,
+    bad_block: Option<BadBlock>,
     handles: usize,
+}
+
+#[derive(Clone, Copy)]
+struct BadBlock {
+    offset: usize,
+    is_cached: bool,
 }
 
 impl Rename {
@@ -70,6 +80,24 @@ impl Rename {
 }
 
 impl Inode {
+    fn forget_lost_writes(&mut self) {
+        if std::mem::take(&mut self.has_lost_writes) {
+            let mut rest = self.clone();
+            rest.settle(self.bytes.len(), || true);
+            self.bytes = rest.synced;
+        }
+    }
+
+    fn drop_cache(&mut self) {
+        self.forget_lost_writes();
+        self.bad_block.iter_mut().for_each(|bad| bad.is_cached = false);
+    }
+
+    fn bad_block_in(&self, range: Range<usize>) -> Option<BadBlock> {
+        self.bad_block
+            .filter(|bad| range.start < bad.offset + BLOCK_BYTES && bad.offset < range.end)
+    }
+
     /// Makes a file of `len` bytes durable, with those unsynced sectors that `keeps` picks.
     fn settle(&mut self, len: usize, mut keeps: impl FnMut() -> bool) {
         self.synced.resize(len, 0);
@@ -163,6 +191,7 @@ impl MemoryDisk {
             let len = [old, between, new, new][rng.random_range(0..4)];
             inode.settle(len, || rng.random_bool(share));
             inode.bytes = inode.synced.clone();
+            inode.drop_cache();
         }
         next
     }
@@ -186,7 +215,7 @@ impl MemoryDisk {
         self.lock().is_err()
     }
 
-    /// The next `count` syncs fail, and lose what they should have saved.
+    /// The next `count` syncs fail, and lose what they should have saved. The cache keeps it.
     pub fn fail_syncs(&self, count: u32) {
         self.medium.lock().failing_syncs = count;
     }
@@ -208,6 +237,14 @@ impl MemoryDisk {
         if let Some(byte) = inode.synced.get_mut(offset) {
             *byte ^= 1 << bit;
         }
+    }
+
+    /// The block at `offset` cannot be read until it is written again. For now the cache has it.
+    pub fn spoil_block(&self, name: &str, offset: usize) {
+        let mut medium = self.medium.lock();
+        let inode = medium.inode_of(name).expect("no such file");
+        let offset = offset - offset % BLOCK_BYTES;
+        medium.inode(inode).bad_block = Some(BadBlock { offset, is_cached: true });
     }
 
     /// Jobs wait, as on a slow disk, until `release_jobs`.
@@ -349,9 +386,16 @@ impl File for MemoryFile {
         self.check_alignment(buffer, offset as usize);
         let mut medium = self.disk.lock()?;
         if medium.failing_reads {
-            return Err(rustix::io::Errno::IO.into());
+            return Err(Errno::IO.into());
         }
-        let rest = medium.inode(self.inode).bytes.get(offset as usize..).unwrap_or_default();
+        let (inode, offset) = (medium.inode(self.inode), offset as usize);
+        match (self.access, inode.bad_block_in(offset..offset + buffer.len())) {
+            (Access::Direct, Some(_)) => return Err(Errno::NODATA.into()),
+            (Access::Direct, None) => inode.forget_lost_writes(),
+            (Access::Cached, Some(bad)) if !bad.is_cached => return Err(Errno::IO.into()),
+            (Access::Cached, _) => {}
+        }
+        let rest = inode.bytes.get(offset..).unwrap_or_default();
         let len = rest.len().min(buffer.len());
         buffer[..len].copy_from_slice(&rest[..len]);
         Ok(len)
@@ -368,6 +412,15 @@ impl File for MemoryFile {
             self.check_alignment(part, start);
             let range = start..start + part.len();
             start = range.end;
+            if let Some(BadBlock { offset, is_cached }) =
+                medium.inode(self.inode).bad_block_in(range.clone())
+            {
+                // To change part of a block, the kernel must have the rest.
+                if !is_cached && (offset < range.start || range.end < offset + BLOCK_BYTES) {
+                    return Err(Errno::IO.into());
+                }
+                medium.inode(self.inode).bad_block = None;
+            }
             medium.grow(self.inode, range.end)?;
             let inode = medium.inode(self.inode);
             inode.bytes[range.clone()].copy_from_slice(part);
@@ -381,10 +434,13 @@ impl File for MemoryFile {
         let outcome = medium.take_sync_failure();
         let inode = medium.inode(self.inode);
         inode.settle(inode.bytes.len(), || outcome.is_ok());
-        if outcome.is_err() {
-            inode.bytes = inode.synced.clone();
-        }
+        inode.has_lost_writes |= outcome.is_err();
         outcome
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        self.disk.lock()?.inode(self.inode).drop_cache();
+        Ok(())
     }
 
     fn size(&self) -> io::Result<u64> {

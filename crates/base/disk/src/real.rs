@@ -134,6 +134,12 @@ impl Disk for RealDisk {
     }
 }
 
+/// Makes the next read show what the disk has, or a sync can still give it. Linux goes on serving
+/// pages that it failed to write, also to the next process, and no later sync writes them.
+pub fn drop_cache(file: &fs::File) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
 struct RealFile {
     file: fs::File,
     access: Access,
@@ -174,6 +180,10 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        drop_cache(&self.file)
     }
 
     fn size(&self) -> io::Result<u64> {

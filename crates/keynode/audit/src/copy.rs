@@ -105,6 +105,7 @@ impl ChainCopy {
     pub fn open(disk: Arc<dyn Disk>, name: String) -> io::Result<Self> {
         let copy = Self::empty(disk, name);
         let file = copy.file()?;
+        file.drop_cache()?;
         let size = file.size()?;
         let mut index = copy.load_marks(size)?;
         let mut walk = Walk::new(file.clone(), index.tip(), size);

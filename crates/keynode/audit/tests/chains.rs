@@ -169,6 +169,18 @@ async fn a_failed_sync_or_a_full_disk_leaves_no_damage() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restart_takes_no_entry_for_synced_whose_sync_failed() {
+    let mut rig = Rig::new().await;
+    rig.disks[1].fail_syncs(1);
+    rig.release(0, TENANT, 1).await.unwrap();
+    // Before the author's next try.
+    rig.restart(1, MemoryDisk::crash).await;
+    rig.release(0, TENANT, 1).await.unwrap();
+    sleep(SETTLE).await;
+    assert!(rig.disks[1].power_loss(0).files() == rig.disks[0].files());
+}
+
+#[tokio::test(start_paused = true)]
 async fn pages_of_any_size_list_a_tenants_entries_once_and_in_order() {
     let mut rig = Rig::new().await;
     for turn in 0..30 {

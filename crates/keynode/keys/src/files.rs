@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use keyfall_crypto::{RootKey, SealedKey};
-use keyfall_disk::{Access, Disk, Format, FormatError, Queue};
+use keyfall_disk::{Access, BLOCK_BYTES, Disk, File, Format, FormatError, Queue};
 use keyfall_proto::keys::KeyMaterial;
 use keyfall_types::{KeyVersion, TenantId};
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,14 @@ fn parse_file_name(file: &str) -> Option<KeyName> {
     })
 }
 
+/// To change part of a block the kernel reads it first, so a bad one can only be written whole.
+fn overwrite(file: &dyn File, bytes: &[u8]) -> io::Result<()> {
+    file.write_at(bytes, 0).or_else(|_| {
+        file.write_at(&[0; BLOCK_BYTES], 0)?;
+        file.write_at(bytes, 0)
+    })
+}
+
 #[derive(Clone)]
 pub(crate) struct KeyFiles(pub Arc<dyn Disk>);
 
@@ -99,6 +107,21 @@ impl KeyFiles {
         .await
     }
 
+    /// Has the page cache take every file from the disk again, so that [`Self::read_all`] sees what
+    /// a start after a power cut would.
+    pub async fn refresh_cache(&self) -> io::Result<()> {
+        let (files, disk) = (self.list().await?, self.0.clone());
+        let refresh = move || {
+            for (name, _) in files {
+                let dropped = disk.open(&name, Access::Cached).and_then(|file| file.drop_cache());
+                // `read_all` meets the same failure.
+                _ = dropped.and_then(|()| disk.read_file(&name));
+            }
+        };
+        self.0.run(Queue::Reads, refresh).await;
+        Ok(())
+    }
+
     /// A killed process may have left files that only the page cache holds.
     pub async fn sync(&self, files: Vec<String>) -> io::Result<()> {
         self.change_all(files, |disk, file| disk.open(&file, Access::Cached)?.sync()).await
@@ -116,7 +139,7 @@ impl KeyFiles {
                 }
                 created => created,
             }?;
-            file.write_at(&bytes, 0)?;
+            overwrite(&*file, &bytes)?;
             file.truncate(bytes.len() as u64)?;
             file.sync()
         })
@@ -127,7 +150,7 @@ impl KeyFiles {
     pub async fn erase(&self, files: Vec<String>) -> io::Result<()> {
         self.change_all(files, |disk, name| {
             let file = disk.open(&name, Access::Cached)?;
-            file.write_at(&vec![0; file.size()? as usize], 0)?;
+            overwrite(&*file, &vec![0; file.size()? as usize])?;
             file.sync()?;
             disk.remove(&name)
         })

@@ -15,7 +15,7 @@ use keyfall_proto::keys::{KeyMaterial, RootKeyRotated};
 use keyfall_proto::view::ClusterView;
 use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::files::{KeyFiles, file_name, keys_dir};
@@ -25,6 +25,8 @@ use crate::roster::{KeyName, Roster};
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// How often every file is read again, so that a damaged one is rewritten from memory.
 const CHECK_EVERY: Duration = Duration::from_mins(1);
+/// Those reads keep the files in the page cache, which would hide damage until it is too late.
+const REFRESH_CACHE_EVERY: Duration = Duration::from_hours(1);
 
 pub(crate) struct HeldKey {
     pub material: KeyMaterial,
@@ -84,6 +86,7 @@ impl KeyRing {
     pub async fn open_on(net: Net, disk: Arc<dyn Disk>, roots: RootKeys) -> io::Result<Self> {
         let (files, roots) = (KeyFiles(disk), Arc::new(roots));
         let roster = Arc::new(files.load_roster().await?);
+        files.refresh_cache().await?;
         let found = files.read_all(roots.clone()).await?;
         files.sync(found.iter().map(|(file, ..)| file.clone()).collect()).await?;
         // The last run may have unlinked a key without syncing that.
@@ -101,6 +104,7 @@ impl KeyRing {
         ring.change(|state| found.into_iter().for_each(|(_, name, key)| state.insert(name, key)));
         ring.serve_peers();
         ring.spawn(ring.clone().keep_tending());
+        ring.spawn(ring.clone().keep_refreshing_cache());
         Ok(ring)
     }
 
@@ -209,6 +213,16 @@ impl KeyRing {
         let state = parking_lot::RwLockWriteGuard::downgrade(state);
         let may_vote = state.missing().all(|name| state.lost.contains(&name));
         self.0.may_vote.store(may_vote, Ordering::Release);
+    }
+
+    /// Apart from the tending, which new keys and erasures wait for.
+    async fn keep_refreshing_cache(self) {
+        loop {
+            sleep(REFRESH_CACHE_EVERY).await;
+            if let Err(error) = self.0.files.refresh_cache().await {
+                tracing::error!(%error, "cannot list the key files");
+            }
+        }
     }
 
     async fn keep_tending(self) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_audit::Audit;
-use keyfall_disk::{Disk, Format, MemoryDisk};
+use keyfall_disk::{Access, Disk, Format, MemoryDisk};
 use keyfall_key_client::FakeKeyService;
 use keyfall_keys::{KeyRing, KeyService, RootKeys, create_root_key, read_key_file};
 use keyfall_member::{FakeHandle, Member};
@@ -298,6 +298,40 @@ async fn a_file_that_rots_on_a_running_node_is_written_again() {
     assert_eq!(rig.versions_on(0), [0]);
     sleep(Duration::from_mins(3)).await;
     assert_eq!(rig.versions_on(0), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_5_a_file_whose_sync_failed_does_not_count_after_a_restart() {
+    let mut rig = Rig::new().await;
+    rig.key_disks[2].fail_syncs(1);
+    let fingerprint = rig.prepare((TENANT, V1.next())).await.unwrap();
+    sleep(SETTLE).await;
+    rig.restart(2, MemoryDisk::crash).await;
+    rig.publish(|tenant| activate(tenant, fingerprint, false)).await;
+    sleep(SETTLE).await;
+    assert_eq!(rig.nodes[&2].1.key_report().unwrap().held, rig.view.revision);
+    rig.key_disks[2] = rig.key_disks[2].power_loss(0);
+    assert_eq!(rig.versions_on(2), [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_block_behind_the_page_cache_is_found_and_written_again() {
+    let rig = Rig::new().await;
+    let name = rig.key_disks[0].list().unwrap().remove(0);
+    rig.key_disks[0].spoil_block(&name, 0);
+    sleep(Duration::from_hours(2)).await;
+    let disk: &dyn Disk = &rig.key_disks[0].power_loss(0);
+    read_key_file(&disk.read_file(&name).unwrap().unwrap(), &rig.root_keys(0)).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_destroyed_key_on_a_bad_block_is_erased() {
+    let mut rig = Rig::new().await;
+    let name = rig.key_disks[0].list().unwrap().remove(0);
+    rig.key_disks[0].spoil_block(&name, 0);
+    rig.key_disks[0].open(&name, Access::Cached).unwrap().drop_cache().unwrap();
+    rig.destroy_first_version().await;
+    assert_eq!(rig.versions_on(0), [2]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -166,6 +166,8 @@ fn create(directory: &Path, number: u64) -> io::Result<Tail> {
 }
 
 fn replay(path: &Path, is_newest: bool, replayed: &mut Replayed) -> Result<Tail, OpenError> {
+    // The last process may have ended because it could not sync its last frame.
+    keyfall_disk::drop_cache(&File::open(path)?)?;
     let bytes = fs::read(path)?;
     let salt = read_salt(path, &bytes)?;
     let mut offset = FILE_HEADER_BYTES;

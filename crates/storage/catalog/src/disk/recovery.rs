@@ -69,6 +69,8 @@ fn verify_manifest(keyspace: &Path) -> io::Result<()> {
 /// of order. Where two numbers do not ascend, either may be the wrong one.
 fn first_flaw(path: &Path) -> io::Result<Option<u64>> {
     let mut journal = BufReader::with_capacity(1 << 16, File::open(path)?);
+    // The last process may have ended because it could not sync this file.
+    keyfall_disk::drop_cache(journal.get_ref())?;
     let length = journal.get_ref().metadata()?.len();
     let mut previous: Option<(u64, u64)> = None;
     let mut offset = 0;
