@@ -9,6 +9,7 @@ use keyfall_disk::{Access, BLOCK_BYTES, File, Queue};
 use keyfall_proto::chunk::{Record, RecordHeader};
 use keyfall_proto::store::StoreError;
 use keyfall_types::{ChunkId, GroupId};
+use rustix::io::Errno;
 use tokio::time::Instant;
 
 use crate::format::footer::Entry;
@@ -26,8 +27,11 @@ pub enum Reader {
 
 /// Whether an error says that the bytes are lost, rather than that the node is short of something.
 pub fn is_damage(error: &io::Error) -> bool {
+    // Only the page cache turns every failure into `IO`. A direct read gives the drive's own: a bad
+    // sector or a failed integrity check. The last two are damage to the file system's records.
+    const LOST: [Errno; 5] = [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN];
     error.kind() == io::ErrorKind::NotFound
-        || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+        || Errno::from_io_error(error).is_some_and(|errno| LOST.contains(&errno))
 }
 
 fn parse(mut bytes: BytesMut, entry: &Entry) -> Option<Record> {

@@ -10,7 +10,7 @@ use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET, until};
 use keyfall_sim::{operator, oracle};
 use tokio::time::{Instant, sleep};
 
-use crate::scene::{FIRST_KEY, LONG, Scene, eventually, forge, has, name, rot};
+use crate::scene::{FIRST_KEY, LONG, Scene, TENANT, eventually, forge, has, lose, name, rot};
 
 #[tokio::test(start_paused = true)]
 async fn rule_1_a_repair_after_the_fence_spreads_nothing_under_the_old_key() {
@@ -35,6 +35,21 @@ async fn rule_3_the_sweep_takes_a_damaged_copy_from_the_one_peer_that_has_a_good
         eventually("the destruction", || scene.is_destroyed()).await;
         scene.come_to_rest().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_3_the_sweep_replaces_a_copy_on_a_bad_block() {
+    let scene = Scene::of(3).await;
+    let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+    let (store, files) = (scene.gateway().store, scene.nodes[0].drive.lock().files.clone());
+    // Or the footer would be written to the same block, which mends it.
+    store.seal(FIRST_KEY);
+    sleep(Duration::from_millis(50)).await;
+    let offset = store.entry(chunk.group, chunk.id).unwrap().offset;
+    files.spoil_block(&store.segments_of(TENANT)[0].name.file_name(), offset as usize);
+    scene.reprotect().await;
+    eventually("the destruction", || scene.is_destroyed()).await;
+    scene.come_to_rest().await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -246,6 +261,50 @@ async fn copies_that_become_readable_after_their_group_has_left_are_handed_over(
     scene.reprotect().await;
     eventually("the destruction", || scene.is_destroyed()).await;
     eventually("the drop", || !has(&node, &chunk)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_copy_that_becomes_readable_during_an_offer_waits_for_the_next() {
+    let scene = Scene::of(4).await;
+    let (cluster, early) = (&scene.cluster, scene.put(&name(PLAIN_BUCKET, "0")).await);
+    let (members, others) = scene.placement(early.group);
+    let (node, peers) = members.split_first().unwrap();
+    node.storage().unwrap().store.seal(FIRST_KEY);
+    sleep(Duration::from_millis(50)).await;
+    let mut keys = (1..).map(|number: u32| name(PLAIN_BUCKET, &number.to_string()));
+    let late = loop {
+        let chunk = scene.put(&keys.next().unwrap()).await;
+        if chunk.group == early.group {
+            break chunk;
+        }
+    };
+    let store = node.storage().unwrap().store;
+    let segments = [early, late].map(|chunk| store.entry(chunk.group, chunk.id).unwrap().segment);
+
+    // It becomes a former member with the only copies of both, which it cannot read yet.
+    node.crash(cluster, Crash::Kill);
+    node.drive.lock().files.fail_reads(true);
+    node.start(cluster);
+    eventually("its start", || node.serving().is_some()).await;
+    let store = node.storage().unwrap().store;
+    operator::change_node(cluster, node.id, NodeChange::Drain).await.unwrap();
+    eventually("the drain", || cluster.state().groups_kept_on(node.id).next().is_none()).await;
+    sleep(Duration::from_secs(5)).await;
+    for member in peers.iter().chain(&others) {
+        lose(member, &early).await;
+        lose(member, &late).await;
+    }
+    node.drive.lock().files.fail_reads(false);
+
+    // The offer begins within one comparison's time, and lasts until the takers' disks go on.
+    let compare_every = cluster.control.view().settings.compare_every;
+    let stalled_until = Instant::now() + compare_every + Duration::from_secs(4);
+    peers.iter().for_each(|peer| *peer.stalled_until.lock() = stalled_until);
+    store.reload(segments[0]).await.unwrap();
+    sleep(compare_every + Duration::from_secs(2)).await;
+    assert!(has(&others[0], &early) && has(node, &early), "the offer is not under way");
+    store.reload(segments[1]).await.unwrap();
+    eventually("the second offer", || peers.iter().all(|peer| has(peer, &late))).await;
 }
 
 #[tokio::test(start_paused = true)]
