@@ -10,4 +10,4 @@ whenever a map is no longer the same allocation, not when a command says so.
 **What failed.** We trusted the library's diff. The state machine's tests rebuild a copy of the view from deltas after every command, and
 three of them failed, all with large maps. `imbl` 6.1, after skipping a leaf that two maps share, also skips the first entry of the next leaf.
 A five-node cluster's maps fit one leaf, so the demo had passed. Growth to 20 real nodes showed the symptom: some moves never ended. With
-many tenants the lost change could have been a fence. Version 7.1 has a new diff, and a property test in `view.rs` now guards it.
+many tenants the lost change could have been a fence. Version 7.1 has a new diff, and a property test in `view/delta.rs` now guards it.

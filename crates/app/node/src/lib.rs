@@ -8,6 +8,7 @@ mod run;
 mod storage;
 
 pub use config::{KeyNode, NodeConfig, S3Config, read_toml};
-pub use identities::{Identities, TRUST_FILE, identity_file};
+use identities::Identities;
+pub use identities::{TRUST_FILE, identity_file};
 pub use keyfall_gateway::abort_on_panics_outside_requests;
 pub use run::{Exit, run};

@@ -6,28 +6,18 @@
 //! Rows and commands outlive a release, so enums only gain variants at their end, and any other
 //! change to a stored type needs a new row format (see `rows`). `tests/model/formats.rs` pins both.
 
-mod bucket;
 mod buckets;
-mod command;
 pub mod extents;
 mod history;
 mod listing;
-mod lock;
-mod object;
-mod query;
+mod model;
 mod reads;
-mod reply;
 mod rows;
 mod uploads;
 mod writes;
 
-pub use bucket::*;
 pub use buckets::prepare_split;
-pub use command::*;
-pub use lock::*;
-pub use object::*;
-pub use query::*;
-pub use reply::*;
+pub use model::*;
 pub use rows::{MemoryRows, Rows, RowsMut, Scan, Table, split_point};
 
 use keyfall_proto::catalog::Span;

@@ -159,8 +159,7 @@ impl Repair {
     async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
         self.store.settle(id, group.epoch).await?;
         // Only these are dropped. What an unread segment adds meanwhile waits for the next offer.
-        let copies: Vec<_> =
-            (0..=u8::MAX).flat_map(|slice| self.store.entries(id, slice)).collect();
+        let copies: Vec<_> = self.store.all_entries(id).collect();
         if copies.iter().any(|copy| !copy.is_damaged()) {
             self.offer(id, group).await?;
         }

@@ -19,7 +19,7 @@ pub enum Phase {
     Sealed,
     /// Owned by a rewrite, as a source or as its output.
     Claimed,
-    /// The disk would not show what is in it, so it must not be taken for empty.
+    /// The start could not read or sync it, so it must not be taken for empty.
     Unreadable,
 }
 

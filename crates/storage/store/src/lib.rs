@@ -1,19 +1,29 @@
 //! A storage node's copies: segment files, the index derived from them, and the one fenced door.
 //!
-//! A write goes `serve` → `door` → `append` → `ledger`, and a read `ledger` → `read`. The custodian
-//! rewrites segments through `claim`, `bulk` and `output`, at the speed that `pace` allows.
+//! | What | Goes through |
+//! |---|---|
+//! | A write | `serve`, `admit`, `door`, `append`, `ledger` |
+//! | A read | `ledger`, `read`; or only `lookup` |
+//! | A revocation | `fencing`, `fence`, `door` |
+//! | A rewrite by the custodian | `claim`, `bulk`, `output`, `ledger`, as fast as `pace` allows |
+//! | A drop | `discard`, `ledger`, `drops` |
+//! | A start | `store`, `load`; and `reload` for what it could not read |
 
+mod admit;
 mod append;
 mod bulk;
 mod claim;
+mod discard;
 mod door;
 mod drops;
 mod fence;
+mod fencing;
 pub mod format;
 mod index;
 mod inspect;
 mod ledger;
 mod load;
+mod lookup;
 mod output;
 pub mod pace;
 mod read;

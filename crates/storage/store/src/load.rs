@@ -33,7 +33,7 @@ pub async fn load(
     let job_disk = disk.clone();
     let (names, drops) = disk
         .run(Queue::Reads, move || {
-            io::Result::Ok((tidy(&*job_disk, &view)?, drops::read(&*job_disk)?))
+            io::Result::Ok((list_live_segments(&*job_disk, &view)?, drops::read(&*job_disk)?))
         })
         .await?;
     let mut ledger = Ledger::default();
@@ -72,7 +72,7 @@ pub async fn load(
 }
 
 /// Deletes what an old disk holds under destroyed keys, and returns the other segments.
-fn tidy(disk: &dyn Disk, view: &ClusterView) -> io::Result<Vec<SegmentName>> {
+fn list_live_segments(disk: &dyn Disk, view: &ClusterView) -> io::Result<Vec<SegmentName>> {
     let mut names: BTreeMap<SegmentId, SegmentName> = BTreeMap::new();
     for name in disk.list()?.iter().filter_map(|file_name| SegmentName::parse(file_name)) {
         let state = view.tenants.get(&name.key.tenant).and_then(|t| t.key_state(name.key.version));

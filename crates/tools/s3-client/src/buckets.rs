@@ -93,24 +93,13 @@ impl Client {
 
     /// Every object under `prefix`.
     pub async fn list(&self, bucket: &str, prefix: &str) -> Result<Vec<Entry>, Error> {
-        let Page { mut entries, mut next } = self.list_page(bucket, prefix, None).await?;
-        while let Some(marker) = next {
-            let page = self.list_page(bucket, prefix, Some(&marker)).await?;
-            entries.extend(page.entries);
-            next = page.next;
-        }
-        Ok(entries)
+        all_pages(|from| async move { self.list_page(bucket, prefix, from.as_ref()).await }).await
     }
 
     /// Every version and delete marker under `prefix`.
     pub async fn versions(&self, bucket: &str, prefix: &str) -> Result<Vec<Entry>, Error> {
-        let Page { mut entries, mut next } = self.versions_page(bucket, prefix, None).await?;
-        while let Some(marker) = next {
-            let page = self.versions_page(bucket, prefix, Some(&marker)).await?;
-            entries.extend(page.entries);
-            next = page.next;
-        }
-        Ok(entries)
+        all_pages(|from| async move { self.versions_page(bucket, prefix, from.as_ref()).await })
+            .await
     }
 
     /// Deletes up to 1,000 (key, version id) pairs. Returns the key and error code of each refusal.
@@ -161,4 +150,17 @@ fn entry(node: Node) -> Result<Entry, Error> {
         is_latest: node.has_tag_name("Contents") || xml::is_true(node, "IsLatest"),
         delete_marker: node.has_tag_name("DeleteMarker"),
     })
+}
+
+async fn all_pages<F>(page_from: impl Fn(Option<Marker>) -> F) -> Result<Vec<Entry>, Error>
+where
+    F: Future<Output = Result<Page, Error>>,
+{
+    let Page { mut entries, mut next } = page_from(None).await?;
+    while next.is_some() {
+        let page = page_from(next).await?;
+        entries.extend(page.entries);
+        next = page.next;
+    }
+    Ok(entries)
 }

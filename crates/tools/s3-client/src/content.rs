@@ -42,13 +42,6 @@ impl Content {
         Self { generation, size, key: key.expect("16 bytes are an AES-128 key") }
     }
 
-    /// Checks a whole body, and tells which content it is.
-    pub fn recognise(seed: u64, name: &str, body: &[u8]) -> Result<Self, WrongContent> {
-        let mut check = ContentCheck::new(seed, name);
-        check.feed(body)?;
-        check.finish()
-    }
-
     pub fn generation(&self) -> u64 {
         self.generation
     }
@@ -154,16 +147,22 @@ mod tests {
         assert_eq!(content.slice(5..20_003), body[5..20_003]);
     }
 
+    fn check_whole(seed: u64, name: &str, body: &[u8]) -> Result<Content, WrongContent> {
+        let mut check = ContentCheck::new(seed, name);
+        check.feed(body)?;
+        check.finish()
+    }
+
     #[test]
     fn any_change_is_noticed() {
         let body = Content::new(1, "name", 7, 100).bytes();
         for at in 0..body.len() {
             let mut flipped = body.to_vec();
             flipped[at] ^= 1;
-            assert!(Content::recognise(1, "name", &flipped).is_err(), "flip at {at}");
-            assert!(Content::recognise(1, "name", &body[..at]).is_err(), "cut at {at}");
+            assert!(check_whole(1, "name", &flipped).is_err(), "flip at {at}");
+            assert!(check_whole(1, "name", &body[..at]).is_err(), "cut at {at}");
         }
-        assert!(Content::recognise(1, "other", &body).is_err());
-        assert!(Content::recognise(2, "name", &body).is_err());
+        assert!(check_whole(1, "other", &body).is_err());
+        assert!(check_whole(2, "name", &body).is_err());
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use keyfall_control::state::{Command, KeyOrder, Step};
 use keyfall_disk::Disk;
 use keyfall_proto::view::{Group, Move};
@@ -22,7 +23,7 @@ use crate::{pick, random_ms};
 const USUAL_DELAY: Duration = Duration::from_millis(2);
 const USUAL_JOB_MS: u64 = 2;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Fault {
     Crash,
     /// After a few more writes and syncs, and so at any step of a swap.
@@ -54,37 +55,10 @@ enum Fault {
     StartWithFailedSyncs,
 }
 
-const FAULTS: [Fault; 22] = {
-    use Fault::*;
-    [
-        Crash,
-        CrashMidWrite,
-        CrashOfAll,
-        KeyNodeCrash,
-        Isolation,
-        CutFromControl,
-        Cuts,
-        Delay,
-        Loss,
-        SlowDisk,
-        StalledDisk,
-        FailedSync,
-        FullDisk,
-        EmptyDisk,
-        OldDisk,
-        FlippedBit,
-        FailedReads,
-        SuddenMoves,
-        MovesWithFailedReads,
-        MovesDuringJob,
-        StartOnFullDisk,
-        StartWithFailedSyncs,
-    ]
-};
-
 /// Each run has its own few kinds, since a rare race needs many faults of the kinds that cause it.
 pub async fn inject_faults(cluster: Arc<Cluster>) {
-    let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| rand::random_bool(0.4)).collect();
+    let mut kinds: Vec<_> =
+        Fault::value_variants().iter().copied().filter(|_| rand::random_bool(0.4)).collect();
     // A disk that cannot be read is the one loss that each chunk can bear.
     let losses = [Fault::EmptyDisk, Fault::OldDisk, Fault::FlippedBit];
     let failed_reads = [Fault::FailedReads, Fault::MovesWithFailedReads];

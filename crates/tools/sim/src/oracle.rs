@@ -218,8 +218,8 @@ pub fn unfinished_work(cluster: &Cluster) -> Option<String> {
         }
     }
     stores.iter().find_map(|(node, store)| {
-        let in_group = |group| (0..=u8::MAX).flat_map(move |slice| store.entries(group, slice));
-        let mut all = store.groups().into_iter().flat_map(in_group).map(|entry| entry.chunk);
+        let entries = store.groups().into_iter().flat_map(|group| store.all_entries(group));
+        let mut all = entries.map(|entry| entry.chunk);
         let garbage = all.find(|chunk| !wanted.contains(&(*node, *chunk)))?;
         Some(format!("node {node} keeps chunk {garbage}, which it should not have"))
     })

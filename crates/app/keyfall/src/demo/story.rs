@@ -17,6 +17,7 @@ use super::Narrator;
 use super::traffic::{self, BUCKET, Traffic, Written};
 use crate::client::{Api, tenant_path};
 use crate::dev::DevCluster;
+use crate::operate::blockers::{blockers_of, describe};
 use crate::operate::{self, audit, certificate, status, tenant};
 use crate::setup::NodeEntry;
 use crate::{inspect, output};
@@ -129,9 +130,8 @@ impl Story<'_> {
 
         self.narrator.note("$ keyfall key destroy acme")?;
         let refusal = self.order_destruction().await;
-        let blocker =
-            operate::blockers_of(&refusal).and_then(|all| all.iter().find(|b| names_victim(b)));
-        self.narrator.note(&operate::describe(blocker).concat())?;
+        let blocker = blockers_of(&refusal).and_then(|all| all.iter().find(|b| names_victim(b)));
+        self.narrator.note(&describe(blocker).concat())?;
         self.narrator
             .check(blocker.is_some(), &format!("destruction is refused, and {VICTIM} is named"))
     }

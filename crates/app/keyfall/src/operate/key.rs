@@ -7,8 +7,9 @@ use keyfall_admin::bodies::{Destroy, Done, Revoke, Rotate, Schedule, When};
 use keyfall_proto::operator::{KeyChange, KeyInfo, Phase};
 use keyfall_types::{KeyVersion, Timestamp};
 
+use super::blockers::blockers_of;
 use super::progress::{self, Progress};
-use super::{Session, TenantsArg, blockers_of, keys, patiently, tenant_name, versions};
+use super::{Session, TenantsArg, keys, patiently, tenant_name, versions};
 use crate::client::{Api, tenant_path};
 use crate::output::{self, Output};
 
@@ -182,8 +183,5 @@ pub(super) fn report_changes(
         format!("{}: version {} is active. {}", c.tenant, c.active_version, note(c))
     };
     let text = || changes.iter().map(line).collect::<Vec<_>>().join("\n");
-    match (tenants.single(), changes) {
-        (Some(_), [change]) => out.report(change, text),
-        _ => out.report(&changes, text),
-    }
+    tenants.report(out, changes, text)
 }

@@ -7,8 +7,9 @@ use keyfall_admin::bodies::{ChangeNode, Done, NodeAction, Skipped};
 use keyfall_proto::operator::{NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
 
+use super::blockers::describe;
 use super::progress::Progress;
-use super::{Session, describe, patiently};
+use super::{Session, patiently};
 use crate::client::{Api, escaped};
 use crate::output::{self, bytes};
 use crate::setup::hosts;

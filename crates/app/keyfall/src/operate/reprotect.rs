@@ -4,18 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_admin::bodies::{Reprotect, Which};
-use keyfall_proto::operator::{DryRunReport, KeyChange, Phase, TenantStatus, TenantSummary};
-use keyfall_types::{KeyVersion, Timestamp};
+use keyfall_proto::operator::{KeyChange, Phase, TenantStatus, TenantSummary};
+use keyfall_types::Timestamp;
 
 use super::progress::{self, Progress};
-use super::{Session, TenantsArg, certificate, describe, key, patiently, status, versions};
-use crate::client::{Api, tenant_path};
+use super::{Session, TenantsArg, certificate, dry_run, key, patiently, status, versions};
+use crate::client::Api;
 use crate::exit;
 use crate::output::{self, Output, bytes};
 
-const DRY_RUNS_AT_ONCE: usize = 32;
 /// Also covers a difference between this machine's clock and the cluster's.
 const WORTH_WAITING: Duration = Duration::from_mins(5);
 
@@ -44,7 +42,7 @@ pub async fn start(api: &Api, tenants: Which, again: bool) -> Result<Vec<KeyChan
 pub async fn run(args: Args, session: &Session) -> Result<()> {
     let (api, out, tenants) = (session.api()?, session.out, &args.tenants);
     if args.dry_run {
-        return dry_run(&api, tenants, out).await;
+        return dry_run::run(&api, tenants, out).await;
     }
     let consequence = format!(
         "This revokes every key version of {}, rewrites the data under a new one, and destroys the \
@@ -145,18 +143,18 @@ async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()
         let mut tenants: Vec<TenantSummary> = patiently(async || api.get("/tenants").await).await?;
         tenants.retain(|summary| ours.contains(&summary.tenant));
         let open: Vec<_> = tenants.iter().filter(|summary| summary.phase != Phase::Done).collect();
-        let Some(furthest) =
+        let Some(slowest) =
             open.iter().min_by_key(|job| (job.phase, std::cmp::Reverse(job.bytes_left)))
         else {
             break tenants;
         };
-        let furthest = patiently(async || status::of(api, &furthest.tenant).await).await?;
-        refuse_if_put_off(&furthest)?;
+        let slowest = patiently(async || status::of(api, &slowest.tenant).await).await?;
+        refuse_if_put_off(&slowest)?;
         let (done, left) =
             (tenants.len() - open.len(), open.iter().map(|job| job.bytes_left).sum());
         let title = format!("{done} of {} tenants done, {} left", tenants.len(), bytes(left));
-        let lines = [vec![status::headline(&furthest)], status::details(&furthest)].concat();
-        let state = status::obstacles(&furthest).count().to_string();
+        let lines = [vec![status::headline(&slowest)], status::details(&slowest)].concat();
+        let state = status::obstacles(&slowest).count().to_string();
         progress.show(&title, (done as u64, open.len() as u64), &lines, state);
         progress.pause().await;
     };
@@ -172,66 +170,4 @@ async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()
          The current versions are not revoked. After a second leak, run this with --again."
     );
     Ok(())
-}
-
-async fn dry_run(api: &Api, tenants: &TenantsArg, out: Output) -> Result<()> {
-    let mut names = tenants.tenants.clone();
-    if tenants.all {
-        names = api
-            .get::<Vec<TenantSummary>>("/tenants")
-            .await?
-            .into_iter()
-            .map(|t| t.tenant)
-            .collect();
-    }
-    let count =
-        async |tenant: &String| api.get::<DryRunReport>(&tenant_path(tenant, "/dry-run")).await;
-    let reports: Vec<_> =
-        stream::iter(&names).map(count).buffered(DRY_RUNS_AT_ONCE).try_collect().await?;
-    let text = || reports.iter().map(describe_dry_run).collect::<Vec<_>>().join("\n\n");
-    match (tenants.single(), &reports[..]) {
-        (Some(_), [report]) => out.report(report, text),
-        _ => out.report(&reports, text),
-    }
-}
-
-fn describe_dry_run(r: &DryRunReport) -> String {
-    let (data, rate) = (&r.data, bytes(r.node_bytes_per_s));
-    let basis = if r.rate_measured { "as in an earlier job" } else { "assumed" };
-    let mut lines = vec![
-        format!(
-            "{}: a job would revoke and destroy {}. Nothing was changed.",
-            r.tenant,
-            versions(&r.versions)
-        ),
-        format!(
-            "Data      {} in {} chunks, of {} object versions",
-            bytes(data.bytes),
-            data.chunks,
-            data.versions
-        ),
-        format!(
-            "Held      {} in {} versions; rewritten too, and still held",
-            bytes(data.held_bytes),
-            data.held_versions
-        ),
-        format!("Rewrite   {}, all copies together", bytes(r.bytes_to_rewrite)),
-        format!(
-            "Time      about {}, at {rate}/s a node ({basis})",
-            output::duration(Duration::from_secs(r.estimated_seconds))
-        ),
-    ];
-    if !r.counted_all {
-        lines.push(
-            "Warning   part of the catalog did not answer, so these figures are too low".into(),
-        );
-    }
-    if !r.versions.contains(&KeyVersion::FIRST) {
-        lines.push("Note      after an earlier `reprotect`, a new job needs --again".into());
-    }
-    if r.blockers.is_empty() {
-        lines.push("Blockers  none".into());
-    }
-    lines.extend(describe(&r.blockers).iter().map(|line| format!("Blocker   {line}")));
-    lines.join("\n  ")
 }

@@ -8,7 +8,8 @@ use keyfall_proto::operator::{
 };
 use keyfall_types::Timestamp;
 
-use super::{Session, describe, tenant, versions};
+use super::blockers::describe;
+use super::{Session, tenant, versions};
 use crate::client::{Api, tenant_path};
 use crate::output::{self, bytes, duration};
 

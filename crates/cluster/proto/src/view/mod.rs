@@ -1,10 +1,12 @@
 //! The cluster as control last described it. Every node keeps a copy, which deltas keep current.
 
+mod delta;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub use delta::{ViewDelta, ViewUpdate, changes};
 use imbl::OrdMap;
-use imbl::ordmap::DiffItem;
 use keyfall_types::{
     Fingerprint, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId, Revision, Start,
     SurveyId, TenantId, Timestamp,
@@ -36,89 +38,7 @@ pub struct ClusterView {
     pub surveys: OrdMap<SurveyId, Arc<Survey>>,
 }
 
-/// What brings a view up to date.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ViewUpdate {
-    Whole(ClusterView),
-    Delta(ViewDelta),
-}
-
-/// New values by key; `None` removes.
-type Changes<K, V> = Vec<(K, Option<V>)>;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ViewDelta {
-    pub from: Revision,
-    pub to: Revision,
-    credential_key: Option<Fingerprint>,
-    nodes: Changes<NodeId, Node>,
-    groups: Changes<GroupId, Group>,
-    tenants: Changes<TenantId, Arc<Tenant>>,
-    access_keys: Changes<String, AccessKey>,
-    surveys: Changes<SurveyId, Arc<Survey>>,
-}
-
-/// The entries of `new` that differ from `old`. Quick if one map was made from the other.
-pub fn changes<'a, K: Ord, V: PartialEq>(
-    old: &'a OrdMap<K, V>,
-    new: &'a OrdMap<K, V>,
-) -> impl Iterator<Item = (&'a K, Option<&'a V>)> {
-    old.diff(new).map(|item| match item {
-        DiffItem::Add(key, value) | DiffItem::Update { new: (key, value), .. } => {
-            (key, Some(value))
-        }
-        DiffItem::Remove(key, _) => (key, None),
-    })
-}
-
-fn collect_changes<K, V>(old: &OrdMap<K, V>, new: &OrdMap<K, V>) -> Changes<K, V>
-where
-    K: Ord + Clone,
-    V: PartialEq + Clone,
-{
-    changes(old, new).map(|(key, value)| (key.clone(), value.cloned())).collect()
-}
-
-fn apply_changes<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, changes: &Changes<K, V>) {
-    for (key, value) in changes {
-        match value {
-            Some(value) => map.insert(key.clone(), value.clone()),
-            None => map.remove(key),
-        };
-    }
-}
-
 impl ClusterView {
-    pub fn delta_since(&self, old: &Self) -> ViewDelta {
-        ViewDelta {
-            from: old.revision,
-            to: self.revision,
-            credential_key: self.credential_key,
-            nodes: collect_changes(&old.nodes, &self.nodes),
-            groups: collect_changes(&old.groups, &self.groups),
-            tenants: collect_changes(&old.tenants, &self.tenants),
-            access_keys: collect_changes(&old.access_keys, &self.access_keys),
-            surveys: collect_changes(&old.surveys, &self.surveys),
-        }
-    }
-
-    /// `None` if the update does not lead forward from this view.
-    pub fn updated(&self, update: &ViewUpdate) -> Option<Self> {
-        match update {
-            ViewUpdate::Whole(view) => (view.revision > self.revision).then(|| view.clone()),
-            ViewUpdate::Delta(delta) => (delta.from == self.revision).then(|| {
-                let mut view = Self { revision: delta.to, ..self.clone() };
-                view.credential_key = delta.credential_key;
-                apply_changes(&mut view.nodes, &delta.nodes);
-                apply_changes(&mut view.groups, &delta.groups);
-                apply_changes(&mut view.tenants, &delta.tenants);
-                apply_changes(&mut view.access_keys, &delta.access_keys);
-                apply_changes(&mut view.surveys, &delta.surveys);
-                view
-            }),
-        }
-    }
-
     pub fn is_evicted(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.membership == Membership::Evicted)
     }
@@ -310,27 +230,4 @@ pub struct Survey {
     pub copies_needed: u8,
     /// Whether a copy under a revoked key counts. It does for an eviction during a job.
     pub accepts_revoked: bool,
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        /// A missed change is a missed fence, and only maps of many leaves can hide one.
-        #[test]
-        fn changes_finds_every_change_between_maps_that_share_nodes(
-            size in 0..3000u32,
-            edits in vec((0..3100u32, any::<Option<u8>>()), 0..40),
-        ) {
-            let old: OrdMap<u32, u8> = (0..size).map(|key| (key, 0)).collect();
-            let (mut new, mut copy) = (old.clone(), old.clone());
-            apply_changes(&mut new, &edits);
-            apply_changes(&mut copy, &collect_changes(&old, &new));
-            prop_assert!(copy.iter().eq(new.iter()));
-        }
-    }
 }

@@ -1,0 +1,59 @@
+//! The tenants that a command acts on.
+
+use anyhow::Result;
+use keyfall_admin::bodies::Which;
+use serde::Serialize;
+
+use super::keys;
+use crate::client::Api;
+use crate::output::{self, Output};
+
+/// One or more tenants, or all.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct TenantsArg {
+    #[arg(value_name = "TENANT", value_parser = tenant_name())]
+    pub(super) tenants: Vec<String>,
+    /// Every tenant
+    #[arg(long)]
+    pub(super) all: bool,
+}
+
+pub fn tenant_name() -> clap::builder::NonEmptyStringValueParser {
+    clap::builder::NonEmptyStringValueParser::new()
+}
+
+impl TenantsArg {
+    pub(super) fn which(&self) -> Which {
+        if self.all { Which::All } else { Which::Named(self.tenants.clone()) }
+    }
+
+    pub(super) fn single(&self) -> Option<&str> {
+        <&[String; 1]>::try_from(&self.tenants[..]).ok().map(|[tenant]| tenant.as_str())
+    }
+
+    pub(super) fn describe(&self) -> String {
+        if self.all { "EVERY tenant".into() } else { output::plain(&self.tenants.join(", ")) }
+    }
+
+    /// For a single tenant the JSON is one object, otherwise a list.
+    pub(super) fn report<T: Serialize>(
+        &self,
+        out: Output,
+        each: &[T],
+        text: impl FnOnce() -> String,
+    ) -> Result<()> {
+        match (self.single(), each) {
+            (Some(_), [only]) => out.report(only, text),
+            _ => out.report(&each, text),
+        }
+    }
+
+    /// Asks for a yes. A mistyped name fails before the question.
+    pub(super) async fn confirm(&self, api: &Api, yes: bool, consequence: &str) -> Result<()> {
+        for tenant in self.tenants.iter().filter(|_| !yes) {
+            keys(api, tenant).await?;
+        }
+        output::confirm(yes, consequence)
+    }
+}

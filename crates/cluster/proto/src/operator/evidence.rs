@@ -1,0 +1,43 @@
+//! Certificates of destruction.
+
+use keyfall_net::requests;
+use keyfall_types::{KeyVersion, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::Tenants;
+use crate::audit::ChainHead;
+use crate::certificate::Certificate;
+use crate::control::ControlResult;
+
+/// Waits a few seconds for one that is about to be issued.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCertificate {
+    pub tenant: String,
+    /// `None` for the newest.
+    pub serial: Option<u64>,
+}
+
+/// Newest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListCertificates {
+    pub tenants: Tenants,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertificateSummary {
+    pub serial: u64,
+    pub tenant: String,
+    pub versions: Vec<KeyVersion>,
+    pub destroyed_at: Timestamp,
+    pub disks_outstanding: u32,
+}
+
+/// The audit chains' heads that certificates name: the furthest for each chain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CertifiedHeads;
+
+requests! {
+    GetCertificate => ControlResult<Certificate>, "operator.certificate", Background, [Key];
+    ListCertificates => ControlResult<Vec<CertificateSummary>>, "operator.certificates", Background, [Key];
+    CertifiedHeads => ControlResult<Vec<ChainHead>>, "operator.certified-heads", Background, [Key];
+}

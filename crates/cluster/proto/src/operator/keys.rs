@@ -1,0 +1,118 @@
+//! The life of a tenant's key, and steering its sweep.
+
+use keyfall_net::requests;
+use keyfall_types::{JobId, KeyVersion, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{Order, Tenants};
+use crate::control::ControlResult;
+use crate::view::KeyState;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListKeys {
+    pub tenant: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyInfo {
+    pub version: KeyVersion,
+    pub state: KeyState,
+    pub fingerprint: String,
+    pub created_at: Timestamp,
+    pub revoked_at: Option<Timestamp>,
+    /// From this time on, it is destroyed as soon as the proof is complete.
+    pub destroy_at: Option<Timestamp>,
+    pub destroyed_at: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RotateKeys {
+    pub order: Order,
+    pub tenants: Tenants,
+}
+
+/// Rotates whenever the active version is this old. `None` ends that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScheduleRotation {
+    pub order: Order,
+    pub tenants: Tenants,
+    pub every_s: Option<u64>,
+}
+
+/// Returns once the fence holds. Versions that are revoked or destroyed already are no error.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevokeKeys {
+    pub order: Order,
+    pub tenants: Tenants,
+    /// Empty for every version so far.
+    pub versions: Vec<KeyVersion>,
+}
+
+/// Revokes every version, and has the cluster destroy them on proof. Returns once the fence holds.
+/// Without `again`, it attaches to a job that has done the same, whether running or finished.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reprotect {
+    pub order: Order,
+    pub tenants: Tenants,
+    pub again: bool,
+}
+
+/// What a rotation or a revocation did for one tenant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyChange {
+    pub tenant: String,
+    pub active_version: KeyVersion,
+    /// The versions that the open job covers.
+    pub revoked_versions: Vec<KeyVersion>,
+    /// Those of them that a complete proof will not destroy: they wait for an order or a time.
+    pub kept_versions: Vec<KeyVersion>,
+    /// The open job, or else the last.
+    pub job: Option<JobId>,
+    /// True if this order made no new version, as when it attached to an earlier job.
+    pub attached: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Destruction {
+    /// Or else `ControlError::Blocked`. Repeat the call to wait for the proof.
+    Now,
+    /// On proof, but not before this time.
+    At(Timestamp),
+    /// Takes back `At`, or a reprotection's order.
+    Cancel,
+}
+
+/// Replies with all of the tenant's versions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DestroyKeys {
+    pub order: Order,
+    pub tenant: String,
+    /// Empty for every revoked version.
+    pub versions: Vec<KeyVersion>,
+    pub when: Destruction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Steer {
+    Pause,
+    Resume,
+    /// Bytes a second on each node. `None` lifts the limit.
+    Limit(Option<u64>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SteerSweep {
+    pub order: Order,
+    pub tenants: Tenants,
+    pub steer: Steer,
+}
+
+requests! {
+    ListKeys => ControlResult<Vec<KeyInfo>>, "operator.keys", Background, [Key];
+    RotateKeys => ControlResult<Vec<KeyChange>>, "operator.rotate", Background, [Key];
+    ScheduleRotation => ControlResult<()>, "operator.schedule-rotation", Background, [Key];
+    RevokeKeys => ControlResult<Vec<KeyChange>>, "operator.revoke", Background, [Key];
+    Reprotect => ControlResult<Vec<KeyChange>>, "operator.reprotect", Background, [Key];
+    DestroyKeys => ControlResult<Vec<KeyInfo>>, "operator.destroy", Background, [Key];
+    SteerSweep => ControlResult<()>, "operator.steer", Background, [Key];
+}

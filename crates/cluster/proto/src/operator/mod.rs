@@ -1,0 +1,58 @@
+//! What the admin API asks of control, through `Member::call_control`. Replies are also its JSON.
+//!
+//! Every call that changes something carries an [`Order`], is audited, and is safe to retry.
+
+mod evidence;
+mod keys;
+mod nodes;
+mod status;
+mod tenants;
+
+pub use evidence::*;
+pub use keys::*;
+pub use nodes::*;
+use serde::{Deserialize, Serialize};
+pub use status::*;
+pub use tenants::*;
+
+/// The most tenants that one call may name.
+pub const MAX_TENANTS_PER_CALL: usize = 10_000;
+
+/// Who asked. The id tells a retry from a second order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub actor: String,
+    pub id: u64,
+}
+
+impl Order {
+    pub fn by(actor: impl Into<String>) -> Self {
+        Self { actor: actor.into(), id: rand::random() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tenants {
+    All,
+    /// If any is unknown, nothing is done.
+    Named(Vec<String>),
+}
+
+impl Tenants {
+    pub fn one(name: impl Into<String>) -> Self {
+        Self::Named(vec![name.into()])
+    }
+}
+
+/// Something that stands in the way of a destruction or an eviction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blocker {
+    /// `node-down`, `sweeping`, `paused`, `node-trouble`, `no-good-copy`, `surveying`,
+    /// `too-few-copies`, `key-not-spread`, `too-few-nodes` or `data-at-risk`.
+    pub kind: String,
+    pub node: Option<String>,
+    /// `bucket/key`.
+    pub object: Option<String>,
+    /// What to do, with the command that does it.
+    pub advice: String,
+}

@@ -1,0 +1,93 @@
+//! The cluster's members, and their recovery.
+
+use keyfall_net::requests;
+use keyfall_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::{Blocker, Order};
+use crate::control::ControlResult;
+use crate::view::NodeKind;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListNodes;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeState {
+    Member,
+    Draining,
+    /// Holds nothing any more. It is evicted as soon as it stops.
+    Drained,
+    Evicting,
+    Evicted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    pub name: String,
+    pub kind: NodeKind,
+    pub address: String,
+    pub zone: String,
+    pub state: NodeState,
+    pub up: bool,
+    /// Up, with nothing left to refill or move. When all are, the cluster can lose another disk.
+    pub settled: bool,
+    /// As far as the present leader knows.
+    pub silent_s: u64,
+    pub incarnation: u32,
+    pub groups: u32,
+    pub groups_unfilled: u32,
+    pub ranges: u32,
+    pub stored_bytes: u64,
+    pub free_bytes: u64,
+    pub foreground_p99_us: u32,
+    pub sweep_bytes_per_s: u64,
+    /// What holds up its drain or eviction.
+    pub blockers: Vec<Blocker>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeChange {
+    /// Moves everything off a running node.
+    Drain,
+    /// Rebuilds its data elsewhere, and then goes on without it.
+    Evict,
+    /// Takes back a drain, or an eviction that has not finished.
+    Resume,
+}
+
+/// Returns once the change has begun, or `ControlError::Blocked`. `ListNodes` shows the rest.
+/// There is no call to add a node: one with a new certificate joins by starting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeNode {
+    pub order: Order,
+    pub node: String,
+    pub change: NodeChange,
+}
+
+/// The audited override of rule 11 for a storage node's ranges. Replies with how many waited.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OverrideRecovery {
+    pub order: Order,
+    pub node: String,
+}
+
+/// Sent straight to a node, whose waiting Raft replicas then vote at once. Replies with how many
+/// waited. A key node audits it as soon as control works again, since it cannot before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipRecovery {
+    pub order: Order,
+}
+
+/// Control's whole state, encoded for a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackUpControl;
+
+requests! {
+    BackUpControl => ControlResult<bytes::Bytes>, "operator.back-up", Background, [Key];
+    ListNodes => ControlResult<Vec<NodeInfo>>, "operator.nodes", Background, [Key];
+    ChangeNode => ControlResult<NodeInfo>, "operator.change-node", Background, [Key];
+    OverrideRecovery => ControlResult<u32>, "operator.override-recovery", Background, [Key];
+    SkipRecovery => u32, "operator.skip-recovery", Background, [Key];
+}

@@ -1,0 +1,63 @@
+//! Tenants and their access keys.
+
+use keyfall_net::requests;
+use keyfall_types::{Revision, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::Order;
+use crate::control::ControlResult;
+use crate::view::Rights;
+
+/// Gives each new tenant a key and an access key with every right. Existing ones stay as they are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateTenants {
+    pub order: Order,
+    pub names: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreatedTenant {
+    pub tenant: String,
+    /// False if the tenant existed before this order.
+    pub created: bool,
+    /// Its oldest access key. `None` if all have been revoked.
+    pub access_key: Option<String>,
+    /// One at which the access key exists, for asking the key service for its secret.
+    pub revision: Revision,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddAccessKey {
+    pub order: Order,
+    pub tenant: String,
+    pub rights: Rights,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessKeyInfo {
+    pub access_key: String,
+    pub rights: Rights,
+    pub created_at: Timestamp,
+    /// As in [`CreatedTenant`].
+    pub revision: Revision,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAccessKeys {
+    pub tenant: String,
+}
+
+/// Returns once no node with a lease accepts the key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevokeAccessKey {
+    pub order: Order,
+    pub tenant: String,
+    pub access_key: String,
+}
+
+requests! {
+    CreateTenants => ControlResult<Vec<CreatedTenant>>, "operator.create-tenants", Background, [Key];
+    AddAccessKey => ControlResult<AccessKeyInfo>, "operator.add-access-key", Background, [Key];
+    ListAccessKeys => ControlResult<Vec<AccessKeyInfo>>, "operator.access-keys", Background, [Key];
+    RevokeAccessKey => ControlResult<()>, "operator.revoke-access-key", Background, [Key];
+}

@@ -1,0 +1,15 @@
+//! The types that the rest of the node sees: what is stored, and what may be asked of it.
+
+mod bucket;
+mod command;
+mod lock;
+mod object;
+mod query;
+mod reply;
+
+pub use bucket::*;
+pub use command::*;
+pub use lock::*;
+pub use object::*;
+pub use query::*;
+pub use reply::*;

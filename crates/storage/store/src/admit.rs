@@ -1,0 +1,54 @@
+//! Takes records from outside through the door to the appender, and waits out a group's last ones.
+
+use std::time::Duration;
+
+use keyfall_proto::chunk::Record;
+use keyfall_proto::store::StoreError;
+use keyfall_types::{GroupEpoch, GroupId};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use crate::append::Append;
+use crate::door::{Admission, Entrant};
+use crate::format::SegmentKey;
+use crate::format::record::Head;
+use crate::store::Store;
+
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Store {
+    /// Stores a record from outside, in place of any earlier copy. Returns once it is synced.
+    pub async fn admit(&self, record: Record, admission: Admission) -> Result<(), StoreError> {
+        let head = Head::new(record.header, &record.ciphertext);
+        if !head.is_within_limits() {
+            return Err(StoreError::Invalid("its chunk or its object's name is too long".into()));
+        }
+        let (bytes, is_client) = (head.record_len(), admission != Admission::Repair);
+        if !is_client {
+            self.0.pacer.take(bytes).await;
+        }
+        let from_outside = Some((head.header.chunk.group, admission));
+        let key = SegmentKey::of(&head.header);
+        let pass = self.0.door.enter(Entrant { key, from_outside, bytes })?;
+        let (began, (done, outcome)) = (Instant::now(), oneshot::channel());
+        self.0.append(Append { head, body: record.ciphertext, is_clients: is_client, pass, done });
+        let outcome = outcome.await.expect("the appender answers every record");
+        if is_client {
+            self.0.pacer.record_disk_wait(began.elapsed());
+        }
+        outcome
+    }
+
+    /// Returns once the view has the group at `epoch` or later, and every write that was admitted
+    /// under an earlier one has finished (rule 10).
+    pub async fn settle(&self, group: GroupId, epoch: GroupEpoch) -> Result<(), StoreError> {
+        let mut views = self.0.member.watch();
+        let reached =
+            views.wait_for(|view| view.groups.get(&group).is_some_and(|g| g.epoch >= epoch));
+        if !timeout(SETTLE_TIMEOUT, reached).await.is_ok_and(|view| view.is_ok()) {
+            return Err(StoreError::GroupChanged(self.0.member.view().revision));
+        }
+        self.0.door.drain_group(group, epoch).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Lets go of copies: single ones, a group's, or all.
+
+use std::io;
+use std::time::Duration;
+
+use keyfall_disk::Queue;
+use keyfall_types::{ChunkId, GroupId};
+use tokio::time::sleep;
+
+use crate::bulk::ENTRIES_PER_LOCK;
+use crate::format::footer::ShortDigest;
+use crate::ledger::{Ledger, Phase};
+use crate::store::{Shared, Store};
+
+impl Store {
+    /// Only for chunks that their range has condemned (rule 7). Compaction frees the space.
+    pub async fn drop_copies(&self, copies: &[(GroupId, ChunkId)]) {
+        self.drop_each(copies, |ledger, (group, chunk)| ledger.drop_copy(*group, *chunk)).await;
+    }
+
+    /// The same, but spares a copy with another digest: it may have replaced a forged one just now.
+    pub async fn drop_matching(&self, copies: &[(GroupId, ChunkId, ShortDigest)]) {
+        self.drop_each(copies, |ledger, &(group, chunk, digest)| {
+            if ledger.index().get(group, chunk).is_some_and(|entry| entry.digest == digest) {
+                ledger.drop_copy(group, chunk);
+            }
+        })
+        .await;
+    }
+
+    async fn drop_each<T>(&self, copies: &[T], drop_one: impl Fn(&mut Ledger, &T)) {
+        for slice in copies.chunks(ENTRIES_PER_LOCK) {
+            {
+                let mut ledger = self.0.ledger.lock();
+                slice.iter().for_each(|copy| drop_one(&mut ledger, copy));
+            }
+            tokio::task::yield_now().await;
+        }
+        self.0.run(Queue::Writes, Shared::save_drops).await;
+    }
+
+    /// Only for a group that has moved away (rule 10).
+    pub async fn drop_group(&self, group: GroupId) {
+        let copies: Vec<_> = self.all_entries(group).map(|entry| (group, entry.chunk)).collect();
+        self.drop_copies(&copies).await;
+    }
+
+    pub(crate) async fn unlink_empty_segments(&self) -> io::Result<()> {
+        for segment in self.segment_infos().into_iter().filter(|s| s.live_copies == 0) {
+            if let Some(claim) = self.claim(segment.name.id) {
+                claim.unlink_if_empty().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes every segment for good. For an evicted node, which takes no more records.
+    pub async fn erase_all(&self) -> io::Result<()> {
+        const OWNERS_FINISH_IN: Duration = Duration::from_millis(20);
+        loop {
+            self.0.seal_where(|_| true);
+            for group in self.groups() {
+                self.drop_group(group).await;
+            }
+            for id in self.segments() {
+                {
+                    let mut ledger = self.0.ledger.lock();
+                    if ledger.claim(id, Phase::Unreadable).is_some() {
+                        ledger.release(id, Phase::Sealed);
+                    }
+                }
+                if let Some(claim) = self.claim(id) {
+                    claim.unlink_if_empty().await?;
+                }
+            }
+            if self.segments().is_empty() {
+                break;
+            }
+            sleep(OWNERS_FINISH_IN).await;
+        }
+        match self.walk().await?.into_values().next() {
+            Some(file) => Err(io::Error::other(format!("{file} is not this node's; remove it"))),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What the store can answer from memory.
+
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_types::{ChunkId, GroupId};
+
+use crate::format::SegmentId;
+use crate::format::footer::Entry;
+use crate::store::Store;
+
+impl Store {
+    /// Whether a sound copy is here.
+    pub fn has(&self, group: GroupId, chunk: ChunkId) -> bool {
+        self.entry(group, chunk).is_some_and(|entry| !entry.is_damaged())
+    }
+
+    /// Of a damaged copy too.
+    pub fn entry(&self, group: GroupId, chunk: ChunkId) -> Option<Entry> {
+        self.0.ledger.lock().index().get(group, chunk)
+    }
+
+    /// For each chunk, whether a sound copy with its digest is here, under an acceptable key.
+    pub fn confirm(&self, chunks: &[ChunkRef], accepts_revoked: bool) -> Vec<bool> {
+        let is_fenced = self.0.door.fenced();
+        let ledger = self.0.ledger.lock();
+        let is_good = |chunk: &ChunkRef| {
+            let entry = ledger.index().get(chunk.group, chunk.id);
+            let entry = entry.filter(|e| !e.is_damaged() && e.digest == chunk.digest.into());
+            let segment = entry.and_then(|entry| ledger.segment(entry.segment));
+            segment.is_some_and(|segment| accepts_revoked || !is_fenced(segment.name.key))
+        };
+        chunks.iter().map(is_good).collect()
+    }
+
+    /// The groups with copies on this disk.
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.0.ledger.lock().index().groups()
+    }
+
+    /// Equal on two nodes where they have the same sound copies, by first byte of the chunk id.
+    pub fn summary(&self, group: GroupId) -> [u64; 256] {
+        self.0.ledger.lock().index().summary(group)
+    }
+
+    /// In order, damaged copies included.
+    pub fn entries(&self, group: GroupId, first_byte: u8) -> Vec<Entry> {
+        self.0.ledger.lock().index().entries(group, first_byte).to_vec()
+    }
+
+    /// The same for all of the group. It is no snapshot: the lock is taken for each first byte.
+    pub fn all_entries(&self, group: GroupId) -> impl Iterator<Item = Entry> {
+        (0..=u8::MAX).flat_map(move |first_byte| self.entries(group, first_byte))
+    }
+
+    pub fn damaged(&self) -> Vec<(GroupId, ChunkId)> {
+        self.0.ledger.lock().index().damaged().collect()
+    }
+
+    /// Returns once damage has been found since the last call returned. For one waiter.
+    pub async fn damage_found(&self) {
+        self.0.damage.notified().await;
+    }
+
+    pub fn segments(&self) -> Vec<SegmentId> {
+        self.0.ledger.lock().segments().map(|segment| segment.name.id).collect()
+    }
+}
