@@ -48,6 +48,7 @@ SIGNED_CHUNKS = streaming(4, "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER")
 UNANNOUNCED_CHUNKS = {"Content-Encoding": "aws-chunked", "X-Amz-Decoded-Content-Length": "4"}
 CHUNK_SIGNATURE = b";chunk-signature=" + b"0" * 64 + b"\r\n"
 DELETE_KEPT = b"<Delete><Object><Key>kept</Key></Object></Delete>"
+LONG_AGO = "Sat, 01 Jan 2000 00:00:00 GMT"
 NEW = "PUT /data/new"
 
 REFUSALS: list[tuple[str, str, raw.Headers, bytes]] = [
@@ -80,6 +81,9 @@ REFUSALS: list[tuple[str, str, raw.Headers, bytes]] = [
     ("InvalidArgument", NEW, {"x-amz-meta-a": "=?UTF-8?Q?a?= =?="}, b""),
     ("PreconditionFailed", "PUT /data/kept", {"If-None-Match": '"*"'}, b"other"),
     # What Keyfall lacks.
+    ("NotImplemented", "PUT /data/kept", {"If-Unmodified-Since": LONG_AGO}, b"other"),
+    ("NotImplemented", "DELETE /data/kept", {"If-Unmodified-Since": LONG_AGO}, b""),
+    ("NotImplemented", "DELETE /data/kept", {"If-None-Match": "*"}, b""),
     ("NotImplemented", "POST /data?delete", {}, DELETE_KEPT.replace(b"kept", b"kept<![CDATA[2]]>")),
     ("NotImplemented", NEW, {"x-amz-acl": "public-read"}, b""),
     ("NotImplemented", NEW, {"x-amz-grant-read": "id=someone"}, b""),
@@ -169,6 +173,20 @@ def test_a_carriage_return_in_a_key_survives_an_xml_parser(tenant: Tenant, s3: S
     assert s3.create_multipart_upload(Bucket="data", Key=key)["Key"] == key
     deleted = s3.delete_objects(Bucket="data", Delete={"Objects": [{"Key": key}]})["Deleted"]
     assert [each["Key"] for each in deleted] == [key]
+
+
+def test_a_completion_may_be_repeated_but_not_with_other_parts(s3: S3Client) -> None:
+    upload: dict[str, Any] = {"Bucket": "data", "Key": "key"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    etags = {n: s3.upload_part(**upload, PartNumber=n, Body=b"%d" % n)["ETag"] for n in (1, 2)}
+
+    def complete(number: int) -> str:
+        parts: Any = {"Parts": [{"PartNumber": number, "ETag": etags[number]}]}
+        return s3.complete_multipart_upload(**upload, MultipartUpload=parts)["VersionId"]
+
+    assert complete(1) == complete(1)
+    with refused("NoSuchUpload"):
+        complete(2)
 
 
 def test_retention_may_last_until_the_end_of_the_calendar(s3: S3Client) -> None:

@@ -61,10 +61,16 @@ impl Caller {
         let S3Request { input, headers, .. } = request;
         let upload = convert::parse_upload(&input.upload_id)?;
         let name = self.object(&input.bucket, &input.key);
-        let listed = input.multipart_upload.and_then(|list| list.parts).unwrap_or_default();
+        let mut listed = input.multipart_upload.and_then(|list| list.parts).unwrap_or_default();
+        // A client that sent a part twice may list it twice. The later entry counts.
+        listed.reverse();
+        listed.dedup_by_key(|part| part.part_number);
+        listed.reverse();
+        let asked_for = listed.iter().map(md5_of).collect::<Option<_>>().map(etag_of_parts);
         let completed = match self.complete(&name, upload, listed, &headers).await {
             Err(error) if *error.code() == S3ErrorCode::NoSuchUpload => {
-                self.completed_earlier(name, upload).await?.ok_or(error)?
+                let earlier = self.completed_earlier(name, upload).await?;
+                earlier.filter(|earlier| Some(earlier.etag) == asked_for).ok_or(error)?
             }
             outcome => outcome?,
         };
@@ -91,8 +97,7 @@ impl Caller {
         let UploadPage { upload, parts } = self.read_upload(name, id, 0, MAX_PARTS).await?;
         let chosen = choose(&parts, listed)?;
         check_sizes(&chosen, number_header(headers, "x-amz-mp-object-size"))?;
-        let md5 = chosen.iter().fold(Md5::new(), |md5, part| md5.chain_update(part.md5));
-        let etag = Etag { md5: md5.finalize().into(), parts: chosen.len() as u16 };
+        let etag = etag_of_parts(chosen.iter().map(|part| part.md5).collect());
         let checksum = object_checksum(upload.checksum, &chosen, headers)?;
         let parts = chosen.iter().map(|part| (part.number, part.write)).collect();
         let assembly = Assembly { parts, md5: etag.md5, checksum: checksum.clone() };
@@ -195,12 +200,16 @@ fn checksum_kind(headers: &HeaderMap) -> S3Result<Option<ChecksumKind>> {
     Ok(algorithm.map(|algorithm| ChecksumKind { algorithm, composite }))
 }
 
+fn md5_of(listed: &CompletedPart) -> Option<[u8; 16]> {
+    hex::FromHex::from_hex(listed.e_tag.as_ref()?.value()).ok()
+}
+
+fn etag_of_parts(md5s: Vec<[u8; 16]>) -> Etag {
+    Etag { md5: Md5::digest(md5s.as_flattened()).into(), parts: md5s.len() as u16 }
+}
+
 /// The uploaded parts that the client lists.
-fn choose(uploaded: &[Part], mut listed: Vec<CompletedPart>) -> S3Result<Vec<&Part>> {
-    // A client that sent a part twice may list it twice. The later entry counts.
-    listed.reverse();
-    listed.dedup_by_key(|part| part.part_number);
-    listed.reverse();
+fn choose(uploaded: &[Part], listed: Vec<CompletedPart>) -> S3Result<Vec<&Part>> {
     if listed.is_empty() {
         return Err(s3_error!(MalformedXML, "List at least one part."));
     }
@@ -214,7 +223,7 @@ fn choose(uploaded: &[Part], mut listed: Vec<CompletedPart>) -> S3Result<Vec<&Pa
             let claimed = checksum_field!(listed, sum.kind.algorithm).take();
             claimed.is_none_or(|claimed| claimed == checksum::text(sum, 0))
         });
-        (same_checksum && listed.e_tag?.value() == hex::encode(part.md5)).then_some(part)
+        (same_checksum && md5_of(&listed)? == part.md5).then_some(part)
     };
     listed
         .into_iter()

@@ -166,6 +166,12 @@ fn refuse_lacking(head: &Parts) -> S3Result {
         {
             return Err(lacking("several ETags in one condition"));
         }
+        // s3s drops these, and the write would go ahead whatever they say.
+        if (name == "if-unmodified-since" && !head.method.is_safe())
+            || (name == "if-none-match" && head.method == Method::DELETE)
+        {
+            return Err(lacking(format_args!("{name} in this request")));
+        }
         if name == "x-amz-acl"
             && !matches!(value.as_bytes(), b"" | b"private" | b"bucket-owner-full-control")
         {
