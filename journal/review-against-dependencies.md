@@ -65,3 +65,54 @@ a stolen identity is still a new CA.
 | `answers_match_the_description` | Its history shows no earlier form. It skipped three operations, and now fails if any is skipped |
 
 After the fixes, one fault run of 150 s (kills, old disks, two evictions and a drain; seed 934001) passed: 13 jobs, 174,273 checked operations.
+
+## A second reading
+
+Since the first, the catalog has got its write-behind, followers answer reads, large appends are direct and the rewriter has an idle thread.
+This reading began there, and looked hardest at what happens after the disk reports an error.
+
+| Ours | Against |
+|---|---|
+| `raft` | openraft 0.10.2: the storage traits' contracts, replication streams, commit, snapshot install, start-up |
+| `catalog` (disk, machine, client, garbage, survey), `objects` | fjall 3.1.13: batches, poisoning, the snapshot tracker, journals, workers, recovery |
+| `gateway` | s3s 0.14.1: routing, signatures, `aws-chunked`, header and XML parsers; quick-xml's escaping; S3's conditions, multipart and Object Lock |
+| `store`, `custodian`, `repair`, `disk`, `keys`, `audit` (writing) | Linux: failed syncs, bad sectors, direct beside buffered I/O, short writes, `SCHED_IDLE` |
+| `net`, `crypto`, `replicas`, `key-client` | How they use rustls, aws-lc-rs and jemalloc. Those libraries' own source was not read |
+
+Not read: `control`, `member`, `admin`, the pacer, and lsm-tree below fjall.
+
+The disk's behaviour was tried on ext4 over a loop device, whose backing file failed chosen reads and writes on demand. `MemoryDisk` had been
+kinder than that: a failed sync also undid the write in its cache, and it had no bad blocks. It now does as Linux did, which is what lets the
+tests below fail. 1,500 seeds of the simulation passed with it.
+
+| Fault | How known | Fix |
+|---|---|---|
+| Linux keeps a page that it failed to write, calls it clean, and reports success to the next process's sync. A node that exited on a failed sync took that frame of its Raft log for durable and wrote on, so the log was corrupt after the next reboot | Seen: 18,000 records after the restart, then `bad checksum` | A start drops the cache before it reads. It then found the 15,000 that were synced, and the log stayed sound |
+| The same for key files, which then counted as held (rule 5), for audit chains, and for fjall's journal | Tests; the journal by reading | The same |
+| The check of key files, once a minute, read only the page cache, and kept them there. Rot on the disk would show at a reboot, when the copy in memory is gone too | Seen that the cache hides a bad block | Once an hour the cache takes them from the disk again. Not every minute, and not in the check itself, as new keys wait for that |
+| A key file on a bad block could be neither rewritten nor erased: to change part of a block the kernel reads it first | Seen: `EIO` for 100 bytes, success for 4,096 | A failed write is tried again as a whole block |
+| A direct read of a bad sector gives the drive's error, `ENODATA`, and only `EIO` counted as damage. The sweep tried that segment for ever, and the key was never destroyed (rule 3) | Read in the kernel's block layer; a loop device gives `EIO` for everything | `ENODATA`, `EILSEQ` and the file systems' two errors for corruption count too |
+| s3s leaves a carriage return bare in XML, so a client that does not ask for URL encoding listed `Icon\r` as `Icon\n` | Seen | Written as `&#13;` |
+| An `aws-chunked` body without a `STREAMING-` hash was stored with its framing | Seen | `InvalidRequest` |
+| `If-Unmodified-Since` on a write, and `If-None-Match` on a delete, were ignored | The first seen | `NotImplemented` |
+| Completing a finished upload again with other parts answered 200 | Seen | `NoSuchUpload`, unless the parts give the same ETag |
+
+Each has a test that fails without its fix, except for the Raft log and fjall's journal. Those use real files, and making a real sync fail needs
+root. The hand-over's race with a segment that becomes readable now has a scenario too. It failed 300 times of 300 without its fix, and passed
+1,000 times with it.
+
+### Sound
+
+- A view of fjall can show half of a batch that is being written behind. The overlay has every key of that batch until the commit has returned.
+- A failed commit poisons fjall, so rows cannot be written later without the ledger changes that were lost with it.
+- A leader's commit index, as a follower's read asks for it, is never behind what openraft has told any follower.
+- Dropping empty appends from openraft's stream is safe: it matches answers by log id, and credits the earliest sending time.
+- Syncing fjall's journal through a second descriptor does not swallow the error. Linux reports it to each one that was open.
+
+### Left as it is
+
+- Keys cross the network in buffers that nobody wipes, and jemalloc does not either. `docs/keys.md` now says so.
+- HTTPS is TLS 1.3 alone, as rustls is built without 1.2. `docs/s3.md` now says so.
+- An idle-class thread shares jemalloc's four arenas with the others, and could be set aside while it holds one's lock. No stall was looked for.
+- A `drops` file that cannot be read stops a start. Going on would be worse: segment numbers could be reused, and the old drops applied to them.
+- s3s refuses `&#x1F600;` and most other references above U+FFFF as malformed XML. The same character in UTF-8 works.
