@@ -77,9 +77,9 @@ This reading began there, and looked hardest at what happens after the disk repo
 | `catalog` (disk, machine, client, garbage, survey), `objects` | fjall 3.1.13: batches, poisoning, the snapshot tracker, journals, workers, recovery |
 | `gateway` | s3s 0.14.1: routing, signatures, `aws-chunked`, header and XML parsers; quick-xml's escaping; S3's conditions, multipart and Object Lock |
 | `store`, `custodian`, `repair`, `disk`, `keys`, `audit` (writing) | Linux: failed syncs, bad sectors, direct beside buffered I/O, short writes, `SCHED_IDLE` |
-| `net`, `crypto`, `replicas`, `key-client` | How they use rustls, aws-lc-rs and jemalloc. Those libraries' own source was not read |
+| `net`, `crypto`, `replicas`, `key-client` | tokio-rustls 0.26.6's writes, flushes and shutdown, and rustls's limit on a key's use. For aws-lc-rs and jemalloc, only how they are used |
 
-Not read: `control`, `member`, `admin`, the pacer, and lsm-tree below fjall.
+`member` and control's Raft machine were read too. Not read: control's state and planner, `admin`, and most of lsm-tree below fjall.
 
 The disk's behaviour was tried on ext4 over a loop device, whose backing file failed chosen reads and writes on demand. `MemoryDisk` had been
 kinder than that: a failed sync also undid the write in its cache, and it had no bad blocks. It now does as Linux did, which is what lets the
