@@ -77,3 +77,18 @@ pub fn header(range: RangeId) -> Vec<u8> {
 pub fn ledger(range: RangeId, key: &[u8]) -> Vec<u8> {
     [b"l", &range.0.to_be_bytes()[..], key].concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use keyfall_proto::catalog::Position;
+
+    use super::*;
+
+    /// A cluster at rest has none, so the fixtures of `old_formats` lack it.
+    #[test]
+    fn litter_of_format_1_is_still_read() {
+        let span = Span { start: Position(b"a"[..].into()), end: Some(Position(b"b"[..].into())) };
+        let litter = Litter::decode(b"KFCX\x01\x00\xac\x02\x01a\x01\x01b\xb1t\xbc;").unwrap();
+        assert_eq!((litter.shelf, litter.span), (Shelf(300), span));
+    }
+}
