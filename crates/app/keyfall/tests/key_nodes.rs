@@ -153,8 +153,9 @@ async fn a_backup_waits_for_the_audit_entries_that_a_certificate_names() {
 
     let mut command = cluster.command(&backup("create", "backup", &nodes[2]));
     let mut creating = command.stdout(Stdio::null()).spawn().unwrap();
-    let audit = cluster.dir().join("backup/audit");
-    common::eventually("the first entries", || (!files_under(&audit).is_empty()).then_some(()));
+    // The keys are copied just before the audit.
+    let keys = cluster.dir().join("backup/keys");
+    common::eventually("the first key", || (!files_under(&keys).is_empty()).then_some(()));
     cluster.dev(&format!("start {}", nodes[2].name));
     assert!(creating.wait().unwrap().success());
 

@@ -4,14 +4,34 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyfall_disk::{Access, Disk, RealDisk};
+use keyfall_proto::audit::ChainHead;
+use tokio::time::sleep;
 
 use crate::copy::{CHAIN_SUFFIX, ChainCopy};
 use crate::frame::PIECE_BYTES;
 
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
 pub(crate) fn audit_dir(data_dir: &Path) -> PathBuf {
     data_dir.join("audit")
+}
+
+/// Returns once the folder's chains are as long as `heads` say. Only reads, and may block.
+pub async fn wait_for_heads(dir: &Path, heads: impl Iterator<Item = &ChainHead>) -> io::Result<()> {
+    let disk = Arc::new(RealDisk::read_only(&audit_dir(dir))?);
+    let entries = |chain: &str| match ChainCopy::peek(disk.clone(), chain.into()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+        tip => tip.map(|tip| tip.entries),
+    };
+    for head in heads {
+        while entries(&head.chain)? < head.entries {
+            sleep(LOOK_EVERY).await;
+        }
+    }
+    Ok(())
 }
 
 /// Adds the entries that `to` lacks, checking each, and returns how many each chain then has.

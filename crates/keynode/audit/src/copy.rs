@@ -107,20 +107,14 @@ impl ChainCopy {
         let file = copy.file()?;
         file.drop_cache()?;
         let size = file.size()?;
-        let mut index = copy.load_marks(size)?;
-        let mut walk = Walk::new(file.clone(), index.tip(), size);
-        let fault = loop {
-            match walk.next().map(|frame| frame.map(|frame| frame.label.tenant)) {
-                Ok(Some(tenant)) => index.push(walk.tip, tenant),
-                end => break end.err(),
-            }
-        };
+        let (index, fault) = copy.read_index(file.clone(), size)?;
+        let end = index.tip();
         if let Some(fault) = fault {
-            if fault == ChainFault::Truncated || has_hole_from(&*file, walk.tip.bytes, size)? {
-                file.truncate(walk.tip.bytes)?;
+            if fault == ChainFault::Truncated || has_hole_from(&*file, end.bytes, size)? {
+                file.truncate(end.bytes)?;
             } else {
                 copy.stuck.store(true, Ordering::Relaxed);
-                let entry = walk.tip.entries + 1;
+                let entry = end.entries + 1;
                 tracing::error!(chain = copy.name, entry, "damaged; run `keyfall audit verify`");
             }
         }
@@ -129,6 +123,30 @@ impl ChainCopy {
         *copy.index.lock() = index;
         copy.save_marks(&mut copy.writer.lock());
         Ok(copy)
+    }
+
+    /// Where the sound entries of a copy end. Changes nothing, so its node may be writing to it.
+    pub fn peek(disk: Arc<dyn Disk>, name: String) -> io::Result<Tip> {
+        let copy = Self::empty(disk, name);
+        let file = copy.file()?;
+        let size = file.size()?;
+        Ok(copy.read_index(file, size)?.0.tip())
+    }
+
+    /// From the saved marks and the entries after them. Also says what ended those, if not the file.
+    fn read_index(
+        &self,
+        file: Arc<dyn File>,
+        size: u64,
+    ) -> io::Result<(Index, Option<ChainFault>)> {
+        let mut index = self.load_marks(size)?;
+        let mut walk = Walk::new(file, index.tip(), size);
+        loop {
+            match walk.next().map(|frame| frame.map(|frame| frame.label.tenant)) {
+                Ok(Some(tenant)) => index.push(walk.tip, tenant),
+                end => return Ok((index, end.err())),
+            }
+        }
     }
 
     /// Does not block.

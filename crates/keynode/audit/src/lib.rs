@@ -16,5 +16,5 @@ mod peers;
 mod verify;
 
 pub use audit::Audit;
-pub use backup::copy_chains;
+pub use backup::{copy_chains, wait_for_heads};
 pub use entry::{Counted, Release};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use keyfall_audit::{Audit, Counted, Release};
+use keyfall_audit::{Audit, Counted, Release, wait_for_heads};
 use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_key_client::FakeKeyService;
 use keyfall_member::Member;
@@ -318,4 +318,22 @@ async fn a_sole_voter_keeps_its_second_copy_on_a_node_without_a_vote() {
         let release = Release { tenant: TENANT, version: KeyVersion(1), chunks: Vec::new() };
         audit.record_releases(NodeId(9), Purpose::Read, vec![release]).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_waits_for_a_head_and_leaves_a_half_written_entry_alone() {
+    let rig = Rig::new().await;
+    let (name, frames) = rig.ten_entries().await;
+    let mut heads = rig.ask(0, AuditHeads).await;
+    heads.retain(|head| name.starts_with(&head.chain));
+    let (dir, whole) = (tempfile::tempdir().unwrap(), frames.concat());
+    let file = dir.path().join("audit").join(name);
+    std::fs::create_dir(file.parent().unwrap()).unwrap();
+    let mut waiting = std::pin::pin!(wait_for_heads(dir.path(), heads.iter()));
+    assert!(timeout(SETTLE, &mut waiting).await.is_err(), "there is no such chain yet");
+    std::fs::write(&file, &whole[..whole.len() - 1]).unwrap();
+    assert!(timeout(SETTLE, &mut waiting).await.is_err());
+    assert_eq!(std::fs::read(&file).unwrap().len(), whole.len() - 1);
+    std::fs::write(&file, whole).unwrap();
+    timeout(SETTLE, waiting).await.unwrap().unwrap();
 }

@@ -8,14 +8,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use keyfall_admin::bodies::ControlBackup;
-use keyfall_audit::copy_chains;
+use keyfall_audit::{copy_chains, wait_for_heads};
 use keyfall_control::state::Backup;
 use keyfall_disk::Format;
 use keyfall_keys::{KeyPlace, copy_keys, create_root_key, live_keys};
 use keyfall_node::NodeConfig;
 use keyfall_proto::view::NodeKind;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::timeout;
 
 use super::Session;
 use crate::exit;
@@ -23,7 +23,6 @@ use crate::exit;
 const CONTROL_FILE: &str = "control.state";
 /// A voter that missed audit entries fetches them within 10 s.
 const AUDIT_PATIENCE: Duration = Duration::from_secs(30);
-const AUDIT_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -116,16 +115,12 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
 /// An entry is committed on any two key nodes, so this one may get it later. Waits for all that the
 /// backup's certificates name, and returns how many entries the backup has, or `None` if some never came.
 async fn copy_certified_audit(data_dir: &Path, dir: &Path, backup: &Backup) -> Result<Option<u64>> {
-    let deadline = Instant::now() + AUDIT_PATIENCE;
-    while Instant::now() < deadline {
-        let entries = copy_chains(data_dir, dir)?;
-        let mut heads = backup.0.certified_heads.values();
-        if heads.all(|head| entries.get(&head.chain).copied().unwrap_or(0) >= head.entries) {
-            return Ok(Some(entries.values().sum()));
-        }
-        sleep(AUDIT_RETRY).await;
-    }
-    Ok(None)
+    let heads = || backup.0.certified_heads.values();
+    timeout(AUDIT_PATIENCE, wait_for_heads(data_dir, heads())).await.ok().transpose()?;
+    let entries = copy_chains(data_dir, dir)?;
+    let is_whole =
+        heads().all(|head| entries.get(&head.chain).copied().unwrap_or(0) >= head.entries);
+    Ok(is_whole.then(|| entries.values().sum()))
 }
 
 async fn restore(places: &Places, control: bool, session: &Session) -> Result<()> {
