@@ -233,5 +233,18 @@ pub fn settings_with(overrides: &[String]) -> Result<Settings> {
         let value = value.trim().parse().unwrap_or_else(|_| toml::Value::from(value.trim()));
         table.insert(name.trim().replace('-', "_"), value);
     }
-    table.try_into().map_err(|cause| usage(format!("--set: {}", cause.to_string().trim_end())))
+    let settings: Settings = table
+        .try_into()
+        .map_err(|cause| usage(format!("--set: {}", cause.to_string().trim_end())))?;
+    // Settings can never be changed, and zero would mean "all the time" to one who meant "never".
+    let zeroes = [
+        ("evict_after", settings.evict_after.is_zero()),
+        ("compare_every", settings.compare_every.is_zero()),
+        ("scrub_every", settings.scrub_every.is_zero()),
+        ("range_split_bytes", settings.range_split_bytes == 0),
+    ];
+    match zeroes.into_iter().find(|(_, is_zero)| *is_zero) {
+        Some((name, _)) => Err(usage(format!("--set: 0 does not turn `{name}` off; give more"))),
+        None => Ok(settings),
+    }
 }

@@ -106,6 +106,9 @@ fn a_cluster_that_could_not_keep_its_promises_is_not_made() {
     assert_says(run("dev up --dir d --port 65530"), 2, &["--port"]);
     assert_says(run("dev up --dir d --set leese=1s"), 2, &["leese", "`lease`"]);
     assert_says(run("dev up --dir d --set lease=0s"), 2, &["lease"]);
+    for zero in ["evict_after=0s", "compare_every=0s", "scrub_every=0s", "range_split_bytes=0"] {
+        assert_says(run(&format!("init --dir d {HOSTS} --set {zero}")), 2, &["does not turn"]);
+    }
     assert_says(run(&format!("init --dir d {HOSTS} ../up=127.0.0.1")), 2, &["cannot be a name"]);
     assert!(!dir.path().join("d").exists());
 
