@@ -3,8 +3,8 @@
 **Problem.** A node must rewrite 445 MB/s on two busy cores, with under one key call for 100 copies, in bounded memory,
 and on a full disk.
 
-**Chosen.** A *step* turns up to 64 MiB of live records into one new segment. Its blocks, of up to 2 MiB, are each read,
-sealed, checked and written by one low-priority thread, four at once. A *run* is a few steps that share their three key
+**Chosen.** A *step* turns up to 64 MiB of live records into one new segment. Its blocks, of up to 4 MiB, are each read,
+sealed, checked and written by one low-priority job, four at once on a node and two in a step. A *run* is a few steps that share their three key
 calls, and three runs overlap.
 
 - **Wrapped keys are in the footer too.** Otherwise keys could be asked for only after the data was read: 300 copies of
@@ -93,3 +93,48 @@ So a block is one job again, unless it must wait for an idle core beside clients
 | One job a block (kept) | 4.6, 4.9, 5.9 | 27, 20, 25 |
 
 The machine's speed drifted by as much as these differ. The passes alone take about 2 CPU-s for three copies.
+
+## In place, and fewer wake-ups
+
+**How to compare.** One build varied by 20% from run to run, which hid every gain. Two builds run *at the same time on the same two
+cores* meet the same noise: a build against itself then agreed within 3% in twelve pairs. The pairs below were run that way.
+
+**The floor,** on a Zen 5 processor with AVX-512, in CPU-s for a GB of copies:
+
+| Three AES-GCM passes | Fetching the record from memory | BLAKE3 | CRC | Direct read and write, 4 MiB each | In all |
+|---|---|---|---|---|---|
+| 3 x 0.053 | 0.04 | 0.12 to 0.14 | 0.02 | 0.05 | 0.40, or 1.2 a logical GB |
+
+A bare loop of those steps over a file took 0.42 to 0.69. With the machine busy the cipher alone was up to twice as slow.
+
+| Option | Result | |
+|---|---|---|
+| Move the record to its new place, then open and seal it there | 0.89, 0.80, 0.74, 0.72 before; 0.83, 0.72, 0.68, 0.69 after | Kept |
+| The thread that reads a block waits for the idle thread, then writes; no task runs between | With 1 MiB blocks: 1.03, 1.07, 1.20, 1.23 before; 0.93, 0.96, 1.09, 1.11 after. A quarter fewer switches | Kept |
+| Two blocks of a step in flight, in order | CPU within 1% in three pairs of four. Waits for a discard while writing: 473 in a job before, and none among the 30 commonest waits after | Kept |
+| Open in place, and move afterwards | In the bare loop, as good as moving first; but it leaves plaintext outside the record's slot | Dropped |
+| No move when the offsets happen to agree | 1 to 7% in the bare loop; but padding or one dead record upsets the offsets | Not built |
+| Prefetching for writing; checksumming the old record first | In the bare loop, from 7% better to 5% worse, and never as good as in place | Dropped |
+| Opening a source once, not for each block | From 3% better to 4% worse | Dropped |
+| A huge page for the scratch buffer | 2% on average, for 4 MiB more | Dropped |
+
+- **In place.** Opening into the scratch buffer took up to 0.25 CPU-s a GB, against 0.1 for the same work on cached data: the record
+  was cold, and so was a scratch buffer that had last been on another core. The price is plaintext, for a moment, in the buffer that goes
+  to the disk. It never leaves the record's slot, and a slot that does not pass its check is zeroed.
+- **Order.** Four writes that overtook each other cut the preallocated file into more extents than an ext4 inode holds. The file system
+  took a block for them and freed it again, and with `discard` and no journal it waited for the disk each time, holding the file's lock.
+- **The idle thread does not queue the write itself.** A pool starts its threads from the caller, and one started from an idle thread
+  would inherit its policy.
+- **Block size matters more than any of these.** Beside clients a block costs about 11 context switches, whatever its size. One store alone,
+  three runs each: 1.09, 1.02, 1.12 with 1 MiB; 0.72, 0.85, 0.77 with 2 MiB; 0.69, 0.75, 0.77 with 4 MiB.
+
+| The whole job on six nodes, busy machine, CPU-s a logical GB | Before | After |
+|---|---|---|
+| `bench/reference-load idle_job`, alternately | 2.8, 2.9, 3.5 | 2.9, 2.9, 3.0 |
+| Two clusters of 2 GB at once, on the same 12 cores | 3.7, 3.0, 3.0, 2.9 | 3.6, 2.8, 2.9, 2.6 |
+
+So the job gained about 5%, and stands at the target of 3. The fall from 6 is not this work's: the old build fell too. A busy machine
+may flatter both, as it did before, and no quiet one was tried.
+
+The profile after: AES-GCM 32%, BLAKE3 20%, the move 7%, CRC 3%, the kernel on the sweep's threads 12%, their other work 7%, and all other
+threads 18%. The three key nodes are 6% of the whole. Nine processes with no job would have used 6% in the same time.
