@@ -114,12 +114,8 @@ impl Service {
     where
         R: Request<Reply = Result<T, KeyError>>,
     {
-        let why = match self.net.call(self.net.me(), request, AUDIT_TIMEOUT).await {
-            Ok(Ok(reply)) => return Ok(reply),
-            Ok(Err(error)) => error.to_string(),
-            Err(error) => error.to_string(),
-        };
-        Err(ControlError::Unavailable(format!("the audit: {why}")))
+        let reply = self.ask_own_node(request, AUDIT_TIMEOUT).await;
+        reply.map_err(|why| ControlError::Unavailable(format!("the audit: {why}")))
     }
 
     /// After a change of leader, the last few may be recorded twice.

@@ -109,12 +109,10 @@ impl Service {
         if versions.is_empty() {
             return Ok(Vec::new());
         }
-        let why =
-            match self.net.call(self.net.me(), PrepareKeys { versions }, PREPARE_TIMEOUT).await {
-                Ok(Ok(fingerprints)) => return Ok(fingerprints),
-                Ok(Err(error)) => error.to_string(),
-                Err(error) => error.to_string(),
-            };
+        let why = match self.ask_own_node(PrepareKeys { versions }, PREPARE_TIMEOUT).await {
+            Ok(fingerprints) => return Ok(fingerprints),
+            Err(why) => why,
+        };
         self.check_leader().await?;
         Err(ControlError::Unavailable(format!("cannot store the new keys: {why}")))
     }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use keyfall_disk::Format;
 use keyfall_member::read_disk_mark;
 use keyfall_net::{Net, Peer, Request, Role};
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
+use keyfall_proto::keys::KeyError;
 use keyfall_raft::{Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError};
 use keyfall_types::{Incarnation, NodeId, Revision, Start, Timestamp};
 use parking_lot::Mutex;
@@ -130,6 +132,15 @@ impl Service {
     {
         let service = self.clone();
         self.net.handle(move |peer, request| handler(service.clone(), peer, request));
+    }
+
+    /// Calls this node's key service or audit. A failure is given in words.
+    pub async fn ask_own_node<R, T>(&self, request: R, limit: Duration) -> Result<T, String>
+    where
+        R: Request<Reply = Result<T, KeyError>>,
+    {
+        let reply = self.net.call(self.net.me(), request, limit).await;
+        reply.map_err(|error| error.to_string())?.map_err(|error| error.to_string())
     }
 
     pub fn group(&self) -> ControlResult<Group> {
