@@ -206,12 +206,15 @@ pub async fn higher_floors(
 ) -> BTreeMap<NodeId, Progress> {
     let view = member.view();
     let lowest: BTreeMap<NodeId, WriteId> = open.iter().rev().map(|w| (w.node, *w)).collect();
+    let highest: BTreeMap<NodeId, WriteId> = open.iter().map(|w| (w.node, *w)).collect();
     let floor_of = async |(id, write): (NodeId, WriteId)| {
         let node = view.nodes.get(&id)?;
         let restarted = Progress { start: node.start, ..Progress::default() };
         let floor = if !node.up && node.membership == Membership::Evicted {
-            // It starts again before it serves again.
-            Progress { write_floor: u64::MAX, ..restarted }
+            // No further than needed: it may have started again just now, and be about to rejoin.
+            let last = Some(highest[&id]).filter(|last| last.start == node.start);
+            let write_floor = last.map_or(0, |last| last.sequence.saturating_add(1));
+            Progress { write_floor, ..restarted }
         } else if node.up {
             net.call(id, AskProgress, ASK_TIMEOUT).await.unwrap_or(restarted)
         } else {

@@ -1,9 +1,13 @@
 use std::time::Duration;
 
-use keyfall_catalog::CatalogError;
-use keyfall_proto::chunk::{ChunkRef, Owner};
+use keyfall_catalog::{CatalogError, higher_floors};
+use keyfall_member::Member;
+use keyfall_net::Role;
+use keyfall_net::memory::Network;
+use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::settings::Settings;
-use keyfall_types::{ChunkId, Digest};
+use keyfall_proto::view::{ClusterView, Membership, Node, NodeKind};
+use keyfall_types::{ChunkId, Digest, Incarnation, NodeId, Start};
 
 use crate::cluster::{Cluster, eventually, nodes};
 use crate::traffic::{bucket, delete, put, put_command, put_many, reference};
@@ -59,4 +63,28 @@ async fn deleted_chunks_are_dropped_after_their_grace_and_no_others() {
     let condemned: Vec<_> = (0..300).map(|n| n % 3 == 0).collect();
     assert_eq!(cluster.catalog.condemned(asked).await.unwrap(), condemned);
     cluster.stop().await;
+}
+
+/// An evicted node looks like this from its start until its first lease, and then rejoins.
+#[tokio::test(start_paused = true)]
+async fn a_floor_leaves_an_evicted_nodes_later_writes_open() {
+    let (leader, evicted) = (NodeId(1), NodeId(2));
+    let node = Node {
+        name: "evicted".into(),
+        kind: NodeKind::Storage,
+        address: String::new(),
+        zone: String::new(),
+        incarnation: Incarnation::FIRST,
+        start: Start(5),
+        membership: Membership::Evicted,
+        up: false,
+    };
+    let view = ClusterView { nodes: [(evicted, node)].into_iter().collect(), ..Default::default() };
+    let (net, (member, _)) =
+        (Network::new(1).join(leader, Role::Storage), Member::fake(leader, view));
+    let write = |start, sequence| WriteId { node: evicted, start: Start(start), sequence };
+    for (last, first_open) in [(write(4, 9), write(5, 0)), (write(5, 3), write(5, 4))] {
+        let floors = higher_floors(&net, &member, &[write(4, 1), last].into()).await;
+        assert_eq!(floors[&evicted].first_open_write(evicted), first_open);
+    }
 }
