@@ -34,3 +34,6 @@ asks for a feature that Keyfall lacks: a gateway answers `NotImplemented` by its
 
 **A short `evict_after` could hide a node that hangs,** which used to block every job. So a round also fails if a node with no fault
 stops being a member.
+
+**Found on the way.** With `evict_after` at 20 s, one silent node stayed for about a minute while control changed its leader five times:
+each leader counts silence from its own start. That errs towards keeping a node, and is now a stated limit.
