@@ -1,5 +1,6 @@
 //! Chooses the rate of background I/O from foreground latency (rule 12). No clock and no I/O.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use keyfall_member::Percentiles;
@@ -9,6 +10,11 @@ use super::limits::{Judge, Verdict};
 /// Below this nothing would ever finish, whatever the deadline.
 pub const MIN_BYTES_PER_S: f64 = 24e6;
 const FIRST_BYTES_PER_S: f64 = 64e6;
+const DOUBLES_UP_TO: f64 = 200e6;
+/// While only the cores hold the rate back, it climbs by this much at each observation, and by
+/// more the longer that goes well. Lag comes partly by chance, so a climb by a factor would let
+/// nodes that are alike drift far apart.
+const STEP_BYTES_PER_S: f64 = 4e6;
 /// Latency that is seen this soon after a cut was caused before it.
 pub const CUT_TAKES: Duration = ms(250);
 
@@ -20,6 +26,11 @@ const WINDOW: Duration = Duration::from_secs(10);
 /// The rate stays this far under a cliff at first, and reaches it again after about 20 s.
 const CLIFF_MARGIN: f64 = 0.85;
 const CLIFF_DOUBLES_IN: Duration = Duration::from_secs(36);
+
+/// A block is worth this long at the rate. A client's I/O may queue behind a few of them, but each
+/// costs a fixed number of wake-ups, so they grow for as long as the disk shows no queue.
+const BLOCK_TAKES: RangeInclusive<Duration> = ms(4)..=ms(24);
+const DISK_AT_EASE_P90: Duration = ms(7);
 
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -58,7 +69,7 @@ impl Cliff {
     }
 }
 
-/// Doubles until latency first suffers; from then on cuts sharply and climbs back gently.
+/// Climbs fast until latency first suffers; from then on cuts sharply and climbs back gently.
 #[derive(Clone, Debug)]
 pub struct Controller {
     bytes_per_s: f64,
@@ -72,6 +83,7 @@ pub struct Controller {
     /// Over about the last second.
     mean_used_bytes_per_s: f64,
     cliff: Option<Cliff>,
+    block_takes: Duration,
 }
 
 impl Default for Controller {
@@ -85,6 +97,7 @@ impl Default for Controller {
             since_stall: Duration::MAX,
             mean_used_bytes_per_s: FIRST_BYTES_PER_S,
             cliff: None,
+            block_takes: *BLOCK_TAKES.start(),
         }
     }
 }
@@ -94,6 +107,10 @@ impl Controller {
         let ceiling = self.cliff.map_or(f64::INFINITY, |cliff| cliff.ceiling());
         let wanted = if self.judge.is_resting() { 0.0 } else { self.bytes_per_s.min(ceiling) };
         wanted.max(self.least_bytes_per_s())
+    }
+
+    pub fn block_bytes(&self) -> f64 {
+        self.bytes_per_s() * self.block_takes.as_secs_f64()
     }
 
     pub fn least_bytes_per_s(&self) -> f64 {
@@ -110,6 +127,8 @@ impl Controller {
         let used = seen.background_bytes as f64 / seen.elapsed.as_secs_f64();
         self.since_cut = self.since_cut.map(|since| since.saturating_add(seen.elapsed));
         self.watch_for_cliff(&seen, used);
+        let takes = self.block_takes.mul_f64(if self.is_disk_at_ease(&seen) { 1.1 } else { 0.8 });
+        self.block_takes = takes.clamp(*BLOCK_TAKES.start(), *BLOCK_TAKES.end());
         match self.judge.observe(&seen) {
             Verdict::Pressure(pressure) => self.steer(&seen, pressure, rate, used),
             Verdict::Resting => {}
@@ -129,14 +148,23 @@ impl Controller {
                 self.since_cut = Some(Duration::ZERO);
             }
         } else if used >= rate / 2.0 {
-            self.bytes_per_s = rate
-                * match pressure {
-                    ..0.5 if seen.is_idle() || self.since_cut.is_none() => 2.0,
-                    ..0.5 => 1.1,
-                    ..0.85 => 1.06,
-                    _ => 1.03,
-                };
+            self.bytes_per_s = match pressure {
+                _ if seen.is_idle() => rate * 2.0,
+                ..0.5 if self.since_cut.is_none() && rate < DOUBLES_UP_TO => rate * 2.0,
+                _ if self.since_cut.is_some() && self.is_disk_at_ease(seen) => {
+                    let calm_s = self.since_cut.unwrap_or_default().as_secs_f64();
+                    rate + STEP_BYTES_PER_S * calm_s.clamp(1.0, 8.0)
+                }
+                ..0.5 => rate * 1.1,
+                ..0.85 => rate * 1.06,
+                _ => rate * 1.03,
+            };
         }
+    }
+
+    fn is_disk_at_ease(&self, seen: &Observation) -> bool {
+        let may_be_capped = self.cliff.is_some() || self.since_stall < WINDOW;
+        !may_be_capped && seen.disk_waits.p90 < DISK_AT_EASE_P90
     }
 
     fn watch_for_cliff(&mut self, seen: &Observation, used: f64) {

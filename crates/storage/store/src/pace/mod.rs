@@ -28,8 +28,6 @@ const PAUSE: Duration = Duration::from_secs(1);
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 /// Timers are coarse, so a taker that woke late may catch up by this much.
 const BURST: Duration = Duration::from_millis(10);
-/// A client's I/O may queue behind a few blocks, so each is worth about this long at the rate.
-const BLOCK_TAKES: Duration = Duration::from_millis(4);
 const MIN_BLOCK_BYTES: usize = 256 << 10;
 /// Work on spare threads may stall. The floor's share is saved up for this long, to make up for it.
 const FLOOR_SAVED_FOR: Duration = Duration::from_secs(10);
@@ -167,7 +165,7 @@ impl Pacer {
 
     /// How much to read or write at once.
     pub fn block_bytes(&self) -> usize {
-        let bytes = self.bytes_per_s() * BLOCK_TAKES.as_secs_f64();
+        let bytes = self.budget.lock().controller.block_bytes();
         (bytes as usize).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES)
     }
 }
