@@ -30,6 +30,9 @@ use crate::panics::uncontained;
 const CHUNKS_IN_FLIGHT: usize = 3;
 /// Past this, small requests are taken to be queueing behind the bursts of large ones.
 const CROWDED_P99: Duration = Duration::from_millis(25);
+/// Past this, large bodies also rest between their chunks, for about as long as one takes.
+const OVERCROWDED_P99: Duration = Duration::from_millis(40);
+const REST_BETWEEN_CHUNKS: Duration = Duration::from_millis(30);
 /// How often a request helps another's change of its bucket along, before it gives up.
 const BUCKET_RETRIES: usize = 20;
 
@@ -81,6 +84,13 @@ impl Backend {
     fn may_add_chunk(&self, in_flight: usize) -> bool {
         in_flight == 0
             || in_flight < CHUNKS_IN_FLIGHT && self.member.foreground().p99() < CROWDED_P99
+    }
+
+    /// A large body at full speed takes all of a small machine for a tenth of a second or more.
+    async fn make_way(&self) {
+        if self.member.foreground().p99() >= OVERCROWDED_P99 {
+            tokio::time::sleep(REST_BETWEEN_CHUNKS).await;
+        }
     }
 
     pub async fn read<T: TryFrom<Answer>>(&self, query: Query) -> Result<T, Failure> {
