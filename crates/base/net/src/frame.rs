@@ -4,16 +4,20 @@
 //! frame   = length: u32le | call id: u64le | payload     length counts the payload
 //! request = postcard(method: str) | postcard(request) | attachment
 //! reply   = postcard(Result<reply, RpcError>) | attachment      under the id of its request
+//! strain  = one byte, from the server                           under the id 2^64 - 1
 //! ```
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::strain::Strain;
 use crate::{Request, RpcError};
 
 pub(crate) const ALPN: &[u8] = b"keyfall/1";
 pub(crate) const HEADER_BYTES: usize = 12;
+/// No call has this id, and a client drops a reply that nobody waits for. So it needs no new version.
+pub(crate) const STRAIN_ID: u64 = u64::MAX;
 
 /// The largest encoded request or reply.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -38,6 +42,10 @@ impl Frame {
 
     pub fn refusal(error: RpcError) -> Self {
         Self::encode(&Err::<(), _>(error), Bytes::new()).expect("an error is small")
+    }
+
+    pub fn strain(Strain(strain): Strain) -> Self {
+        Self::encode(&strain, Bytes::new()).expect("a byte is small").with_id(STRAIN_ID)
     }
 
     fn encode(value: &impl Serialize, attachment: Bytes) -> Result<Self, RpcError> {

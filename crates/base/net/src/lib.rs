@@ -13,6 +13,7 @@ mod patience;
 pub mod pki;
 mod queue;
 mod request;
+mod strain;
 mod tls;
 
 pub use frame::MAX_FRAME_BYTES;

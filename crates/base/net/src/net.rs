@@ -19,6 +19,7 @@ use crate::frame::{self, Frame};
 use crate::handlers::Handlers;
 use crate::health::Health;
 use crate::pki::{Identity, PkiError};
+use crate::strain::Strains;
 use crate::{Lane, Peer, Request, Role, RpcError, memory, tls};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,6 +37,7 @@ pub(crate) struct Host {
     pub id: NodeId,
     pub handlers: Handlers,
     pub health: Health,
+    pub strains: Strains,
     pub addresses: RwLock<HashMap<NodeId, Arc<str>>>,
     pub stopped: CancellationToken,
     bytes_sent: [AtomicU64; Lane::ALL.len()],
@@ -50,6 +52,7 @@ impl Host {
             id,
             handlers,
             health: Health::default(),
+            strains: Strains::default(),
             addresses: RwLock::default(),
             stopped: CancellationToken::new(),
             bytes_sent: Default::default(),
@@ -275,6 +278,11 @@ impl Net {
     /// The smoothed time that foreground calls to `node` take. Zero if there were none.
     pub fn latency(&self, node: NodeId) -> Duration {
         self.host.health.latency(node)
+    }
+
+    /// The share of its work that `node` should be spared where others can do it, from 0 to under 1.
+    pub fn relief(&self, node: NodeId) -> f64 {
+        self.host.strains.relief(node)
     }
 
     /// Calls that this node has made to others, by method.

@@ -74,7 +74,7 @@ impl Host {
         let (outbox, stopped) = (Outbox::new(net.clone()), CancellationToken::new());
         let host = Self(Arc::new(Inner {
             node: net.me(),
-            context: Arc::new(Context { config, outbox, wal, failure, stopped }),
+            context: Arc::new(Context { config, net: net.clone(), outbox, wal, failure, stopped }),
             factory,
             replicas: RwLock::default(),
             replica_added: Notify::new(),
@@ -270,7 +270,7 @@ impl Host {
         }
         let find = || self.replica(group).filter(|replica| replica.id == to);
         // Raft follows whoever claims a higher term. A probe only tells the sender that it has left.
-        if self.0.context.outbox.net.is_evicted(from.node)
+        if self.0.context.net.is_evicted(from.node)
             && !matches!(envelope.message, Message::Probe { .. })
             && !find().is_some_and(|replica| replica.has_voter(from))
         {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::view::{COPIES, ClusterView, Group, MAJORITY};
+use keyfall_proto::view::{COPIES, ClusterView, Group, GroupMember, MAJORITY};
 use keyfall_types::{GroupId, NodeId};
 
 /// How many groups are looked at for one with every member healthy, before a lesser one will do.
@@ -42,29 +42,31 @@ pub fn choose_group<'a>(
     best.map(|(_, id, group)| (id, group))
 }
 
-/// Healthy witnesses first, among them this node, and a slow one last. Otherwise the chunk's id
-/// decides, so that all gateways ask the same holder, which then has the data key and the pages at hand.
+/// Healthy witnesses first, among them this node, and a slow or strained one last. Otherwise the chunk's
+/// id decides, so that all gateways ask the same holder, which then has the data key and the pages at hand.
 pub fn read_order(
     group: &Group,
     chunk: &ChunkRef,
     me: NodeId,
     is_healthy: impl Fn(NodeId) -> bool,
     latency: impl Fn(NodeId) -> Duration,
+    relief: impl Fn(NodeId) -> f64,
 ) -> [NodeId; COPIES] {
     let mut latencies = group.members.map(|member| latency(member.node));
     latencies.sort();
     let slow = latencies[COPIES / 2] * 3 / 2 + LATENCY_NOISE;
     let mut members = group.members;
     members.rotate_left(usize::from(chunk.id.0[1]) % COPIES);
-    members.sort_by_cached_key(|member| {
-        (!is_healthy(member.node), !member.filled, member.node != me, latency(member.node) > slow)
+    let lot = f64::from(chunk.id.0[2]) / 256.0;
+    members.sort_by_cached_key(|&GroupMember { node, filled }| {
+        (!is_healthy(node), !filled, node != me, latency(node) > slow, lot < relief(node))
     });
     members.map(|member| member.node)
 }
 
 #[cfg(test)]
 mod tests {
-    use keyfall_proto::view::{GroupMember, Move};
+    use keyfall_proto::view::Move;
     use keyfall_types::{ChunkId, Digest, GroupEpoch};
 
     use super::*;
@@ -107,7 +109,7 @@ mod tests {
         };
         let mut group = group([1, 2, 3]);
         let order = |group: &Group| {
-            read_order(group, &chunk, NodeId(3), |node| node.0 != 1, |_| Duration::ZERO)
+            read_order(group, &chunk, NodeId(3), |node| node.0 != 1, |_| Duration::ZERO, |_| 0.0)
                 .map(|node| node.0)
         };
         assert_eq!(order(&group), [3, 2, 1]);
@@ -115,8 +117,20 @@ mod tests {
         assert_eq!(order(&group), [2, 3, 1]);
         let latency = |node: NodeId| Duration::from_millis(if node.0 == 1 { 40 } else { 5 });
         assert_eq!(
-            read_order(&group, &chunk, NodeId(9), |_| true, latency).map(|n| n.0),
+            read_order(&group, &chunk, NodeId(9), |_| true, latency, |_| 0.0).map(|n| n.0),
             [2, 1, 3]
         );
+    }
+
+    #[test]
+    fn a_strained_holder_is_spared_its_share_of_the_chunks() {
+        let relief = |node: NodeId| if node.0 == 1 { 0.75 } else { 0.0 };
+        let firsts = (0..=u8::MAX).map(|lot| {
+            let mut id = ChunkId::default();
+            id.0[2] = lot;
+            let chunk = ChunkRef { id, group: GroupId(1), digest: Digest::default(), len: 1 };
+            read_order(&group([1, 2, 3]), &chunk, NodeId(9), |_| true, |_| Duration::ZERO, relief)
+        });
+        assert_eq!(firsts.filter(|order| order[0] == NodeId(1)).count(), 64);
     }
 }

@@ -53,6 +53,7 @@ impl Inner {
             self.net.me(),
             |node| self.looks_healthy(&view, node),
             |node| self.net.latency(node),
+            |node| self.net.relief(node),
         );
         let ask = |node| self.ask_holder(node, tenant, chunk);
         keyfall_net::hedge(order, self.reads.limit(), ask).await.map_err(|errors| {

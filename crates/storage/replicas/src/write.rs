@@ -59,7 +59,11 @@ impl Inner {
         let key = self.keys.take(owner.object.tenant).await;
         let key = key.map_err(|error| ReplicaError::Unavailable(error.to_string()))?;
         let view = self.member.view();
-        let is_healthy = |node| !shunned.contains(&node) && self.looks_healthy(&view, node);
+        // A copy that stays here costs this node no more than one that it sends.
+        let lot = f64::from(key.chunk.0[2]) / 256.0;
+        let is_spared = |node| node != self.net.me() && lot < self.net.relief(node);
+        let is_healthy =
+            |node| !shunned.contains(&node) && !is_spared(node) && self.looks_healthy(&view, node);
         let preferred = self.locality.preferred_groups(&view, owner.object.tenant);
         let (id, group) = choose_group(&view, &preferred, is_healthy, rand::random)
             .ok_or_else(|| ReplicaError::Unavailable("no placement group is open".into()))?;

@@ -18,9 +18,10 @@ use tokio_rustls::client::TlsStream;
 use super::socket::{Pulse, Socket};
 use super::stream::{Outbox, Writer, read_frame};
 use super::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WRITE_BATCH_BYTES};
-use crate::frame::Frame;
+use crate::frame::{Frame, STRAIN_ID};
 use crate::net::{Host, Ping};
 use crate::pki::{self, Identity};
+use crate::strain::Strain;
 use crate::{Lane, RpcError};
 
 /// Long enough for one repeated SYN. After that, starting again beats the kernel's back-off.
@@ -87,7 +88,7 @@ impl Drop for CloseOnDrop {
 
 impl Link {
     /// Starts connecting, with a first call waiting.
-    pub fn open(host: &Host, route: Route, identity: Identity) -> (Arc<Self>, Call) {
+    pub fn open(host: &Arc<Host>, route: Route, identity: Identity) -> (Arc<Self>, Call) {
         let (outbox, writer) = Outbox::new();
         let link = Arc::new(Self {
             route,
@@ -98,8 +99,8 @@ impl Link {
             used: Notify::new(),
         });
         let call = link.begin().and_then(Result::ok).expect("a new link is open and empty");
-        let guard = CloseOnDrop(link.clone());
-        host.spawn(async move { guard.0.run(writer, identity).await });
+        let (guard, links_host) = (CloseOnDrop(link.clone()), host.clone());
+        host.spawn(async move { guard.0.run(&links_host, writer, identity).await });
         (link, call)
     }
 
@@ -151,7 +152,7 @@ impl Link {
         idle
     }
 
-    async fn run(&self, mut writer: Writer, identity: Identity) {
+    async fn run(&self, host: &Host, mut writer: Writer, identity: Identity) {
         let Route { node, address, .. } = &self.route;
         let (mut incoming, mut outgoing) = match self.connect(identity).await {
             Ok(stream) => tokio::io::split(stream),
@@ -164,7 +165,7 @@ impl Link {
         let ended = tokio::select! {
             biased;
             ended = writer.run(&mut outgoing, wanted) => ended,
-            ended = self.deliver_replies(&mut incoming) => ended,
+            ended = self.deliver_replies(host, &mut incoming) => ended,
             ended = self.watch() => ended,
         };
         if let Err(cause) = ended {
@@ -187,10 +188,16 @@ impl Link {
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
-    async fn deliver_replies(&self, incoming: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    async fn deliver_replies(
+        &self,
+        host: &Host,
+        incoming: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<()> {
         loop {
             let (id, payload) = read_frame(incoming).await?;
-            if let Some(waiter) = self.take_waiter(id) {
+            if let (STRAIN_ID, &[strain]) = (id, &payload[..]) {
+                host.strains.hear(self.route.node, Strain(strain));
+            } else if let Some(waiter) = self.take_waiter(id) {
                 let _ = waiter.send(Ok(payload));
             }
         }

@@ -8,7 +8,7 @@ use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
@@ -20,7 +20,8 @@ use super::{
 use crate::frame::{ALPN, Frame, MAX_FRAME_BYTES};
 use crate::net::Host;
 use crate::pki::{self, Identity};
-use crate::{Lane, Peer, RpcError};
+use crate::strain::TELL_EVERY;
+use crate::{Lane, Peer, Role, RpcError};
 
 /// The requests of one connection that may be in their handlers at once.
 const IN_FLIGHT_BYTES: usize = 8 * MAX_FRAME_BYTES;
@@ -61,6 +62,8 @@ struct Connection {
     certificate: CertificateDer<'static>,
     peer: Peer,
     lane: Lane,
+    /// Only storage nodes are compared with each other.
+    tells_strain: bool,
     pulse: Pulse,
     in_flight: Arc<Semaphore>,
 }
@@ -87,7 +90,8 @@ impl Connection {
         let lane = Lane::ALL.get(usize::from(stream.read_u8().await?));
         let lane = *lane.ok_or_else(|| io::Error::other("unknown lane"))?;
         let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_BYTES));
-        Ok((Self { host, certificate, peer, lane, pulse, in_flight }, stream))
+        let tells_strain = identity.peer().role == Role::Storage;
+        Ok((Self { host, certificate, peer, lane, tells_strain, pulse, in_flight }, stream))
     }
 
     async fn run(
@@ -115,6 +119,7 @@ impl Connection {
         incoming: &mut (impl AsyncRead + Unpin),
         outbox: Outbox,
     ) -> io::Result<()> {
+        let mut tell_at = Instant::now();
         loop {
             // A caller that does not read its replies is not read from.
             outbox.has_room().await;
@@ -125,11 +130,20 @@ impl Connection {
                 outbox.send(Frame::refusal(RpcError::Overloaded).with_id(id)).await;
                 continue;
             };
+            let tells = self.tells_strain && tell_at <= Instant::now();
+            if tells {
+                tell_at = Instant::now() + TELL_EVERY;
+            }
             let (host, peer, outbox) = (self.host.clone(), self.peer, outbox.clone());
             self.host.spawn(async move {
                 let reply = host.handlers.serve_encoded(peer, &payload);
                 drop(payload);
-                outbox.send(reply.await.with_id(id)).await;
+                let reply = reply.await.with_id(id);
+                // Just before a reply, so that the two share a write.
+                if tells {
+                    outbox.send(Frame::strain(host.strains.measure_own(host.id))).await;
+                }
+                outbox.send(reply).await;
                 drop(permit);
             });
         }

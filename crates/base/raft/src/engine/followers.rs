@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_net::Patience;
+use keyfall_net::{Net, Patience};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,9 +14,12 @@ use crate::machine::Members;
 
 const SOONEST_DEMOTION: Duration = Duration::from_millis(20);
 const LATEST_DEMOTION: Duration = Duration::from_millis(200);
+/// A favourite that should be spared loses its place after about this many calls.
+const CALLS_TO_SPARE: f64 = 50.0;
 
 pub struct Followers {
     me: ReplicaId,
+    net: Net,
     ranking: watch::Sender<Ranking>,
     hurried: Notify,
     pub appends: Patience,
@@ -24,9 +27,10 @@ pub struct Followers {
 }
 
 impl Followers {
-    pub fn new(me: ReplicaId, members: Arc<Members>) -> Arc<Self> {
+    pub fn new(me: ReplicaId, net: Net, members: Arc<Members>) -> Arc<Self> {
         Arc::new(Self {
             me,
+            net,
             ranking: watch::Sender::new(Ranking::new(me, members)),
             hurried: Notify::new(),
             appends: Patience::between(SOONEST_DEMOTION, LATEST_DEMOTION),
@@ -66,7 +70,8 @@ impl Followers {
         }
     }
 
-    /// Runs a call to `follower`, and demotes it as soon as that is late or fails.
+    /// Runs a call to `follower`, and demotes it as soon as that is late or fails, or in time
+    /// if its node is strained.
     pub async fn watch<T, E>(
         &self,
         follower: ReplicaId,
@@ -83,6 +88,10 @@ impl Followers {
         match outcome {
             Ok(_) => patience.record(began.elapsed()),
             Err(_) => self.demote(follower),
+        }
+        let relief = self.net.relief(follower.node);
+        if relief > 0.0 && rand::random_bool(relief / CALLS_TO_SPARE) {
+            self.demote(follower);
         }
         outcome
     }

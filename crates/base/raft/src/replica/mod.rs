@@ -12,6 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use keyfall_net::Net;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
 use parking_lot::Mutex;
@@ -31,6 +32,7 @@ use crate::{Applied, GroupKey, HostConfig, Machine, RaftError, ReplicaId, Status
 /// What all of a host's replicas share.
 pub struct Context {
     pub config: HostConfig,
+    pub net: Net,
     pub outbox: Arc<Outbox>,
     pub wal: Arc<Wal>,
     pub failure: Failure,
@@ -93,7 +95,7 @@ impl Replica {
         let link = Link { outbox: context.outbox.clone(), group: key, me: id };
         let announce_commits = context.config.announce_commits;
         let members = engine::members(&applied.membership());
-        let followers = Followers::new(id, Arc::new(members.clone()));
+        let followers = Followers::new(id, context.net.clone(), Arc::new(members.clone()));
         let snapshot_senders = watch::Sender::default();
         let network = Network { link, timing, announce_commits, followers, snapshot_senders };
         let progress = Arc::new(Progress::default());

@@ -26,7 +26,7 @@ enum Pace {
 type PeerQueue = Arc<Queue<Waiting, Answer>>;
 
 pub struct Outbox {
-    pub net: Net,
+    net: Net,
     queues: Mutex<BTreeMap<(NodeId, Pace), PeerQueue>>,
 }
 

@@ -26,6 +26,7 @@ const TICKS_WHEN_CALM: u32 = 15;
 const MOST_TICKS_WHEN_BUSY: u32 = 8;
 /// A node whose clients wait less than this is not struggling, however its peers do.
 const STRUGGLING_P50: Duration = Duration::from_millis(15);
+const STRAINED_RELIEF: f64 = 0.75;
 const REST: Duration = Duration::from_mins(2);
 
 pub(super) fn led(server: &Server) -> Vec<Arc<Hosted>> {
@@ -62,6 +63,11 @@ impl Burden {
     }
 }
 
+/// Sparing it reads and copies has not been enough.
+fn is_strained(server: &Server, node: NodeId) -> bool {
+    server.net.relief(node) > STRAINED_RELIEF
+}
+
 /// The other voters that could lead the range.
 pub(super) fn successors(server: &Server, hosted: &Hosted) -> Vec<NodeId> {
     let (view, net) = (server.member.view(), &server.net);
@@ -95,7 +101,8 @@ pub async fn keep_leaders_even(server: &Server) {
         calm_ticks += 1;
         let before = std::mem::replace(&mut before, mine);
         let changed = before.ranges != mine.ranges || before.uncertain;
-        let may_struggle = mine.busy_ranges > 0 && mine.client_p50 > STRUGGLING_P50;
+        let may_struggle = mine.busy_ranges > 0
+            && (mine.client_p50 > STRUGGLING_P50 || is_strained(server, server.net.me()));
         if changed || before.requests_per_s * 2 + BUSY_REQUESTS_PER_S < mine.requests_per_s {
             ticks_when_busy = 1;
         }
@@ -122,10 +129,13 @@ async fn hand_over_one(server: &Server) -> bool {
     for hosted in ranges {
         let Some(load) = hosted.meter.requests_per_s() else { continue };
         let others = successors(server, &hosted).into_iter();
+        let is_busy = load >= BUSY_REQUESTS_PER_S;
+        let others = others.filter(|node| !is_busy || server.net.relief(*node) == 0.0);
         let others = others.filter_map(|node| Some((node, *burdens.get(&node)?)));
-        if let Some(node) = better_leader(mine, load, others) {
+        let strained = is_strained(server, server.net.me());
+        if let Some(node) = better_leader(mine, strained, load, others) {
             let moved = hosted.group.transfer_leadership(node).await.is_ok();
-            if load >= BUSY_REQUESTS_PER_S && mine.is_struggling_beside(&burdens[&node]) {
+            if is_busy && (strained || mine.is_struggling_beside(&burdens[&node])) {
                 *server.office.resting_until.lock() = Some(Instant::now() + REST);
                 return false;
             }
@@ -138,6 +148,7 @@ async fn hand_over_one(server: &Server) -> bool {
 /// The margins keep a range from being handed back.
 fn better_leader(
     mine: Burden,
+    is_strained: bool,
     load: u64,
     others: impl Iterator<Item = (NodeId, Burden)>,
 ) -> Option<NodeId> {
@@ -147,6 +158,7 @@ fn better_leader(
             .filter(|(_, other)| {
                 let after = other.requests_per_s + load;
                 after * 5 / 4 + BUSY_REQUESTS_PER_S < mine.requests_per_s
+                    || is_strained && after < mine.requests_per_s * 2
                     || mine.is_struggling_beside(other) && after < 3 * mine.requests_per_s
             })
             .min_by_key(|(_, other)| other.requests_per_s)
@@ -166,7 +178,7 @@ mod tests {
             loads.iter().for_each(|load| burden.add(Some(*load)));
             burden
         };
-        better_leader(of(mine), mine[0], [(NodeId(2), of(other))].into_iter()).is_some()
+        better_leader(of(mine), false, mine[0], [(NodeId(2), of(other))].into_iter()).is_some()
     }
 
     #[test]
@@ -186,11 +198,14 @@ mod tests {
             resting,
             ..Burden::default()
         };
-        let moves =
-            |mine, other| better_leader(mine, 200, [(NodeId(2), other)].into_iter()).is_some();
+        let moves = |mine, other| {
+            better_leader(mine, false, 200, [(NodeId(2), other)].into_iter()).is_some()
+        };
         assert!(moves(node(200, 60, false), node(200, 20, false)));
         assert!(!moves(node(200, 25, false), node(200, 20, false)));
         assert!(!moves(node(200, 9, false), node(200, 1, false)));
         assert!(!moves(node(400, 20, false), node(0, 20, true)));
+        let others = [(NodeId(2), node(100, 20, false))].into_iter();
+        assert_eq!(better_leader(node(200, 20, false), true, 200, others), Some(NodeId(2)));
     }
 }
