@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use keyfall_proto::catalog::ObjectName;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::clients::Clients;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PLAIN_BUCKET, TENANTS};
 use crate::{nemesis, operator, oracle, pick, random_ms};
 
 /// A lost call to control takes two minutes to time out, and garbage may wait for a whole scrub.
@@ -44,6 +45,13 @@ pub async fn run() -> Report {
     }
     let node = pick(cluster.storage_nodes().iter().filter_map(|node| node.serving()));
     clients.read_everything(&node.expect("every node serves")).await;
+    for node in cluster.storage_nodes() {
+        let object =
+            ObjectName { tenant: TENANTS[0], bucket: PLAIN_BUCKET.into(), key: "last".into() };
+        let storage = node.storage().expect("every node serves");
+        let outcome = clients.put(&storage, &object, 1, false).await;
+        assert!(outcome.is_ok(), "P6: at rest, a write through node {} gave {outcome:?}", node.id);
+    }
     cluster.trace.note("end", rand::random::<u64>());
     Report { trace_hash: cluster.trace.hash(), counts: cluster.trace.counts() }
 }
