@@ -238,15 +238,30 @@ impl State {
                 self.certified_heads.insert(head.chain.clone(), head.clone());
             }
         }
-        let (heads, erasures) = (Arc::new(heads), self.erasures());
-        for serial in serials.iter().filter(|serial| self.uncertified.remove(*serial).is_some()) {
-            let facts = Arc::make_mut(&mut self.destructions[serial]);
-            let those = |erased: bool| {
-                let matching = erasures.iter().filter(|(_, at)| (*at >= facts.revision) == erased);
-                matching.map(|(node, _)| *node).collect()
-            };
-            let (erased_on, unconfirmed, heads) = (those(true), those(false), heads.clone());
-            facts.issued = Some(Issued { time: self.now, erased_on, unconfirmed, heads });
+        let heads = Arc::new(heads);
+        for serial in serials {
+            if self.uncertified.remove(serial).is_some() {
+                self.issue(*serial, heads.clone());
+            }
         }
+    }
+
+    /// A key node erases only after the destruction, and may be evicted or lose its disk first.
+    fn issue(&mut self, serial: u64, heads: Arc<Vec<ChainHead>>) {
+        let facts = Arc::make_mut(&mut self.destructions[&serial]);
+        let (mut erased_on, mut unconfirmed) = (Vec::new(), Vec::new());
+        let is_key_node = |id: &NodeId| self.view.nodes[id].kind != NodeKind::Storage;
+        for (id, record) in self.nodes.iter().filter(|(id, _)| is_key_node(id)) {
+            let had_left = record.unerased_since.is_some_and(|since| since < facts.revision);
+            if had_left || facts.evicted.contains(id) {
+                continue;
+            }
+            let has_erased = record.keys.erased >= facts.revision;
+            if has_erased { &mut erased_on } else { &mut unconfirmed }.push(*id);
+            if record.disk_replaced >= Some(facts.revision) && !facts.disks_replaced.contains(id) {
+                facts.disks_replaced.push(*id);
+            }
+        }
+        facts.issued = Some(Issued { time: self.now, erased_on, unconfirmed, heads });
     }
 }

@@ -179,6 +179,32 @@ fn the_certificate_names_every_disk_that_has_not_confirmed() {
 }
 
 #[test]
+fn the_certificate_names_a_key_node_that_is_evicted_after_the_destruction() {
+    let mut world = World::new(5);
+    world.reprotect();
+    world.prove();
+    assert_eq!(world.key_states(), [Destroyed, Active]);
+    world.report_keys(&[1, 2]);
+    world.change_node(3, NodeChange::Evict).unwrap();
+    world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+    let certificate = report::certificate(&world.state, 1).unwrap();
+    let outstanding: Vec<_> = certificate.disks_outstanding.iter().map(|disk| &disk.node).collect();
+    assert_eq!(outstanding, ["node-3"]);
+}
+
+#[test]
+fn the_certificate_names_a_key_nodes_disk_that_is_replaced_after_the_destruction() {
+    let mut world = World::new(5);
+    world.reprotect();
+    world.prove();
+    world.wipe(3);
+    world.report_keys(&[1, 2, 3]);
+    world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+    let not_scanned = report::certificate(&world.state, 1).unwrap().not_scanned;
+    assert_eq!(not_scanned.iter().filter(|what| what.contains("node-3")).count(), 1);
+}
+
+#[test]
 fn attaching_to_a_job_undoes_neither_a_cancellation_nor_a_schedule_and_says_so() {
     for put_off in [Destruction::Cancel, Destruction::At(Timestamp(u64::MAX))] {
         let mut world = World::new(3);
