@@ -18,6 +18,7 @@ now holds the key.
 had committed already. But a gateway discards a write whose outcome it never learnt, and that write's commit may still
 be on its way. So one test serves garbage, repair and the scrub: no row lists the chunk, and its write is below the
 floor. An idle gateway sends no floors, so the leader asks it, or takes the next start from the view.
+For an evicted node it closes the writes in question and [no more](simulation.md#a-node-that-could-not-write-after-it-rejoined).
 
 **Limits.**
 - One slow upload holds its gateway's write floor, and so delays the garbage of that gateway's later writes.

@@ -53,13 +53,37 @@ the reserves, and a fence that meets a full disk unlinks empty segments.
 These then passed: 26,000 from 510,000 on 5da99ff, 22,000 from 610,000 on 3a0cc97, and 20,000 from 710,000 on a91399a.
 Each run was stopped when the code changed.
 
-Seeds 5,000,000 to 5,099,999 then ran on e0715f7, and one failed: 5087471, "a move left a chunk on one member". A sync had failed while a
-member started, so one of its segments was not in its index, and the check asked the index. The copy was on that disk, synced, and it
-opened. The check now reads such a segment itself, and all 100,000 seeds pass. A second reading agreed that no promise was broken, and found
-that the new check would count a dropped or unsynced copy; it no longer does. Only that seed, the one that needs the new clause, was run again after that.
+## Segments that a start could not load
 
-That reading also found a weakness, which is **not fixed**: only a sweep tries an unread segment again. Under an active key it stays unread
-until the node restarts. Repair fetches its copies from peers meanwhile, but each fill that depends on that node ends in doubt.
+Of seeds 5,000,000 to 5,099,999 on e0715f7, one failed: 5087471, "a move left a chunk on one member". A sync had failed while a member
+started, so one of its segments was not in its index, and the check asked the index. The copy was on that disk, synced, and it opened.
+The check was changed to read such a segment itself, and to count a copy that is not dropped and outlasts 32 power cuts.
+
+That was right about P1, but it was a looser check, and it hid a real weakness: only a sweep or a restart tried such a segment again.
+Until then every fill that needed the node's word ended in doubt. Reading the check against the store found more:
+
+| Found | Now |
+|---|---|
+| Nothing demanded that the excused copy ever came back | A cluster is not at rest while a segment is unread. Repair retries each, from 250 ms up to every 30 s |
+| The node whose reads fail was excused for every chunk, if it had any unread segment | Only for a chunk that is in one |
+| "Not dropped" asked the log of drops, which forgot an unread segment's drops at its first rewrite. A reload ignored the log anyway | The start keeps those drops, and a reload honours them |
+| A reload let a late record go on the index's word that another copy was here. If that one had rotted, the node lost its good copy | It reads the other copy first |
+| Few runs met the case | A fault aims failed syncs at a start. 6 of 200 seeds then have such a segment, and 1 of 400 fails without the retry |
+
+The retry could have been part of each group's tending, but an unread segment's groups are not known. It is a task of its own, which ends
+when none is left. Seeds 6,000,000 to 6,003,999 passed with it. So does 5087471, which still met its failed syncs before the new fault changed every seed.
+
+## A node that could not write after it rejoined
+
+One of the next 6,000 seeds failed (6104332 on 727a89f): all three members lacked a chunk that they had just acknowledged. It looked like the new
+reload, but the run had no unread segment. The chunk had been condemned while its write was still under way, so the commit would have been refused.
+
+A range closed *every* write of the latest start of a node that was evicted and down, since "it starts again before it serves again". But a node
+that has just started again is still evicted and down until its first lease. It then rejoined, and all its writes to that range were refused until
+its next restart. The floor now rises only past the writes in question, which also bounds the harm of a leader's old view.
+
+Refused requests are excused in a run with faults, and the last checks only read, so the fault showed only by luck. Each node must now take a
+write at the end. With the old floor 1 of 2,000 seeds fails that; with the new one, seeds 6,200,000 to 6,207,999 pass.
 
 ## Wrong guesses and limits
 
