@@ -43,6 +43,34 @@ With mimalloc, no huge pages cost 3 to 12% more CPU and saved 35 MiB, and a purg
 The binary shrank from 65 to 45 MB. Fat LTO with one unit gained about as much over thin (5 to 12%, on an earlier commit), but its
 link alone took over ten minutes on the busy machine. An [earlier try](cost-of-a-request.md) had found no gain, by peak rates.
 
+## A profile-guided build
+
+On two-core virtual machines a request took about 1 ms of user CPU, three times its cost at peak rates, and no symbol had over 1%.
+A profile lets the compiler put the code that runs together, and move the rest away. `deploy/train-profile` is the training load.
+
+Both builds are of a7bc6f8, with thin LTO and one codegen unit. Each cluster had six storage nodes on twelve shared cores, and 4,000
+objects. A load ran for 5 s, or 4 s in a closed loop, and the plain build always sent it. These loads resemble the training.
+
+| CPU a request, us; three runs | Read | Write | GET 4 KiB | PUT 4 KiB |
+|---|---|---|---|---|
+| In turn: plain | 1,476 / 1,610 / 1,657 | 5,131 / 5,532 / 6,221 | 704 / 434 / 295 | 1,740 / 1,569 / 1,480 |
+| In turn: **guided** | 1,246 / 1,385 / 1,262 | 5,388 / 5,472 / 5,105 | 313 / 263 / 253 | 1,233 / 1,319 / 1,110 |
+| Both at once: plain | 1,564 / 1,687 / 1,500 | 6,078 / 6,140 / 5,705 | 445 / 494 / 542 | 1,792 / 1,660 / 1,970 |
+| Both at once: **guided** | 1,301 / 1,446 / 1,224 | 5,298 / 5,362 / 4,772 | 344 / 341 / 388 | 1,409 / 1,258 / 1,702 |
+| Saved, both at once | 16% | 14% | 28% | 19% |
+
+The machine grew quieter during the runs in turn, so their first two GET pairs mean little: the rates went from 4,380 to 29,038 a
+second. In the quietest pair, GET rose from 26,956 to 29,038 a second and PUT from 5,445 to 6,998. In turn, writes saved only 5%, and
+lost one pair. The figures include the kernel's share, which no profile changes.
+
+`deploy/release-archive` now builds this way. The price is a second build (7 to 8 minutes each on the busy machine), under two
+minutes of training, and a binary that differs from one build to the next unless the profile is kept. No profile is committed,
+as it would go stale unnoticed: it finds functions by symbol, and symbols change with the compiler, the build settings and a crate's
+dependencies. For that reason the instrumented build has the release's settings too.
+
+Not tried: BOLT, and leaving the load generator out of the profile. Its loop that makes content has half of all the counts, which
+raises the bar for what the compiler treats as hot.
+
 ## Tried or weighed, and not kept
 
 | | |
