@@ -61,7 +61,8 @@ objects. A load ran for 5 s, or 4 s in a closed loop, and the plain build always
 
 The machine grew quieter during the runs in turn, so their first two GET pairs mean little: the rates went from 4,380 to 29,038 a
 second. In the quietest pair, GET rose from 26,956 to 29,038 a second and PUT from 5,445 to 6,998. In turn, writes saved only 5%, and
-lost one pair. The figures include the kernel's share, which no profile changes.
+lost one pair. The figures include the kernel's share, which no profile changes. An idle job gains nothing clear: on 6,000 objects, both at once,
+it took 3.30 / 2.65 / 2.92 CPU-s plain, and 3.32 / 2.65 / 2.67 with a second guided build.
 
 `deploy/release-archive` now builds this way. The price is a second build (7 to 8 minutes each on the busy machine), under two
 minutes of training, and a binary that differs from one build to the next unless the profile is kept. No profile is committed,
