@@ -37,3 +37,6 @@ stops being a member.
 
 **Found on the way.** With `evict_after` at 20 s, one silent node stayed for about a minute while control changed its leader five times:
 each leader counts silence from its own start. That errs towards keeping a node, and is now a stated limit.
+
+`replace` found a broken promise (seed 328748 on 8d6c49e). A key node that was evicted after a destruction and before its certificate was in none of
+the certificate's lists, though its disk had the key. The evicted were listed at the first moment, and the unconfirmed at the second. Fixed in 8247327.
