@@ -170,7 +170,11 @@ impl Router {
             };
             // If the others refuse for a moment, a frozen node must not hold up the next round.
             let limit = started.elapsed().max(FIRST_ROUND).max(delay * 3);
-            let round = timeout(limit, hedge(self.candidates(route.avoid), delay, attempt));
+            // A new connection takes about as long as a hedge waits. When a revocation has every node
+            // connect at once, hedging through all key nodes would multiply the handshakes.
+            let most = if backoff.is_at_first() { NEAR } else { usize::MAX };
+            let candidates = self.candidates(route.avoid).into_iter().take(most);
+            let round = timeout(limit, hedge(candidates, delay, attempt));
             let causes = match round.await {
                 Ok(Ok((answer, took))) => {
                     calls.record(took);

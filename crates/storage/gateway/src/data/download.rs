@@ -46,9 +46,6 @@ pub(crate) async fn download(
     let first = download.next().await?;
     let rest = (!download.is_finished()).then(|| {
         Box::pin(stream::try_unfold(download, |mut download| async move {
-            if !download.is_finished() {
-                download.backend.make_way().await;
-            }
             Ok(download.next().await?.map(|bytes| (bytes, download)))
         }))
     });

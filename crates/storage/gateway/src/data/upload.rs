@@ -115,9 +115,6 @@ impl Chunks {
         while !self.backend.may_add_chunk(self.storing.len()) {
             self.wait_until_storing(self.storing.len() - 1).await?;
         }
-        if !self.stored.is_empty() {
-            self.backend.make_way().await;
-        }
         let (backend, owner, plain) = (self.backend.clone(), self.owner.clone(), chunk.clone());
         self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
             backend.replicas.write(&owner, plain).await.map_err(|error| unavailable("store", error))
