@@ -18,7 +18,7 @@ use keyfall_types::{Backoff, NodeId};
 use tokio::sync::Semaphore;
 
 /// A chunk's read or write, retries included, gives up after this long.
-const PATIENCE: Duration = Duration::from_secs(20);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The first retry comes at once, since it goes elsewhere.
 const BACKOFF: Backoff = Backoff::between(Duration::from_millis(1), Duration::from_millis(200));

@@ -9,7 +9,7 @@ use keyfall_types::{NodeId, TenantId};
 use tokio::time::{Instant, sleep};
 
 use crate::placement::read_order;
-use crate::{BACKOFF, CALL_TIMEOUT, Inner, PATIENCE, ReplicaError, Replicas};
+use crate::{BACKOFF, CALL_TIMEOUT, GIVE_UP_AFTER, Inner, ReplicaError, Replicas};
 
 pub const SOONEST_HEDGE: Duration = Duration::from_millis(15);
 pub const LATEST_HEDGE: Duration = Duration::from_millis(300);
@@ -34,7 +34,8 @@ impl Inner {
                 }
                 Err(error) => error,
             };
-            let patience = if error == ReplicaError::Missing { MISSING_FOR_SURE } else { PATIENCE };
+            let patience =
+                if error == ReplicaError::Missing { MISSING_FOR_SURE } else { GIVE_UP_AFTER };
             if began.elapsed() >= patience {
                 return Err(error);
             }

@@ -12,7 +12,7 @@ use keyfall_types::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::placement::choose_group;
-use crate::{BACKOFF, CALL_TIMEOUT, Inner, PATIENCE, ReplicaError, Replicas};
+use crate::{BACKOFF, CALL_TIMEOUT, GIVE_UP_AFTER, Inner, ReplicaError, Replicas};
 
 pub const MAX_TRAILING_BYTES: usize = 64 << 20;
 
@@ -26,7 +26,7 @@ impl Replicas {
     /// Each try uses a new chunk id and data key. What a failed try left behind is never referred
     /// to, and its range condemns it in time.
     pub async fn write(&self, owner: &Owner, content: Bytes) -> Result<ChunkRef, ReplicaError> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + GIVE_UP_AFTER;
         let (mut shunned, mut try_timeout) = (Vec::new(), FIRST_TRY_TIMEOUT);
         let (mut backoff, mut full_groups) = (BACKOFF, 0);
         loop {

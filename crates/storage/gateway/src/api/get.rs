@@ -113,6 +113,7 @@ impl Caller {
             selected.first.slices.iter().map(|(chunk, _)| u64::from(chunk.len)).sum();
         let buffers = Arc::new(self.buffers(data::window_bytes(size.max(whole_chunks))).await?);
         let bytes = data::download(&self.backend, name, selected).await?;
+        let bytes = data::making_way(self.backend.member.clone(), bytes);
         Ok(StreamingBlob::wrap(ResponseBody { bytes: Mutex::new(bytes), buffers }))
     }
 

@@ -3,6 +3,7 @@
 mod buckets;
 mod download;
 mod guess;
+mod make_way;
 mod upload;
 
 use std::pin::pin;
@@ -20,6 +21,7 @@ use s3s::{S3Error, S3Result, s3_error};
 
 pub(crate) use self::download::download;
 pub(crate) use self::guess::Guesses;
+pub(crate) use self::make_way::making_way;
 pub(crate) use self::upload::{Staged, stage};
 
 use crate::budget::Budget;
@@ -30,9 +32,6 @@ use crate::panics::uncontained;
 const CHUNKS_IN_FLIGHT: usize = 3;
 /// Past this, small requests are taken to be queueing behind the bursts of large ones.
 const CROWDED_P99: Duration = Duration::from_millis(25);
-/// Past this, large bodies also rest between their chunks, for about as long as one takes.
-const OVERCROWDED_P99: Duration = Duration::from_millis(40);
-const REST_BETWEEN_CHUNKS: Duration = Duration::from_millis(30);
 /// How often a request helps another's change of its bucket along, before it gives up.
 const BUCKET_RETRIES: usize = 20;
 
@@ -69,7 +68,7 @@ impl From<Failure> for S3Error {
     }
 }
 
-fn expect<T: TryFrom<Answer>>(reply: Result<Reply, CatalogError>) -> Result<T, Failure> {
+fn answer_of<T: TryFrom<Answer>>(reply: Result<Reply, CatalogError>) -> Result<T, Failure> {
     let reply = reply.map_err(|error| match error {
         CatalogError::Overloaded => Failure::Unknown(slow_down()),
         error => Failure::Unknown(unavailable("catalog", error)),
@@ -86,19 +85,12 @@ impl Backend {
             || in_flight < CHUNKS_IN_FLIGHT && self.member.foreground().p99() < CROWDED_P99
     }
 
-    /// A large body at full speed takes all of a small machine for a tenth of a second or more.
-    async fn make_way(&self) {
-        if self.member.foreground().p99() >= OVERCROWDED_P99 {
-            tokio::time::sleep(REST_BETWEEN_CHUNKS).await;
-        }
-    }
-
     pub async fn read<T: TryFrom<Answer>>(&self, query: Query) -> Result<T, Failure> {
-        expect(uncontained(pin!(self.catalog.read(query))).await)
+        answer_of(uncontained(pin!(self.catalog.read(query))).await)
     }
 
     async fn write<T: TryFrom<Answer>>(&self, command: Command) -> Result<T, Failure> {
-        expect(uncontained(pin!(self.catalog.write(command))).await)
+        answer_of(uncontained(pin!(self.catalog.write(command))).await)
     }
 
     /// Writes, first finishing any change of the bucket that is in the way.
