@@ -12,6 +12,7 @@ use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::FindRanges;
 use keyfall_types::NodeId;
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
@@ -26,6 +27,10 @@ const RANGES_PER_LOOKUP: u32 = 64;
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(30);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
+const LOOKUPS_UNDER_WAY: usize = 2;
+/// A crowded range is slow for every gateway at once. Together they ask control about slow ranges
+/// no more often than this, or its key nodes would be crowded too, and leases would end.
+const DOUBTS_IN_CLUSTER_EVERY: Duration = Duration::from_millis(4);
 /// How long a leader's request to spread calls is obeyed.
 const SPREAD_FOR: Duration = Duration::from_secs(3);
 /// A range that this node has not written to for this long is taken to be mostly read.
@@ -107,13 +112,29 @@ impl Route {
 
 pub struct Directory {
     by_start: RwLock<BTreeMap<Position, Arc<Route>>>,
+    lookups: Arc<Semaphore>,
+    doubted: Mutex<Option<Instant>>,
 }
 
 impl Directory {
     pub fn new(first_ranges: &[RangeDescriptor]) -> Self {
         let entry =
             |range: &RangeDescriptor| (range.span.start.clone(), Route::new(range.clone(), true));
-        Self { by_start: RwLock::new(first_ranges.iter().map(entry).collect()) }
+        Self {
+            by_start: RwLock::new(first_ranges.iter().map(entry).collect()),
+            lookups: Arc::new(Semaphore::new(LOOKUPS_UNDER_WAY)),
+            doubted: Mutex::default(),
+        }
+    }
+
+    fn may_doubt(&self, nodes: usize) -> bool {
+        let mut doubted = self.doubted.lock();
+        let is_due =
+            doubted.is_none_or(|at| at.elapsed() >= DOUBTS_IN_CLUSTER_EVERY * nodes as u32);
+        if is_due {
+            *doubted = Some(Instant::now());
+        }
+        is_due
     }
 
     pub fn nearest(&self, position: &Position) -> Arc<Route> {
@@ -182,6 +203,13 @@ impl Client {
         self.directory.nearest(position)
     }
 
+    /// The range does not answer. Mostly it is slow, but it may have moved to other nodes.
+    pub(super) fn doubt(self: &Arc<Self>, route: &Route) {
+        if self.directory.may_doubt(self.member.view().nodes.len()) {
+            self.look_up(route, route.descriptor().span.start);
+        }
+    }
+
     /// Asks control in the background, unless it was just asked on `route`'s behalf.
     pub(super) fn look_up(
         self: &Arc<Self>,
@@ -192,6 +220,7 @@ impl Client {
         if known.looked_up.is_some_and(|at| at.elapsed() < LOOKUP_INTERVAL) {
             return None;
         }
+        let turn = self.directory.lookups.clone().try_acquire_owned().ok()?;
         known.looked_up = Some(Instant::now());
         let client = self.clone();
         Some(tokio::spawn(async move {
@@ -199,6 +228,22 @@ impl Client {
             if let Ok(Ok(ranges)) = timeout(LOOKUP_TIMEOUT, call).await {
                 client.directory.learn(ranges);
             }
+            drop(turn);
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_thousand_gateways_ask_control_about_slow_ranges_250_times_a_second_at_most() {
+        let (directory, mut doubts) = (Directory::new(&[]), 0);
+        for _ in 0..4000 {
+            doubts += u32::from(directory.may_doubt(1000));
+            tokio::time::advance(Duration::from_millis(10)).await;
+        }
+        assert_eq!(doubts * 1000 / 40, 250);
     }
 }

@@ -163,12 +163,15 @@ impl Client {
             let request = Judge { target: route.target(), chunks };
             let verdicts =
                 self.reach(&route, request, &self.patience.judgements).await.unwrap_or_default();
+            let has_moved = !verdicts.is_empty();
             let judged: Vec<_> =
                 keys.into_iter().zip(verdicts).filter_map(|(key, v)| Some((key, v?))).collect();
             if !judged.is_empty() {
                 return judged;
             }
-            self.look_up(&route, first(docket).clone());
+            if has_moved {
+                self.look_up(&route, first(docket).clone());
+            }
             pause(&mut attempts).await;
         }
     }

@@ -179,7 +179,7 @@ impl Client {
             };
             let Some((node, sent, reply)) = finished else {
                 if began.elapsed() >= ASK_CONTROL_AFTER.max(patience.usual() * 8) {
-                    self.look_up(route, route.descriptor().span.start);
+                    self.doubt(route);
                 }
                 if !calls.is_empty() {
                     wait = (wait * 2).min(LONGEST_PATIENCE).max(first_wait);
