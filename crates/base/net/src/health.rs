@@ -12,6 +12,8 @@ const PROBE_AFTER: Duration = Duration::from_millis(100);
 /// A probe that has waited this long makes its peer suspect.
 const PROBE_PATIENCE: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// In a large cluster probes are rarer, or all the callers of a crowded peer would keep it crowded.
+const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(4);
 /// A latency estimate fades while it has no samples, so that a once slow peer is tried again.
 const LATENCY_HALF_LIFE: Duration = Duration::from_secs(2);
 
@@ -80,18 +82,40 @@ impl Health {
     }
 
     /// Silence alone proves nothing, since the call may be a long poll: a probe decides.
-    pub fn judge(&self, node: NodeId) -> Verdict {
+    pub fn judge(&self, node: NodeId, peers: usize) -> Verdict {
         let older = |at: Option<Instant>, age| at.is_some_and(|at| at.elapsed() >= age);
+        let interval = PROBE_INTERVAL.max(PROBE_INTERVAL_PER_PEER * peers as u32);
         self.with(node, |record| {
             let silent = older(record.silent_since, PROBE_AFTER);
             let suspect = record.failed
                 || (silent && record.probing && older(record.last_probe, PROBE_PATIENCE));
-            let due = record.last_probe.is_none() || older(record.last_probe, PROBE_INTERVAL);
+            let due = record.last_probe.is_none() || older(record.last_probe, interval);
             let probe = (record.failed || silent) && due && !record.probing;
             if probe {
                 (record.probing, record.last_probe) = (true, Some(Instant::now()));
             }
             Verdict { suspect, probe }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn probes_in_ten_seconds(peers: usize) -> u32 {
+        let (health, node, mut probes) = (Health::default(), NodeId(1), 0);
+        health.failed(node);
+        for _ in 0..1000 {
+            probes += u32::from(health.judge(node, peers).probe);
+            health.probed(node);
+            tokio::time::advance(Duration::from_millis(10)).await;
+        }
+        probes
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_is_probed_less_often_the_more_nodes_probe_it() {
+        assert_eq!([probes_in_ten_seconds(8).await, probes_in_ten_seconds(1000).await], [50, 3]);
     }
 }

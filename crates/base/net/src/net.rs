@@ -263,7 +263,8 @@ impl Net {
     /// Whether `node` lately refused, broke off or timed out a call, or has gone silent. Asking
     /// sends a suspect node a probe now and then, so it recovers without real calls paying for it.
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        let verdict = self.host.health.judge(node);
+        let peers = self.host.addresses.read().len();
+        let verdict = self.host.health.judge(node, peers);
         if verdict.probe {
             let net = self.clone();
             self.host.spawn(async move {
