@@ -13,6 +13,8 @@ use keyfall_types::{Backoff, ChunkId, KeyVersion, NodeId, Revision, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::allowance::Allowance;
+
 /// A node takes turns among this many key nodes, so that a hedge finds a warm connection.
 const NEAR: usize = 3;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -43,8 +45,21 @@ pub(crate) struct Router {
     net: Net,
     pub member: Member,
     rota: Arc<Mutex<Rota>>,
-    foreground_calls: Arc<Patience>,
-    bulk_calls: Arc<Patience>,
+    foreground_calls: Arc<Calls>,
+    bulk_calls: Arc<Calls>,
+}
+
+/// What the calls of one kind share.
+struct Calls {
+    patience: Patience,
+    further_attempts: Allowance,
+}
+
+impl Calls {
+    fn hedged_between(soonest: Duration, latest: Duration) -> Arc<Self> {
+        let patience = Patience::between(soonest, latest);
+        Arc::new(Self { patience, further_attempts: Allowance::default() })
+    }
 }
 
 #[derive(Default)]
@@ -57,8 +72,8 @@ struct Rota {
 
 impl Router {
     pub fn new(net: Net, member: Member) -> Self {
-        let foreground_calls = Patience::between(LEAST_HEDGE, MOST_HEDGE).into();
-        let bulk_calls = Patience::between(MOST_HEDGE, MOST_BULK_HEDGE).into();
+        let foreground_calls = Calls::hedged_between(LEAST_HEDGE, MOST_HEDGE);
+        let bulk_calls = Calls::hedged_between(MOST_HEDGE, MOST_BULK_HEDGE);
         Self { net, member, rota: Arc::default(), foreground_calls, bulk_calls }
     }
 
@@ -107,7 +122,7 @@ impl Router {
 
     /// The smoothed time that a foreground call takes.
     pub fn usual_time(&self) -> Duration {
-        self.foreground_calls.usual()
+        self.foreground_calls.patience.usual()
     }
 
     pub async fn secret(&self, access_key: &str) -> Result<Secret, KeyError> {
@@ -156,12 +171,16 @@ impl Router {
     {
         let started = Instant::now();
         let calls = if route.bulk { &self.bulk_calls } else { &self.foreground_calls };
-        let mut backoff = BACKOFF;
+        let (mut backoff, mut has_asked) = (BACKOFF, false);
         loop {
-            let delay = calls.limit();
+            let delay = calls.patience.limit();
             let attempt = |node| {
-                let (asked, answer) = (Instant::now(), ask(node));
+                let (is_further, answer) = (std::mem::replace(&mut has_asked, true), ask(node));
                 async move {
+                    if is_further {
+                        calls.further_attempts.spend(self.nodes_per_key_node()).await;
+                    }
+                    let asked = Instant::now();
                     match answer.await {
                         Err(KeyError::Unavailable(cause)) => Err(cause),
                         answer => Ok((answer, asked.elapsed())),
@@ -177,7 +196,7 @@ impl Router {
             let round = timeout(limit, hedge(candidates, delay, attempt));
             let causes = match round.await {
                 Ok(Ok((answer, took))) => {
-                    calls.record(took);
+                    calls.patience.record(took);
                     return answer;
                 }
                 Ok(Err(causes)) => causes.join("; "),
@@ -188,6 +207,10 @@ impl Router {
             }
             sleep(backoff.next_pause()).await;
         }
+    }
+
+    fn nodes_per_key_node(&self) -> u32 {
+        self.member.view().nodes.len().div_ceil(self.rota.lock().key_nodes.len().max(1)) as u32
     }
 
     /// The key nodes in the order to try: silent and slow ones last.

@@ -1,15 +1,16 @@
 //! The client against three fake key nodes on a simulated network and clock.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
 use keyfall_member::{FakeHandle, Member};
 use keyfall_net::memory::Network;
 use keyfall_net::{Net, Role};
-use keyfall_proto::keys::{Envelope, KeyError, Keys, Mint, Purpose, Unwrap};
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::keys::{Bulk, Envelope, KeyError, Keys, Mint, Purpose, Unwrap};
+use keyfall_proto::view::{ClusterView, Node, NodeKind};
 use keyfall_types::{ChunkId, KeyVersion, NodeId, TenantId};
 use tokio::time::{Instant, sleep};
 
@@ -234,4 +235,26 @@ async fn a_key_service_capped_at_100_calls_a_second_still_serves_1000_cold_reads
     simulated_waits.sort_unstable();
     let p99 = simulated_waits[19_800];
     assert!(p99 < Duration::from_millis(50), "{p99:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_nodes_that_refuse_are_not_flooded_by_a_large_cluster() {
+    let (rig, calls) = (Rig::new(), Arc::new(AtomicU32::new(0)));
+    let mut large = view(1);
+    let storage = Node { kind: NodeKind::Storage, ..large.nodes[&KEY_NODES[0]].clone() };
+    large.nodes.extend((10..307).map(|id| (NodeId(id), storage.clone())));
+    large.revision = large.revision.next();
+    rig.my_side.set_view(large).await.unwrap();
+    for net in &rig.key_nets {
+        let calls = calls.clone();
+        net.handle(move |_, _: Bulk<Mint>| {
+            calls.fetch_add(1, Relaxed);
+            async { Err(KeyError::unavailable("no lease")) }
+        });
+    }
+    let mints = join_all((0..6).map(|_| rig.keys.mint_for(TENANT, vec![ChunkId::random()]))).await;
+    assert!(mints.iter().all(Result::is_err));
+    // The six first attempts, the twelve that were saved up, and then one a second.
+    let calls = calls.load(Relaxed);
+    assert!((24..=35).contains(&calls), "{calls} calls");
 }
