@@ -12,7 +12,7 @@ use crate::router::{Route, Router};
 const LONGEST_GAP: Duration = Duration::from_millis(8);
 /// The timer rounds up to this.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
-/// A slow call is hedged, so nothing waits long behind it.
+/// A slow call is hedged, so little waits long behind it.
 const CALLS_UNDER_WAY: usize = 1;
 
 #[derive(Clone)]

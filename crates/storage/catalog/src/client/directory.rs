@@ -204,8 +204,8 @@ impl Client {
     }
 
     /// The range does not answer. Mostly it is slow, but it may have moved to other nodes.
-    pub(super) fn doubt(self: &Arc<Self>, route: &Route) {
-        if self.directory.may_doubt(self.member.view().nodes.len()) {
+    pub(super) fn doubt(self: &Arc<Self>, route: &Route, has_left_a_node: bool) {
+        if has_left_a_node || self.directory.may_doubt(self.member.view().nodes.len()) {
             self.look_up(route, route.descriptor().span.start);
         }
     }

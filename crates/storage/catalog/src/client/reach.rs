@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Client;
 use super::directory::Route;
 use crate::jittered;
-use crate::wire::{Judge, Outcome, RangeReply, Read, Write};
+use crate::wire::{Declined, Judge, Outcome, RangeReply, Read, Write};
 
 /// After this long a call gives up, so that requests whose callers have left are dropped from it.
 const ROUND: Duration = Duration::from_secs(4);
@@ -161,6 +161,7 @@ impl Client {
         let mut calls = FuturesUnordered::new();
         let first_wait = patience.limit();
         let (mut wait, mut wake, mut retry) = (first_wait, began + first_wait, FIRST_RETRY);
+        let mut has_left_a_node = false;
         while began.elapsed() < ROUND {
             if let Some(node) = next.take() {
                 let sent = Instant::now();
@@ -179,7 +180,7 @@ impl Client {
             };
             let Some((node, sent, reply)) = finished else {
                 if began.elapsed() >= ASK_CONTROL_AFTER.max(patience.usual() * 8) {
-                    self.doubt(route);
+                    self.doubt(route, has_left_a_node);
                 }
                 if !calls.is_empty() {
                     wait = (wait * 2).min(LONGEST_PATIENCE).max(first_wait);
@@ -196,7 +197,10 @@ impl Client {
                             patience.record(sent.elapsed());
                             return Some(answer);
                         }
-                        Err(cause) => route.note_trouble(node, cause),
+                        Err(cause) => {
+                            has_left_a_node |= matches!(cause, Declined::NoReplica);
+                            route.note_trouble(node, cause);
+                        }
                     }
                 }
                 Err(cause) => route.note_trouble(node, cause),
