@@ -57,7 +57,7 @@ earlier build stayed at 14 to 23 MB/s. [The figures](../docs/performance.md) sho
   A range can be handed only to its own five voters, so idle nodes elsewhere get nothing. Moving replicas by load is untried.
 - **The slowest node is four or five times slower than the median.** At half the load the median node swept at over 500 MB/s, more than the goal
   asks, and the slowest at 112 to 148. The eight that took longest had 58 to 68 hundredths of a core idle and 4 to 18 stolen, against 91 and 1
-  for the median, and they led little. So they are slow machines. Giving such a node less data, or fewer clients, is untried.
+  for the median, and they led little. So they are slow machines. [Sparing them](sparing-busy-nodes.md) came later.
 
 The runs of 8d1fb0a, for comparison:
 

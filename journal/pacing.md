@@ -145,3 +145,29 @@ on separate machines.
 
 **Limits.** Priorities act only within one control group or session, so the sweep does not yield at once to other services; their
 wait shows only as far as it makes this node lag too. Harm that is neither a disk wait nor lag, such as taking memory bandwidth, goes unseen.
+
+## Larger blocks, and a climb by steps
+
+Fixed rates, switched at random every two seconds within one run on twelve real machines:
+
+| Rate asked, MB/s | 60% of the load: rate, read p99 | The full load: rate, read p99 |
+|---|---|---|
+| 25 | 26, 35 ms | 21, 86 ms |
+| 100 to 150 | 99, 38 ms | 140, 96 ms |
+| 200 to 300 | 200, 34 ms | 282, 127 ms |
+| 350 to 500 | 301, 38 ms | 367, 158 ms |
+
+- **Blocks.** Each costs a fixed number of wake-ups. Blocks of 10 ms at the rate, not 4, left 0.05 cores more idle; 25 ms took another 12 ± 6 ms off p99. They now grow to 24 ms
+  while the disk shows no queue. At first they grew after a stall too, and the token-bucket model went to 74 ms.
+- **Holding the sweep back during bursts of requests** was built and dropped: +2 ± 2 ms.
+- **Steps.** The pacers' logs on 150 machines showed lag over its limit in a fifth of all observations, on fast and slow nodes alike, and single nodes wandering between 27 and 530 MB/s.
+  A climb by a factor gives no pull towards a common rate. One run each, at 60% of the load; the stepped runs outlasted their load by 7 to 13 s:
+
+| Climb | Read, write p99 | Slowest, median node, MB/s |
+|---|---|---|
+| By a factor | 55, 51 and 68, 61 ms | 105, 427 and 190, 417 |
+| 8 MB/s a step | 68, 61 ms | 16, 278. The twelve longest sweeps ran at 129 or more while the load ran, and the 16 is unexplained |
+| 4 MB/s a step | 56, 53 ms | 115, 252 |
+
+Steps narrow the spread, but **were not shown to end a job sooner at the same p99.** Chosen: 4 MB/s, growing with the time since the last cut, so that a node that meets no lag
+still climbs fast. That last part has run under load only on twelve machines.
