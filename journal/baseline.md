@@ -121,3 +121,5 @@ Every pair of ranges overlaps. 128 KiB GETs were faster in four pairs of five.
 **The idle job did not get better since the release, and may have got worse.** One build's time spans 7 to 13.5 s while its CPU moves by
 under 5%, so five runs cannot settle a difference of a quarter in time. Its CPU was higher in four pairs of five. The savings in
 [the rewriter](segment-rewriter.md) do not show in this figure, which counts all processes of six nodes on one disk. I did not find out why.
+
+At 22.3 to 25.2 CPU-s, the ten jobs of 3425362 cost 5.6 to 6.3 CPU-s a logical GB. **On a machine that runs nothing else, the target of 3 is missed.**
