@@ -41,10 +41,10 @@ storage nodes and control's leader were killed for 12 to 15 s.
 **The bounds have not been run on 1,000 machines together,** as the allowance of machine time was spent. On one machine, with 120 storage nodes in a job under
 load and two of three key nodes killed, one run each:
 
-| | 3425362 | 106cf44 |
+| | 3425362 | 88f769a |
 |---|---|---|
-| Key calls a second | 7,308 | FLOODK |
-| Probes a second | 1,285 | FLOODP |
+| Key calls a second | 7,308 | 1,155 |
+| Probes a second | 1,285 | 479 |
 
 **Not done.** Key calls could keep off the voters when there are enough other key nodes. A hot range's leader on one core must shake hands with 987
 gateways whenever it changes, and hedges to its followers add to that; this is the likely cause of the preload's failure, and is not mended.

@@ -133,8 +133,8 @@ A bare loop of those steps over a file took 0.42 to 0.69. With the machine busy 
 | `bench/reference-load idle_job`, alternately | 2.8, 2.9, 3.5 | 2.9, 2.9, 3.0 |
 | Two clusters of 2 GB at once, on the same 12 cores | 3.7, 3.0, 3.0, 2.9 | 3.6, 2.8, 2.9, 2.6 |
 
-So the job gained about 5%, and stands at the target of 3. The fall from 6 is not this work's: the old build fell too. A busy machine
-may flatter both, as it did before, and no quiet one was tried.
+So the job gained about 5% there. The fall from 6 is not this work's: the old build fell too. A busy machine flatters both. Once quiet, the same
+machine gave 3.4, and [fresh ones](baseline.md) 5.6 to 6.3, with no gain over the old build. **The target of 3 is missed.**
 
 The profile after: AES-GCM 32%, BLAKE3 20%, the move 7%, CRC 3%, the kernel on the sweep's threads 12%, their other work 7%, and all other
 threads 18%. The three key nodes are 6% of the whole. Nine processes with no job would have used 6% in the same time.
