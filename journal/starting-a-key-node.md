@@ -19,3 +19,8 @@ the dead ones first, and only while a live majority remains. `rule_11_control_li
 **The price.** Control's own replicas never use the clean-stop shortcut, since the record of it cannot be read before control runs.
 With three voters, a restarted one needs to hear from both others. So if all three stop and one does not come back, or comes back
 empty, the other two wait for `keyfall node skip-recovery`. With five voters, one may be missing.
+
+**A view from the old replica.** Fault round 181307081 (on 88f769a) left a key node hanging. Its disk was from before both other voters were replaced.
+It registered with the new ones, took its first view from its own old replica, and from then on asked only the voters that this view named. A node now
+takes no view from before its own registration. My first three tests for it passed without the fix: the old disk needs a checkpoint, and the node must have had
+another disk in between, or the leader brings the old replica up to date in time.

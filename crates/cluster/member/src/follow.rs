@@ -18,7 +18,9 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 
 impl Shared {
-    pub async fn follow_view(&self) {
+    /// A view from before `registered` is never taken: it comes from a replica with an old disk,
+    /// and may name only voters that are gone.
+    pub async fn follow_view(&self, registered: Revision) {
         // Storage nodes spread over the voters. A voter starts with itself.
         let own_place = self.finder().voters().iter().position(|voter| *voter == self.me);
         let mut turn = own_place.unwrap_or(self.me.0 as usize);
@@ -33,15 +35,17 @@ impl Shared {
                 reply = self.finder().net().call(source, WatchView { have }, POLL_TIMEOUT) => reply.ok(),
                 () = self.overdue(have, patience) => None,
             };
-            if let Some(update) = reply {
-                failures = 0;
-                if let Some(view) = update.and_then(|update| self.view.load().updated(&update)) {
+            match reply.map(|update| update.and_then(|update| self.view.load().updated(&update))) {
+                Some(None) => failures = 0,
+                Some(Some(view)) if view.revision >= registered => {
+                    failures = 0;
                     self.publish(view);
                 }
-            } else {
-                turn += 1;
-                sleep(PAUSE_AFTER_FAILURE * failures.min(5)).await;
-                failures += 1;
+                _ => {
+                    turn += 1;
+                    sleep(PAUSE_AFTER_FAILURE * failures.min(5)).await;
+                    failures += 1;
+                }
             }
         }
     }

@@ -167,7 +167,7 @@ impl Member {
             control_clock: Mutex::new(Some((registered.time, Instant::now()))),
             ..Shared::new(net.me(), incarnation, registered.start)
         });
-        member.spawn(|shared| async move { shared.follow_view().await });
+        member.spawn(|shared| async move { shared.follow_view(registered.revision).await });
         member.shared.want(registered.revision);
         _ = member.watch().wait_for(|view| view.revision >= registered.revision).await;
         Ok(member)

@@ -1,7 +1,10 @@
 use std::fs;
+use std::iter::repeat_with;
 use std::sync::atomic::Ordering;
 
+use futures::future::try_join_all;
 use keyfall_net::{Role, RpcError};
+use keyfall_proto::control::ReportSurveys;
 use keyfall_proto::lease::WatchView;
 use keyfall_proto::operator::*;
 use keyfall_testing::copy_dir;
@@ -108,6 +111,39 @@ async fn rule_11_a_key_node_with_an_old_or_damaged_disk_is_replaced() {
     cluster.start(1);
     assert_eq!(cluster.member(1).await.incarnation(), Incarnation(3));
     assert_works_without(&mut cluster, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_key_node_starts_from_a_disk_whose_other_voters_are_gone() {
+    let mut cluster = Cluster::new().await;
+    let (disk, copy) = (cluster.data_dir(1), cluster.data_dir(99));
+    // Only a checkpoint gives a replica a view of its own as it starts.
+    let (checkpoint, reporter) = (disk.join("control/1/state"), cluster.member(11).await);
+    let first = fs::read(&checkpoint).ok();
+    while fs::read(&checkpoint).ok() == first {
+        let report = || reporter.call_control(ReportSurveys { findings: Vec::new() });
+        try_join_all(repeat_with(report).take(1000)).await.unwrap();
+    }
+    // With another disk in between, no leader brings the old replica up to date.
+    cluster.crash(1).await;
+    fs::rename(&disk, &copy).unwrap();
+    cluster.start(1);
+    for (old, new) in [(2, 4), (3, 5)] {
+        cluster.start(new);
+        cluster.settle().await;
+        let evict =
+            ChangeNode { order: order(), node: format!("node-{old}"), change: NodeChange::Evict };
+        cluster.call(evict).await.unwrap();
+        cluster.crash(old).await;
+        sleep(LEASE * 2).await;
+    }
+    cluster.crash(1).await;
+    // As a config that lists the new voters would.
+    fs::copy(disk.join("voters"), copy.join("voters")).unwrap();
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(copy, &disk).unwrap();
+    cluster.start(1);
+    assert_works_without(&mut cluster, 4).await;
 }
 
 #[tokio::test(start_paused = true)]
