@@ -23,10 +23,21 @@ These were weighed by argument. Two mistakes in the first version were found by 
   beside one that had missed the write). Now no copy that may yet be read is given up; the blocker names the eviction that clears it.
 
 A review also found that a former member dropped whatever it had after its offer, including copies from a segment that became
-readable during it. It now drops only what it listed before. No test forces that race.
+readable during it. It now drops only what it listed before.
 
 Garbage whose head was damaged on two nodes blocked a job for ever, as each node waited for the other to forget it. A head
 that fails its checksum has lost the wrapped key, so copies that are all like that may go.
+
+## A refill beside an unread segment
+
+Seed 181308653 (on 88f769a) ended with every node settled and one copy of a chunk. One holder had failed syncs as it started, so its segment
+was unread; then the other's disk was emptied, and its refill ended in doubt. An operator would have felt free to take out the next disk.
+
+| Option | Verdict |
+|---|---|
+| Every fill waits 30 s for unread segments | Built first. It passes the seed, and leaves the same fault behind a timer |
+| A node with unread segments is not settled | It needs a new field in each renewal, and the refilled node would still be a witness without the chunk |
+| **A refill waits as long as it takes; a move does not** | Chosen. A refill closes no group and has already copied all that can be read, so waiting costs only its say. A move takes no copy away |
 
 ## Forgery
 

@@ -67,6 +67,14 @@ pub fn judge_fill(group: &Group, sources: &Sources) -> Fill {
     }
 }
 
+/// Whether a fill goes on asking a source that has unread segments, which may hold a last copy.
+///
+/// A refill does, as the group stays open meanwhile. A move keeps it closed, and costs no copy: a
+/// former member drops nothing that the members lack.
+pub fn awaits_unread_segments(me: NodeId, group: &Group) -> bool {
+    group.has_member(me)
+}
+
 /// What a node has of a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
 use crate::compare::Take;
-use crate::duty::{Duty, Fill, Sources, duty, judge_fill, may_drop};
+use crate::duty::{Duty, Fill, Sources, awaits_unread_segments, duty, judge_fill, may_drop};
 use crate::wire::OfferCopies;
 use crate::{Repair, RepairError, SLOW_CALL};
 
@@ -117,7 +117,11 @@ impl Repair {
             let pulled = async {
                 let comparison = self.compare_with(peer, id, group.epoch).await?;
                 let chunks = self.pull(peer, id, &comparison.slices, Take::Everything).await?;
-                withheld.extend((!comparison.has_unread_segments).then_some((peer, chunks)));
+                if !comparison.has_unread_segments {
+                    withheld.insert(peer, chunks);
+                } else if awaits_unread_segments(self.net.me(), group) {
+                    return Err(RepairError::UnreadSegments(peer));
+                }
                 Ok(())
             };
             match pulled.await {

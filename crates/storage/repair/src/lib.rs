@@ -50,6 +50,8 @@ enum RepairError {
     Disk(#[from] std::io::Error),
     #[error("too few of the group's members answered")]
     TooFewWitnesses,
+    #[error("node {0} has segments that it cannot read yet; check its disk")]
+    UnreadSegments(NodeId),
     #[error("two copies of chunk {0} differ, and its range cannot yet say which is forged")]
     Disputed(ChunkId),
     #[error("no member has chunk {0}, so this node keeps its damaged copy")]

@@ -157,6 +157,28 @@ async fn rule_11_a_member_that_is_being_refilled_makes_no_write_durable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rule_11_a_refill_waits_for_a_last_copy_that_is_in_an_unread_segment() {
+    let scene = Scene::of(3).await;
+    let (cluster, chunk) = (&scene.cluster, scene.put(&name(PLAIN_BUCKET, "0")).await);
+    let [missed, unread, emptied] = &scene.nodes[..] else { unreachable!() };
+    unread.crash(cluster, Crash::Kill);
+    unread.drive.lock().files.fail_reads(true);
+    emptied.swap_drive(cluster, Drive::default());
+    lose(missed, &chunk).await;
+    unread.start(cluster);
+    emptied.start(cluster);
+    eventually("their starts", || unread.serving().is_some() && emptied.serving().is_some()).await;
+    let is_refilled =
+        || cluster.control.view().groups[&chunk.group].witnesses().any(|id| id == emptied.id);
+    assert!(!until(LONG * 2, is_refilled).await, "it counts as refilled without the chunk");
+
+    unread.drive.lock().files.fail_reads(false);
+    eventually("the refill", is_refilled).await;
+    assert!(has(emptied, &chunk));
+    scene.come_to_rest().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn rule_11_a_disk_from_before_the_job_is_noticed_and_spreads_nothing() {
     let scene = Scene::of(3).await;
     let [kept, deleted] = ["0", "1"].map(|key| name(PLAIN_BUCKET, key));
