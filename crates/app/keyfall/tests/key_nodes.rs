@@ -111,6 +111,27 @@ async fn a_backup_brings_back_lost_keys_but_no_destroyed_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_a_voter_that_missed_a_destruction_loses_that_key() {
+    let (cluster, _) = with_an_object().await;
+    let node = &cluster.key_nodes()[2];
+    let (keys, stale_keys) = (node.data_dir.join("keys"), cluster.dir().join("stale-keys"));
+    cluster.run("key revoke acme --yes");
+    let create = backup("create", "backup", node);
+    common::eventually("the new key", || (cluster.try_run(&create).0 == 0).then_some(()));
+    cluster.dev(&format!("stop {}", node.name));
+    copy_dir(&keys, &stale_keys);
+    cluster.dev(&format!("start {}", node.name));
+    cluster.run("reprotect acme --yes");
+    // This waits until the node has the certificate's audit entries.
+    cluster.run(&backup("create", "other", node));
+
+    cluster.dev(&format!("stop {}", node.name));
+    fs::remove_dir_all(&keys).unwrap();
+    fs::rename(stale_keys, keys).unwrap();
+    assert_eq!(cluster.json(&create)["erased_keys"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_replaces_every_key_node() {
     let (cluster, s3) = with_an_object().await;
     let nodes = cluster.key_nodes();

@@ -7,10 +7,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use keyfall_disk::RealDisk;
+use keyfall_proto::view::ClusterView;
 
 use crate::files::{KeyFiles, file_name, keys_dir};
 use crate::root::RootKeys;
-use crate::roster::KeyName;
+use crate::roster::{KeyName, Roster};
 
 /// A directory that holds `keys`, and the file with the key that seals them.
 #[derive(Clone, Copy)]
@@ -22,14 +23,20 @@ pub struct KeyPlace<'a> {
 #[derive(Debug)]
 pub struct CopiedKeys {
     pub copied: BTreeSet<KeyName>,
-    /// Keys of the source that the target knows to be destroyed. They were not copied.
+    /// Keys of the source that are destroyed. They were not copied.
     pub refused: usize,
-    /// Files of the target whose keys the source knows to be destroyed. They are gone.
+    /// Files of the target whose keys are destroyed. They are gone.
     pub erased: usize,
 }
 
 /// Reads `from` without changing it, so its node may be running.
-pub async fn copy_keys(from: KeyPlace<'_>, to: KeyPlace<'_>) -> io::Result<CopiedKeys> {
+///
+/// Both places may have missed a destruction that `view` shows, so the newest of the three decides.
+pub async fn copy_keys(
+    from: KeyPlace<'_>,
+    to: KeyPlace<'_>,
+    view: &ClusterView,
+) -> io::Result<CopiedKeys> {
     let source = KeyFiles(Arc::new(RealDisk::read_only(&keys_dir(from.dir))?));
     let found = source.read_all(Arc::new(RootKeys::load(from.sealing_key)?)).await?;
     if found.is_empty() && !source.list().await?.is_empty() {
@@ -41,7 +48,8 @@ pub async fn copy_keys(from: KeyPlace<'_>, to: KeyPlace<'_>) -> io::Result<Copie
     let sealing = RootKeys::load(to.sealing_key)?;
     let target = KeyFiles(Arc::new(RealDisk::new(&keys_dir(to.dir))?));
     let (theirs, ours) = (source.load_roster().await?, target.load_roster().await?);
-    let roster = std::cmp::max_by_key(theirs, ours, |roster| roster.revision);
+    let newer = |a, b| std::cmp::max_by_key(a, b, |roster: &Roster| roster.revision);
+    let roster = newer(Roster::of(view), newer(theirs, ours));
 
     let keys = found.into_iter().map(|(_, name, material)| (name, material));
     let (dead, live): (Vec<_>, Vec<_>) = keys.partition(|(name, _)| roster.is_dead(name));

@@ -89,8 +89,8 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
         );
     }
     create_root_key(&places.backup_key)?;
-    let keys =
-        copy_keys(KeyPlace { dir: &data_dir, sealing_key: &root_key }, places.backup()).await?;
+    let node = KeyPlace { dir: &data_dir, sealing_key: &root_key };
+    let keys = copy_keys(node, places.backup(), &backup.0.view).await?;
     ensure!(
         live_keys(&backup.0.view).iter().all(|key| keys.copied.contains(key)),
         "this node lacks a key, or one was destroyed just now; check that the node is up, and run this again"
@@ -144,8 +144,8 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let _port = std::net::TcpListener::bind(listen)
         .with_context(|| format!("cannot use the node's address {listen}; stop the node first"))?;
     create_root_key(&root_key)?;
-    let keys =
-        copy_keys(places.backup(), KeyPlace { dir: &data_dir, sealing_key: &root_key }).await?;
+    let node = KeyPlace { dir: &data_dir, sealing_key: &root_key };
+    let keys = copy_keys(places.backup(), node, &backup.0.view).await?;
     let entries: u64 = copy_chains(&places.dir, &data_dir)?.values().sum();
     if control {
         keyfall_control::stage_restore(&data_dir, &backup)?;
