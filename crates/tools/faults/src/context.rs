@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
@@ -28,6 +29,8 @@ pub const SWEPT_TENANTS: [&str; 3] = [LOADED_TENANTS[0], LOADED_TENANTS[1], QUIE
 pub const NEVER_SWEPT_TENANT: &str = "unswept";
 /// Has jobs of its own beside the others', each with a scheduled destruction.
 pub const SCHEDULED_TENANT: &str = "scheduled";
+pub const ALL_TENANTS: [&str; 5] =
+    [LOADED_TENANTS[0], LOADED_TENANTS[1], QUIET_TENANT, NEVER_SWEPT_TENANT, SCHEDULED_TENANT];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -42,6 +45,8 @@ pub struct Context<'a> {
     pub faults: Mutex<Vec<(Kind, Fault)>>,
     /// Each (tenant, key version) whose revocation has been ordered.
     pub revoked: Mutex<BTreeSet<(String, u32)>>,
+    /// While set, nodes that are down stay down.
+    pub is_restoring: AtomicBool,
     pub timeline: File,
 }
 

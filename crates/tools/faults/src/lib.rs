@@ -11,8 +11,10 @@
 //! | `nemesis` | Which fault comes when, and the wait for recovery |
 //! | `jobs` | Re-protection after re-protection, with searches of the disks |
 //! | `watch` | What no history shows, such as retention, access keys and the deletion of buckets |
+//! | `backups` | A backup that is kept through the faults, and a restore from it |
 //! | `round` | All of that on one cluster; `campaign` runs many rounds side by side |
 
+mod backups;
 pub mod campaign;
 pub mod check;
 mod cluster;

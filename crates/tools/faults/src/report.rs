@@ -24,7 +24,7 @@ pub enum Problem {
     RevokedDataOnDisk,
     /// P4.
     DestroyedTooEarly,
-    /// P4: a key node still has the file of a destroyed key.
+    /// P4: a key node or a fresh backup still has the file of a destroyed key.
     KeyKept,
     /// P3, P4.
     KeyWentBack,
@@ -39,6 +39,8 @@ pub enum Problem {
     GarbageKept,
     /// A certificate or the audit is missing or does not verify.
     BadEvidence,
+    /// A backup lacks a live key, or the cluster could not be restored from it.
+    BadBackup,
     /// A node that an operator evicted came back in without `node resume`.
     EvictionUndone,
     /// A job or a node's return did not finish.

@@ -18,13 +18,11 @@ pub use crate::nemesis::{Kind, Overlap};
 
 use crate::check::Check;
 use crate::cluster::{Cli, Cluster, disk};
-use crate::context::{
-    Context, LOADED_TENANTS, NEVER_SWEPT_TENANT, SCHEDULED_TENANT, SWEPT_TENANTS,
-};
+use crate::context::{ALL_TENANTS, Context, LOADED_TENANTS};
 use crate::fault_log::Fault;
 use crate::record::{Load, Recorder};
 use crate::report::{Finding, Problem, Report};
-use crate::{jobs, nemesis, watch};
+use crate::{backups, jobs, nemesis, watch};
 
 /// So that splits, scrubs, the collection of garbage and evictions for silence all happen within a round.
 const QUICK_SETTINGS: &str = "--set delete_grace=30s --set compare_every=5s --set scrub_every=40s --set range_split_bytes=1000000 --set evict_after=20s";
@@ -48,6 +46,18 @@ pub struct Options {
     pub nodes: u16,
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(3..=5))]
     pub key_nodes: u16,
+    /// Key nodes without a vote
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(0..=8))]
+    pub key_learners: u16,
+    /// Every second job is `reprotect --all`. That leaves no tenant for the checks of schedules and garbage
+    #[arg(long)]
+    pub reprotect_all: bool,
+    /// Also write, copy and slowly read objects of 16 to 96 MiB
+    #[arg(long)]
+    pub large_objects: bool,
+    /// Keep a backup up to date through the faults, and at the end restore every voter from it
+    #[arg(long)]
+    pub backups: bool,
     /// A job's step or a node's recovery that takes longer counts as stuck
     #[arg(long, default_value = "2m", value_parser = parse_duration)]
     pub patience: Duration,
@@ -137,16 +147,16 @@ impl Round {
         cluster: &Cluster,
         interrupt: &CancellationToken,
     ) -> Result<(Report, Vec<Fault>)> {
-        let Options { nodes, key_nodes, .. } = self.options;
+        let Options { nodes, key_nodes, key_learners, .. } = self.options;
         cluster
             .up(&format!(
-                "--nodes {nodes} --key-nodes {key_nodes} --port {} {QUICK_SETTINGS}",
+                "--nodes {nodes} --key-nodes {key_nodes} --key-learners {key_learners} --port {} {QUICK_SETTINGS}",
                 self.port
             ))
             .await?;
         cluster.cli.run("dev up").await?;
         let (mut tenants, mut credentials) = (Vec::new(), BTreeMap::new());
-        for name in SWEPT_TENANTS.into_iter().chain([NEVER_SWEPT_TENANT, SCHEDULED_TENANT]) {
+        for name in ALL_TENANTS {
             let tenant: Tenant = cluster.cli.json(&format!("tenant create {name}")).await?;
             credentials.insert(name, Credentials::new(&tenant.access_key, &tenant.secret_key));
             tenants.extend(LOADED_TENANTS.contains(&name).then_some(tenant));
@@ -162,6 +172,7 @@ impl Round {
             report: Mutex::default(),
             faults: Mutex::default(),
             revoked: Mutex::default(),
+            is_restoring: false.into(),
             timeline: File::create(self.dir.join("timeline.txt"))?,
         };
         tokio::select! {
@@ -193,16 +204,14 @@ impl Round {
             stop_load.cancel();
             destroyed
         };
-        let (destroyed, overwritten, ()) = tokio::join!(
+        let (destroyed, overwritten, (), ()) = tokio::join!(
             torment,
             watch::run(context, &stop_load),
+            backups::keep_up_to_date(context, &stop_load),
             context.recorder.send_load(&options.load, self.seed, &stop_load)
         );
 
-        context.note("reading everything back");
-        for key in context.recorder.read_back().await {
-            context.find(Problem::Unreadable, format!("{key} gives only errors"));
-        }
+        read_back(context).await;
         if !context.report.lock().problems.contains_key(&Problem::Stuck) {
             destroyed.check_disks(context).await?;
             destroyed.check_key_files(context).await;
@@ -211,6 +220,11 @@ impl Round {
             let ranges =
                 context.eventually("`status`", async || context.cluster.range_count().await);
             context.tally("splits", ranges.await?.saturating_sub(ranges_at_first));
+            if options.backups && backups::restore_every_voter(context).await {
+                read_back(context).await;
+                destroyed.check_key_files(context).await;
+                destroyed.check_restored_audit(context).await;
+            }
         }
         context.note("done");
         Ok(())
@@ -229,6 +243,13 @@ impl Round {
             fs::remove_file(self.history_path())?;
         }
         Ok(())
+    }
+}
+
+async fn read_back(context: &Context<'_>) {
+    context.note("reading everything back");
+    for key in context.recorder.read_back().await {
+        context.find(Problem::Unreadable, format!("{key} gives only errors"));
     }
 }
 

@@ -37,11 +37,20 @@ pub struct Node {
     retired: bool,
 }
 
+impl Node {
+    pub fn config(&self) -> PathBuf {
+        self.data_dir.with_file_name("keyfall.toml")
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Storage,
+    /// A key node that votes.
     Key,
+    /// A key node that does not.
+    Learner,
 }
 
 /// A line of `keyfall node list`.
@@ -97,8 +106,14 @@ impl Cluster {
         new.iter_mut()
             .zip(known.len() as u32 + 1..)
             .for_each(|(node, number)| node.number = number);
+        for node in &mut new {
+            // `dev nodes` does not tell the two kinds of key node apart.
+            if std::fs::read_to_string(node.config())?.contains(r#"kind = "key-learner""#) {
+                node.role = Role::Learner;
+            }
+        }
         if self.isolated {
-            for role in [Role::Storage, Role::Key] {
+            for role in [Role::Storage, Role::Learner, Role::Key] {
                 try_join_all(
                     new.iter().filter(|node| node.role == role).map(|node| self.stop(node)),
                 )

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use crate::context::{Context, SWEPT_TENANTS};
+use crate::context::Context;
 use crate::report::Problem;
 
 /// What one job must have left in the audit.
@@ -27,12 +27,12 @@ struct Entry {
     chunks: Vec<String>,
 }
 
-/// Needs every node to be healthy.
-pub async fn check(context: &Context<'_>, traces: &[Trace]) {
+/// Needs every node to be healthy. Returns how many unwraps it found.
+pub async fn check(context: &Context<'_>, traces: &[Trace]) -> u64 {
     let cli = &context.cluster.cli;
     let verify = async || {
         cli.run("audit verify").await?;
-        for tenant in SWEPT_TENANTS {
+        for tenant in traces.iter().map(|trace| trace.tenant.as_str()).collect::<BTreeSet<_>>() {
             let lines = cli.run(&format!("audit list {tenant} --json")).await?;
             let entries: Vec<Entry> = serde_json::Deserializer::from_slice(&lines)
                 .into_iter()
@@ -44,10 +44,11 @@ pub async fn check(context: &Context<'_>, traces: &[Trace]) {
         Ok(())
     };
     match context.eventually("the audit to verify", verify).await {
-        Ok(()) => traces.iter().for_each(|trace| {
-            context.tally("audited unwraps", trace.copies_rewritten + trace.chunks_read)
-        }),
-        Err(error) => context.find(Problem::BadEvidence, format!("{error:#}")),
+        Ok(()) => traces.iter().map(|trace| trace.copies_rewritten + trace.chunks_read).sum(),
+        Err(error) => {
+            context.find(Problem::BadEvidence, format!("{error:#}"));
+            0
+        }
     }
 }
 

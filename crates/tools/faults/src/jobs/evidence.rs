@@ -118,7 +118,11 @@ impl Destroyed {
     }
 
     pub async fn check_audit(&self, context: &Context<'_>) {
-        audit::check(context, &self.traces).await;
+        context.tally("audited unwraps", audit::check(context, &self.traces).await);
+    }
+
+    pub async fn check_restored_audit(&self, context: &Context<'_>) {
+        context.tally("audited unwraps after a restore", audit::check(context, &self.traces).await);
     }
 }
 

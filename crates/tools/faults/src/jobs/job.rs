@@ -10,9 +10,10 @@ use tokio::time::{Instant, sleep};
 use super::audit::Trace;
 use super::canaries::Canaries;
 use super::evidence::{self, Destroyed};
-use super::{key_files, search};
+use super::key_files;
+use super::search::{self, Sample};
 use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, KeyState, Node, Role, execute};
-use crate::context::{Context, QUIET_TENANT};
+use crate::context::{ALL_TENANTS, Context, QUIET_TENANT};
 use crate::history::now_us;
 use crate::nemesis::Kind;
 use crate::report::Problem;
@@ -23,8 +24,12 @@ const MAX_REVOKE_TIME: Duration = Duration::from_secs(6);
 pub struct Job<'a> {
     context: &'a Context<'a>,
     tenant: &'a str,
+    since_us: u64,
+    /// Those that the cluster had then.
+    nodes: Vec<Node>,
     versions: Vec<u32>,
     fingerprints: Vec<String>,
+    samples: Vec<Sample>,
     canaries: Option<Canaries>,
     /// While the versions were revoked and the sweep was paused.
     chunks_read: u64,
@@ -36,14 +41,50 @@ impl<'a> Job<'a> {
         tenant: &'a str,
         rng: &mut SmallRng,
     ) -> Result<Destroyed> {
+        let mut job = Self::prepare(context, tenant, rng).await?;
+        let (started, in_steps) = (Instant::now(), job.canaries.is_some() || rng.random_bool(0.5));
+        context.note(format!(
+            "begin job for {tenant} {:?}{}",
+            job.versions,
+            if in_steps { ", in steps" } else { "" }
+        ));
+        match in_steps {
+            true => job.in_steps(rng).await?,
+            false => Self::reprotect(context, tenant, std::slice::from_ref(&job)).await?,
+        }
+        Self::check(context, vec![job], started.elapsed()).await
+    }
+
+    /// One command for every tenant, which counts as one job.
+    pub async fn run_for_all(context: &'a Context<'a>, rng: &mut SmallRng) -> Result<Destroyed> {
+        let mut jobs = Vec::new();
+        for tenant in ALL_TENANTS {
+            jobs.push(Self::prepare(context, tenant, rng).await?);
+        }
+        let started = Instant::now();
+        context.note("begin job for all tenants");
+        Self::reprotect(context, "--all", &jobs).await?;
+        context.tally("jobs for all tenants", 1);
+        Self::check(context, jobs, started.elapsed()).await
+    }
+
+    /// Notes the versions that are to go, and samples their ciphertext.
+    async fn prepare(
+        context: &'a Context<'a>,
+        tenant: &'a str,
+        rng: &mut SmallRng,
+    ) -> Result<Self> {
         let (since_us, nodes) = (now_us(), context.cluster.nodes());
         let canaries =
             if tenant == QUIET_TENANT { Some(Canaries::write(context).await?) } else { None };
         let mut job = Self {
             context,
             tenant,
+            since_us,
+            nodes,
             versions: Vec::new(),
             fingerprints: Vec::new(),
+            samples: Vec::new(),
             canaries,
             chunks_read: 0,
         };
@@ -52,41 +93,51 @@ impl<'a> Job<'a> {
             sleep(Duration::from_millis(500)).await;
         }
         job.cover_every_version().await?;
-        context.tally("key files", key_files::find(&nodes, &job.fingerprints).len() as u64);
-        let mut samples = Vec::new();
+        for node in &job.nodes {
+            let count = key_files::find([node], &job.fingerprints).len() as u64;
+            context.tally("key files", count);
+            if node.role == Role::Learner {
+                context.tally("key files of learners", count);
+            }
+        }
         for node in context.cluster.nodes_of(Role::Storage) {
             let (cli, scratch) = (&context.cluster.cli, context.round.scratch_dir());
-            samples.extend(
+            let samples =
                 search::take_samples(cli, &node.data_dir, &scratch, |holding| job.covers(holding))
-                    .await?,
-            );
+                    .await?;
+            job.samples.extend(samples);
         }
+        Ok(job)
+    }
 
-        let (started, in_steps) = (Instant::now(), job.canaries.is_some() || rng.random_bool(0.5));
-        context.note(format!(
-            "begin job for {tenant} {:?}{}",
-            job.versions,
-            if in_steps { ", in steps" } else { "" }
-        ));
-        if in_steps { job.in_steps(rng).await } else { job.reprotect().await }?;
-        let elapsed_ms = started.elapsed().as_millis() as u64;
-        context.note(format!("destroyed {tenant} {:?}", job.versions));
-
-        let mut destroyed =
-            Destroyed::new(tenant, &job.versions, job.fingerprints.clone(), samples);
+    /// Looks at the disks and the certificates, once the versions are destroyed.
+    async fn check(context: &Context<'_>, jobs: Vec<Self>, elapsed: Duration) -> Result<Destroyed> {
+        let mut destroyed = Destroyed::default();
+        for Self { tenant, versions, fingerprints, samples, .. } in &jobs {
+            context.note(format!("destroyed {tenant} {versions:?}"));
+            destroyed.extend(Destroyed::new(
+                tenant,
+                versions,
+                fingerprints.clone(),
+                samples.clone(),
+            ));
+        }
         destroyed.check_disks(context).await?;
         context.note(format!("searched the disks for {} samples", destroyed.samples()));
         context.tally("ciphertext samples", destroyed.samples() as u64);
-        destroyed.expect_in_audit(job.check_certificate(nodes, since_us).await);
+        for job in jobs {
+            destroyed.expect_in_audit(job.check_certificate().await);
+        }
         let mut report = context.report.lock();
         report.jobs += 1;
-        report.longest_job_ms = report.longest_job_ms.max(elapsed_ms);
+        report.longest_job_ms = report.longest_job_ms.max(elapsed.as_millis() as u64);
         Ok(destroyed)
     }
 
-    /// `nodes` are those that the cluster had at `since_us`, when the job began.
-    async fn check_certificate(self, mut nodes: Vec<Node>, since_us: u64) -> Trace {
-        let Self { context, tenant, versions, fingerprints, chunks_read, .. } = self;
+    async fn check_certificate(self) -> Trace {
+        let Self {
+            context, tenant, since_us, mut nodes, versions, fingerprints, chunks_read, ..
+        } = self;
         // An evicted node that has erased its disk owes no report.
         nodes.retain(|node| !context.was_hit(node, since_us, Kind::evicts_storage));
         let checked = evidence::check_certificate(context, tenant, &versions, &nodes).await;
@@ -103,14 +154,22 @@ impl<'a> Job<'a> {
         Trace { tenant: tenant.to_owned(), versions, copies_rewritten, chunks_read }
     }
 
-    async fn reprotect(&self) -> Result<()> {
+    /// `whom` names the tenants of `jobs` on the command line.
+    async fn reprotect(context: &Context<'_>, whom: &str, jobs: &[Self]) -> Result<()> {
         let attempt = async || {
-            let again =
-                if self.any_version_is_before(KeyState::Revoked).await? { "--again" } else { "" };
-            self.context.cluster.cli.run(&format!("reprotect {} --yes {again}", self.tenant)).await
+            let mut again = "";
+            for job in jobs {
+                if job.any_version_is_before(KeyState::Revoked).await? {
+                    again = "--again";
+                }
+            }
+            context.cluster.cli.run(&format!("reprotect {whom} --yes {again}")).await
         };
-        self.context.eventually("`reprotect`", attempt).await?;
-        self.confirm_destroyed().await
+        context.eventually("`reprotect`", attempt).await?;
+        for job in jobs {
+            job.confirm_destroyed().await?;
+        }
+        Ok(())
     }
 
     async fn in_steps(&mut self, rng: &mut SmallRng) -> Result<()> {

@@ -4,7 +4,7 @@ mod audit;
 mod canaries;
 mod evidence;
 mod job;
-mod key_files;
+pub mod key_files;
 mod search;
 
 use std::time::Duration;
@@ -22,14 +22,20 @@ use job::Job;
 pub async fn run(context: &Context<'_>) -> Destroyed {
     let mut rng = SmallRng::seed_from_u64(!context.round.seed);
     let mut destroyed = Destroyed::default();
-    for tenant in SWEPT_TENANTS.iter().cycle() {
+    let turns = SWEPT_TENANTS.into_iter().flat_map(|tenant| [Some(tenant), None]);
+    let turns = turns.filter(|turn| turn.is_some() || context.round.options.reprotect_all);
+    for turn in turns.cycle() {
         let pause = sleep(Duration::from_millis(rng.random_range(500..4000)));
         if context.winding_down.run_until_cancelled(pause).await.is_none() {
             break;
         }
-        match Job::run(context, tenant, &mut rng).await {
+        let (whom, outcome) = match turn {
+            Some(tenant) => (tenant, Job::run(context, tenant, &mut rng).await),
+            None => ("all tenants", Job::run_for_all(context, &mut rng).await),
+        };
+        match outcome {
             Ok(more) => destroyed.extend(more),
-            Err(error) => context.give_up(format!("the job for {tenant}: {error:#}")).await,
+            Err(error) => context.give_up(format!("the job for {whom}: {error:#}")).await,
         }
     }
     destroyed

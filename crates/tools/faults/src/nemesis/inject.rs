@@ -157,7 +157,7 @@ async fn flip_bits(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Re
     sleep(draw_outage(rng)).await;
     context.cluster.kill(node).await?;
     super::recover(context, node, Kind::Kill).await?;
-    if node.role == Role::Key {
+    if node.role != Role::Storage {
         // A damaged chain looks like tampering, so only an operator may replace it.
         let repair = async || context.cluster.cli.run("audit verify --repair").await;
         context.eventually("the audit to be repaired", repair).await?;
@@ -218,9 +218,10 @@ async fn replace(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Resu
     if dies {
         cluster.kill(node).await?;
     }
-    let port = context.round.port;
+    let (port, role) =
+        (context.round.port, if node.role == Role::Learner { "key-learner" } else { "key" });
     let added = cluster
-        .grow(&format!("node add 127.0.0.1 --role key --port {port} --data-dir data"))
+        .grow(&format!("node add 127.0.0.1 --role {role} --port {port} --data-dir data"))
         .await?;
     let successor = added.first().context("no node was added")?;
     context.note(format!("{} replaces {}, which has died: {dies}", successor.name, node.name));

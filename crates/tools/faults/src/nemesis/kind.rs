@@ -54,7 +54,7 @@ impl Kind {
             Self::Drain | Self::Evict | Self::Grow | Self::Silence | Self::StalePair => {
                 role == Role::Storage
             }
-            Self::Replace => role == Role::Key,
+            Self::Replace => role != Role::Storage,
             _ => true,
         }
     }

@@ -7,6 +7,7 @@
 mod inject;
 mod kind;
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -36,38 +37,41 @@ pub enum Overlap {
     None,
     /// A storage node and a key node at a time
     Roles,
-    /// Also a second storage node, which keeps its disk
+    /// Also a second storage node and a key node without a vote, which keep their disks
     Minority,
 }
 
 struct Lane<'a> {
     context: &'a Context<'a>,
-    roles: &'static [Role],
+    roles: Vec<Role>,
     kinds: Vec<Kind>,
     rng: SmallRng,
 }
 
 /// Causes faults until the round winds down, and returns with all of them healed.
 pub async fn run(context: &Context<'_>, overlap: Overlap, kinds: &[Kind]) {
-    let lane = |number: u64, roles, allows: fn(Kind) -> bool| {
+    let is_present = |role: &Role| !context.cluster.nodes_of(*role).is_empty();
+    let lane = |number: u64, roles: &[Role], allows: fn(Kind) -> bool| {
         let kinds = kinds.iter().copied().filter(|kind| allows(*kind)).collect();
         Lane {
             context,
-            roles,
+            roles: roles.iter().copied().filter(is_present).collect(),
             kinds,
             rng: SmallRng::seed_from_u64(context.round.seed.wrapping_mul(8).wrapping_add(number)),
         }
     };
     let mut lanes = match overlap {
-        Overlap::None => vec![lane(0, &[Role::Storage, Role::Key], |_| true)],
+        Overlap::None => vec![lane(0, &[Role::Storage, Role::Key, Role::Learner], |_| true)],
         _ => vec![
             lane(0, &[Role::Storage], |_| true),
-            lane(1, &[Role::Key], |kind| kind != Kind::RestartAll),
+            lane(1, &[Role::Key, Role::Learner], |kind| kind != Kind::RestartAll),
         ],
     };
-    lanes.extend(
-        (overlap == Overlap::Minority).then(|| lane(2, &[Role::Storage], Kind::is_passing)),
-    );
+    if overlap == Overlap::Minority {
+        lanes.push(lane(2, &[Role::Storage], Kind::is_passing));
+        lanes.push(lane(3, &[Role::Learner], Kind::is_passing));
+    }
+    lanes.retain(|lane| !lane.roles.is_empty());
     let whole_cluster = RwLock::new(());
     join_all(lanes.into_iter().map(|lane| lane.run(&whole_cluster))).await;
 }
@@ -108,7 +112,11 @@ impl Lane<'_> {
 
     fn draw_kind(&mut self, role: Role) -> Option<Kind> {
         let options = &self.context.round.options;
-        let founders = if role == Role::Storage { options.nodes } else { options.key_nodes };
+        let founders = match role {
+            Role::Storage => options.nodes,
+            Role::Key => options.key_nodes,
+            Role::Learner => options.key_learners,
+        };
         let so_far = self.context.cluster.nodes_ever().iter().filter(|it| it.role == role).count();
         let has_room = so_far < usize::from(founders) + MAX_ADDED_NODES;
         let weight = |kind: &Kind| {
@@ -127,6 +135,10 @@ impl Lane<'_> {
         free.retain(|node| !context.was_hit(node, from_us, |_| true));
         let count = if kind == Kind::StalePair { 2 } else { 1 };
         let victims: Vec<Node> = free.choose_multiple(&mut self.rng, count).cloned().collect();
+        if role == Role::Learner && victims.is_empty() {
+            // Another lane has the only one.
+            return Ok(());
+        }
         ensure!(victims.len() == count, "too many nodes have a fault");
         let (label, mut nodes) = match kind {
             Kind::RestartAll => (kind.to_string(), context.cluster.nodes()),
@@ -165,8 +177,17 @@ impl Lane<'_> {
         context.note(format!("recovered from {title}"));
         context.faults.lock()[index].1.until_us = now_us();
         *context.report.lock().faults.entry(kind.to_string()).or_default() += 1;
+        if role == Role::Learner && kind != Kind::RestartAll {
+            context.tally("faults of learners", 1);
+        }
         Ok(())
     }
+}
+
+/// Returns once every node serves, and holds all that it should.
+pub async fn await_every_node(context: &Context<'_>) -> Result<()> {
+    let nodes = context.cluster.nodes();
+    try_join_all(nodes.iter().map(|node| recover(context, node, Kind::EmptyDisk))).await.map(drop)
 }
 
 /// Starts the node as a service manager would, and waits until it has caught up.
@@ -214,8 +235,9 @@ pub async fn supervise(context: &Context<'_>) {
             .filter(|process| process.pid.is_none())
         {
             let node = context.cluster.nodes().into_iter().find(|node| node.name == process.name);
-            if let Some(node) =
-                node.filter(|node| !context.was_hit(node, since_us, |kind| kind != Kind::Drain))
+            if !context.is_restoring.load(Ordering::Relaxed)
+                && let Some(node) =
+                    node.filter(|node| !context.was_hit(node, since_us, |kind| kind != Kind::Drain))
             {
                 context.report.lock().restarts += 1;
                 context.note(format!(

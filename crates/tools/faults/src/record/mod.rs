@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-pub use body::{PLAINTEXT_MARKER, fresh as fresh_body};
+pub use body::{PART_BYTES, PLAINTEXT_MARKER, fresh as fresh_body};
 
 use crate::history::{Event, Key, Writer, now_us};
 use calls::Session;

@@ -52,6 +52,10 @@ pub async fn overwrite(context: &Context<'_>) -> Overwritten {
 
 impl Overwritten {
     pub async fn check_disks(&self, context: &Context<'_>) {
+        if context.round.options.reprotect_all {
+            // The jobs would hide a failure to collect.
+            return;
+        }
         let nodes = context.cluster.nodes_of(Role::Storage);
         let most = nodes.len() as u64 * SLACK_BYTES_PER_NODE
             + self.under_false_clocks * MOST_DISK_BYTES_PER_OBJECT;

@@ -4,6 +4,7 @@ mod access;
 mod buckets;
 mod garbage;
 mod key_states;
+mod large;
 mod members;
 mod retention;
 mod rotation;
@@ -27,6 +28,7 @@ pub async fn run(context: &Context<'_>, stop: &CancellationToken) -> Overwritten
         retention::watch(context, stop),
         unless_stuck(context, "access keys", access::watch(context, stop)),
         unless_stuck(context, "buckets", buckets::watch(context, stop)),
+        unless_stuck(context, "large objects", large::watch(context, stop)),
         unless_stuck(context, "members", members::watch(context, stop)),
         unless_stuck(context, "rotations", rotation::rotate(context, stop)),
         unless_stuck(context, "schedules", schedule::watch(context, stop)),

@@ -32,6 +32,9 @@ pub async fn prepare(context: &Context<'_>) -> Result<()> {
 }
 
 pub async fn watch(context: &Context<'_>, stop: &CancellationToken) -> Result<()> {
+    if context.round.options.reprotect_all {
+        return Ok(());
+    }
     while super::pause(JOB_EVERY, stop).await {
         let (key, body) = (format!("{:016x}", rand::random::<u64>()), fresh_body(2000));
         let put = async || Ok(context.client(TENANT).put(BUCKET, &key, body.clone()).await?);
