@@ -187,8 +187,9 @@ impl Service {
         for ids in ids.chunks(MAX_TENANTS_PER_CALL) {
             let _turn = self.making_keys.lock().await;
             let state = self.replica.state();
-            let needed =
-                ids.iter().map(|id| Ok((*id, state.version_to_prepare(order, change, *id)?)));
+            // A repeated reprotection would order the destruction of what was revoked since.
+            let ids = ids.iter().filter(|id| !state.tenants[*id].has_obeyed(order));
+            let needed = ids.map(|id| Ok((*id, state.version_to_prepare(order, change, *id)?)));
             let needed = needed.collect::<ControlResult<Vec<_>>>()?;
             let versions =
                 needed.iter().filter_map(|(id, version)| Some((*id, (*version)?))).collect();

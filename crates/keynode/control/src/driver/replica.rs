@@ -1,6 +1,6 @@
 //! The state machine as Raft sees it: in memory, with a checkpoint file and a log to replay.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -64,6 +64,8 @@ impl Renewals {
 struct Inner {
     checkpoint: Checkpoint,
     renewals: Renewals,
+    /// The nodes that have asked to register since their last renewal.
+    starting: BTreeSet<NodeId>,
     /// Oldest first, ending with the present one.
     views: VecDeque<ClusterView>,
     /// Ways to the present view, since most nodes ask for the same.
@@ -74,16 +76,11 @@ impl Inner {
     fn new(checkpoint: Checkpoint) -> Self {
         let renewals = Renewals { state_loaded: Instant::now(), applied: BTreeMap::new() };
         let views = [checkpoint.state.view.clone()].into();
-        Self { checkpoint, renewals, views, updates: VecDeque::new() }
+        Self { checkpoint, renewals, starting: BTreeSet::new(), views, updates: VecDeque::new() }
     }
 
     fn apply(&mut self, Logged(time, command): Logged) -> ControlResult<Outcome> {
-        let heard_from: Vec<_> = match &command {
-            Command::Renew(renewals) => renewals.iter().map(|(node, _)| *node).collect(),
-            Command::Register(node, _) => vec![*node],
-            _ => Vec::new(),
-        };
-        self.renewals.applied.extend(heard_from.into_iter().map(|node| (node, Instant::now())));
+        self.note_senders(&command);
         let state = &mut self.checkpoint.state;
         let before = state.view.revision;
         let outcome = state.apply(time, command);
@@ -93,6 +90,23 @@ impl Inner {
             self.updates.clear();
         }
         outcome
+    }
+
+    /// A registration grants no lease, but gives the node time to start. Only once between
+    /// renewals, or a node that fails at every start would stay up for good.
+    fn note_senders(&mut self, command: &Command) {
+        match command {
+            Command::Renew(renewals) => {
+                for (node, _) in renewals {
+                    self.starting.remove(node);
+                    self.renewals.applied.insert(*node, Instant::now());
+                }
+            }
+            Command::Register(node, _) if self.starting.insert(*node) => {
+                self.renewals.applied.insert(*node, Instant::now());
+            }
+            _ => {}
+        }
     }
 }
 

@@ -88,11 +88,14 @@ impl Cluster {
         self.root.path().join(id.to_string())
     }
 
-    pub fn start(&mut self, id: u32) {
+    pub fn config(&self, id: u32) -> MemberConfig {
         let Founder { name, kind, address, zone, .. } = founder(id);
         let key_nodes = KEY_NODES.map(|id| (NodeId(id), founder(id).address)).to_vec();
-        let config =
-            MemberConfig { data_dir: self.data_dir(id), name, kind, address, zone, key_nodes };
+        MemberConfig { data_dir: self.data_dir(id), name, kind, address, zone, key_nodes }
+    }
+
+    pub fn start(&mut self, id: u32) {
+        let config = self.config(id);
         let net = self.network.join(NodeId(id), if id < 10 { Role::Key } else { Role::Storage });
         serve_keys(&net, self.audit.clone());
         let (fences, holds_keys) = (Arc::<Fences>::default(), Arc::new(AtomicBool::new(true)));

@@ -1,6 +1,8 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use keyfall_member::Member;
+use keyfall_net::Role;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::*;
 use keyfall_types::{KeyVersion, NodeId};
@@ -139,4 +141,36 @@ async fn a_schedule_rotates_keys_by_itself_also_after_a_restart_of_control() {
     // Schedules follow the wall clock, which is not simulated.
     std::thread::sleep(Duration::from_millis(1100));
     eventually(async || keys().await > at_restart).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_fails_at_every_start_is_down_and_silent() {
+    let mut cluster = Cluster::new().await;
+    cluster.crash(11).await;
+    for _ in 0..10 {
+        let net = cluster.network.join(NodeId(11), Role::Storage);
+        Member::join(net, cluster.config(11)).await.unwrap().abandon();
+        cluster.network.crash(NodeId(11));
+        sleep(LEASE / 3).await;
+    }
+    let nodes = cluster.call(ListNodes).await.unwrap();
+    let node = nodes.iter().find(|node| node.id == NodeId(11)).unwrap();
+    assert!(!node.up && node.silent_s >= 3 * LEASE.as_secs(), "{node:?}");
+    cluster.start(11);
+    cluster.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_reprotection_orders_no_destruction_after_a_later_revocation() {
+    let mut cluster = Cluster::new().await;
+    // Keeps the job open.
+    cluster.crash(11).await;
+    let reprotect = Reprotect { order: order(), tenants: Tenants::All, again: false };
+    cluster.call(reprotect.clone()).await.unwrap();
+    let (tenant, versions, when) = ("acme".into(), Vec::new(), Destruction::Cancel);
+    cluster.call(DestroyKeys { order: order(), tenant, versions, when }).await.unwrap();
+    let revoke = RevokeKeys { order: order(), tenants: Tenants::All, versions: Vec::new() };
+    cluster.call(revoke).await.unwrap();
+    let changes = cluster.call(reprotect).await.unwrap();
+    assert_eq!(changes[0].kept_versions, [KeyVersion(1), KeyVersion(2)]);
 }
