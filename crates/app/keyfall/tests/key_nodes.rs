@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use common::{Cluster, Node};
+use common::{Cluster, Node, eventually};
 use futures::StreamExt;
 use keyfall_audit::copy_chains;
 use keyfall_keys::{RootKeys, read_key_file};
@@ -15,6 +15,7 @@ use keyfall_node::NodeConfig;
 use keyfall_proto::audit::ChainHead;
 use keyfall_s3_client::{Client, Credentials, Endpoint, Method, Request};
 use keyfall_testing::{copy_dir, files_under};
+use rustix::process::Signal;
 
 async fn with_an_object() -> (Cluster, Vec<Client>) {
     let cluster = Cluster::up(3);
@@ -71,6 +72,25 @@ async fn after_a_rotation_the_old_root_keys_open_nothing() {
     cluster.dev(&format!("stop {}", nodes[2].name));
     let (code, said) = cluster.try_run("root-key rotate");
     assert!(code == 1 && said.contains("NOT ROTATED"), "{code}: {said}");
+}
+
+#[test]
+fn a_rotation_of_root_keys_is_audited_though_its_command_is_interrupted() {
+    let cluster = Cluster::up(3);
+    let nodes = cluster.key_nodes();
+    let path = root_key(&nodes[0]);
+    let old = fs::read(&path).unwrap();
+    // The answer waits for this one.
+    cluster.signal(&nodes[2].name, Signal::STOP);
+    let mut command = cluster.command("root-key rotate").stdout(Stdio::null()).spawn().unwrap();
+    eventually("a new root key", || fs::read(&path).ok().filter(|new| *new != old));
+    command.kill().unwrap();
+    command.wait().unwrap();
+    cluster.signal(&nodes[2].name, Signal::CONT);
+    eventually("the rotation's audit entry", || {
+        let audit = cluster.json_lines("audit list");
+        audit.into_iter().find(|line| line["action"] == "rotate-root-key")
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,14 +11,20 @@ use keyfall_proto::operator::BackUpControl;
 use keyfall_proto::view::Node;
 use keyfall_types::Timestamp;
 
-use super::bodies::{ApiError, ControlBackup, RootKeyRotation};
+use super::bodies::{ApiError, ControlBackup, ErrorCode, RootKeyRotation};
 use super::caller::Caller;
 use super::error::Answer;
 
 const ROTATE_TIMEOUT: Duration = Duration::from_mins(1);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// In a task of its own: a handler is dropped when its client hangs up, but the keys rotate anyway.
 pub async fn rotate_root_keys(caller: Caller) -> Answer<Vec<RootKeyRotation>> {
+    let rotated = tokio::spawn(rotate_and_record(caller)).await;
+    rotated.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))?
+}
+
+async fn rotate_and_record(caller: Caller) -> Answer<Vec<RootKeyRotation>> {
     let view = caller.member()?.view();
     let net = &caller.node.net;
     let rotate = async |id, node: Node| {
