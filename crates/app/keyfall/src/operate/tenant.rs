@@ -1,9 +1,8 @@
 //! `keyfall tenant` and `keyfall access-key`.
 
 use anyhow::Result;
-use keyfall_admin::bodies::{Done, NewTenants, TenantCredentials};
+use keyfall_admin::bodies::{Done, NewAccessKey, NewTenants, TenantCredentials};
 use keyfall_proto::operator::{AccessKeyInfo, TenantSummary};
-use keyfall_proto::view::Rights;
 
 use super::{Session, tenant_name};
 use crate::client::{Api, escaped, tenant_path};
@@ -102,7 +101,7 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
     let (api, out) = (session.api()?, session.out);
     match command {
         AccessCommand::Add { tenant, read_only, release_locks } => {
-            let rights = Rights { write: !read_only, release_locks };
+            let rights = NewAccessKey { write: !read_only, release_locks };
             let added = api.post(&tenant_path(&tenant, "/access-keys"), &rights).await?;
             out.report(&added, || credentials(std::slice::from_ref(&added)))
         }

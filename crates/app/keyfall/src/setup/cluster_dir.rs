@@ -18,7 +18,7 @@ use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 
 use super::bundle::{self, Bundle, GENESIS_FILE, IDENTITY_DIR, create_private_dir, write_toml};
-use super::inventory::FORMAT;
+use super::inventory::{FORMAT, check_name};
 use super::{Inventory, NewNode, NodeEntry};
 use crate::client::ClientConfig;
 use crate::output;
@@ -54,6 +54,8 @@ impl ClusterDir {
         );
         let inventory: Inventory = read_toml(&path.join(INVENTORY_FILE))?;
         ensure!(inventory.format == FORMAT, "a newer release wrote {INVENTORY_FILE}; upgrade");
+        let mut names = inventory.nodes.iter().map(|node| &*node.name);
+        names.try_for_each(check_name).with_context(|| format!("a node in {INVENTORY_FILE}"))?;
         Ok(Self { path: path.canonicalize()?, inventory, lock: None })
     }
 

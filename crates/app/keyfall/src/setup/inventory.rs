@@ -146,6 +146,11 @@ impl Inventory {
         if self.find(&name).is_some() {
             return Err(usage(format!("the cluster already has a node named {name}")));
         }
+        if new.zone.as_deref() == Some("") {
+            return Err(usage(format!(
+                "the zone of {name} is empty; name one, or leave out the @"
+            )));
+        }
         let neighbours = || self.nodes.iter().filter(|node| node.host == new.host);
         let data_dir = new.placement.data_dir.as_ref().or(self.placement.data_dir.as_ref());
         let data_dir = data_dir.map_or(DEFAULT_DATA_DIR, String::as_str).replace("{name}", &name);

@@ -142,6 +142,8 @@ async fn answers_match_the_description() {
         json!({ "write": true, "release_locks": false }),
         200,
     );
+    let scoped = json!({ "write": true, "release_locks": false, "bucket": "files" });
+    check("POST", "/v1/tenants/{tenant}/access-keys", scoped, 422);
     check("POST", "/v1/rotate", json!({ "tenants": "all" }), 200);
     check("POST", "/v1/schedule-rotation", json!({ "tenants": "all", "every_s": 86_400 }), 200);
     check("POST", "/v1/sweep", json!({ "tenants": ["acme"], "action": "pause" }), 200);

@@ -120,6 +120,18 @@ fn a_cluster_that_could_not_keep_its_promises_is_not_made() {
 }
 
 #[test]
+fn an_empty_name_or_zone_is_refused() {
+    let dir = founded(4001);
+    let run = |line: &str| keyfall(dir.path(), line);
+    assert_says(run(&format!("init --dir d {HOSTS} =127.0.0.1")), 2, &["\"\" cannot be a name"]);
+    assert_says(run(&format!("init --dir d {HOSTS} 127.0.0.1@")), 2, &["zone", "is empty"]);
+    assert!(!dir.path().join("d").exists());
+    edit(&dir.path().join("c/cluster.toml"), |text| text.replace("\"storage-2\"", "\"\""));
+    let added = run("node add late=127.0.0.2 --dir c");
+    assert_says(added, 2, &["cluster.toml", "\"\" cannot be a name"]);
+}
+
+#[test]
 fn joining_again_keeps_the_root_key_and_the_edited_config() {
     let dir = founded(taken_port());
     let run = |line: &str| keyfall(dir.path(), line);

@@ -51,6 +51,13 @@ pub struct NewTenants {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewAccessKey {
+    pub write: bool,
+    pub release_locks: bool,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct TenantCredentials {
     pub tenant: String,
     /// False if the tenant or the key was there before.

@@ -12,7 +12,7 @@ use keyfall_proto::operator::{
 };
 use keyfall_proto::view::Rights;
 
-use super::bodies::{ApiError, Done, NewTenants, TenantCredentials};
+use super::bodies::{ApiError, Done, NewAccessKey, NewTenants, TenantCredentials};
 use super::caller::Caller;
 use super::error::Answer;
 
@@ -57,8 +57,9 @@ pub async fn access_keys(caller: Caller, Path(tenant): Path<String>) -> Answer<V
 pub async fn add_access_key(
     caller: Caller,
     Path(tenant): Path<String>,
-    Json(rights): Json<Rights>,
+    Json(NewAccessKey { write, release_locks }): Json<NewAccessKey>,
 ) -> Answer<TenantCredentials> {
+    let rights = Rights { write, release_locks };
     let add = AddAccessKey { order: caller.order(), tenant: tenant.clone(), rights };
     let Json(AccessKeyInfo { access_key, revision, .. }) = caller.control(add).await?;
     let created = CreatedTenant { tenant, created: true, access_key: Some(access_key), revision };

@@ -106,7 +106,15 @@ impl State {
     /// Those of `names` that no tenant has yet.
     pub fn new_tenant_names<'a>(&self, names: &'a [String]) -> ControlResult<BTreeSet<&'a String>> {
         names.iter().try_for_each(|name| check_name("tenant", name))?;
-        Ok(names.iter().filter(|name| !self.tenant_names.contains_key(*name)).collect())
+        let new: BTreeSet<_> =
+            names.iter().filter(|name| !self.tenant_names.contains_key(*name)).collect();
+        // Not in `check_name`, since an old log may have made such a tenant.
+        match new.iter().find(|name| matches!(name.as_str(), "." | "..")) {
+            Some(name) => {
+                invalid(format!("browsers drop {name:?} from a URL; choose another name"))
+            }
+            None => Ok(new),
+        }
     }
 
     pub(super) fn create_tenants(

@@ -97,9 +97,9 @@ fn revoking_an_access_key_is_safe_to_repeat_but_a_wrong_name_is_an_error() {
 }
 
 #[test]
-fn tenant_names_that_could_forge_a_log_line_or_an_option_are_refused() {
+fn tenant_names_that_could_forge_a_log_line_or_an_option_or_a_path_are_refused() {
     let state = World::new(3).state;
-    for name in ["", "a\nb", "--all", &"x".repeat(129)] {
+    for name in ["", "a\nb", "--all", ".", "..", &"x".repeat(129)] {
         assert!(state.new_tenant_names(&[name.into()]).is_err(), "{name:?}");
     }
     assert_eq!(state.new_tenant_names(&["acme".into(), "<b>é".into()]).unwrap().len(), 1);
