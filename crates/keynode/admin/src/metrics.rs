@@ -95,9 +95,7 @@ fn describe_cluster(registry: &mut Registry, view: &ClusterView) {
     let down = members.filter(|node| !node.up).count();
     gauge(registry, "cluster_nodes_down", "Members without a lease", down);
 
-    let is_up = |id| view.nodes.get(&id).is_some_and(|node| node.up);
-    let sound = view.groups.values().map(|group| group.witnesses().filter(|id| is_up(*id)).count());
-    let degraded = sound.filter(|copies| *copies < keyfall_proto::view::COPIES).count();
+    let degraded = view.degraded_groups().count();
     gauge(registry, "cluster_groups_degraded", "Groups with a copy down or unfilled", degraded);
 
     let deadlines: Vec<_> =

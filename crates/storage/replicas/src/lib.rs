@@ -73,6 +73,6 @@ impl Replicas {
 
 impl Inner {
     fn looks_healthy(&self, view: &ClusterView, node: NodeId) -> bool {
-        view.nodes.get(&node).is_some_and(|node| node.up) && !self.net.is_suspect(node)
+        view.is_up(node) && !self.net.is_suspect(node)
     }
 }

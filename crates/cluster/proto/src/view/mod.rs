@@ -43,6 +43,19 @@ impl ClusterView {
         self.nodes.get(&node).is_some_and(|node| node.membership == Membership::Evicted)
     }
 
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.up)
+    }
+
+    pub fn witnesses_up(&self, group: &Group) -> impl Iterator<Item = NodeId> {
+        group.witnesses().filter(|node| self.is_up(*node))
+    }
+
+    /// Those with a member that is down or unfilled.
+    pub fn degraded_groups(&self) -> impl Iterator<Item = &Group> {
+        self.groups.values().filter(|group| self.witnesses_up(group).count() < COPIES)
+    }
+
     /// These have held every key, and can never join again.
     pub fn former_key_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.nodes.keys().copied().filter(|id| self.is_former_key_node(*id))

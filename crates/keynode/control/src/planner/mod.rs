@@ -38,7 +38,7 @@ fn aborts(state: &State, ages: &impl Ages) -> Vec<Step> {
     let hopeless = state.view.groups.iter().filter(|(id, group)| {
         group.moving.is_some_and(|step| {
             !state.is_up(step.to)
-                || group.witnesses().filter(|node| state.is_up(*node)).count() < MAJORITY
+                || state.view.witnesses_up(group).count() < MAJORITY
                 || ages.move_age(**id) > stuck_after
         })
     });

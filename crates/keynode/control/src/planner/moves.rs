@@ -73,7 +73,7 @@ impl<'a> Mover<'a> {
     }
 
     fn is_idle(&self, id: GroupId, group: &Group, sources_needed: usize) -> bool {
-        let sources = group.witnesses().filter(|node| self.state.is_up(*node));
+        let sources = self.state.view.witnesses_up(group);
         group.moving.is_none()
             && !self.planned.contains_key(&id)
             && sources.count() >= sources_needed

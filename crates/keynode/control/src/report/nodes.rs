@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keyfall_proto::operator::{ClusterStatus, NodeInfo, NodeState};
-use keyfall_proto::view::{COPIES, Group, Membership, NodeKind};
+use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_types::NodeId;
 
 use super::{Reporter, count};
@@ -85,8 +85,6 @@ impl Reporter {
             let members = view.nodes.values().filter(|node| node.membership != Membership::Evicted);
             members.filter(move |node| (node.kind == NodeKind::Storage) == storage)
         };
-        let is_degraded =
-            |group: &&Group| group.witnesses().filter(|n| state.is_up(*n)).count() < COPIES;
         let deadlines =
             state.jobs.keys().filter_map(|id| view.tenants[id].job).map(|job| job.deadline);
         ClusterStatus {
@@ -98,7 +96,7 @@ impl Reporter {
             key_nodes_up: count(nodes(false).filter(|node| node.up)),
             groups: view.groups.len() as u32,
             groups_moving: count(view.groups.values().filter(|group| group.moving.is_some())),
-            groups_degraded: count(view.groups.values().filter(is_degraded)),
+            groups_degraded: count(view.degraded_groups()),
             ranges: state.directory.range_count() as u32,
             tenants: view.tenants.len() as u32,
             jobs_open: (state.jobs.len() + state.uncertified.len()) as u32,

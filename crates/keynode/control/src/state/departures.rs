@@ -84,7 +84,7 @@ impl State {
                 let mut missing = BTreeSet::new();
                 for (_, group) in self.groups_kept_on(id).filter(|(_, group)| group.has_member(id))
                 {
-                    let ready: Vec<_> = group.witnesses().filter(|n| self.is_up(*n)).collect();
+                    let ready: Vec<_> = self.view.witnesses_up(group).collect();
                     if ready.len() < MAJORITY {
                         missing.extend(group.nodes().filter(|n| *n != id && !ready.contains(n)));
                     }

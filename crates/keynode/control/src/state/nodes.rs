@@ -28,9 +28,9 @@ pub struct NodeRecord {
     pub departure: Option<Departure>,
     /// When it was evicted, until it has erased its disk.
     pub unerased_since: Option<Revision>,
-    /// When its disk was last found empty or old.
+    /// When its disk was last found empty.
     pub disk_replaced: Option<Revision>,
-    /// Where the ranges start that had a voter on that disk, and their generations then.
+    /// The start and generation of each range that had a voter here when this incarnation began.
     ranges_to_mend: Vec<(Position, u64)>,
     /// An operator sent it away. Whoever holds its certificate can claim to have erased its disk,
     /// so that alone does not make it a member again.
@@ -58,7 +58,7 @@ impl State {
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
-        self.view.nodes.get(&node).is_some_and(|node| node.up)
+        self.view.is_up(node)
     }
 
     /// Whether a range has not changed its voters since the node's present incarnation began.

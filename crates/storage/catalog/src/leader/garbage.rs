@@ -114,7 +114,7 @@ pub fn drop_copies<I: Iterator<Item = (GroupId, ChunkId)>>(
     for chunk in chunks {
         let Some(group) = view.groups.get(&chunk.0) else { continue };
         let keepers = group.nodes().chain(group.moving.map(|step| step.to));
-        for node in keepers.filter(|id| view.nodes.get(id).is_some_and(|node| node.up)) {
+        for node in keepers.filter(|id| view.is_up(*id)) {
             by_node.entry(node).or_default().push(chunk);
         }
     }

@@ -141,7 +141,7 @@ fn next_voters(
 ) -> BTreeSet<ReplicaId> {
     let replaced = |voter: &&ReplicaId| ready.iter().any(|other| other.node == voter.node);
     let mut spare: Vec<_> = present.iter().filter(|voter| !replaced(voter)).copied().collect();
-    let is_up = |voter: &ReplicaId| view.nodes.get(&voter.node).is_some_and(|node| node.up);
+    let is_up = |voter: &ReplicaId| view.is_up(voter.node);
     spare.sort_by_key(|voter| (!exists(view, *voter), !is_up(voter), !is_sound(view, *voter)));
     spare.truncate(count.saturating_sub(ready.len()));
     ready.extend(spare);

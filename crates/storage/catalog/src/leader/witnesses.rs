@@ -113,7 +113,7 @@ impl Poll<'_> {
         let Some(group) = self.view.groups.get(&self.chunks[index].group) else {
             return Vec::new();
         };
-        let is_up = |node| self.view.nodes.get(node).is_some_and(|node| node.up);
+        let is_up = |node: &NodeId| self.view.is_up(*node);
         let members = (0..COPIES).map(|nth| (&group.members[nth], 1 << nth));
         let witnesses = members.filter(|(member, _)| member.filled && is_up(&member.node));
         let mut order: Vec<_> = witnesses.map(|(member, bit)| (member.node, bit)).collect();
