@@ -176,6 +176,9 @@ async fn a_backup_replaces_every_key_node() {
     cluster.run("audit verify");
     cluster.run("reprotect acme --again --yes");
     assert_eq!(cluster.key_states("acme"), ["destroyed", "destroyed", "active"]);
+    // The lost disks had the key that has just been destroyed.
+    let not_scanned = cluster.json("certificate show acme")["not_scanned"].to_string();
+    assert!(nodes.iter().all(|node| not_scanned.contains(&node.name)), "{not_scanned}");
     for key in ["first", "second", "third"] {
         read(&s3[1], key).await;
     }

@@ -69,6 +69,7 @@ impl State {
                 // The founders of the new Raft group.
                 (node.incarnation, node.start) = (Incarnation::FIRST, Start(0));
                 *record = NodeRecord::default();
+                record.disk_replaced = Some(self.view.revision);
             }
             (node.up, record.closed, record.stopped_cleanly) = (false, true, false);
             self.void_disk_reports(id);
