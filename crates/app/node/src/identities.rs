@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::NodeConfig;
+use crate::key::KeyThreads;
 
 pub const TRUST_FILE: &str = "ca.pem";
 
@@ -22,12 +23,13 @@ pub const fn identity_file(role: Role) -> &'static str {
     }
 }
 
-/// Reloading ends when this is dropped.
+/// Reloading ends when this is dropped, and so do the threads for key calls.
 pub struct Identities {
     pub net: Net,
     /// Storage nodes only.
     pub custodian: Option<Net>,
     _reloading: AbortOnDropHandle<()>,
+    _key_threads: Option<KeyThreads>,
 }
 
 impl Identities {
@@ -40,7 +42,9 @@ impl Identities {
         let listener = TcpListener::bind(config.listen).await.with_context(|| {
             format!("cannot listen on {}; stop what uses it, or change `listen`", config.listen)
         })?;
-        let net = Net::listen(listener, identity);
+        let key_threads = (!stores).then(KeyThreads::start).transpose()?;
+        let net =
+            Net::listen_apart(listener, identity, key_threads.as_ref().map(KeyThreads::handle));
         let custodian = custodian.map(|identity| net.with_identity(identity));
 
         let nets: Vec<Net> = custodian.iter().chain([&net]).cloned().collect();
@@ -52,7 +56,12 @@ impl Identities {
                 }
             }
         });
-        Ok(Self { net, custodian, _reloading: AbortOnDropHandle::new(reloading) })
+        Ok(Self {
+            net,
+            custodian,
+            _reloading: AbortOnDropHandle::new(reloading),
+            _key_threads: key_threads,
+        })
     }
 }
 

@@ -8,6 +8,7 @@ use keyfall_control::{Control, ControlConfig};
 use keyfall_keys::{KeyRing, KeyService};
 use keyfall_member::Member;
 use keyfall_proto::view::NodeKind;
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::run::Parts;
 use crate::{Identities, NodeConfig};
@@ -60,6 +61,32 @@ impl Parts for KeyParts {
         self.member.stop_cleanly().await;
         if let Some(control) = self.control {
             control.stop().await;
+        }
+    }
+}
+
+/// Where key calls are served. On the node's other threads, every step of a renewal or an election
+/// would wait behind all the calls that are ready to run.
+pub(crate) struct KeyThreads(Option<Runtime>);
+
+impl KeyThreads {
+    pub fn start() -> Result<Self> {
+        // Their priority stays as it is, since a storage node may share the machine.
+        let threads = Handle::current().metrics().num_workers();
+        let mut builder = Builder::new_multi_thread();
+        builder.thread_name("key-calls").worker_threads(threads).enable_all();
+        Ok(Self(Some(builder.build().context("cannot start the threads for key calls")?)))
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.0.as_ref().expect("only a drop takes the runtime").handle().clone()
+    }
+}
+
+impl Drop for KeyThreads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
         }
     }
 }

@@ -11,6 +11,7 @@ use keyfall_types::NodeId;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -102,10 +103,16 @@ pub struct Net {
 impl Net {
     /// Starts serving on `listener`, as the node that `identity` names.
     pub fn listen(listener: TcpListener, identity: Identity) -> Self {
+        Self::listen_apart(listener, identity, None)
+    }
+
+    /// Given a `load` runtime, it shakes hands there, and serves storage nodes there on every lane but
+    /// consensus. However many of those calls wait, Raft and leases do not queue behind them.
+    pub fn listen_apart(listener: TcpListener, identity: Identity, load: Option<Handle>) -> Self {
         let Peer { node, role } = identity.peer();
         let host = Host::new(node);
         let client = tls::Client::new(host.clone(), identity);
-        host.spawn(tls::serve(host.clone(), listener, client.watch_identity()));
+        host.spawn(tls::serve(host.clone(), listener, client.watch_identity(), load));
         Self { host, role, transport: Transport::Tls(client) }
     }
 

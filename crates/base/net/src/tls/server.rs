@@ -7,10 +7,12 @@ use std::time::Duration;
 use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::socket::{Pulse, Socket};
 use super::stream::{Outbox, read_frame};
@@ -29,7 +31,13 @@ const LEAST_CALL_BYTES: usize = IN_FLIGHT_BYTES / MAX_CALLS_PER_CONNECTION;
 const MAX_HANDSHAKES: usize = 1024;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-pub(crate) async fn serve(host: Arc<Host>, listener: TcpListener, own: watch::Receiver<Identity>) {
+/// With a `load` runtime, connections begin there, and those that carry no load come back to this one.
+pub(crate) async fn serve(
+    host: Arc<Host>,
+    listener: TcpListener,
+    own: watch::Receiver<Identity>,
+    load: Option<Handle>,
+) {
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     while let Ok(handshake) = handshakes.clone().acquire_owned().await {
         let (tcp, from) = match listener.accept().await {
@@ -41,6 +49,8 @@ pub(crate) async fn serve(host: Arc<Host>, listener: TcpListener, own: watch::Re
             }
         };
         let (connection_host, mut own) = (host.clone(), own.clone());
+        let home = load.is_some().then(Handle::current);
+        let _entered = load.as_ref().map(Handle::enter);
         host.spawn(async move {
             let identity = own.borrow_and_update().clone();
             let greeting = Connection::greet(connection_host, tcp, identity);
@@ -48,7 +58,10 @@ pub(crate) async fn serve(host: Arc<Host>, listener: TcpListener, own: watch::Re
             drop(handshake);
             let ended = async {
                 let (connection, stream) = greeted?;
-                connection.run(stream, own).await
+                match home.filter(|_| !connection.carries_load()) {
+                    Some(home) => connection.run_on(&home, stream, own).await,
+                    None => connection.run(stream, own).await,
+                }
             };
             if let Err(cause) = ended.await {
                 tracing::debug!(%from, %cause, "a connection ended");
@@ -75,7 +88,8 @@ impl Connection {
         identity: Identity,
     ) -> io::Result<(Self, TlsStream<Socket>)> {
         let pulse = Pulse::default();
-        let socket = Socket::new(tcp, pulse.clone())?;
+        // Another runtime may have accepted it.
+        let socket = Socket::new(TcpStream::from_std(tcp.into_std()?)?, pulse.clone())?;
         let mut stream = TlsAcceptor::from(identity.server_config()).accept(socket).await?;
         let session = stream.get_mut().1;
         session.set_buffer_limit(Some(WRITE_BATCH_BYTES));
@@ -92,6 +106,23 @@ impl Connection {
         let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_BYTES));
         let tells_strain = identity.peer().role == Role::Storage;
         Ok((Self { host, certificate, peer, lane, tells_strain, pulse, in_flight }, stream))
+    }
+
+    fn carries_load(&self) -> bool {
+        self.peer.role != Role::Key && self.lane != Lane::Consensus
+    }
+
+    async fn run_on(
+        self,
+        runtime: &Handle,
+        mut stream: TlsStream<Socket>,
+        own: watch::Receiver<Identity>,
+    ) -> io::Result<()> {
+        let running = runtime.spawn(async move {
+            stream.get_mut().0.adopt()?;
+            self.run(stream, own).await
+        });
+        AbortOnDropHandle::new(running).await?
     }
 
     async fn run(

@@ -1,6 +1,7 @@
 //! The TCP socket under TLS. It reads in large pieces, and notes signs of life.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -48,6 +49,12 @@ impl Socket {
             write_blocked: false,
             pulse,
         })
+    }
+
+    /// From now on the caller's runtime watches the socket, and not the one that opened it.
+    pub fn adopt(&mut self) -> io::Result<()> {
+        self.tcp = TcpStream::from_std(self.tcp.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 }
 

@@ -20,6 +20,8 @@ struct Echo(Bytes);
 struct Bulk(Bytes);
 #[derive(Serialize, Deserialize)]
 struct Secret;
+#[derive(Serialize, Deserialize)]
+struct Renew;
 
 keyfall_net::requests! {
     Echo => Bytes, "test.echo", Foreground, [Storage, Key] {
@@ -32,6 +34,7 @@ keyfall_net::requests! {
         }
     };
     Bulk => (), "test.bulk", Background, [Storage];
+    Renew => (), "test.renew", Consensus, [Storage];
     Secret => keyfall_net::Peer, "test.secret", Foreground, [Custodian];
 }
 

@@ -200,3 +200,46 @@ async fn a_long_poll_is_not_taken_for_a_silent_connection() {
     b.handle(|_, Bulk(_)| tokio::time::sleep(Duration::from_secs(8)));
     assert_eq!(a.call(B, Bulk(Bytes::new()), PATIENT).await, Ok(()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leases_and_key_nodes_are_served_while_the_load_fills_its_threads() {
+    let ca = Authority::generate().unwrap();
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let load = builder.worker_threads(1).enable_all().build().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let identity = ca.issue(B, Role::Key).unwrap();
+    let voter = Net::listen_apart(listener, identity, Some(load.handle().clone()));
+    let (storage, _) = start(ca.issue(A, Role::Storage).unwrap()).await;
+    let (other_voter, _) = start(ca.issue(NodeId(3), Role::Key).unwrap()).await;
+    storage.set_address(B, &address);
+    other_voter.set_address(B, &address);
+
+    let home = tokio::runtime::Handle::current().id();
+    let (entered, mut has_entered) = mpsc::channel(1);
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let released = std::sync::Mutex::new(released);
+    voter.handle(|_, Renew| async {});
+    voter.handle(|_, Echo(bytes)| async { bytes });
+    voter.handle(move |_, Bulk(_)| {
+        entered.try_send(tokio::runtime::Handle::current().id()).unwrap();
+        // Holds the thread, as an endless queue of calls would.
+        _ = released.lock().unwrap().recv();
+        async {}
+    });
+    let renew_and_vote = async || {
+        storage.call(B, Renew, PATIENT).await.unwrap();
+        other_voter.call(B, hello(), PATIENT).await.unwrap();
+    };
+    renew_and_vote().await;
+    let (stuck, ()) = tokio::join!(storage.call(B, Bulk(Bytes::new()), PATIENT), async {
+        assert_ne!(has_entered.recv().await, Some(home));
+        renew_and_vote().await;
+        drop(release);
+    });
+    stuck.unwrap();
+
+    voter.shutdown();
+    eventually(async || storage.call(B, Renew, PATIENT).await.is_err()).await;
+    load.shutdown_background();
+}

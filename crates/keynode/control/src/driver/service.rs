@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -9,14 +10,16 @@ use std::time::Duration;
 use async_trait::async_trait;
 use keyfall_disk::Format;
 use keyfall_member::read_disk_mark;
-use keyfall_net::{Net, Peer, Request, Role};
+use keyfall_net::{Lane, Net, Peer, Request, Role};
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::keys::KeyError;
 use keyfall_raft::{Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError};
 use keyfall_types::{Incarnation, NodeId, Revision, Start, Timestamp};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Shared;
 use super::leases::{QUEUED_RENEWALS, QueuedRenewal};
@@ -130,8 +133,21 @@ impl Service {
         R: Request,
         Fut: Future<Output = R::Reply> + Send + 'static,
     {
-        let service = self.clone();
-        self.net.handle(move |peer, request| handler(service.clone(), peer, request));
+        let (service, home) = (self.clone(), Handle::current());
+        self.net.handle(move |peer, request| {
+            let (answer, home) = (handler(service.clone(), peer, request), home.clone());
+            async move {
+                if R::LANE == Lane::Consensus {
+                    return answer.await;
+                }
+                // The call may have come in among key calls. Raft tasks that it starts must not stay there.
+                match AbortOnDropHandle::new(home.spawn(answer)).await {
+                    Ok(reply) => reply,
+                    Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+                    Err(_stopping) => std::future::pending().await,
+                }
+            }
+        });
     }
 
     /// Calls this node's key service or audit. A failure is given in words.
