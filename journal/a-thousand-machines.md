@@ -46,8 +46,44 @@ load and two of three key nodes killed, one run each:
 | Key calls a second | 7,308 | 1,155 |
 | Probes a second | 1,285 | 479 |
 
-**Not done.** Key calls could keep off the voters when there are enough other key nodes. A hot range's leader on one core must shake hands with 987
+**Not done.** A hot range's leader on one core must shake hands with 987
 gateways whenever it changes, and hedges to its followers add to that; this is the likely cause of the preload's failure, and is not mended.
+
+## First tries alone could still end the leases
+
+**Problem.** Control and the key service shared one runtime, which runs tasks in turn. So each of a renewal's many steps waited behind every key call
+and handshake that was ready. A revocation is the worst moment: every custodian connects, and all nodes must reach control.
+
+**How we knew.** 150 storage nodes ran on one machine, with each key node on one core. To stand in for 1,000 nodes and their tunnels, a patch that was not kept made a key node
+burn 2 ms on each call from a storage node, renewals too, 0.3 ms on a probe and 6 ms on a handshake. The load was 2,000 uniform reads and 200 writes a second of
+20,000 objects of 1 KiB, for 30 or 40 s, with a job from the fifth second. Each second, 15 nodes were asked whether they held a lease. Other work shared the machine. One figure is one run.
+
+| Key nodes | Design | Samples with no lease | Elections | Requests failed |
+|---|---|---|---|---|
+| 3 voters | One runtime | 76%, 85% | 0, 0 | 95%, 95% |
+| | A second runtime for key calls, after their handshake | 50% | 2 | 79% |
+| | **For handshakes too** | 0%, 14%, 0% | 0, 1, 0 | 72%, 78%, 70% |
+| | The same at niceness 10 | 0% | 0 | 66% |
+| 3 voters, 4 without a vote | One runtime | 70% | 2 | 75% |
+| | Voters are asked for keys last | 54% | 1 | 65% |
+| | **Second runtime** | 0% | 0 | 15% |
+| 3 voters, 1.3 ms a call, leader killed at 15 s | One runtime | 57% | 2 | 76% |
+| | **Second runtime** | 0% | 1 | 28% |
+| 3 voters, no patch, a quota of 4% of a core each, 1,500 reads and 300 writes | One runtime | 54%, 74% | 0, 0 | 68%, 83% |
+| | **Second runtime** | 45% | 0 | 82% |
+
+In the first row, the leases were still gone when the load ended. In the run with 14%, they all came back under the load. The requests that still fail are more than the
+key nodes can serve; most were never sent, as the load tool had too many under way. Only the run with seven key nodes and the second runtime finished its job under the load.
+
+**Chosen.** Every key node shakes hands on a second runtime, and serves storage nodes there. Connections of the consensus lane, and those from key nodes, then move to the first.
+So do control's handlers, or the Raft tasks that they start would stay among the key calls. No format changes.
+
+- Niceness did a little better, but would put key calls behind a storage node on the same machine.
+- Asking voters last did not save the leases, and the voters stayed 71 to 88% busy. It does nothing for a cluster that has only voters.
+- Five storage nodes and three key nodes on four cores, under 3,000 reads and 500 writes a second, were no slower: in four runs each, a job took 2.0 to 3.4 s before and 2.0 to 2.8 s after.
+
+**Still open.** A new connection for leases or Raft has its handshake among the key calls. Nothing sheds key calls whose callers have given up. Under a CPU quota the gain is small.
+None of this has run on 1,000 machines.
 
 ## Wrong guesses
 
@@ -57,3 +93,5 @@ gateways whenever it changes, and hedges to its followers add to that; this is t
 - *Thirteen small key nodes will do for a light load.* They might for the calls that were needed.
 - *Fifteen minutes is enough for the run.* Adding 837 machines took 11 minutes, sending them a build 2, and fetching results 1. A preload that gives up at its
   first lasting error cost another 7.
+- *A CPU quota makes a small key node.* At 2.5% of a core, 13 key nodes lost 75% of the leases, also with voters asked last or key calls apart (the chosen design was not tried). A quota stops all threads together, and the budgets for retries and probes assume whole cores.
+- *Key calls are what delays control.* Moving them alone left half of the leases lost. The handshakes after a revocation had to move too.

@@ -23,7 +23,7 @@ pub struct Args {
     /// Write the pid here, and lock the file while running
     #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,
-    /// Threads for requests [default: one for each core]
+    /// Threads for requests. A key node has as many again for key calls [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
 }
