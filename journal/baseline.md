@@ -123,3 +123,20 @@ under 5%, so five runs cannot settle a difference of a quarter in time. Its CPU 
 [the rewriter](segment-rewriter.md) do not show in this figure, which counts all processes of six nodes on one disk. I did not find out why.
 
 At 22.3 to 25.2 CPU-s, the ten jobs of 3425362 cost 5.6 to 6.3 CPU-s a logical GB. **On a machine that runs nothing else, the target of 3 is missed.**
+
+## The baseline against db07d58
+
+The method of the runs against 3425362, on another such machine. No run had an error or a wrong answer. Bold marks a row whose two ranges do not overlap.
+
+| Three runs each, in order | Baseline | db07d58 | Medians |
+|---|---|---|---|
+| GET 4 KiB, a second | 19,836 / 23,203 / 22,379 | 26,623 / 25,705 / 21,151 | 15% better |
+| PUT 4 KiB | 5,224 / 5,575 / 4,966 | 6,903 / 6,789 / 5,987 | **30% better** |
+| GET 128 KiB | 10,936 / 11,516 / 11,539 | 11,846 / 11,827 / 11,360 | 3% better |
+| PUT 128 KiB | 2,979 / 2,932 / 2,659 | 3,697 / 3,299 / 3,266 | **13% better** |
+| Its p99, ms | 42 / 44 / 20 | 15 / 17 / 17 | **60% better** |
+| CPU of a read at the reference rate, us | 1,298 / 1,314 / 1,609 | 1,386 / 1,446 / 1,371 | 5% worse |
+| CPU of a write, us | 6,441 / 6,702 / 7,231 | 5,155 / 4,862 / 5,067 | **24% better** |
+| Idle job on 4 GB, s | 8.9 / 8.4 / 9.6 | 7.9 / 9.0 / 8.3 | 7% better |
+| Its CPU, s | 26.2 / 25.9 / 25.6 | 21.6 / 26.1 / 22.9 | 12% better |
+| Waiting for the host, s | 0.3 / 0.7 / 1.2 | 0.5 / 0.5 / 4.9 | |

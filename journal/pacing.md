@@ -170,4 +170,4 @@ Fixed rates, switched at random every two seconds within one run on twelve real 
 | 4 MB/s a step | 56, 53 ms | 115, 252 |
 
 Steps narrow the spread, but **were not shown to end a job sooner at the same p99.** Chosen: 4 MB/s, growing with the time since the last cut, so that a node that meets no lag
-still climbs fast. That last part has run under load only on twelve machines.
+still climbs fast. [The headline runs](headline-runs.md) have that pacer on twelve machines and on 150.
