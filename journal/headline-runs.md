@@ -40,6 +40,7 @@ that its calls share connections.
 
 **Shortfalls of the last run.** It lasted 100 s and not three minutes, for want of machine time, and had one job, so no fit from two sizes. I gave the load tool a limit of 40 s for a job,
 having expected 10, so its figures for "during" end there. The job's whole time and each node's are from the certificate.
+Its p99 "with no job" is that of the last 50 s, in whose first half two nodes at most still swept, and the proof ran. Its worst ten seconds of reads, 59 ms, came after the job.
 
 ## One machine
 
