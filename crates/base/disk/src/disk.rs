@@ -1,9 +1,17 @@
-//! One directory of large files, and the threads that may block on them.
+//! A folder of files and further folders, and the threads that may block on them.
 
 use std::io::{self, IoSlice};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 
 use tokio::sync::oneshot;
+
+use crate::Format;
+
+/// The subfolder that holds whatever its parent has set aside.
+pub const SET_ASIDE: &str = "set-aside";
+/// Ends the name of a folder that is being removed.
+const REMOVING: &str = ".removing";
 
 /// Direct I/O needs buffers, offsets and lengths that are multiples of this.
 pub const BLOCK_BYTES: usize = 4096;
@@ -35,7 +43,7 @@ pub struct Space {
 
 pub type Job = Box<dyn FnOnce() + Send>;
 
-/// Every method but `spawn` may block, so call them from a job.
+/// Every method but `spawn` and `path` may block, so call them from a job.
 pub trait Disk: Send + Sync + 'static {
     fn spawn(&self, queue: Queue, job: Job);
     /// For a job that will wait for this one. A disk with no threads runs it there and then.
@@ -47,9 +55,19 @@ pub trait Disk: Send + Sync + 'static {
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
     /// A file that is already gone is no error.
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// Moves a file or a folder. Either name may be a path below this folder.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
-    /// In order of name.
+    /// The files, in order of name.
     fn list(&self) -> io::Result<Vec<String>>;
+    /// The folders, in order of name, even those that `folders` leaves out.
+    fn list_folders(&self) -> io::Result<Vec<String>>;
+    /// A subfolder, with the same threads and space. It is created durably if it is absent, unless
+    /// the disk is only for reading.
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
+    /// Removes a folder piece by piece, so a crash may leave any part. See `remove_folder`.
+    fn remove_tree(&self, name: &str) -> io::Result<()>;
+    /// Where the folder is, for messages and for libraries that open files themselves.
+    fn path(&self) -> &Path;
     fn sync_dir(&self) -> io::Result<()>;
     fn space(&self) -> io::Result<Space>;
 }
@@ -119,5 +137,56 @@ impl dyn Disk {
         file.sync()?;
         self.rename(&draft, name)?;
         self.sync_dir()
+    }
+
+    /// `None` if there is no such file; `InvalidData` if it is damaged.
+    pub fn load<T: Format>(&self, name: &str) -> io::Result<Option<T>> {
+        Ok(self.read_file(name)?.map(|bytes| T::decode(&bytes)).transpose()?)
+    }
+
+    /// After a crash the file holds the old value or the new.
+    pub fn save(&self, name: &str, value: &impl Format) -> io::Result<()> {
+        self.replace_file(name, &value.encode())
+    }
+
+    /// The folders in use, in order of name.
+    pub fn folders(&self) -> io::Result<Vec<String>> {
+        let mut names = self.list_folders()?;
+        names.retain(|name| name != SET_ASIDE && !name.ends_with(REMOVING));
+        Ok(names)
+    }
+
+    /// After a crash the folder is whole or gone. One that is already gone is no error.
+    pub fn remove_folder(&self, name: &str) -> io::Result<()> {
+        let doomed = format!("{name}{REMOVING}");
+        self.remove_tree(&doomed)?;
+        match self.rename(name, &doomed) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            other => other?,
+        }
+        self.sync_dir()?;
+        // A crash may have cut other removals short.
+        let names = self.list_folders()?;
+        names.iter().filter(|name| name.ends_with(REMOVING)).try_for_each(|n| self.remove_tree(n))
+    }
+
+    /// Moves a file or folder durably into [`SET_ASIDE`], as `NAME.N`. It never replaces anything.
+    pub fn set_aside(&self, name: &str) -> io::Result<()> {
+        let aside = self.folder(SET_ASIDE)?;
+        let taken = self.list_aside()?;
+        let numbers = taken.iter().filter_map(|name| name.rsplit_once('.')?.1.parse::<u64>().ok());
+        let kept = format!("{name}.{}", numbers.max().unwrap_or(0) + 1);
+        self.rename(name, &format!("{SET_ASIDE}/{kept}"))?;
+        aside.sync_dir()?;
+        self.sync_dir()
+    }
+
+    /// The names of the files and folders in [`SET_ASIDE`].
+    pub fn list_aside(&self) -> io::Result<Vec<String>> {
+        if !self.list_folders()?.iter().any(|name| name == SET_ASIDE) {
+            return Ok(Vec::new());
+        }
+        let aside = self.folder(SET_ASIDE)?;
+        Ok([aside.list()?, aside.list_folders()?].concat())
     }
 }

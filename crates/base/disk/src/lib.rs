@@ -8,7 +8,7 @@ mod small_file;
 mod threads;
 
 pub use buffer::AlignedBuffer;
-pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
+pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, SET_ASIDE, Space};
 pub use memory::MemoryDisk;
 pub use real::{RealDisk, drop_cache};
 pub use small_file::{Format, FormatError, create_dir, frame, remove, replace, sync_dir, unframe};

@@ -1,8 +1,9 @@
 //! A disk for tests and simulation. Jobs run inline, and faults follow a seed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice};
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -14,12 +15,16 @@ use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
 
 /// The unit in which a write tears.
 const SECTOR_BYTES: usize = 512;
+/// The inode of the top folder.
+const TOP: u64 = 0;
 
-/// One process's handle on the disk. A crash makes a new handle, and the old one fails for good.
+/// One process's handle on a folder. A crash makes a new handle, and the old ones fail for good.
+/// Faults, crashes and space belong to the whole disk, whichever folder's handle is used.
 #[derive(Clone)]
 pub struct MemoryDisk {
     medium: Arc<Mutex<Medium>>,
     life: u64,
+    path: PathBuf,
 }
 
 #[derive(Default)]
@@ -35,11 +40,16 @@ struct Medium {
     held_jobs: Option<Vec<Job>>,
 }
 
+/// A folder's inode, and a name in that folder.
+type Name = (u64, String);
+type Names = BTreeMap<Name, u64>;
+
 #[derive(Clone, Default)]
 struct Contents {
+    /// Files alone. A name that leads to no inode here is a folder's.
     inodes: BTreeMap<u64, Inode>,
-    names: BTreeMap<String, u64>,
-    synced_names: BTreeMap<String, u64>,
+    names: Names,
+    synced_names: Names,
     /// Each is atomic, and may outlast a power cut without those before it.
     unsynced_renames: Vec<Rename>,
 }
@@ -48,8 +58,8 @@ struct Contents {
 #[derive(Clone)]
 struct Rename {
     inode: u64,
-    from: Option<String>,
-    to: Option<String>,
+    from: Option<Name>,
+    to: Option<Name>,
 }
 
 #[derive(Clone, Default)]
@@ -70,7 +80,11 @@ struct BadBlock {
 }
 
 impl Rename {
-    fn apply(&self, names: &mut BTreeMap<String, u64>) {
+    fn is_in(&self, folder: u64) -> bool {
+        self.from.iter().chain(&self.to).any(|name| name.0 == folder)
+    }
+
+    fn apply(&self, names: &mut Names) {
         if let Some(from) = self.from.as_ref().filter(|from| names.get(*from) == Some(&self.inode))
         {
             names.remove(from);
@@ -115,30 +129,84 @@ impl Inode {
     }
 }
 
+impl Contents {
+    fn entries(&self, folder: u64) -> impl Iterator<Item = (&String, u64)> {
+        let entries = self.names.range((folder, String::new())..(folder + 1, String::new()));
+        entries.map(|((_, name), inode)| (name, *inode))
+    }
+
+    /// Every file below `folder`, with its path from there.
+    fn walk(&self, folder: u64, prefix: &str, visit: &mut impl FnMut(String, &Inode)) {
+        for (name, inode) in self.entries(folder) {
+            match self.inodes.get(&inode) {
+                Some(file) => visit(format!("{prefix}{name}"), file),
+                None => self.walk(inode, &format!("{prefix}{name}/"), visit),
+            }
+        }
+    }
+
+    /// Frees the files that no process and no power cut can bring back.
+    fn forget_nameless(&mut self) {
+        let named = self.names.values().chain(self.synced_names.values()).copied();
+        let kept: BTreeSet<_> =
+            named.chain(self.unsynced_renames.iter().map(|r| r.inode)).collect();
+        self.inodes.retain(|number, inode| inode.handles > 0 || kept.contains(number));
+    }
+}
+
 impl Medium {
-    fn inode_of(&self, name: &str) -> io::Result<u64> {
-        self.contents.names.get(name).copied().ok_or(io::ErrorKind::NotFound.into())
+    fn inode_of(&self, path: &Path) -> io::Result<u64> {
+        path.iter().try_fold(TOP, |folder, part| {
+            let name = (folder, part.to_string_lossy().into_owned());
+            self.contents.names.get(&name).copied().ok_or(io::ErrorKind::NotFound.into())
+        })
+    }
+
+    fn name_of(&self, path: &Path) -> io::Result<Name> {
+        let (folder, name) = path.parent().zip(path.file_name()).expect("a name is not empty");
+        Ok((self.inode_of(folder)?, name.to_string_lossy().into_owned()))
+    }
+
+    fn is_file(&self, inode: u64) -> bool {
+        self.contents.inodes.contains_key(&inode)
+    }
+
+    fn create(&mut self, path: &Path) -> io::Result<u64> {
+        let name = self.name_of(path)?;
+        if self.contents.names.contains_key(&name) {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        self.next_inode += 1;
+        self.rename(self.next_inode, None, Some(name));
+        Ok(self.next_inode)
+    }
+
+    fn remove_tree(&mut self, name: Name, inode: u64) {
+        let inside: Vec<_> = self.contents.entries(inode).map(|(n, i)| (n.clone(), i)).collect();
+        inside.into_iter().for_each(|(name, child)| self.remove_tree((inode, name), child));
+        self.rename(inode, Some(name), None);
     }
 
     fn inode(&mut self, inode: u64) -> &mut Inode {
         self.contents.inodes.get_mut(&inode).expect("an open or named file has an inode")
     }
 
-    fn rename(&mut self, inode: u64, from: Option<&str>, to: Option<&str>) {
-        let rename = Rename { inode, from: from.map(Into::into), to: to.map(Into::into) };
+    fn rename(&mut self, inode: u64, from: Option<Name>, to: Option<Name>) {
+        let rename = Rename { inode, from, to };
         rename.apply(&mut self.contents.names);
         self.contents.unsynced_renames.push(rename);
     }
 
     fn free_bytes(&self) -> u64 {
         let Contents { names, inodes, .. } = &self.contents;
-        let used: usize = names.values().map(|inode| inodes[inode].bytes.len()).sum();
+        let used: usize =
+            names.values().filter_map(|inode| Some(inodes.get(inode)?.bytes.len())).sum();
         self.capacity_bytes.saturating_sub(used as u64)
     }
 
     fn grow(&mut self, inode: u64, len: usize) -> io::Result<()> {
         let old_len = self.inode(inode).bytes.len();
-        if len.saturating_sub(old_len) as u64 > self.free_bytes() {
+        if len > old_len && (len - old_len) as u64 > self.free_bytes() {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.inode(inode).bytes.resize(len.max(old_len), 0);
@@ -155,7 +223,13 @@ impl Medium {
 impl MemoryDisk {
     pub fn new(capacity_bytes: u64) -> Self {
         let medium = Medium { capacity_bytes, ..Medium::default() };
-        Self { medium: Arc::new(Mutex::new(medium)), life: 0 }
+        Self { medium: Arc::new(Mutex::new(medium)), life: 0, path: PathBuf::new() }
+    }
+
+    /// A handle on a folder below this one, which need not exist yet.
+    #[must_use]
+    pub fn at(&self, path: &str) -> Self {
+        Self { path: self.path.join(path), ..self.clone() }
     }
 
     /// The process dies, and the page cache lives on. Returns the next process's handle.
@@ -166,7 +240,7 @@ impl MemoryDisk {
         medium.changes_left = None;
         medium.open_files = 0;
         medium.contents.inodes.values_mut().for_each(|inode| inode.handles = 0);
-        let next = Self { medium: self.medium.clone(), life: medium.life };
+        let next = Self { life: medium.life, ..self.clone() };
         drop(medium);
         self.release_jobs();
         next
@@ -203,7 +277,7 @@ impl MemoryDisk {
         let Medium { capacity_bytes, next_inode, .. } = *medium;
         let contents = medium.contents.clone();
         let copy = Medium { capacity_bytes, next_inode, contents, ..Medium::default() };
-        Self { medium: Arc::new(Mutex::new(copy)), life: 0 }.crash()
+        Self { medium: Arc::new(Mutex::new(copy)), life: 0, path: self.path.clone() }.crash()
     }
 
     /// After this many more writes, syncs and changes of names, the process is as good as dead.
@@ -231,7 +305,7 @@ impl MemoryDisk {
     /// Panics if there is no such byte.
     pub fn flip_bit(&self, name: &str, offset: usize, bit: u8) {
         let mut medium = self.medium.lock();
-        let inode = medium.inode_of(name).expect("no such file");
+        let inode = medium.inode_of(&self.path.join(name)).expect("no such file");
         let inode = medium.inode(inode);
         inode.bytes[offset] ^= 1 << bit;
         if let Some(byte) = inode.synced.get_mut(offset) {
@@ -242,7 +316,7 @@ impl MemoryDisk {
     /// The block at `offset` cannot be read until it is written again. For now the cache has it.
     pub fn spoil_block(&self, name: &str, offset: usize) {
         let mut medium = self.medium.lock();
-        let inode = medium.inode_of(name).expect("no such file");
+        let inode = medium.inode_of(&self.path.join(name)).expect("no such file");
         let offset = offset - offset % BLOCK_BYTES;
         medium.inode(inode).bad_block = Some(BadBlock { offset, is_cached: true });
     }
@@ -267,10 +341,14 @@ impl MemoryDisk {
         self.take_held_jobs().into_iter().for_each(|job| job());
     }
 
-    /// Every file's name and bytes.
+    /// The path and bytes of every file in this folder and below.
     pub fn files(&self) -> BTreeMap<String, Vec<u8>> {
-        let Contents { names, inodes, .. } = &self.medium.lock().contents;
-        names.iter().map(|(name, inode)| (name.clone(), inodes[inode].bytes.clone())).collect()
+        let (medium, mut files) = (self.medium.lock(), BTreeMap::new());
+        if let Ok(folder) = medium.inode_of(&self.path) {
+            let keep = &mut |path, file: &Inode| drop(files.insert(path, file.bytes.clone()));
+            medium.contents.walk(folder, "", keep);
+        }
+        files
     }
 
     pub fn open_files(&self) -> usize {
@@ -291,6 +369,13 @@ impl MemoryDisk {
         Ok(medium)
     }
 
+    fn entries(&self, files: bool) -> io::Result<Vec<String>> {
+        let medium = self.lock()?;
+        let entries = medium.contents.entries(medium.inode_of(&self.path)?);
+        let wanted = entries.filter(|(_, inode)| medium.is_file(*inode) == files);
+        Ok(wanted.map(|(name, _)| name.clone()).collect())
+    }
+
     fn handle(&self, medium: &mut Medium, inode: u64, access: Access) -> Arc<dyn File> {
         medium.open_files += 1;
         medium.contents.inodes.entry(inode).or_default().handles += 1;
@@ -308,24 +393,26 @@ impl Disk for MemoryDisk {
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         let mut medium = self.lock_to_change()?;
-        if medium.inode_of(name).is_ok() {
-            return Err(io::ErrorKind::AlreadyExists.into());
-        }
-        medium.next_inode += 1;
-        let inode = medium.next_inode;
-        medium.rename(inode, None, Some(name));
+        let inode = medium.create(&self.path.join(name))?;
         Ok(self.handle(&mut medium, inode, access))
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         let mut medium = self.lock()?;
-        let inode = medium.inode_of(name)?;
+        let inode = medium.inode_of(&self.path.join(name))?;
+        if !medium.is_file(inode) {
+            return Err(io::ErrorKind::IsADirectory.into());
+        }
         Ok(self.handle(&mut medium, inode, access))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let mut medium = self.lock_to_change()?;
-        if let Ok(inode) = medium.inode_of(name) {
+        let (mut medium, path) = (self.lock_to_change()?, self.path.join(name));
+        if let Ok(inode) = medium.inode_of(&path) {
+            if !medium.is_file(inode) {
+                return Err(io::ErrorKind::IsADirectory.into());
+            }
+            let name = medium.name_of(&path)?;
             medium.rename(inode, Some(name), None);
         }
         Ok(())
@@ -333,23 +420,60 @@ impl Disk for MemoryDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut medium = self.lock_to_change()?;
-        let inode = medium.inode_of(from)?;
+        let (from, to) = (self.path.join(from), self.path.join(to));
+        let inode = medium.inode_of(&from)?;
+        if medium.inode_of(&to).is_ok_and(|old| medium.contents.entries(old).next().is_some()) {
+            return Err(io::ErrorKind::DirectoryNotEmpty.into());
+        }
+        let (from, to) = (medium.name_of(&from)?, medium.name_of(&to)?);
         medium.rename(inode, Some(from), Some(to));
         Ok(())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.lock()?.contents.names.keys().cloned().collect())
+        self.entries(true)
+    }
+
+    fn list_folders(&self) -> io::Result<Vec<String>> {
+        self.entries(false)
+    }
+
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        match self.lock_to_change()?.create(&self.path.join(name)) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+        self.sync_dir()?;
+        Ok(Arc::new(self.at(name)))
+    }
+
+    fn remove_tree(&self, name: &str) -> io::Result<()> {
+        let (mut medium, path) = (self.lock_to_change()?, self.path.join(name));
+        if let Ok(inode) = medium.inode_of(&path) {
+            let name = medium.name_of(&path)?;
+            medium.remove_tree(name, inode);
+        }
+        Ok(())
+    }
+
+    fn path(&self) -> &Path {
+        &self.path
     }
 
     fn sync_dir(&self) -> io::Result<()> {
         let mut medium = self.lock_to_change()?;
         medium.take_sync_failure()?;
-        let Contents { inodes, names, synced_names, unsynced_renames } = &mut medium.contents;
-        *synced_names = names.clone();
-        unsynced_renames.clear();
-        let named: std::collections::BTreeSet<_> = names.values().collect();
-        inodes.retain(|number, inode| inode.handles > 0 || named.contains(number));
+        let folder = medium.inode_of(&self.path)?;
+        let Contents { synced_names, unsynced_renames, .. } = &mut medium.contents;
+        let in_folder = unsynced_renames.extract_if(.., |rename| rename.is_in(folder));
+        let mut frees = false;
+        for rename in in_folder {
+            frees |= rename.from.is_some();
+            rename.apply(synced_names);
+        }
+        if frees {
+            medium.contents.forget_nameless();
+        }
         Ok(())
     }
 
@@ -462,8 +586,6 @@ impl File for MemoryFile {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     #[test]

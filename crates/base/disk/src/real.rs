@@ -23,6 +23,10 @@ const BACKGROUND_NICENESS: i32 = 10;
 pub struct RealDisk {
     dir: PathBuf,
     writable: bool,
+    pools: Arc<Pools>,
+}
+
+struct Pools {
     reads: Threads,
     writes: Threads,
     background: Threads,
@@ -52,14 +56,27 @@ impl RealDisk {
     }
 
     fn with_access(dir: &Path, writable: bool) -> io::Result<Self> {
-        Ok(Self {
-            dir: dir.to_owned(),
-            writable,
+        let pools = Pools {
             reads: Threads::new("disk-read", FOREGROUND_THREADS, || ())?,
             writes: Threads::new("disk-write", FOREGROUND_THREADS, || ())?,
             background: Threads::new("custodian", BACKGROUND_THREADS, lower_priority)?,
             spare: Threads::new("custodian-idle", BACKGROUND_THREADS, run_only_when_idle)?,
-        })
+        };
+        Ok(Self { dir: dir.to_owned(), writable, pools: Arc::new(pools) })
+    }
+
+    /// A link to a folder counts as a folder, since an operator may keep one on another device.
+    fn entries(&self, folders: bool) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.dir)? {
+            let entry = entry?;
+            let kind = entry.file_type()?;
+            if folders == (kind.is_dir() || (kind.is_symlink() && entry.path().is_dir())) {
+                names.push(entry.file_name().to_string_lossy().into_owned());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
     }
 
     fn open_file(&self, name: &str, access: Access, create: bool) -> io::Result<Arc<dyn File>> {
@@ -82,10 +99,10 @@ impl RealDisk {
 impl Disk for RealDisk {
     fn spawn(&self, queue: Queue, job: Job) {
         let threads = match queue {
-            Queue::Reads => &self.reads,
-            Queue::Writes => &self.writes,
-            Queue::Background => &self.background,
-            Queue::Spare => &self.spare,
+            Queue::Reads => &self.pools.reads,
+            Queue::Writes => &self.pools.writes,
+            Queue::Background => &self.pools.background,
+            Queue::Spare => &self.pools.spare,
         };
         threads.handle().spawn_blocking(job);
     }
@@ -114,11 +131,35 @@ impl Disk for RealDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(&self.dir)?
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect::<io::Result<Vec<_>>>()?;
-        names.sort_unstable();
-        Ok(names)
+        self.entries(false)
+    }
+
+    fn list_folders(&self) -> io::Result<Vec<String>> {
+        self.entries(true)
+    }
+
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        let dir = self.dir.join(name);
+        if self.writable {
+            match fs::create_dir(&dir) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                other => other?,
+            }
+            // Even if it was there: the process that made it may have crashed before this.
+            self.sync_dir()?;
+        }
+        Ok(Arc::new(Self { dir, writable: self.writable, pools: self.pools.clone() }))
+    }
+
+    fn remove_tree(&self, name: &str) -> io::Result<()> {
+        match fs::remove_dir_all(self.dir.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            other => other,
+        }
+    }
+
+    fn path(&self) -> &Path {
+        &self.dir
     }
 
     fn sync_dir(&self) -> io::Result<()> {

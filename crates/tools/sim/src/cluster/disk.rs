@@ -119,6 +119,23 @@ impl Disk for Mounted {
         self.files.list()
     }
 
+    fn list_folders(&self) -> io::Result<Vec<String>> {
+        self.files.list_folders()
+    }
+
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        self.files.folder(name)?;
+        Ok(Arc::new(Self { files: self.files.at(name), ..self.clone() }))
+    }
+
+    fn remove_tree(&self, name: &str) -> io::Result<()> {
+        self.files.remove_tree(name)
+    }
+
+    fn path(&self) -> &std::path::Path {
+        self.files.path()
+    }
+
     fn sync_dir(&self) -> io::Result<()> {
         self.files.sync_dir()
     }
