@@ -1,12 +1,15 @@
 //! What a node checks before it trusts its data directory.
 
+use std::convert::Infallible;
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use keyfall_disk::{Access, Disk, Format, RealDisk};
+use keyfall_member::Member;
 use keyfall_proto::view::NodeKind;
+use keyfall_types::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeConfig;
@@ -14,8 +17,9 @@ use crate::NodeConfig;
 const OWNER_FILE: &str = "owner";
 
 /// The name of the node whose data this is. Another node would take its promises for its own.
+/// It has the cluster's format too, and is read first, so an earlier release refuses the directory.
 #[derive(Serialize, Deserialize)]
-struct Owner(String);
+struct Owner(String, #[serde(default, with = "keyfall_types::since_v2")] FormatVersion);
 
 impl Format for Owner {
     const MAGIC: [u8; 4] = *b"KFOW";
@@ -49,13 +53,24 @@ fn lock(dir: &Path) -> Result<File> {
 fn check_owner(dir: &Path, name: &str) -> Result<()> {
     let path = dir.join(OWNER_FILE);
     match Owner::load(&path) {
-        Ok(Some(Owner(owner))) if owner == name => Ok(()),
-        Ok(Some(Owner(owner))) => {
+        Ok(Some(Owner(owner, _))) if owner == name => Ok(()),
+        Ok(Some(Owner(owner, _))) => {
             bail!("it holds the data of {owner}; mount the disk of {name} there, or an empty one")
         }
         Err(error) if error.kind() != ErrorKind::InvalidData => Err(error.into()),
-        Ok(None) | Err(_) => Ok(Owner(name.into()).save(&path)?),
+        Ok(None) | Err(_) => Ok(Owner(name.into(), FormatVersion::V1).save(&path)?),
     }
+}
+
+/// Waits until the cluster has the newest format, and notes that in the directory.
+pub async fn follow_format(config: &NodeConfig, member: &Member) -> Result<Infallible> {
+    member.watch().wait_for(|view| view.format == FormatVersion::NEWEST).await?;
+    let owner = Owner(config.name.clone(), FormatVersion::NEWEST);
+    let path = config.data_dir.join(OWNER_FILE);
+    if let Err(error) = tokio::task::spawn_blocking(move || owner.save(&path)).await? {
+        tracing::warn!(%error, "cannot note the cluster's format in the data directory");
+    }
+    std::future::pending().await
 }
 
 /// Otherwise the lack would first show during a leak, when the sweep opens a segment.

@@ -55,6 +55,7 @@ async fn run_as<P: Parts>(config: NodeConfig, shutdown: CancellationToken) -> Re
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
     tokio::select! {
         () = shutdown.cancelled() => {}
+        Err(error) = data_dir::follow_format(&config, &member) => return Err(error),
         () = member.superseded() => {
             tracing::warn!("control no longer knows this start of the node; restarting");
             return Ok(Exit::Restart);

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use keyfall_types::FormatVersion;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -12,8 +13,9 @@ use serde::de::DeserializeOwned;
 pub enum FormatError {
     #[error("the data is damaged")]
     Damaged,
-    #[error("the data has format version {found}, but this release reads {known}; upgrade Keyfall")]
-    Version { found: u16, known: u16 },
+    /// The checksum is good, so this is no damage, and nothing may be erased for it.
+    #[error("a later release wrote this data, as format version {found}; upgrade Keyfall")]
+    Version { found: u16 },
 }
 
 impl From<FormatError> for io::Error {
@@ -29,13 +31,22 @@ impl From<FormatError> for io::Error {
 /// A value with a versioned, checksummed encoding.
 pub trait Format: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];
+    /// The version in which this layout first appeared. Later ones only add fields and variants.
     const VERSION: u16;
 
+    /// Reads the bytes of a version before [`Self::VERSION`], as `Previous::decode(bytes).map(Self::from)`.
+    fn migrate(_bytes: &[u8]) -> Result<Self, FormatError> {
+        Err(FormatError::Damaged)
+    }
+
+    /// In the lowest version that loses nothing, so that an upgrade can be undone until news is stored.
     fn encode(&self) -> Vec<u8> {
-        let head = [&Self::MAGIC[..], &Self::VERSION.to_le_bytes()].concat();
-        let mut bytes = postcard::to_extend(self, head).expect("stored types always serialise");
-        bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
-        bytes
+        with_checksum(FormatVersion(Self::VERSION).encode_whole(self, head::<Self>))
+    }
+
+    /// Leaves out the fields that `version` lacks. `None` if it lacks one of the variants.
+    fn encode_as(&self, version: FormatVersion) -> Option<Vec<u8>> {
+        version.coding(|| postcard::to_extend(self, head::<Self>(version))).ok().map(with_checksum)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
@@ -46,10 +57,12 @@ pub trait Format: Serialize + DeserializeOwned {
             .and_then(|rest| rest.split_first_chunk())
             .ok_or(FormatError::Damaged)?;
         let found = u16::from_le_bytes(*version);
-        if found != Self::VERSION {
-            return Err(FormatError::Version { found, known: Self::VERSION });
+        if found < Self::VERSION {
+            return Self::migrate(bytes);
         }
-        postcard::from_bytes(body).map_err(|_| FormatError::Damaged)
+        let known = Some(FormatVersion(found)).filter(|found| *found <= FormatVersion::NEWEST);
+        let value = known.and_then(|version| version.coding(|| postcard::from_bytes(body)).ok());
+        value.ok_or(FormatError::Version { found })
     }
 
     /// `None` if there is no such file; `InvalidData` if it is damaged.
@@ -64,6 +77,15 @@ pub trait Format: Serialize + DeserializeOwned {
     fn save(&self, path: &Path) -> io::Result<()> {
         replace(path, &self.encode())
     }
+}
+
+fn head<T: Format>(version: FormatVersion) -> Vec<u8> {
+    [&T::MAGIC[..], &version.0.to_le_bytes()].concat()
+}
+
+fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+    bytes
 }
 
 /// A value with its length in front, so that other bytes may follow.
@@ -127,6 +149,10 @@ mod tests {
     impl<const VERSION: u16> Format for Note<VERSION> {
         const MAGIC: [u8; 4] = *b"NOTE";
         const VERSION: u16 = VERSION;
+
+        fn migrate(bytes: &[u8]) -> Result<Self, FormatError> {
+            Note::<1>::decode(bytes).map(|old| Self(old.0.to_uppercase()))
+        }
     }
 
     #[test]
@@ -153,7 +179,15 @@ mod tests {
 
     #[test]
     fn a_later_format_is_not_taken_for_damage() {
-        let later = Note::<2>("new".into()).encode();
-        assert!(matches!(Note::<1>::decode(&later), Err(FormatError::Version { found: 2, .. })));
+        let later = Note::<1>("new".into()).encode_as(FormatVersion(9)).unwrap();
+        assert!(matches!(Note::<1>::decode(&later), Err(FormatError::Version { found: 9 })));
+        let unknown = with_checksum([head::<Note<1>>(FormatVersion::V1), vec![0xff]].concat());
+        assert!(matches!(Note::<1>::decode(&unknown), Err(FormatError::Version { found: 1 })));
+    }
+
+    #[test]
+    fn a_new_layout_reads_its_predecessor() {
+        assert_eq!(Note::<2>::decode(&Note::<1>("old".into()).encode()).unwrap().0, "OLD");
+        assert_eq!(Note::<2>::decode(&Note::<2>("new".into()).encode()).unwrap().0, "new");
     }
 }

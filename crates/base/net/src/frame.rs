@@ -1,4 +1,4 @@
-//! The wire format, version 1. The version is agreed in the TLS handshake, through ALPN.
+//! The wire format. Its version is agreed in the TLS handshake, through ALPN.
 //!
 //! ```text
 //! frame   = length: u32le | call id: u64le | payload     length counts the payload
@@ -8,13 +8,16 @@
 //! ```
 
 use bytes::Bytes;
+use keyfall_types::FormatVersion;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::strain::Strain;
 use crate::{Request, RpcError};
 
-pub(crate) const ALPN: &[u8] = b"keyfall/1";
+/// The better first.
+pub(crate) const ALPN: [(&[u8], FormatVersion); 2] =
+    [(b"keyfall/2", FormatVersion::V2), (b"keyfall/1", FormatVersion::V1)];
 pub(crate) const HEADER_BYTES: usize = 12;
 /// No call has this id, and a client drops a reply that nobody waits for. So it needs no new version.
 pub(crate) const STRAIN_ID: u64 = u64::MAX;
@@ -83,6 +86,13 @@ impl Frame {
     pub fn into_payload(self) -> Bytes {
         [&self.head[HEADER_BYTES..], &self.attachment].concat().into()
     }
+}
+
+pub(crate) fn agreed_version(session: &rustls::CommonState) -> std::io::Result<FormatVersion> {
+    let agreed = ALPN.iter().find(|(name, _)| session.alpn_protocol() == Some(name));
+    agreed
+        .map(|(_, version)| *version)
+        .ok_or_else(|| std::io::Error::other("no common wire version"))
 }
 
 /// Returns the payload's length and the call's id.

@@ -7,14 +7,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use keyfall_types::NodeId;
+use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::RwLock;
 
 use crate::frame::{self, Frame};
 use crate::{Peer, Request, Role, RpcError};
 
 type Typed<R> = Box<dyn Fn(Peer, R) -> BoxFuture<'static, <R as Request>::Reply> + Send + Sync>;
-type Encoded = fn(&Handler, Peer, &Bytes) -> Result<BoxFuture<'static, Frame>, RpcError>;
+type Encoded =
+    fn(&Handler, Peer, FormatVersion, &Bytes) -> Result<BoxFuture<'static, Frame>, RpcError>;
 type Observer = Arc<dyn Fn(Peer, &'static str, &RpcError) + Send + Sync>;
 
 struct Handler {
@@ -62,9 +63,9 @@ impl Roll {
 
 impl Handlers {
     pub fn insert<R: Request>(&self, typed: Typed<R>) {
-        let encoded: Encoded = |handler, peer, body| {
-            let reply = handler.run::<R>(peer, frame::decode_request(body)?)?;
-            Ok(reply.map(Frame::reply::<R>).boxed())
+        let encoded: Encoded = |handler, peer, version, body| {
+            let reply = handler.run::<R>(peer, version.coding(|| frame::decode_request(body))?)?;
+            Ok(reply.map(move |reply| version.coding(|| Frame::reply::<R>(reply))).boxed())
         };
         let handler = Handler {
             method: R::METHOD,
@@ -108,10 +109,15 @@ impl Handlers {
         self.admit(peer, R::METHOD)?.run(peer, request)
     }
 
-    pub fn serve_encoded(&self, peer: Peer, payload: &Bytes) -> BoxFuture<'static, Frame> {
+    pub fn serve_encoded(
+        &self,
+        peer: Peer,
+        version: FormatVersion,
+        payload: &Bytes,
+    ) -> BoxFuture<'static, Frame> {
         let started = frame::split_request(payload).and_then(|(method, body)| {
             let handler = self.admit(peer, method)?;
-            (handler.encoded)(&handler, peer, &body)
+            (handler.encoded)(&handler, peer, version, &body)
         });
         started.unwrap_or_else(|error| std::future::ready(Frame::refusal(error)).boxed())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use keyfall_types::NodeId;
+use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -217,10 +217,9 @@ impl Net {
         let reply = if to == self.me() {
             self.call_self(request, timeout).await
         } else {
-            let frame = Frame::request(request)?;
             *self.host.calls_sent.lock().entry(R::METHOD).or_default() += 1;
-            let payload = self.exchange(to, R::LANE, frame, timeout).await?;
-            frame::decode_reply::<R>(&payload)
+            let (version, payload) = self.exchange(to, request, timeout).await?;
+            version.coding(|| frame::decode_reply::<R>(&payload))
         };
         if let Some(stopwatch) = &mut stopwatch {
             stopwatch.answered = reply.is_ok();
@@ -239,19 +238,24 @@ impl Net {
         ended.ok().flatten().ok_or(RpcError::Broken)
     }
 
-    async fn exchange(
+    async fn exchange<R: Request>(
         &self,
         to: NodeId,
-        lane: Lane,
-        frame: Frame,
+        request: R,
         timeout: Duration,
-    ) -> Result<Bytes, RpcError> {
-        self.host.count_sent(lane, &frame);
+    ) -> Result<(FormatVersion, Bytes), RpcError> {
+        let encode = |version: FormatVersion| {
+            let frame = version.coding(|| Frame::request(request));
+            frame.inspect(|frame| self.host.count_sent(R::LANE, frame))
+        };
         self.host.health.asked(to);
         let mut reply = std::pin::pin!(async {
             match &self.transport {
-                Transport::Tls(client) => client.exchange(to, lane, frame).await,
-                Transport::Memory(network) => network.exchange(self, to, lane, frame).await,
+                Transport::Tls(client) => client.exchange(to, R::LANE, encode).await,
+                Transport::Memory(network) => {
+                    let version = FormatVersion::NEWEST;
+                    Ok((version, network.exchange(self, to, R::LANE, encode(version)?).await?))
+                }
             }
         });
         let mut result = tokio::time::timeout(timeout.min(SLOW_CALL), &mut reply).await;
@@ -262,6 +266,7 @@ impl Net {
         let result = result.unwrap_or(Err(RpcError::Timeout));
         match result {
             Ok(_) => self.host.health.answered(to),
+            Err(RpcError::Malformed(_)) => {}
             Err(_) => self.host.health.failed(to),
         }
         result

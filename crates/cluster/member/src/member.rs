@@ -11,7 +11,9 @@ use keyfall_net::{Net, Request};
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
 use keyfall_proto::lease::{CleanReport, Register, Registered, StopCleanly};
 use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
+use keyfall_types::{
+    FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp,
+};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::{Notify, watch};
@@ -149,7 +151,8 @@ impl Member {
         key_nodes.iter().for_each(|(id, address)| net.set_address(*id, address));
         let finder = LeaderFinder::new(net.clone(), key_nodes.iter().map(|(id, _)| *id).collect());
         let disk = mark.read()?;
-        let request = Register { nonce: rand::random(), name, kind, address, zone, disk };
+        let (nonce, reads) = (rand::random(), FormatVersion::NEWEST);
+        let request = Register { nonce, name, kind, address, zone, disk, reads };
         let registered = tokio::select! {
             biased;
             registered = register(&finder, request) => registered?,

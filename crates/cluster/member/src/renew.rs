@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyfall_proto::control::{KeyReport, NodeLoad};
 use keyfall_proto::lease::{CleanReport, Grant, RelayRenewal, Renew, Renewal};
-use keyfall_types::{DiskCounter, NodeId, Revision, TenantId, Timestamp};
+use keyfall_types::{DiskCounter, FormatVersion, NodeId, Revision, TenantId, Timestamp};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::member::Shared;
@@ -86,7 +86,8 @@ impl Shared {
         };
         let counter = self.advance_counter().await?;
         let renewal = Renewal { start: self.start, counter, clean, keys };
-        let request = Renew { renewal: renewal.clone(), fenced, load: self.current_load() };
+        let (load, reads) = (self.current_load(), FormatVersion::NEWEST);
+        let request = Renew { renewal: renewal.clone(), fenced, load, reads };
         let (asked, length) = (Instant::now(), self.view.load().settings.lease);
         let call = async {
             tokio::select! {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use keyfall_net::requests;
 use keyfall_types::{
-    DiskCounter, Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp,
+    DiskCounter, FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, TenantId,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,9 @@ pub struct Register {
     pub zone: String,
     /// `None` for an empty disk.
     pub disk: Option<DiskMark>,
+    /// The latest format that the node's release reads.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub reads: FormatVersion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +79,9 @@ pub struct Renew {
     /// As in [`Acknowledge`], for a leader that missed it.
     pub fenced: Revision,
     pub load: NodeLoad,
+    /// As in [`Register`], for a leader that missed it.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub reads: FormatVersion,
 }
 
 /// Asks a voter to pass a renewal on, for a node that cannot reach the leader.

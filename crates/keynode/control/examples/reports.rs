@@ -93,7 +93,7 @@ fn main() {
         rounds.map(|(node, ids)| renewal(node, ids.iter().map(clean).collect())),
     );
     let began = Instant::now();
-    let bytes = postcard::to_stdvec(state).expect("the state serialises").len();
+    let bytes = keyfall_types::to_marked(state).len();
     println!("a checkpoint of {} MB took {:.1?}", bytes / 1_000_000, began.elapsed());
 
     let findings = state.view.surveys.clone().into_iter().map(|(survey, _)| {

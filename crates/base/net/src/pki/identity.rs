@@ -49,7 +49,7 @@ impl Identity {
             .with_root_certificates(trust.roots())
             .with_client_auth_cert(chain(), key.clone_key().into())
             .map_err(invalid)?;
-        client.alpn_protocols = vec![ALPN.to_vec()];
+        client.alpn_protocols = ALPN.map(|(name, _)| name.to_vec()).into();
         client.resumption = Resumption::disabled();
 
         let builder = ServerConfig::builder_with_provider(provider.clone())
@@ -63,7 +63,7 @@ impl Identity {
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain(), key.clone_key().into())
             .map_err(invalid)?;
-        server.alpn_protocols = vec![ALPN.to_vec()];
+        server.alpn_protocols = client.alpn_protocols.clone();
         server.send_tls13_tickets = 0;
 
         let mut https =

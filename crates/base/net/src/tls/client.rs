@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keyfall_types::NodeId;
+use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -35,9 +35,17 @@ impl Client {
         self.links.lock().clear();
     }
 
-    pub async fn exchange(&self, to: NodeId, lane: Lane, frame: Frame) -> Result<Bytes, RpcError> {
+    pub async fn exchange(
+        &self,
+        to: NodeId,
+        lane: Lane,
+        encode: impl FnOnce(FormatVersion) -> Result<Frame, RpcError>,
+    ) -> Result<(FormatVersion, Bytes), RpcError> {
         match self.begin(to, lane) {
-            Ok(call) => call.finish(frame).await,
+            Ok(mut call) => {
+                let version = call.version().await?;
+                Ok((version, call.finish(encode(version)?).await?))
+            }
             Err(error) => {
                 // A caller that retries at once must not starve the runtime.
                 tokio::task::yield_now().await;

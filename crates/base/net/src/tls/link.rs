@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keyfall_types::NodeId;
+use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -18,7 +18,7 @@ use tokio_rustls::client::TlsStream;
 use super::socket::{Pulse, Socket};
 use super::stream::{Outbox, Writer, read_frame};
 use super::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WRITE_BATCH_BYTES};
-use crate::frame::{Frame, STRAIN_ID};
+use crate::frame::{self, Frame, STRAIN_ID};
 use crate::net::{Host, Ping};
 use crate::pki::{self, Identity};
 use crate::strain::Strain;
@@ -50,6 +50,8 @@ enum State {
 pub(super) struct Link {
     pub route: Route,
     state: Mutex<State>,
+    /// Known once the link has connected.
+    version: SetOnce<FormatVersion>,
     outbox: Outbox,
     pulse: Pulse,
     /// The pulse when the latest call began.
@@ -65,6 +67,14 @@ pub(super) struct Call {
 }
 
 impl Call {
+    pub async fn version(&mut self) -> Result<FormatVersion, RpcError> {
+        tokio::select! {
+            biased;
+            version = self.link.version.wait() => Ok(*version),
+            closed = &mut self.reply => Err(closed.ok().and_then(Result::err).unwrap_or(RpcError::Broken)),
+        }
+    }
+
     pub async fn finish(mut self, request: Frame) -> Reply {
         self.link.outbox.send(request.with_id(self.id)).await;
         (&mut self.reply).await.unwrap_or(Err(RpcError::Broken))
@@ -93,6 +103,7 @@ impl Link {
         let link = Arc::new(Self {
             route,
             state: Mutex::new(State::Open { last_id: PING_ID, waiting: HashMap::new() }),
+            version: SetOnce::new(),
             outbox,
             pulse: Pulse::default(),
             asked_at_pulse: Mutex::new(0),
@@ -183,6 +194,7 @@ impl Link {
             stream.read_u8().await?;
             stream.write_u8(self.route.lane as u8).await?;
             stream.flush().await?;
+            _ = self.version.set(frame::agreed_version(stream.get_ref().1)?);
             Ok(stream)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?

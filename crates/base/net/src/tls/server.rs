@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_types::FormatVersion;
 use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -19,7 +20,7 @@ use super::stream::{Outbox, read_frame};
 use super::{
     HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WELCOME, WRITE_BATCH_BYTES,
 };
-use crate::frame::{ALPN, Frame, MAX_FRAME_BYTES};
+use crate::frame::{self, Frame, MAX_FRAME_BYTES};
 use crate::net::Host;
 use crate::pki::{self, Identity};
 use crate::strain::TELL_EVERY;
@@ -75,6 +76,7 @@ struct Connection {
     certificate: CertificateDer<'static>,
     peer: Peer,
     lane: Lane,
+    version: FormatVersion,
     /// Only storage nodes are compared with each other.
     tells_strain: bool,
     pulse: Pulse,
@@ -93,9 +95,7 @@ impl Connection {
         let mut stream = TlsAcceptor::from(identity.server_config()).accept(socket).await?;
         let session = stream.get_mut().1;
         session.set_buffer_limit(Some(WRITE_BATCH_BYTES));
-        if session.alpn_protocol() != Some(ALPN) {
-            return Err(io::Error::other("the caller named no wire version"));
-        }
+        let version = frame::agreed_version(session)?;
         let certificate = session.peer_certificates().and_then(<[_]>::first).cloned();
         let certificate = certificate.ok_or_else(|| io::Error::other("no certificate"))?;
         let peer = pki::holder(&certificate).map_err(io::Error::other)?;
@@ -105,7 +105,10 @@ impl Connection {
         let lane = *lane.ok_or_else(|| io::Error::other("unknown lane"))?;
         let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_BYTES));
         let tells_strain = identity.peer().role == Role::Storage;
-        Ok((Self { host, certificate, peer, lane, tells_strain, pulse, in_flight }, stream))
+        Ok((
+            Self { host, certificate, peer, lane, version, tells_strain, pulse, in_flight },
+            stream,
+        ))
     }
 
     fn carries_load(&self) -> bool {
@@ -166,8 +169,9 @@ impl Connection {
                 tell_at = Instant::now() + TELL_EVERY;
             }
             let (host, peer, outbox) = (self.host.clone(), self.peer, outbox.clone());
+            let version = self.version;
             self.host.spawn(async move {
-                let reply = host.handlers.serve_encoded(peer, &payload);
+                let reply = host.handlers.serve_encoded(peer, version, &payload);
                 drop(payload);
                 let reply = reply.await.with_id(id);
                 // Just before a reply, so that the two share a write.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use keyfall_types::{Fingerprint, GroupId, NodeId, Revision, SurveyId, TenantId};
+use keyfall_types::{Fingerprint, FormatVersion, GroupId, NodeId, Revision, SurveyId, TenantId};
 use serde::{Deserialize, Serialize};
 
 use super::{AccessKey, ClusterView, Group, Node, Survey, Tenant};
@@ -29,6 +29,8 @@ pub struct ViewDelta {
     tenants: Changes<TenantId, Arc<Tenant>>,
     access_keys: Changes<String, AccessKey>,
     surveys: Changes<SurveyId, Arc<Survey>>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    format: FormatVersion,
 }
 
 /// The entries of `new` that differ from `old`. Quick if one map was made from the other.
@@ -72,6 +74,7 @@ impl ClusterView {
             tenants: collect_changes(&old.tenants, &self.tenants),
             access_keys: collect_changes(&old.access_keys, &self.access_keys),
             surveys: collect_changes(&old.surveys, &self.surveys),
+            format: self.format,
         }
     }
 
@@ -80,7 +83,7 @@ impl ClusterView {
         match update {
             ViewUpdate::Whole(view) => (view.revision > self.revision).then(|| view.clone()),
             ViewUpdate::Delta(delta) => (delta.from == self.revision).then(|| {
-                let mut view = Self { revision: delta.to, ..self.clone() };
+                let mut view = Self { revision: delta.to, format: delta.format, ..self.clone() };
                 view.credential_key = delta.credential_key;
                 apply_changes(&mut view.nodes, &delta.nodes);
                 apply_changes(&mut view.groups, &delta.groups);

@@ -8,8 +8,8 @@ use std::sync::Arc;
 pub use delta::{ViewDelta, ViewUpdate, changes};
 use imbl::OrdMap;
 use keyfall_types::{
-    Fingerprint, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId, Revision, Start,
-    SurveyId, TenantId, Timestamp,
+    Fingerprint, FormatVersion, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId,
+    Revision, Start, SurveyId, TenantId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,9 @@ pub struct ClusterView {
     /// By access key id. Secrets are not here: the key service derives them.
     pub access_keys: OrdMap<String, AccessKey>,
     pub surveys: OrdMap<SurveyId, Arc<Survey>>,
+    /// Every member reads this version, so what is new in it may be stored and sent.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub format: FormatVersion,
 }
 
 impl ClusterView {

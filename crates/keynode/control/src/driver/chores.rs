@@ -101,6 +101,7 @@ impl Service {
         }
         let planning = Mutex::default();
         tokio::join!(
+            repeat("format", || self.raise_format()),
             repeat("leases", || self.expire_leases()),
             repeat("audit", || self.record_actions()),
             repeat("certificates", || self.issue_certificates()),

@@ -71,8 +71,13 @@ impl Service {
                 format!("a {:?} certificate cannot start a {:?} node", peer.role, request.kind);
             return Err(ControlError::Invalid(why));
         }
+        let reads = request.reads;
+        self.check_release(reads)?;
         match self.propose(Command::Register(peer.node, request)).await? {
-            Outcome::Registered(registered) => Ok(registered),
+            Outcome::Registered(registered) => {
+                self.note_release(peer.node, registered.start, reads);
+                Ok(registered)
+            }
             other => unreachable!("a registration gave {other:?}"),
         }
     }
@@ -89,6 +94,7 @@ impl Service {
     async fn renew(self: Arc<Self>, node: NodeId, request: Renew) -> ControlResult<Grant> {
         self.check_leader().await?;
         self.note_fences(node, request.renewal.start, request.fenced);
+        self.note_release(node, request.renewal.start, request.reads);
         self.loads.lock().insert(node, Arc::new(request.load));
         let (reply, grant) = oneshot::channel();
         // If the queue is full, `reply` is dropped and the node asks again.

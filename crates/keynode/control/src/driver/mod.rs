@@ -6,6 +6,7 @@
 
 mod chores;
 mod directories;
+mod format;
 mod leases;
 mod node_calls;
 mod orders;

@@ -9,10 +9,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::Format;
-use keyfall_proto::control::ControlResult;
+use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::view::{ClusterView, ViewUpdate};
 use keyfall_raft::{Applied, Entry, Machine, SnapshotStream};
-use keyfall_types::{NodeId, Revision, Timestamp};
+use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp, to_marked};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -26,8 +26,13 @@ const VIEWS_KEPT: usize = 1024;
 const UPDATES_KEPT: usize = 8;
 const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
 
+/// A command, with the cluster's format as its proposer knew it.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Logged(pub Timestamp, pub Command);
+pub(super) struct Logged(
+    pub Timestamp,
+    pub Command,
+    #[serde(default, with = "keyfall_types::since_v2")] pub FormatVersion,
+);
 
 impl Format for Logged {
     const MAGIC: [u8; 4] = *b"KFCC";
@@ -79,7 +84,11 @@ impl Inner {
         Self { checkpoint, renewals, starting: BTreeSet::new(), views, updates: VecDeque::new() }
     }
 
-    fn apply(&mut self, Logged(time, command): Logged) -> ControlResult<Outcome> {
+    fn apply(&mut self, Logged(time, command, format): Logged) -> ControlResult<Outcome> {
+        // It may have lost fields on its way into the log, so its sender must try again.
+        if format < self.checkpoint.state.format() {
+            return Err(ControlError::NotLeader(None));
+        }
         self.note_senders(&command);
         let state = &mut self.checkpoint.state;
         let before = state.view.revision;
@@ -214,8 +223,7 @@ impl Machine for Replica {
             commands.into_iter().map(|command| inner.apply(command)).collect()
         };
         self.announce();
-        let replies = outcomes.iter().map(|outcome| postcard::to_stdvec(outcome).map(Bytes::from));
-        replies.collect::<Result<_, _>>().map_err(io::Error::other)
+        Ok(outcomes.iter().map(|outcome| to_marked(outcome).into()).collect())
     }
 
     async fn make_durable(&self) -> io::Result<()> {

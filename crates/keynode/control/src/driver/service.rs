@@ -43,6 +43,8 @@ pub(super) struct Service {
     // What only the leader hears. A new leader learns it again within one renewal.
     pub renewals: mpsc::Sender<QueuedRenewal>,
     pub fences_stored: watch::Sender<BTreeMap<NodeId, (Start, Revision)>>,
+    /// The latest start of each node that was heard to read the newest format.
+    pub upgraded: watch::Sender<BTreeMap<NodeId, Start>>,
     pub loads: Mutex<BTreeMap<NodeId, Arc<NodeLoad>>>,
     pub placements: Mutex<Placements>,
     /// Held from preparing a key to committing it, so that orders do not spoil each other's.
@@ -94,7 +96,7 @@ impl Service {
         host_config.vote_gate = Some(Arc::new(move |_| may_vote()));
         let host = Host::open(net.clone(), host_config, factory.clone()).await?;
         let (renewals, queue) = mpsc::channel(QUEUED_RENEWALS);
-        let (fences_stored, loads, placements, making_keys) = Default::default();
+        let (fences_stored, upgraded, loads, placements, making_keys) = Default::default();
         let service = Arc::new(Self {
             net: net.clone(),
             host,
@@ -105,6 +107,7 @@ impl Service {
             stopped,
             renewals,
             fences_stored,
+            upgraded,
             loads,
             placements,
             making_keys,
@@ -164,9 +167,15 @@ impl Service {
     }
 
     pub async fn propose(&self, command: Command) -> ControlResult<Outcome> {
-        let logged = Logged(Timestamp::now(), command).encode();
+        let format = self.replica.with(State::format);
+        let logged =
+            Logged(Timestamp::now(), command, format).encode_as(format).ok_or_else(|| {
+                ControlError::Unavailable(
+                    "this needs every node on this release; upgrade the rest".into(),
+                )
+            })?;
         let reply = self.group()?.propose(logged.into()).await.map_err(redirect)?;
-        postcard::from_bytes(&reply).expect("this process encoded the reply")
+        keyfall_types::from_marked(&reply).expect("this process encoded the reply")
     }
 
     pub async fn commit(&self, command: Command) -> ControlResult<()> {

@@ -98,6 +98,9 @@ pub enum Command {
 
     /// In place of `Found`.
     Restore(super::BackupPiece),
+
+    /// Has the bytes of version 1, as the last such command. Only nodes that know it get to see it.
+    RaiseFormat(super::RaiseFormat),
 }
 
 impl Command {

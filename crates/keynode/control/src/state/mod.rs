@@ -7,6 +7,7 @@ mod command;
 mod departures;
 mod destruction;
 mod directory;
+mod format;
 mod genesis;
 mod groups;
 mod jobs;
@@ -31,6 +32,7 @@ pub use command::{Command, FreshKey, KeyOrder, NewTenant, Outcome, Step};
 pub use departures::{Departure, DepartureStage, Reason};
 pub use destruction::{Destroyed, Gap, Issued};
 pub use directory::Directory;
+pub use format::RaiseFormat;
 pub use genesis::check_genesis;
 pub use jobs::{DiskReport, JobRecord, Proof, Stage};
 pub use nodes::NodeRecord;
@@ -92,6 +94,7 @@ impl State {
         let fences_changed =
             !view.tenants.ptr_eq(&before.tenants) || !view.access_keys.ptr_eq(&before.access_keys);
         if fences_changed
+            || view.format != before.format
             || !view.nodes.ptr_eq(&before.nodes)
             || !view.groups.ptr_eq(&before.groups)
             || !view.surveys.ptr_eq(&before.surveys)
@@ -162,6 +165,7 @@ impl State {
             Command::EndCount(survey) => self.end_count(survey),
             Command::Audit(action) => self.unrecorded.push_back(action),
             Command::Recorded(count) => self.forget_recorded(count),
+            Command::RaiseFormat(raise) => self.raise_format(&raise),
         }
         Ok(Outcome::Done)
     }

@@ -84,7 +84,7 @@ impl State {
             return Ok(answer);
         }
         self.check_registration(id, &request)?;
-        let Register { nonce, name, kind, address, zone, disk } = request;
+        let Register { nonce, name, kind, address, zone, disk, .. } = request;
         if !self.nodes.contains_key(&id) {
             self.audit(CLUSTER_ACTOR, "node-join", About::Cluster, &name);
             self.add_node(Founder { id, name, kind, address: address.clone(), zone: zone.clone() });

@@ -2,6 +2,7 @@
 //! must not undo a later order: drain a node that was resumed, or schedule a cancelled destruction.
 
 use imbl::Vector;
+use keyfall_types::to_marked;
 use serde::{Deserialize, Serialize};
 
 use super::Command;
@@ -21,14 +22,14 @@ impl OrderDigest {
     pub fn of(command: &Command) -> Option<Self> {
         let bytes = match command {
             // Each copy has its own salt.
-            Command::AddAccessKey { access_key, .. } => postcard::to_stdvec(access_key),
+            Command::AddAccessKey { access_key, .. } => to_marked(access_key),
             Command::ScheduleRotation { .. }
             | Command::Steer { .. }
             | Command::Destroy { .. }
-            | Command::ChangeNode { .. } => postcard::to_stdvec(command),
+            | Command::ChangeNode { .. } => to_marked(command),
             _ => return None,
         };
-        let hash = blake3::hash(&bytes.expect("a command can be encoded"));
+        let hash = blake3::hash(&bytes);
         hash.as_bytes().first_chunk().copied().map(Self)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyfall_control::planner::{self, Ages};
-use keyfall_control::state::{Command, FreshKey, KeyOrder, NewTenant, Outcome, State};
+use keyfall_control::state::{Command, FreshKey, KeyOrder, NewTenant, Outcome, RaiseFormat, State};
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::control::{
     ControlResult, GroupFilled, KeyReport, SurveyCounts, SurveyFinding, SweepTotals,
@@ -52,6 +52,8 @@ impl World {
         let genesis =
             Genesis { nodes: ids().map(|id| world.founder(id)).collect(), ..Genesis::default() };
         world.apply(Command::Found { cluster: ClusterId(1), genesis }).unwrap();
+        let raise = RaiseFormat { to: FormatVersion::NEWEST, readers: Default::default() };
+        world.apply(Command::RaiseFormat(raise)).unwrap();
         ids().for_each(|id| _ = world.start(id));
         let (name, access_key) = ("acme".into(), "KEY".into());
         let tenants = vec![NewTenant {
@@ -97,6 +99,7 @@ impl World {
             address,
             zone,
             disk: self.disks.get(&id).copied(),
+            reads: FormatVersion::NEWEST,
         }
     }
 

@@ -68,6 +68,10 @@ impl Control {
         let mut state = State::default();
         for command in [
             Command::Found { cluster: ClusterId(1), genesis },
+            Command::RaiseFormat(keyfall_control::state::RaiseFormat {
+                to: keyfall_types::FormatVersion::NEWEST,
+                readers: Default::default(),
+            }),
             Command::Ranges(vec![range.clone()]),
             Command::CreateTenants { order, credential_key, tenants: tenants.into() },
         ] {

@@ -1,0 +1,211 @@
+//! How stored values and messages gain fields, though postcard has no field names.
+//!
+//! A new field takes `#[serde(default, with = "keyfall_types::since_v2")]`, and has no bytes in
+//! version 1. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v2")]`.
+//! Postcard that is called outside this module reads and writes version 1, and fails on anything newer.
+
+use std::cell::Cell;
+use std::fmt;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+/// One number for the layout of everything that nodes store and send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormatVersion(pub u16);
+
+impl Default for FormatVersion {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+impl fmt::Display for FormatVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Coding {
+    version: FormatVersion,
+    drops_newer_fields: bool,
+}
+
+thread_local! {
+    // Serde hands no context down to a field.
+    static CODING: Cell<Coding> =
+        const { Cell::new(Coding { version: FormatVersion::V1, drops_newer_fields: false }) };
+}
+
+impl Coding {
+    fn run<T>(self, code: impl FnOnce() -> T) -> T {
+        struct Restore(Coding);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                CODING.set(self.0);
+            }
+        }
+        let _restore = Restore(CODING.replace(self));
+        code()
+    }
+}
+
+impl FormatVersion {
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+    /// The latest that this release reads.
+    pub const NEWEST: Self = Self::V2;
+
+    /// Runs postcard calls in this version. Writing leaves newer fields out, and fails on a newer variant.
+    pub fn coding<T>(self, code: impl FnOnce() -> T) -> T {
+        Coding { version: self, drops_newer_fields: true }.run(code)
+    }
+
+    /// Encodes `value` behind `head`, in the lowest version from this one on that loses nothing.
+    pub fn encode_whole(self, value: &impl Serialize, head: impl Fn(Self) -> Vec<u8>) -> Vec<u8> {
+        let encoded = (self.0..=Self::NEWEST.0).map(Self).find_map(|version| {
+            let coding = Coding { version, drops_newer_fields: false };
+            coding.run(|| postcard::to_extend(value, head(version))).ok()
+        });
+        encoded.expect("the newest version has every field")
+    }
+}
+
+/// Zero as a varint of two bytes, which postcard never writes.
+const MARK: [u8; 2] = [0x80, 0];
+
+/// For a value that has no header to name its version, and begins with a varint, as an enum does.
+/// What version 1 can hold is written bare.
+pub fn to_marked(value: &impl Serialize) -> Vec<u8> {
+    FormatVersion::V1.encode_whole(value, |version| match version {
+        FormatVersion::V1 => Vec::new(),
+        later => [MARK, later.0.to_le_bytes()].concat(),
+    })
+}
+
+pub fn from_marked<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
+    let (version, body) = match bytes.strip_prefix(&MARK).and_then(<[u8]>::split_first_chunk) {
+        Some((version, body)) => (FormatVersion(u16::from_le_bytes(*version)), body),
+        None => (FormatVersion::V1, bytes),
+    };
+    if version > FormatVersion::NEWEST {
+        return Err(postcard::Error::DeserializeBadEncoding);
+    }
+    version.coding(|| postcard::from_bytes(body))
+}
+
+fn is_before_v2(human_readable: bool) -> bool {
+    !human_readable && CODING.get().version < FormatVersion::V2
+}
+
+/// A field that version 1 lacks. Its default must mean "as before" or "unknown".
+pub mod since_v2 {
+    use super::*;
+
+    pub fn serialize<T, S>(value: &T, serializer: S) -> Result<S::Ok, S::Error>
+    where
+        T: Serialize + Default + PartialEq,
+        S: Serializer,
+    {
+        if is_before_v2(serializer.is_human_readable())
+            && (CODING.get().drops_newer_fields || *value == T::default())
+        {
+            return serializer.serialize_unit();
+        }
+        only_v2::serialize(value, serializer)
+    }
+
+    pub fn deserialize<'de, T, D>(deserializer: D) -> Result<T, D::Error>
+    where
+        T: Deserialize<'de> + Default,
+        D: Deserializer<'de>,
+    {
+        if is_before_v2(deserializer.is_human_readable()) {
+            return Ok(T::default());
+        }
+        T::deserialize(deserializer)
+    }
+}
+
+/// A value that version 1 cannot do without, and cannot hold.
+pub mod only_v2 {
+    use super::*;
+
+    const WHY: &str = "format version 1 has no such value";
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+        if is_before_v2(to.is_human_readable()) {
+            return Err(ser::Error::custom(WHY));
+        }
+        value.serialize(to)
+    }
+
+    pub fn deserialize<'de, T, D>(deserializer: D) -> Result<T, D::Error>
+    where
+        T: Deserialize<'de>,
+        D: Deserializer<'de>,
+    {
+        if is_before_v2(deserializer.is_human_readable()) {
+            return Err(de::Error::custom(WHY));
+        }
+        T::deserialize(deserializer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Old {
+        Rows(Vec<(u8, u8)>),
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Row(u8, #[serde(with = "since_v2")] u32, u8);
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum New {
+        Rows(Vec<Row>),
+        #[serde(with = "only_v2")]
+        Added(u8),
+    }
+
+    fn rows(added: u32) -> New {
+        New::Rows(vec![Row(1, added, 2), Row(3, 0, 4)])
+    }
+
+    fn old_bytes() -> Vec<u8> {
+        postcard::to_stdvec(&Old::Rows(vec![(1, 2), (3, 4)])).unwrap()
+    }
+
+    #[test]
+    fn a_value_without_news_has_the_bytes_of_version_1() {
+        assert_eq!(to_marked(&rows(0)), old_bytes());
+        assert_eq!(from_marked::<New>(&old_bytes()).unwrap(), rows(0));
+    }
+
+    #[test]
+    fn news_is_kept_under_a_mark_and_never_dropped_by_accident() {
+        for value in [rows(7), New::Added(0)] {
+            assert!(to_marked(&value).starts_with(&MARK));
+            assert_eq!(from_marked::<New>(&to_marked(&value)).unwrap(), value);
+            assert!(postcard::to_stdvec(&value).is_err());
+        }
+    }
+
+    #[test]
+    fn an_old_reader_gets_no_new_field_and_no_new_variant() {
+        let for_old = |value| FormatVersion::V1.coding(|| postcard::to_stdvec(&value));
+        assert_eq!(for_old(rows(7)).unwrap(), old_bytes());
+        assert!(for_old(New::Added(0)).is_err());
+    }
+
+    #[test]
+    fn a_later_version_is_refused() {
+        let mut bytes = to_marked(&New::Added(0));
+        bytes[MARK.len()] += 1;
+        assert!(from_marked::<New>(&bytes).is_err());
+    }
+}

@@ -1,0 +1,44 @@
+//! Learning which release each node runs, and raising the cluster's format when all can read it.
+
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_types::{FormatVersion, NodeId, Start};
+
+use super::service::Service;
+use crate::state::{Command, RaiseFormat};
+
+impl Service {
+    pub fn check_release(&self, reads: FormatVersion) -> ControlResult<()> {
+        let format = self.replica.with(|state| state.format());
+        if reads < format {
+            return Err(ControlError::Invalid(format!(
+                "the cluster has format version {format}, but this release reads only {reads}; \
+                 upgrade Keyfall on this node"
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn note_release(&self, node: NodeId, start: Start, reads: FormatVersion) {
+        if reads >= FormatVersion::NEWEST {
+            self.upgraded.send_if_modified(|upgraded| {
+                let is_news = upgraded.get(&node) < Some(&start);
+                is_news && upgraded.insert(node, start) != Some(start)
+            });
+        }
+    }
+
+    pub async fn raise_format(&self) -> ControlResult<()> {
+        let mut upgraded = self.upgraded.subscribe();
+        let readers = upgraded.borrow_and_update().clone();
+        let raise = RaiseFormat { to: FormatVersion::NEWEST, readers };
+        if self.replica.with(|state| state.format() >= raise.to) {
+            return std::future::pending().await;
+        }
+        tokio::select! {
+            biased;
+            () = self.replica.wait_until(|state| state.may_raise_format(&raise)) => {}
+            _ = upgraded.changed() => return Ok(()),
+        }
+        self.commit(Command::RaiseFormat(raise)).await
+    }
+}

@@ -1,0 +1,40 @@
+//! The cluster's format version, which rises once every member can read it.
+
+use std::collections::BTreeMap;
+
+use keyfall_proto::view::Membership;
+use keyfall_types::{FormatVersion, NodeId, Start};
+use serde::{Deserialize, Serialize};
+
+use super::{About, CLUSTER_ACTOR, State};
+
+/// These starts run a release that reads `to`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaiseFormat {
+    pub to: FormatVersion,
+    pub readers: BTreeMap<NodeId, Start>,
+}
+
+impl State {
+    /// New fields and variants may be stored and sent from this version on.
+    pub fn format(&self) -> FormatVersion {
+        self.view.format
+    }
+
+    /// A founder that has never started has no release yet, and is checked when it registers.
+    pub fn may_raise_format(&self, raise: &RaiseFormat) -> bool {
+        raise.to > self.format()
+            && self.view.nodes.iter().all(|(id, node)| {
+                node.membership == Membership::Evicted
+                    || node.start == Start(0)
+                    || raise.readers.get(id) == Some(&node.start)
+            })
+    }
+
+    pub(super) fn raise_format(&mut self, raise: &RaiseFormat) {
+        if self.may_raise_format(raise) {
+            self.view.format = raise.to;
+            self.audit(CLUSTER_ACTOR, "format-raise", About::Cluster, format!("to {}", raise.to));
+        }
+    }
+}
