@@ -5,7 +5,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use keyfall_audit::Audit;
 use keyfall_control::{Control, ControlConfig};
-use keyfall_keys::{KeyRing, KeyService};
+use keyfall_disk::RealDisk;
+use keyfall_keys::{KeyRing, KeyService, RootKeyFile};
 use keyfall_member::Member;
 use keyfall_proto::view::NodeKind;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -24,7 +25,9 @@ impl Parts for KeyParts {
     async fn start(config: &NodeConfig, identities: &Identities) -> Result<Self> {
         let net = &identities.net;
         let root_key = config.root_key.as_deref().context("a key node needs `root_key`")?;
-        let ring = KeyRing::open(net.clone(), &config.data_dir, root_key).await?;
+        let root_key = RootKeyFile::outside(root_key, &config.data_dir)?;
+        let data = Arc::new(RealDisk::new(&config.data_dir)?);
+        let ring = KeyRing::open(net.clone(), data.clone(), root_key).await?;
         let (control, member) = if config.kind == NodeKind::KeyVoter {
             let gate = ring.clone();
             let control_config = ControlConfig {
@@ -39,7 +42,7 @@ impl Parts for KeyParts {
         } else {
             (None, Member::join(net.clone(), config.into()).await?)
         };
-        let audit = Audit::start(net.clone(), member.clone(), &config.data_dir).await?;
+        let audit = Audit::start(net.clone(), member.clone(), data).await?;
         let keys = KeyService::start(net.clone(), member.clone(), ring, audit);
         member.start_renewing();
         Ok(Self { control, member, keys })

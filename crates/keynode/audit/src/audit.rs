@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_disk::{Disk, Queue, RealDisk};
+use keyfall_disk::{Disk, Queue};
 use keyfall_member::Member;
 use keyfall_net::{Net, Request, RpcError};
 use keyfall_proto::audit::{
@@ -22,10 +21,9 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::author::{Author, copies_needed};
-use crate::backup::audit_dir;
 use crate::entry::{Counted, Filed, Release, file_action, node_name};
 use crate::frame::Tip;
-use crate::library::Library;
+use crate::library::{FOLDER, Library};
 use crate::list;
 use crate::peers::{Answer, Append, CheckCopies, FromCopies, ReadPiece, Tips, ask, gather_tips};
 
@@ -49,12 +47,9 @@ struct Inner {
 }
 
 impl Audit {
-    /// Keeps its files in `audit` under `data_dir`.
-    pub async fn start(net: Net, member: Member, data_dir: &Path) -> io::Result<Self> {
-        Self::start_on(net, member, Arc::new(RealDisk::new(&audit_dir(data_dir))?)).await
-    }
-
-    pub async fn start_on(net: Net, member: Member, disk: Arc<dyn Disk>) -> io::Result<Self> {
+    /// `data` is the node's data directory. The audit keeps its files in the folder `audit` there.
+    pub async fn start(net: Net, member: Member, data: Arc<dyn Disk>) -> io::Result<Self> {
+        let disk = data.clone().run(Queue::Writes, move || data.folder(FOLDER)).await?;
         let audit = Self(Arc::new(Inner {
             author: Arc::new(Author::new(net.clone(), member.clone())),
             library: Library::open(net, member, disk).await?,

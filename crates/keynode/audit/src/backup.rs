@@ -15,8 +15,8 @@ use crate::frame::PIECE_BYTES;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-pub(crate) fn audit_dir(data_dir: &Path) -> PathBuf {
-    data_dir.join("audit")
+fn audit_dir(data_dir: &Path) -> PathBuf {
+    data_dir.join(crate::library::FOLDER)
 }
 
 /// Returns once the folder's chains are as long as `heads` say. Only reads, and may block.

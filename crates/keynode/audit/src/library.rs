@@ -17,6 +17,7 @@ use crate::copy::{CHAIN_SUFFIX, ChainCopy};
 use crate::frame::Tip;
 use crate::peers::{Answer, Append, ReadPiece, ask, gather_tips};
 
+pub(crate) const FOLDER: &str = "audit";
 const FETCH_EVERY: Duration = Duration::from_secs(10);
 const TIPS_TIMEOUT: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);

@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use keyfall_audit::{Audit, Release};
+use keyfall_disk::RealDisk;
 use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
-use keyfall_keys::{KeyRing, KeyService, create_root_key};
+use keyfall_keys::{KeyRing, KeyService, RootKeyFile};
 use keyfall_member::{FakeHandle, Member};
 use keyfall_net::pki::Authority;
 use keyfall_net::{Net, Role};
@@ -52,9 +53,11 @@ impl Rig {
             let (member, handle) = Member::fake(id, view.clone());
             if role == Role::Key {
                 let (data, root) = (dir.join(id.to_string()), dir.join(format!("{id}.key")));
-                create_root_key(&root).unwrap();
-                let ring = KeyRing::open(net.clone(), &data, &root).await.unwrap();
-                let audit = Audit::start(net.clone(), member.clone(), &data).await.unwrap();
+                let data = Arc::new(RealDisk::new(&data).unwrap());
+                let root = RootKeyFile::at(&root).unwrap();
+                root.create().unwrap();
+                let ring = KeyRing::open(net.clone(), data.clone(), root).await.unwrap();
+                let audit = Audit::start(net.clone(), member.clone(), data).await.unwrap();
                 audits.push(audit.clone());
                 KeyService::start(net.clone(), member, ring, audit);
             } else {

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::root::RootKeys;
 use crate::roster::{KeyName, Roster};
 
+pub(crate) const FOLDER: &str = "keys";
 const ROSTER_FILE: &str = "roster";
 /// Syncs that run side by side share journal commits, which makes thousands of them quick.
 const PARALLEL_JOBS: usize = 16;
@@ -42,7 +43,7 @@ pub fn read_key_file(
 }
 
 pub(crate) fn keys_dir(data_dir: &Path) -> PathBuf {
-    data_dir.join("keys")
+    data_dir.join(FOLDER)
 }
 
 pub(crate) fn file_name(name: &KeyName, root: &RootKey) -> String {

@@ -14,6 +14,6 @@ mod service;
 pub use backup::{CopiedKeys, KeyPlace, copy_keys};
 pub use files::read_key_file;
 pub use ring::KeyRing;
-pub use root::{RootKeys, create_root_key};
+pub use root::{RootKeyFile, RootKeys, create_root_key};
 pub use roster::{KeyName, live_keys};
 pub use service::KeyService;

@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use keyfall_crypto::{TenantKey, fingerprint};
-use keyfall_disk::{Disk, RealDisk};
+use keyfall_disk::Disk;
 use keyfall_net::Net;
 use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::{KeyMaterial, RootKeyRotated};
@@ -18,8 +17,8 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::files::{KeyFiles, file_name, keys_dir};
-use crate::root::RootKeys;
+use crate::files::{FOLDER, KeyFiles, file_name};
+use crate::root::{RootKeyFile, RootKeys};
 use crate::roster::{KeyName, Roster};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -70,21 +69,14 @@ impl State {
 }
 
 impl KeyRing {
-    /// Keeps its files in `keys` under `data_dir`.
-    pub async fn open(net: Net, data_dir: &Path, root_key: &Path) -> io::Result<Self> {
-        let roots = RootKeys::load(root_key)?;
-        let disk = RealDisk::new(&keys_dir(data_dir))?;
-        if root_key.canonicalize()?.starts_with(data_dir.canonicalize()?) {
-            let (key, dir) = (root_key.display(), data_dir.display());
-            let text =
-                format!("the root key {key} is inside the data directory; move it out of {dir}");
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, text));
-        }
-        Self::open_on(net, Arc::new(disk), roots).await
-    }
-
-    pub async fn open_on(net: Net, disk: Arc<dyn Disk>, roots: RootKeys) -> io::Result<Self> {
-        let (files, roots) = (KeyFiles(disk), Arc::new(roots));
+    /// `data` is the node's data directory. The ring keeps its files in the folder `keys` there.
+    pub async fn open(net: Net, data: Arc<dyn Disk>, root_key: RootKeyFile) -> io::Result<Self> {
+        let open = move |data: &dyn Disk| {
+            let roots = root_key.load()?;
+            root_key.sync()?;
+            io::Result::Ok((KeyFiles(data.folder(FOLDER)?), Arc::new(roots)))
+        };
+        let (files, roots) = KeyFiles(data).run(open).await?;
         let roster = Arc::new(files.load_roster().await?);
         files.refresh_cache().await?;
         let found = files.read_all(roots.clone()).await?;

@@ -1,10 +1,12 @@
 //! The root key file: a line `keyfall-root-key-1 HEX` for each key, the current one first.
-//! It has more than one only while a rotation is unfinished.
+//! It has more than one only while a rotation is unfinished. Everything here blocks.
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use keyfall_crypto::{RootKey, random_material};
+use keyfall_disk::{Access, Disk, RealDisk};
 use keyfall_proto::keys::KeyMaterial;
 use zeroize::Zeroizing;
 
@@ -12,37 +14,118 @@ const LINE_PREFIX: &str = "keyfall-root-key-1 ";
 
 /// Makes a key node's root key, unless the file exists. Keep it outside the data directory.
 pub fn create_root_key(path: &Path) -> io::Result<()> {
-    if path.try_exists()? { Ok(()) } else { save(path, &[random_material()]) }
+    RootKeyFile::at(path)?.create()
+}
+
+/// Where root keys are kept.
+#[derive(Clone)]
+pub struct RootKeyFile {
+    /// A key that is never rotated may be on a volume that is only for reading.
+    reader: Arc<dyn Disk>,
+    writer: Arc<dyn Disk>,
+    name: String,
+}
+
+impl RootKeyFile {
+    pub fn on(disk: Arc<dyn Disk>, name: &str) -> Self {
+        Self { reader: disk.clone(), writer: disk, name: name.into() }
+    }
+
+    /// Follows links, so that a new key replaces the old one on its own volume.
+    pub fn at(path: &Path) -> io::Result<Self> {
+        let open = || {
+            let target = follow_links(path)?;
+            let (dir, name) = target.parent().zip(target.file_name()).ok_or_else(not_a_key)?;
+            let dir = dir.canonicalize()?;
+            Ok(Self {
+                reader: Arc::new(RealDisk::read_only(&dir)?),
+                writer: Arc::new(RealDisk::new(&dir)?),
+                name: name.to_string_lossy().into(),
+            })
+        };
+        open().map_err(|error| explain(path, "find", error))
+    }
+
+    /// As [`Self::at`], but refuses a key that would be copied along with the files that it seals.
+    pub fn outside(path: &Path, data_dir: &Path) -> io::Result<Self> {
+        let file = Self::at(path)?;
+        if file.path().starts_with(data_dir.canonicalize()?) {
+            let (key, dir) = (path.display(), data_dir.display());
+            let text =
+                format!("the root key {key} is inside the data directory; move it out of {dir}");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, text));
+        }
+        Ok(file)
+    }
+
+    /// Makes a key, unless the file exists.
+    pub fn create(&self) -> io::Result<()> {
+        if self.read_text()?.is_some() { Ok(()) } else { self.save(&[random_material()]) }
+    }
+
+    pub fn load(&self) -> io::Result<RootKeys> {
+        let missing = || self.explain("read", io::ErrorKind::NotFound.into());
+        let bytes = self.read_text()?.ok_or_else(missing)?;
+        let parse = |line: &str| {
+            let mut material = KeyMaterial([0; 32]);
+            hex::decode_to_slice(line.strip_prefix(LINE_PREFIX)?, &mut material.0).ok()?;
+            Some(material)
+        };
+        let text = str::from_utf8(&bytes).unwrap_or_default().trim_start_matches('\u{feff}');
+        let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
+        match lines.map(parse).collect::<Option<Vec<_>>>() {
+            Some(materials) if !materials.is_empty() => Ok(RootKeys::new(self.clone(), materials)),
+            _ => Err(self.explain("use", not_a_key())),
+        }
+    }
+
+    /// An operator, or a process that was killed, may have left the key in the page cache alone.
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        let file = self.reader.open(&self.name, Access::Cached);
+        match file.and_then(|file| file.sync()).and_then(|()| self.reader.sync_dir()) {
+            // File systems that cannot be written have nothing to sync, and some say so.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            synced => synced.map_err(|error| self.explain("sync", error)),
+        }
+    }
+
+    fn path(&self) -> PathBuf {
+        self.reader.path().join(&self.name)
+    }
+
+    fn read_text(&self) -> io::Result<Option<Zeroizing<Vec<u8>>>> {
+        let bytes = self.reader.read_file(&self.name);
+        Ok(bytes.map_err(|error| self.explain("read", error))?.map(Zeroizing::new))
+    }
+
+    fn save(&self, materials: &[KeyMaterial]) -> io::Result<()> {
+        // Sized once, so that growing leaves no copy behind.
+        let mut text = Zeroizing::new(String::with_capacity(materials.len() * 128));
+        for material in materials {
+            text.extend([LINE_PREFIX, &Zeroizing::new(hex::encode(material.0)), "\n"]);
+        }
+        let saved = self.writer.replace_file(&self.name, text.as_bytes());
+        saved.map_err(|error| self.explain("write", error))
+    }
+
+    fn explain(&self, verb: &str, error: io::Error) -> io::Error {
+        explain(&self.path(), verb, error)
+    }
 }
 
 pub struct RootKeys {
-    path: PathBuf,
+    file: RootKeyFile,
     materials: Vec<KeyMaterial>,
     keys: Vec<RootKey>,
 }
 
 impl RootKeys {
     pub fn load(path: &Path) -> io::Result<Self> {
-        let text =
-            Zeroizing::new(std::fs::read_to_string(path).map_err(|e| explain(path, "read", e))?);
-        let parse = |line: &str| {
-            let mut material = KeyMaterial([0; 32]);
-            hex::decode_to_slice(line.strip_prefix(LINE_PREFIX)?, &mut material.0).ok()?;
-            Some(material)
-        };
-        let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
-        match lines.map(parse).collect::<Option<Vec<_>>>() {
-            Some(materials) if !materials.is_empty() => Ok(Self::new(path, materials)),
-            _ => Err(explain(path, "use", io::Error::other("it is not a Keyfall root key"))),
-        }
+        RootKeyFile::at(path)?.load()
     }
 
-    fn new(path: &Path, materials: Vec<KeyMaterial>) -> Self {
-        Self {
-            path: path.to_owned(),
-            keys: materials.iter().map(RootKey::new).collect(),
-            materials,
-        }
+    fn new(file: RootKeyFile, materials: Vec<KeyMaterial>) -> Self {
+        Self { file, keys: materials.iter().map(RootKey::new).collect(), materials }
     }
 
     pub(crate) fn current(&self) -> &RootKey {
@@ -63,18 +146,25 @@ impl RootKeys {
     }
 
     fn replaced_by(&self, materials: Vec<KeyMaterial>) -> io::Result<Self> {
-        save(&self.path, &materials)?;
-        Ok(Self::new(&self.path, materials))
+        self.file.save(&materials)?;
+        Ok(Self::new(self.file.clone(), materials))
     }
 }
 
-fn save(path: &Path, materials: &[KeyMaterial]) -> io::Result<()> {
-    // Sized once, so that growing leaves no copy behind.
-    let mut text = Zeroizing::new(String::with_capacity(materials.len() * 128));
-    for material in materials {
-        text.extend([LINE_PREFIX, &Zeroizing::new(hex::encode(material.0)), "\n"]);
+/// Unlike `canonicalize`, this also finds the place of a file that does not exist yet.
+fn follow_links(path: &Path) -> io::Result<PathBuf> {
+    const MAX_LINKS: usize = 40;
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MAX_LINKS {
+        let Ok(target) = path.read_link() else { return Ok(path) };
+        path.pop();
+        path.push(target);
     }
-    keyfall_disk::replace(path, text.as_bytes()).map_err(|error| explain(path, "write", error))
+    Err(io::Error::other("its links form a loop"))
+}
+
+fn not_a_key() -> io::Error {
+    io::Error::other("it is not a Keyfall root key")
 }
 
 fn explain(path: &Path, verb: &str, error: io::Error) -> io::Error {
