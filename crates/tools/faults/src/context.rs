@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::cluster::{Cluster, KeyVersion, Node};
 use crate::fault_log::{Fault, time_of_day};
 use crate::history::now_us;
+use crate::jobs::Destroyed;
 use crate::nemesis::Kind;
 use crate::record::Recorder;
 use crate::report::{Finding, Problem, Report};
@@ -29,8 +30,16 @@ pub const SWEPT_TENANTS: [&str; 3] = [LOADED_TENANTS[0], LOADED_TENANTS[1], QUIE
 pub const NEVER_SWEPT_TENANT: &str = "unswept";
 /// Has jobs of its own beside the others', each with a scheduled destruction.
 pub const SCHEDULED_TENANT: &str = "scheduled";
-pub const ALL_TENANTS: [&str; 5] =
-    [LOADED_TENANTS[0], LOADED_TENANTS[1], QUIET_TENANT, NEVER_SWEPT_TENANT, SCHEDULED_TENANT];
+/// Has a job only when a fault needs one of its own.
+pub const SPARE_TENANT: &str = "spare";
+pub const ALL_TENANTS: [&str; 6] = [
+    LOADED_TENANTS[0],
+    LOADED_TENANTS[1],
+    QUIET_TENANT,
+    NEVER_SWEPT_TENANT,
+    SCHEDULED_TENANT,
+    SPARE_TENANT,
+];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -45,6 +54,8 @@ pub struct Context<'a> {
     pub faults: Mutex<Vec<(Kind, Fault)>>,
     /// Each (tenant, key version) whose revocation has been ordered.
     pub revoked: Mutex<BTreeSet<(String, u32)>>,
+    /// By the jobs that faults have run.
+    pub destroyed: Mutex<Destroyed>,
     /// While set, nodes that are down stay down.
     pub is_restoring: AtomicBool,
     pub timeline: File,
@@ -85,7 +96,7 @@ impl Context<'_> {
     pub async fn give_up(&self, detail: String) {
         self.find(Problem::Stuck, detail);
         self.winding_down.cancel();
-        let statuses = SWEPT_TENANTS.map(|tenant| format!("status {tenant}"));
+        let statuses = ALL_TENANTS.map(|tenant| format!("status {tenant}"));
         for line in ["node list", "status"].into_iter().chain(statuses.iter().map(String::as_str)) {
             let seen = self.cluster.cli.json::<serde_json::Value>(line).await;
             self.note(format!(
@@ -93,6 +104,10 @@ impl Context<'_> {
                 seen.map_or_else(|error| error.to_string(), |json| json.to_string())
             ));
         }
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.report.lock().problems.contains_key(&Problem::Stuck)
     }
 
     /// Whether a fault of a kind that `matters` has been in force on the node at any time since.

@@ -43,6 +43,10 @@ pub enum Problem {
     BadBackup,
     /// A node that an operator evicted came back in without `node resume`.
     EvictionUndone,
+    /// The format rose too soon, or an upgrade cost a node its disk.
+    BadUpgrade,
+    /// A node ran on a disk that it must refuse, or changed it.
+    WrongStart,
     /// A job or a node's return did not finish.
     Stuck,
     Panic,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -58,6 +58,12 @@ pub struct Options {
     /// Keep a backup up to date through the faults, and at the end restore every voter from it
     #[arg(long)]
     pub backups: bool,
+    /// The last release's binary, which an operator then starts by mistake now and then
+    #[arg(long, value_name = "FILE", value_parser = |path: &str| std::path::absolute(path))]
+    pub released: Option<PathBuf>,
+    /// Found the cluster with the released binary, and upgrade it before the faults begin
+    #[arg(long, requires = "released", conflicts_with = "reprotect_all")]
+    pub upgrade: bool,
     /// A job's step or a node's recovery that takes longer counts as stuck
     #[arg(long, default_value = "2m", value_parser = parse_duration)]
     pub patience: Duration,
@@ -82,6 +88,10 @@ impl Options {
             [] => Kind::value_variants(),
             kinds => kinds,
         }
+    }
+
+    fn upgrades_from(&self) -> Option<&Path> {
+        self.released.as_deref().filter(|_| self.upgrade)
     }
 
     pub fn needs_root(&self) -> bool {
@@ -113,10 +123,8 @@ impl Round {
             format!("cannot create {}; choose another --dir", self.dir.display())
         })?;
         fs::create_dir(self.scratch_dir())?;
-        let cluster = Cluster::new(
-            Cli { binary: self.keyfall.clone(), dir: self.dir.join("cluster") },
-            self.isolated,
-        );
+        let founder = self.options.upgrades_from().unwrap_or(&self.keyfall);
+        let cluster = Cluster::new(Cli::new(founder, self.dir.join("cluster")), self.isolated);
         let outcome = self.exercise(&cluster, interrupt).await;
         let stopped = cluster.kill_all().await;
         let (mut report, faults) = outcome?;
@@ -172,6 +180,7 @@ impl Round {
             report: Mutex::default(),
             faults: Mutex::default(),
             revoked: Mutex::default(),
+            destroyed: Mutex::default(),
             is_restoring: false.into(),
             timeline: File::create(self.dir.join("timeline.txt"))?,
         };
@@ -195,12 +204,21 @@ impl Round {
             let _ = timeout(options.duration, context.winding_down.cancelled()).await;
             context.winding_down.cancel();
         };
+        let faults = async {
+            if let Some(released) = options.upgrades_from() {
+                match nemesis::upgrade::run(context, released).await {
+                    Ok(destroyed) => context.destroyed.lock().extend(destroyed),
+                    Err(error) => context.give_up(format!("the upgrade: {error:#}")).await,
+                }
+            }
+            tokio::join!(nemesis::run(context, overlap, options.kinds()), wind_down);
+        };
         let torment = async {
-            let (destroyed, (), ()) = tokio::join!(
-                jobs::run(context),
-                nemesis::run(context, overlap, options.kinds()),
-                wind_down
-            );
+            let (mut destroyed, ()) = tokio::join!(jobs::run(context), faults);
+            destroyed.extend(std::mem::take(&mut context.destroyed.lock()));
+            if !context.is_stuck() {
+                destroyed.extend(jobs::run_last(context).await);
+            }
             stop_load.cancel();
             destroyed
         };
@@ -212,7 +230,7 @@ impl Round {
         );
 
         read_back(context).await;
-        if !context.report.lock().problems.contains_key(&Problem::Stuck) {
+        if !context.is_stuck() {
             destroyed.check_disks(context).await?;
             destroyed.check_key_files(context).await;
             destroyed.check_audit(context).await;

@@ -6,17 +6,18 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::process::Command;
 
 /// A command that takes longer is ended. Those that wait for a job are safe to repeat.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(150);
+pub const EXIT_WRONG_USAGE: i32 = 2;
 pub const EXIT_NOT_SAFE_YET: i32 = 3;
 
 /// The `keyfall` binary, aimed at one dev cluster.
-#[derive(Clone)]
 pub struct Cli {
-    pub binary: PathBuf,
+    binary: Mutex<PathBuf>,
     pub dir: PathBuf,
 }
 
@@ -27,9 +28,26 @@ pub struct Outcome {
 }
 
 impl Cli {
+    pub fn new(binary: &Path, dir: PathBuf) -> Self {
+        Self { binary: Mutex::new(binary.to_owned()), dir }
+    }
+
+    /// Replaces the operator's own binary.
+    pub fn install(&self, binary: &Path) {
+        binary.clone_into(&mut self.binary.lock());
+    }
+
+    pub fn binary(&self) -> PathBuf {
+        self.binary.lock().clone()
+    }
+
     /// `line` is split at spaces, so paths go in through `Command::arg`.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(&self.binary);
+        self.command_of(&self.binary(), line)
+    }
+
+    pub fn command_of(&self, binary: &Path, line: &str) -> Command {
+        let mut command = Command::new(binary);
         command.args(line.split_whitespace()).env("KEYFALL_CONFIG", self.dir.join("admin.toml"));
         if ["dev ", "pki ", "node add "].iter().any(|start| line.starts_with(start)) {
             command.arg("--dir").arg(&self.dir);

@@ -1,13 +1,16 @@
 //! Emptying, copying, damaging and filling a data directory.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use md5::{Digest, Md5};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use rustix::fs::{SeekFrom, seek};
 use tokio::process::Command;
 use walkdir::WalkDir;
 
@@ -26,6 +29,28 @@ pub fn files(dir: &Path) -> Vec<(PathBuf, u64)> {
         .filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?.len())))
         .filter(|file| file.1 > 0)
         .collect()
+}
+
+/// Of each file under `dir`, whose node must be stopped.
+pub fn digests(dir: &Path) -> Result<BTreeMap<PathBuf, [u8; 16]>> {
+    let digest = |(path, _): (PathBuf, u64)| {
+        let bytes = read_without_tail_hole(&path)?;
+        Ok((path, Md5::digest(bytes).into()))
+    };
+    files(dir).into_iter().map(digest).collect()
+}
+
+/// Journals are made long in advance, and reading their holes would be most of the work.
+pub fn read_without_tail_hole(path: &Path) -> std::io::Result<Vec<u8>> {
+    let mut file = File::open(path)?;
+    let mut end = 0;
+    while let Ok(start) = seek(&file, SeekFrom::Data(end)) {
+        end = seek(&file, SeekFrom::Hole(start))?;
+    }
+    file.rewind()?;
+    let mut bytes = Vec::with_capacity(end as usize);
+    file.take(end).read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// Leaves the directory itself, which may be a mount point.

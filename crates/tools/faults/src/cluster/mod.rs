@@ -4,6 +4,7 @@ mod cli;
 pub mod disk;
 pub mod network;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tokio::process::Command;
 
-pub use cli::{Cli, EXIT_NOT_SAFE_YET, Holding, KeyState, KeyVersion, execute};
+pub use cli::{Cli, EXIT_NOT_SAFE_YET, EXIT_WRONG_USAGE, Holding, KeyState, KeyVersion, execute};
 
 /// Every node runs in a group of its own, by which the packet filter knows its sockets.
 const FIRST_GROUP_ID: u32 = 41_000;
@@ -59,6 +60,7 @@ pub struct Membership {
     pub name: String,
     pub state: String,
     pub up: bool,
+    pub incarnation: u64,
     /// Whether the node holds all that it should, so that another may lose its disk.
     pub settled: bool,
 }
@@ -68,13 +70,16 @@ pub struct Cluster {
     /// Whether this process has namespaces of its own, and so may mount and filter.
     isolated: bool,
     nodes: Mutex<Vec<Node>>,
+    /// What each node runs at its next start.
+    binaries: Mutex<BTreeMap<String, PathBuf>>,
     /// So that each new node is adopted once.
     growing: tokio::sync::Mutex<()>,
 }
 
 impl Cluster {
     pub fn new(cli: Cli, isolated: bool) -> Self {
-        Self { cli, isolated, nodes: Mutex::default(), growing: Default::default() }
+        let (nodes, binaries, growing) = Default::default();
+        Self { cli, isolated, nodes, binaries, growing }
     }
 
     pub async fn up(&self, options: &str) -> Result<()> {
@@ -107,6 +112,7 @@ impl Cluster {
             .zip(known.len() as u32 + 1..)
             .for_each(|(node, number)| node.number = number);
         for node in &mut new {
+            self.install(node, &self.cli.binary());
             // `dev nodes` does not tell the two kinds of key node apart.
             if std::fs::read_to_string(node.config())?.contains(r#"kind = "key-learner""#) {
                 node.role = Role::Learner;
@@ -183,6 +189,11 @@ impl Cluster {
             .map(drop)
     }
 
+    /// Takes effect at the node's next start.
+    pub fn install(&self, node: &Node, binary: &Path) {
+        self.binaries.lock().insert(node.name.clone(), binary.to_owned());
+    }
+
     /// Does nothing if the node is running.
     pub async fn start(&self, node: &Node) -> Result<()> {
         execute(&mut self.start_command(node)).await?.success().map(drop)
@@ -205,7 +216,8 @@ impl Cluster {
     }
 
     fn start_command(&self, node: &Node) -> Command {
-        let mut command = self.cli.command(&format!("dev start {} --no-wait", node.name));
+        let line = format!("dev start {} --no-wait", node.name);
+        let mut command = self.cli.command_of(&self.binaries.lock()[&node.name], &line);
         if self.isolated {
             command.gid(FIRST_GROUP_ID + node.number);
         }

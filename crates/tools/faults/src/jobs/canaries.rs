@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 
-use crate::context::{Context, QUIET_TENANT};
+use crate::context::Context;
 use crate::record::fresh_body;
 use crate::report::Problem;
 
@@ -11,37 +11,41 @@ const BUCKET: &str = "canaries";
 const COUNT: usize = 8;
 
 /// Each is one chunk.
-pub struct Canaries(Vec<(String, Bytes)>);
+pub struct Canaries {
+    tenant: &'static str,
+    objects: Vec<(String, Bytes)>,
+}
 
 impl Canaries {
     /// Also reads them through the first node, so that their holders have their data keys cached.
-    pub async fn write(context: &Context<'_>) -> Result<Self> {
-        let client = || context.client(QUIET_TENANT);
+    pub async fn write(context: &Context<'_>, tenant: &'static str) -> Result<Self> {
+        let client = || context.client(tenant);
         context.eventually("a bucket", async || Ok(client().create_bucket(BUCKET).await?)).await?;
         let fresh = |_| (format!("{:016x}", rand::random::<u64>()), fresh_body(2000));
-        let canaries = Self((0..COUNT).map(fresh).collect());
+        let canaries = Self { tenant, objects: (0..COUNT).map(fresh).collect() };
         let write = async |(key, body): &(String, Bytes)| {
             let put = async || Ok(client().put(BUCKET, key, body.clone()).await?);
             context.eventually("a write", put).await?;
-            let first = context.client_of(QUIET_TENANT, &context.recorder.endpoints()[..1]);
+            let first = context.client_of(tenant, &context.recorder.endpoints()[..1]);
             // That node may be down, which only makes the check weaker.
             let _ = first.get(BUCKET, key, None).await;
             anyhow::Ok(())
         };
-        futures::future::try_join_all(canaries.0.iter().map(write)).await?;
+        futures::future::try_join_all(canaries.objects.iter().map(write)).await?;
         Ok(canaries)
     }
 
     /// Avoids the first node, whose cache of chunks needs no key. Returns how many chunks it read.
     pub async fn read(&self, context: &Context<'_>) -> Result<u64> {
-        let client = || context.client_of(QUIET_TENANT, &context.recorder.endpoints()[1..]);
+        let tenant = self.tenant;
+        let client = || context.client_of(tenant, &context.recorder.endpoints()[1..]);
         let read = async |(key, body): &(String, Bytes)| {
             let get = async || Ok(client().get(BUCKET, key, None).await?);
             if context.eventually("a read", get).await?.body != body {
-                context.find(Problem::WrongAnswer, format!("{QUIET_TENANT}'s {key} has changed"));
+                context.find(Problem::WrongAnswer, format!("{tenant}'s {key} has changed"));
             }
             anyhow::Ok(())
         };
-        Ok(futures::future::try_join_all(self.0.iter().map(read)).await?.len() as u64)
+        Ok(futures::future::try_join_all(self.objects.iter().map(read)).await?.len() as u64)
     }
 }

@@ -12,8 +12,8 @@ use super::canaries::Canaries;
 use super::evidence::{self, Destroyed};
 use super::key_files;
 use super::search::{self, Sample};
-use crate::cluster::{EXIT_NOT_SAFE_YET, Holding, KeyState, Node, Role, execute};
-use crate::context::{ALL_TENANTS, Context, QUIET_TENANT};
+use crate::cluster::{EXIT_NOT_SAFE_YET, EXIT_WRONG_USAGE, Holding, KeyState, Node, Role, execute};
+use crate::context::{ALL_TENANTS, Context, QUIET_TENANT, SPARE_TENANT};
 use crate::history::now_us;
 use crate::nemesis::Kind;
 use crate::report::Problem;
@@ -23,7 +23,7 @@ const MAX_REVOKE_TIME: Duration = Duration::from_secs(6);
 
 pub struct Job<'a> {
     context: &'a Context<'a>,
-    tenant: &'a str,
+    tenant: &'static str,
     since_us: u64,
     /// Those that the cluster had then.
     nodes: Vec<Node>,
@@ -35,10 +35,41 @@ pub struct Job<'a> {
     chunks_read: u64,
 }
 
+/// A job of the spare tenant, whose steps a fault takes when it sees fit.
+pub struct SpareJob<'a>(Job<'a>);
+
+impl<'a> SpareJob<'a> {
+    pub async fn prepare(context: &'a Context<'a>, rng: &mut SmallRng) -> Result<Self> {
+        Job::prepare(context, SPARE_TENANT, rng).await.map(Self)
+    }
+
+    pub async fn revoke_while_paused(&self) -> Result<()> {
+        self.0.context.order(&format!("sweep pause {SPARE_TENANT}")).await?;
+        self.0.revoke().await
+    }
+
+    pub async fn read(&mut self) -> Result<()> {
+        if let Some(canaries) = &self.0.canaries {
+            self.0.chunks_read = canaries.read(self.0.context).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<Destroyed> {
+        let context = self.0.context;
+        context.order(&format!("sweep resume {SPARE_TENANT}")).await?;
+        self.0.destroy().await?;
+        if let Some(canaries) = self.0.canaries.take() {
+            canaries.read(context).await?;
+        }
+        Job::check(context, vec![self.0]).await
+    }
+}
+
 impl<'a> Job<'a> {
     pub async fn run(
         context: &'a Context<'a>,
-        tenant: &'a str,
+        tenant: &'static str,
         rng: &mut SmallRng,
     ) -> Result<Destroyed> {
         let mut job = Self::prepare(context, tenant, rng).await?;
@@ -52,7 +83,7 @@ impl<'a> Job<'a> {
             true => job.in_steps(rng).await?,
             false => Self::reprotect(context, tenant, std::slice::from_ref(&job)).await?,
         }
-        Self::check(context, vec![job], started.elapsed()).await
+        Self::check_and_count(context, vec![job], started.elapsed()).await
     }
 
     /// One command for every tenant, which counts as one job.
@@ -65,18 +96,20 @@ impl<'a> Job<'a> {
         context.note("begin job for all tenants");
         Self::reprotect(context, "--all", &jobs).await?;
         context.tally("jobs for all tenants", 1);
-        Self::check(context, jobs, started.elapsed()).await
+        Self::check_and_count(context, jobs, started.elapsed()).await
     }
 
     /// Notes the versions that are to go, and samples their ciphertext.
     async fn prepare(
         context: &'a Context<'a>,
-        tenant: &'a str,
+        tenant: &'static str,
         rng: &mut SmallRng,
     ) -> Result<Self> {
         let (since_us, nodes) = (now_us(), context.cluster.nodes());
-        let canaries =
-            if tenant == QUIET_TENANT { Some(Canaries::write(context).await?) } else { None };
+        let canaries = match tenant {
+            QUIET_TENANT | SPARE_TENANT => Some(Canaries::write(context, tenant).await?),
+            _ => None,
+        };
         let mut job = Self {
             context,
             tenant,
@@ -110,8 +143,20 @@ impl<'a> Job<'a> {
         Ok(job)
     }
 
+    async fn check_and_count(
+        context: &Context<'_>,
+        jobs: Vec<Self>,
+        elapsed: Duration,
+    ) -> Result<Destroyed> {
+        let destroyed = Self::check(context, jobs).await?;
+        let mut report = context.report.lock();
+        report.jobs += 1;
+        report.longest_job_ms = report.longest_job_ms.max(elapsed.as_millis() as u64);
+        Ok(destroyed)
+    }
+
     /// Looks at the disks and the certificates, once the versions are destroyed.
-    async fn check(context: &Context<'_>, jobs: Vec<Self>, elapsed: Duration) -> Result<Destroyed> {
+    async fn check(context: &Context<'_>, jobs: Vec<Self>) -> Result<Destroyed> {
         let mut destroyed = Destroyed::default();
         for Self { tenant, versions, fingerprints, samples, .. } in &jobs {
             context.note(format!("destroyed {tenant} {versions:?}"));
@@ -128,9 +173,6 @@ impl<'a> Job<'a> {
         for job in jobs {
             destroyed.expect_in_audit(job.check_certificate().await);
         }
-        let mut report = context.report.lock();
-        report.jobs += 1;
-        report.longest_job_ms = report.longest_job_ms.max(elapsed.as_millis() as u64);
         Ok(destroyed)
     }
 
@@ -157,13 +199,22 @@ impl<'a> Job<'a> {
     /// `whom` names the tenants of `jobs` on the command line.
     async fn reprotect(context: &Context<'_>, whom: &str, jobs: &[Self]) -> Result<()> {
         let attempt = async || {
-            let mut again = "";
+            let mut flag = "--attach";
             for job in jobs {
                 if job.any_version_is_before(KeyState::Revoked).await? {
-                    again = "--again";
+                    flag = "--again";
                 }
             }
-            context.cluster.cli.run(&format!("reprotect {whom} --yes {again}")).await
+            let run = async |flag| {
+                execute(&mut context.cluster.cli.command(&format!("reprotect {whom} --yes {flag}")))
+                    .await
+            };
+            match run(flag).await? {
+                // The first release attaches when it is given no flag.
+                refused if refused.code == Some(EXIT_WRONG_USAGE) => run("").await?,
+                outcome => outcome,
+            }
+            .success()
         };
         context.eventually("`reprotect`", attempt).await?;
         for job in jobs {
@@ -201,9 +252,12 @@ impl<'a> Job<'a> {
             self.cover_every_version().await?;
             self.revoke().await?;
         }
-        self.context
-            .order(&format!("key destroy {tenant} {} --wait --yes", self.version_options()))
-            .await?;
+        self.destroy().await
+    }
+
+    async fn destroy(&self) -> Result<()> {
+        let line = format!("key destroy {} {} --wait --yes", self.tenant, self.version_options());
+        self.context.order(&line).await?;
         self.confirm_destroyed().await
     }
 

@@ -17,6 +17,7 @@ use crate::context::{Context, SWEPT_TENANTS};
 
 pub use evidence::Destroyed;
 use job::Job;
+pub use job::SpareJob;
 
 /// Runs jobs until the round winds down. Returns what they destroyed.
 pub async fn run(context: &Context<'_>) -> Destroyed {
@@ -39,6 +40,18 @@ pub async fn run(context: &Context<'_>) -> Destroyed {
         }
     }
     destroyed
+}
+
+/// With every node healthy, and no other job under way.
+pub async fn run_last(context: &Context<'_>) -> Destroyed {
+    let (mut rng, tenant) = (SmallRng::seed_from_u64(context.round.seed), SWEPT_TENANTS[0]);
+    match Job::run(context, tenant, &mut rng).await {
+        Ok(destroyed) => destroyed,
+        Err(error) => {
+            context.give_up(format!("the last job, for {tenant}: {error:#}")).await;
+            Destroyed::default()
+        }
+    }
 }
 
 /// Returns once every tenant has had a whole job since the call, or the round winds down.

@@ -1,14 +1,12 @@
 //! Searching disks for raw bytes, with no knowledge of their formats.
 
 use std::fs;
-use std::io::{Read, Seek};
 use std::path::{Path, PathBuf};
 
 use aho_corasick::AhoCorasick;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use rustix::fs::{SeekFrom, seek};
 
 use crate::cluster::{Cli, Holding, disk};
 use crate::record::PLAINTEXT_MARKER;
@@ -78,7 +76,7 @@ pub fn search(dir: &Path, samples: &[Sample]) -> Result<Vec<(Problem, String)>> 
         samples.iter().map(|sample| &sample.bytes[..NEEDLE_BYTES]).chain([PLAINTEXT_MARKER]),
     )?;
     let search_file = |(path, _): (PathBuf, u64)| {
-        let bytes = read_without_tail_hole(&path).ok()?;
+        let bytes = disk::read_without_tail_hole(&path).ok()?;
         needles.find_iter(&bytes).find_map(|hit| {
             let place = format!("{} at {}", path.display(), hit.start());
             match samples.get(hit.pattern().as_usize()) {
@@ -95,19 +93,6 @@ pub fn search(dir: &Path, samples: &[Sample]) -> Result<Vec<(Problem, String)>> 
         })
     };
     Ok(disk::files(dir).into_iter().filter_map(search_file).collect())
-}
-
-/// Journals are made long in advance, and reading their holes would be most of the work.
-fn read_without_tail_hole(path: &Path) -> std::io::Result<Vec<u8>> {
-    let mut file = fs::File::open(path)?;
-    let mut end = 0;
-    while let Ok(start) = seek(&file, SeekFrom::Data(end)) {
-        end = seek(&file, SeekFrom::Hole(start))?;
-    }
-    file.rewind()?;
-    let mut bytes = Vec::with_capacity(end as usize);
-    file.take(end).read_to_end(&mut bytes)?;
-    Ok(bytes)
 }
 
 #[cfg(test)]

@@ -6,6 +6,8 @@
 
 mod inject;
 mod kind;
+mod refusal;
+pub mod upgrade;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -140,48 +142,59 @@ impl Lane<'_> {
             return Ok(());
         }
         ensure!(victims.len() == count, "too many nodes have a fault");
-        let (label, mut nodes) = match kind {
-            Kind::RestartAll => (kind.to_string(), context.cluster.nodes()),
-            Kind::Grow => (kind.to_string(), Vec::new()),
-            _ => (format!("{kind} {role:?}").to_lowercase(), victims.clone()),
+        let nodes = match kind {
+            Kind::RestartAll => context.cluster.nodes(),
+            Kind::Grow => Vec::new(),
+            _ => victims.clone(),
         };
-        let names: Vec<String> = nodes.iter().map(|node| node.name.clone()).collect();
-        // A drained node serves on, so its clients count as those of a healthy node.
-        let endpoints = nodes
-            .iter()
-            .filter(|_| kind != Kind::Drain)
-            .filter_map(|node| node.s3_url.clone())
-            .collect();
-        let title = format!("{kind} of {}", names.join(" "));
-        context.note(format!("begin {title}"));
-        let index = {
-            let mut faults = context.faults.lock();
-            faults.push((
-                kind,
-                Fault { kind: label, nodes: names, endpoints, from_us, until_us: u64::MAX },
-            ));
-            faults.len() - 1
-        };
-
         let mut rng = SmallRng::from_rng(&mut self.rng);
-        let added = inject::inject(context, kind, &victims, &mut rng)
-            .await
-            .with_context(|| title.clone())?;
-        if !added.is_empty() {
-            nodes = added;
-        }
-        context.note(format!("healed {title}"));
-        try_join_all(nodes.iter().map(|node| recover(context, node, kind)))
-            .await
-            .with_context(|| format!("after {title}"))?;
-        context.note(format!("recovered from {title}"));
-        context.faults.lock()[index].1.until_us = now_us();
-        *context.report.lock().faults.entry(kind.to_string()).or_default() += 1;
+        let suffer = async {
+            let added = inject::inject(context, kind, &victims, &mut rng).await?;
+            context.note(format!("healed {kind}"));
+            let recovering = if added.is_empty() { &nodes } else { &added };
+            try_join_all(recovering.iter().map(|node| recover(context, node, kind))).await.map(drop)
+        };
+        during(context, kind, &kind.to_string(), &nodes, suffer).await?;
         if role == Role::Learner && kind != Kind::RestartAll {
             context.tally("faults of learners", 1);
         }
         Ok(())
     }
+}
+
+/// Logs a fault as in force on `nodes` until `suffer`, which includes their recovery, has ended.
+async fn during(
+    context: &Context<'_>,
+    kind: Kind,
+    label: &str,
+    nodes: &[Node],
+    suffer: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let names: Vec<String> = nodes.iter().map(|node| node.name.clone()).collect();
+    let title = format!("{label} of {}", names.join(" "));
+    context.note(format!("begin {title}"));
+    // A drained node serves on, so its clients count as those of a healthy node.
+    let suffering = nodes.iter().filter(|_| kind != Kind::Drain);
+    let fault = Fault {
+        kind: match nodes {
+            [node] => format!("{label} {:?}", node.role).to_lowercase(),
+            _ => label.into(),
+        },
+        nodes: names,
+        endpoints: suffering.filter_map(|node| node.s3_url.clone()).collect(),
+        from_us: now_us(),
+        until_us: u64::MAX,
+    };
+    let index = {
+        let mut faults = context.faults.lock();
+        faults.push((kind, fault));
+        faults.len() - 1
+    };
+    suffer.await.with_context(|| title.clone())?;
+    context.note(format!("recovered from {title}"));
+    context.faults.lock()[index].1.until_us = now_us();
+    *context.report.lock().faults.entry(label.into()).or_default() += 1;
+    Ok(())
 }
 
 /// Returns once every node serves, and holds all that it should.
