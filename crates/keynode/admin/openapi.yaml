@@ -163,7 +163,10 @@ paths:
   /v1/reprotect:
     post:
       summary: Revoke every version, to be destroyed on proof. Returns once the fence holds. Irreversible
-      description: Poll the tenant until its phase is `done`, then get its certificate.
+      description: >
+        Poll the tenant until its phase is `done`, then get its certificate. A tenant that has an open job needs
+        `again` or `attach`. With neither, the other tenants' keys are revoked, and the answer is 409 with a
+        `job-open` blocker for each tenant that was left as it is.
       parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
       requestBody:
         required: true
@@ -174,7 +177,8 @@ paths:
               required: [tenants]
               properties:
                 tenants: { $ref: "#/components/schemas/Tenants" }
-                again: { type: boolean, default: false, description: "If false, attaches to an earlier job, running or finished" }
+                again: { type: boolean, default: false, description: Revoke the current version even while a job is open }
+                attach: { type: boolean, default: false, description: "Change nothing, and name each tenant's newest job" }
       responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
   /v1/sweep:
     post:

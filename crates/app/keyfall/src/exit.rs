@@ -21,9 +21,6 @@ pub fn not_safe_yet(message: impl Into<String>) -> anyhow::Error {
 /// Prints the error, if any, and returns the code for it.
 pub fn report(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
-    if error.is::<crate::output::ReaderGone>() {
-        return ExitCode::SUCCESS;
-    }
     let (label, code) = match error.downcast_ref() {
         Some(Refusal::Usage(_)) => ("error", 2),
         Some(Refusal::NotSafeYet(_)) => ("refused", 3),

@@ -1,5 +1,9 @@
 //! The `keyfall` command: the server, the operator's tools, and a cluster for one machine.
 
+// Unlike the standard ones, these do not panic on a closed pipe, which would lose the exit code.
+#[macro_use(eprint, eprintln)]
+extern crate anstream;
+
 mod client;
 mod demo;
 mod dev;

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -9,10 +10,7 @@ use serde::Serialize;
 
 use crate::exit;
 
-/// Standard output was closed, as by `| head`.
-#[derive(Debug, thiserror::Error)]
-#[error("standard output is closed")]
-pub struct ReaderGone;
+static READER_GONE: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -30,29 +28,49 @@ impl Output {
     }
 }
 
+/// A closed pipe, as with `| head`, is no error: the command runs to its end, and so to its verdict.
 pub fn print(text: impl Display) -> Result<()> {
     match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => Err(ReaderGone.into()),
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => {
+            READER_GONE.store(true, Ordering::Relaxed);
+            Ok(())
+        }
         written => Ok(written?),
     }
 }
 
-/// Asks before something that cannot be undone, unless `yes` is given.
-pub fn confirm(yes: bool, consequence: &str) -> Result<()> {
-    if yes {
-        return Ok(());
-    }
-    eprint!("{consequence}\nThis cannot be undone. Type yes to go on: ");
+/// Lets a command that only lists stop early.
+pub fn is_reader_gone() -> bool {
+    READER_GONE.load(Ordering::Relaxed)
+}
+
+/// Returns the answer in lower case. `options` tells a script what to give instead.
+pub fn ask(question: &str, options: &str) -> Result<String> {
+    eprint!("{question}: ");
     let mut answer = String::new();
     let answered = io::stdin().read_line(&mut answer)? > 0;
     if !io::stdin().is_terminal() {
         eprintln!();
     }
-    match answer.trim().to_lowercase().as_str() {
-        "yes" | "y" => Ok(()),
-        _ if answered => bail!("not confirmed, so nothing was changed"),
-        _ => Err(exit::usage("nobody answered, so nothing was changed; in a script, give --yes")),
+    if !answered {
+        let why = format!("nobody answered, so nothing was changed; in a script, give {options}");
+        return Err(exit::usage(why));
     }
+    Ok(answer.trim().to_lowercase())
+}
+
+/// Asks before something that cannot be undone, unless `yes` is given.
+pub fn confirm(yes: bool, consequence: &str) -> Result<()> {
+    let question = format!("{consequence}\nThis cannot be undone. Type yes to go on");
+    if yes || matches!(&*ask(&question, "--yes")?, "yes" | "y") {
+        return Ok(());
+    }
+    bail!("not confirmed, so nothing was changed")
+}
+
+/// A path, as it goes in a suggested command.
+pub fn quoted_path(path: &std::path::Path) -> String {
+    keyfall_proto::operator::quoted(&path.to_string_lossy())
 }
 
 /// Users' text, such as an object's name, made safe for a terminal.

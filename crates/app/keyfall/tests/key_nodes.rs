@@ -141,7 +141,7 @@ async fn a_backup_from_a_voter_that_missed_a_destruction_loses_that_key() {
     cluster.dev(&format!("stop {}", node.name));
     copy_dir(&keys, &stale_keys);
     cluster.dev(&format!("start {}", node.name));
-    cluster.run("reprotect acme --yes");
+    cluster.run("key destroy acme --wait --yes");
     // This waits until the node has the certificate's audit entries.
     cluster.run(&backup("create", "other", node));
 
@@ -193,7 +193,7 @@ async fn a_backup_waits_for_the_audit_entries_that_a_certificate_names() {
     cluster.run("key revoke acme --yes");
     cluster.dev(&format!("stop {}", nodes[2].name));
     cluster.run("sweep resume acme");
-    cluster.run("reprotect acme --yes");
+    cluster.run("key destroy acme --wait --yes");
 
     let mut command = cluster.command(&backup("create", "backup", &nodes[2]));
     let mut creating = command.stdout(Stdio::null()).spawn().unwrap();

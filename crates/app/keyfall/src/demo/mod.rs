@@ -78,7 +78,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 
     let processes = cluster.processes(cluster.nodes());
     try_join_all(processes.iter().map(|process| process.kill())).await?;
-    let failed = matches!(&told, Some(Err(error)) if !error.is::<output::ReaderGone>());
+    let failed = matches!(&told, Some(Err(_)));
     if args.keep || failed {
         eprintln!("The cluster's files and logs are in {}", dir.keep().display());
     }

@@ -17,7 +17,7 @@ use super::Narrator;
 use super::traffic::{self, BUCKET, Traffic, Written};
 use crate::client::{Api, tenant_path};
 use crate::dev::DevCluster;
-use crate::operate::blockers::{blockers_of, describe};
+use crate::operate::blockers::{describe, not_safe_yet};
 use crate::operate::{self, audit, certificate, status, tenant};
 use crate::setup::NodeEntry;
 use crate::{inspect, output};
@@ -130,7 +130,8 @@ impl Story<'_> {
 
         self.narrator.note("$ keyfall key destroy acme")?;
         let refusal = self.order_destruction().await;
-        let blocker = blockers_of(&refusal).and_then(|all| all.iter().find(|b| names_victim(b)));
+        let blocker =
+            not_safe_yet(&refusal).and_then(|why| why.blockers.iter().find(|b| names_victim(b)));
         self.narrator.note(&describe(blocker).concat())?;
         self.narrator
             .check(blocker.is_some(), &format!("destruction is refused, and {VICTIM} is named"))

@@ -30,7 +30,7 @@ pub async fn each_entry(
 ) -> Result<()> {
     let filter = tenant.map(|tenant| format!("&tenant={}", escaped(tenant))).unwrap_or_default();
     let mut next = Some(String::new());
-    while let Some(cursor) = next {
+    while let Some(cursor) = next.filter(|_| !output::is_reader_gone()) {
         let page: AuditEntries =
             api.get(&format!("/audit?cursor={}{filter}", escaped(&cursor))).await?;
         page.entries.into_iter().try_for_each(&mut visit)?;

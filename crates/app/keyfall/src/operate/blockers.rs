@@ -1,7 +1,7 @@
 //! Telling the operator what stands in the way.
 
 use anyhow::Result;
-use keyfall_admin::bodies::ErrorCode;
+use keyfall_admin::bodies::{ApiError, ErrorCode};
 use keyfall_proto::operator::Blocker;
 
 use super::Session;
@@ -11,18 +11,18 @@ use crate::{exit, output};
 impl Session {
     /// Turns the API's "not safe yet" into exit code 3, naming each blocker.
     pub(super) fn naming_blockers<T>(&self, what: &str, result: Result<T>) -> Result<T> {
-        let Some(blockers) = blockers_of(&result) else { return result };
+        let Some(ApiError { message, blockers, .. }) = not_safe_yet(&result) else { return result };
         if self.out.json {
             output::print(serde_json::json!({ "blockers": blockers }))?;
         }
         let lines = describe(blockers).join("\n  ");
-        Err(exit::not_safe_yet(format!("{what} is not safe yet:\n  {lines}")))
+        Err(exit::not_safe_yet(format!("{what}: {message}:\n  {lines}")))
     }
 }
 
-pub fn blockers_of<T>(result: &Result<T>) -> Option<&[Blocker]> {
+pub fn not_safe_yet<T>(result: &Result<T>) -> Option<&ApiError> {
     let Refused(error) = result.as_ref().err()?.downcast_ref()?;
-    (error.code == ErrorCode::NotSafeYet).then_some(&error.blockers[..])
+    (error.code == ErrorCode::NotSafeYet).then_some(error)
 }
 
 /// One line for each kind of trouble and its advice, naming every node or object that it concerns.

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_proto::operator::{DryRunReport, TenantSummary};
-use keyfall_types::KeyVersion;
+use keyfall_proto::operator::DryRunReport;
 
 use super::blockers::describe;
 use super::{TenantsArg, versions};
@@ -15,15 +14,7 @@ use crate::output::{self, Output, bytes};
 const DRY_RUNS_AT_ONCE: usize = 32;
 
 pub async fn run(api: &Api, tenants: &TenantsArg, out: Output) -> Result<()> {
-    let mut names = tenants.tenants.clone();
-    if tenants.all {
-        names = api
-            .get::<Vec<TenantSummary>>("/tenants")
-            .await?
-            .into_iter()
-            .map(|t| t.tenant)
-            .collect();
-    }
+    let names: Vec<_> = tenants.summaries(api).await?.into_iter().map(|t| t.tenant).collect();
     let count =
         async |tenant: &String| api.get::<DryRunReport>(&tenant_path(tenant, "/dry-run")).await;
     let reports: Vec<_> =
@@ -62,9 +53,6 @@ fn in_words(r: &DryRunReport) -> String {
         lines.push(
             "Warning   part of the catalog did not answer, so these figures are too low".into(),
         );
-    }
-    if !r.versions.contains(&KeyVersion::FIRST) {
-        lines.push("Note      after an earlier `reprotect`, a new job needs --again".into());
     }
     if r.blockers.is_empty() {
         lines.push("Blockers  none".into());

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keyfall_admin::bodies::{Destroy, Done, Revoke, Rotate, Schedule, When};
-use keyfall_proto::operator::{KeyChange, KeyInfo, Phase};
+use keyfall_proto::operator::{KeyChange, KeyInfo, Phase, quoted};
 use keyfall_types::{KeyVersion, Timestamp};
 
-use super::blockers::blockers_of;
+use super::blockers::not_safe_yet;
 use super::progress::{self, Progress};
 use super::{Session, TenantsArg, keys, patiently, tenant_name, versions};
 use crate::client::{Api, tenant_path};
@@ -114,7 +114,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                     if revoked_versions.is_empty() {
                         return "Those versions are destroyed already.".into();
                     }
-                    let revoked = versions(revoked_versions);
+                    let (revoked, tenant) = (versions(revoked_versions), quoted(tenant));
                     format!(
                         "Revoked {revoked}; the fence holds. Next: keyfall key destroy {tenant} --wait"
                     )
@@ -146,7 +146,7 @@ async fn destroy(api: &Api, args: DestroyArgs, session: &Session) -> Result<()> 
     let mut result = api.post::<Vec<KeyInfo>>(&path, &order).await;
     let mut progress = Progress::new();
     // Each refusal is audited, so the wait is spent asking for the status instead.
-    while *wait && blockers_of(&result).is_some() {
+    while *wait && not_safe_yet(&result).is_some() {
         progress.pause().await;
         progress::follow(api, tenant, &mut progress, |status| status.phase >= Phase::Proven)
             .await?;
@@ -155,7 +155,7 @@ async fn destroy(api: &Api, args: DestroyArgs, session: &Session) -> Result<()> 
     drop(progress);
     report_keys(&session.naming_blockers("destruction", result)?, session.out)?;
     if matches!(when, When::Now) {
-        eprintln!("For the evidence: keyfall certificate show {tenant}");
+        eprintln!("For the evidence: keyfall certificate show {}", quoted(tenant));
     }
     Ok(())
 }

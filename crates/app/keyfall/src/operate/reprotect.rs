@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::Result;
-use keyfall_admin::bodies::{Reprotect, Which};
-use keyfall_proto::operator::{KeyChange, Phase, TenantStatus, TenantSummary};
+use anyhow::{Result, bail};
+use keyfall_admin::bodies::{ApiError, Reprotect, Which};
+use keyfall_proto::operator::{KeyChange, Phase, TenantStatus, TenantSummary, quoted};
 use keyfall_types::Timestamp;
 
 use super::progress::{self, Progress};
 use super::{Session, TenantsArg, certificate, dry_run, key, patiently, status, versions};
-use crate::client::Api;
+use crate::client::{Api, Refused};
 use crate::exit;
 use crate::output::{self, Output, bytes};
 
@@ -24,9 +24,12 @@ pub struct Args {
     /// Say what would be rewritten, how long it would take and what is in the way; change nothing
     #[arg(long)]
     dry_run: bool,
-    /// After a second leak: revoke the version that an earlier job made, too
+    /// While a job is open: revoke the current version too
     #[arg(long)]
     again: bool,
+    /// Follow the newest job, and print its certificate. Revokes nothing
+    #[arg(long, conflicts_with_all = ["again", "dry_run"])]
+    attach: bool,
     /// Return once the fence holds. The cluster finishes the job
     #[arg(long)]
     no_wait: bool,
@@ -36,7 +39,15 @@ pub struct Args {
 }
 
 pub async fn start(api: &Api, tenants: Which, again: bool) -> Result<Vec<KeyChange>> {
-    api.post("/reprotect", &Reprotect { tenants, again }).await
+    let changes: Vec<_> =
+        api.post("/reprotect", &Reprotect { tenants, again, attach: false }).await?;
+    // A key node of release 0.1.0 calls it a success to have revoked nothing.
+    ApiError::unless_all_revoked(&changes).map_err(Refused)?;
+    Ok(changes)
+}
+
+async fn attach(api: &Api, tenants: Which) -> Result<Vec<KeyChange>> {
+    api.post("/reprotect", &Reprotect { tenants, again: false, attach: true }).await
 }
 
 pub async fn run(args: Args, session: &Session) -> Result<()> {
@@ -44,58 +55,71 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     if args.dry_run {
         return dry_run::run(&api, tenants, out).await;
     }
-    let consequence = format!(
-        "This revokes every key version of {}, rewrites the data under a new one, and destroys the \
-         old ones, on proof or at a time already set for that.\nClients carry on. If that was begun before, this attaches to it.",
-        tenants.describe()
-    );
-    tenants.confirm(&api, args.yes, &consequence).await?;
-    let changes = start(&api, tenants.which(), args.again).await?;
+    let changes = session.naming_blockers("reprotect", order(&api, &args).await)?;
     announce(&changes);
     changes.iter().for_each(warn_of_kept_versions);
     match (tenants.single(), args.no_wait) {
         (_, true) => key::report_changes(tenants, &changes, out, |change| {
-            format!("To follow the job: keyfall status {}", change.tenant)
+            format!("To follow the job: keyfall reprotect {} --attach", quoted(&change.tenant))
         }),
-        (Some(tenant), _) => {
-            let done = finish_one(&api, tenant).await?;
-            let signed =
-                patiently(async || certificate::fetch(&api, tenant, done.certificate).await)
-                    .await?;
-            certificate::report(&signed, out)?;
-            let note = format!(
-                "\nThe current key, version {}, is not revoked. If it has leaked too, run:\n  \
-                 keyfall reprotect {tenant} --again",
-                done.active_version
-            );
-            if out.json {
-                eprintln!("{note}")
-            } else {
-                output::print(note)?
-            }
-            Ok(())
-        }
+        (Some(tenant), _) => finish_one(&api, tenant, out).await,
         (None, _) => finish_many(&api, &changes, out).await,
+    }
+}
+
+/// Asks whatever the options leave open, and then starts or finds each tenant's job.
+async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
+    let tenants = &args.tenants;
+    if args.attach {
+        return attach(api, tenants.which()).await;
+    }
+    if args.yes {
+        return start(api, tenants.which(), args.again).await;
+    }
+    let (busy, free): (Vec<_>, Vec<_>) =
+        tenants.summaries(api).await?.into_iter().partition(|t| !t.revoked_versions.is_empty());
+    let [busy, free] =
+        [busy, free].map(|all| all.into_iter().map(|t| t.tenant).collect::<Vec<_>>());
+    let consequence = format!(
+        "This revokes every key version of {}, rewrites the data under a new one, and destroys the \
+         old ones, on proof or at a time already set for that. Clients carry on.",
+        tenants.describe()
+    );
+    if args.again || busy.is_empty() {
+        output::confirm(false, &consequence)?;
+        return start(api, tenants.which(), args.again).await;
+    }
+    let question = format!(
+        "{consequence}\nThis cannot be undone. A job is open already for {}.\n\
+         Type again to revoke the current version there too, or attach to revoke nothing there",
+        output::list(&busy)
+    );
+    match &*output::ask(&question, "--yes with --again, or --attach")? {
+        "again" => start(api, tenants.which(), true).await,
+        "attach" => {
+            let started = start(api, Which::Named(free), false).await?;
+            Ok([started, attach(api, Which::Named(busy)).await?].concat())
+        }
+        _ => bail!("the answer was neither again nor attach, so nothing was changed"),
     }
 }
 
 fn announce(changes: &[KeyChange]) {
     let attached = changes.iter().filter(|change| change.attached).count();
     match changes {
-        [only] if only.attached => eprintln!(
-            "Attached to the earlier job for {}. Nothing new was revoked: version {} is not revoked, \
-             and --again revokes it after a second leak.",
-            only.tenant, only.active_version
-        ),
+        [only] if only.attached => {
+            eprintln!("Following the newest job of {}. Nothing new was revoked.", only.tenant)
+        }
         [only] => eprintln!(
             "Revoked {} of {}; the fence holds, and new writes use version {}.\n\
-             The job goes on if you interrupt this. Run the same command, without --again, to attach.",
+             The job goes on if you interrupt this. To follow it again: keyfall reprotect {} --attach",
             versions(&only.revoked_versions),
             only.tenant,
-            only.active_version
+            only.active_version,
+            quoted(&only.tenant)
         ),
         _ => eprintln!(
-            "Revoked the keys of {} tenants, and attached to {attached} earlier jobs; the fence holds.",
+            "Revoked the keys of {} tenants, and only following the jobs of {attached}.",
             changes.len() - attached
         ),
     }
@@ -104,18 +128,22 @@ fn announce(changes: &[KeyChange]) {
 fn warn_of_kept_versions(KeyChange { tenant, kept_versions, .. }: &KeyChange) {
     if !kept_versions.is_empty() {
         eprintln!(
-            "The destruction of {} of {tenant} was scheduled or cancelled, and stays so.\n\
-             `keyfall key list {tenant}` shows which; `keyfall key destroy {tenant} --wait` overrides it.",
-            versions(kept_versions)
+            "The destruction of {} of {tenant} is scheduled, cancelled or not ordered, and stays so.\n\
+             `keyfall key list {name}` shows which; `keyfall key destroy {name} --wait` overrides it.",
+            versions(kept_versions),
+            name = quoted(tenant)
         );
     }
 }
 
-async fn finish_one(api: &Api, tenant: &str) -> Result<TenantStatus> {
+/// Shows the job's progress, and then its certificate.
+pub(super) async fn finish_one(api: &Api, tenant: &str, out: Output) -> Result<()> {
     let ended = |status: &TenantStatus| status.phase == Phase::Done || is_put_off(status);
-    let status = progress::follow(api, tenant, &mut Progress::new(), ended).await?;
-    refuse_if_put_off(&status)?;
-    Ok(status)
+    let done = progress::follow(api, tenant, &mut Progress::new(), ended).await?;
+    refuse_if_put_off(&done)?;
+    let signed =
+        patiently(async || certificate::fetch(api, tenant, done.certificate).await).await?;
+    certificate::report(&signed, out)
 }
 
 /// Someone cancelled the destruction, or scheduled it for later.
@@ -128,11 +156,14 @@ fn refuse_if_put_off(status: &TenantStatus) -> Result<()> {
     if !is_put_off(status) {
         return Ok(());
     }
-    let how = status.destroy_at.map_or("was cancelled".into(), |time| format!("is set for {time}"));
+    let how = status
+        .destroy_at
+        .map_or("is cancelled or not ordered".into(), |time| format!("is set for {time}"));
     Err(exit::not_safe_yet(format!(
-        "the data of {0} is rewritten, but its key's destruction {how}; \
-         `keyfall key destroy {0}` finishes the job now",
-        status.tenant
+        "the data of {} is rewritten, but its key's destruction {how}; \
+         `keyfall key destroy {}` finishes the job now",
+        status.tenant,
+        quoted(&status.tenant)
     )))
 }
 
@@ -165,9 +196,6 @@ async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()
     out.report(&finished, || {
         output::table(["TENANT", "ACTIVE", "CERTIFICATE"], finished.iter().map(row))
     })?;
-    eprintln!(
-        "For the evidence: keyfall certificate show TENANT\n\
-         The current versions are not revoked. After a second leak, run this with --again."
-    );
+    eprintln!("For the evidence: keyfall certificate show TENANT");
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keyfall_proto::operator::{
-    Blocker, ClusterStatus, NodeSweep, Phase, TenantStatus, TenantSummary,
+    Blocker, ClusterStatus, NodeSweep, Phase, TenantStatus, TenantSummary, quoted,
 };
 use keyfall_types::Timestamp;
 
@@ -90,7 +90,7 @@ pub fn obstacles(status: &TenantStatus) -> impl Iterator<Item = &Blocker> {
 }
 
 pub fn details(s: &TenantStatus) -> Vec<String> {
-    let tenant = &s.tenant;
+    let tenant = quoted(&s.tenant);
     let mut lines = match (s.phase, s.destroy_at) {
         (Phase::Sweeping, _) => sweep_lines(s),
         (Phase::Idle, _) => vec![format!(

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use keyfall_admin::bodies::{Done, NewAccessKey, NewTenants, TenantCredentials};
-use keyfall_proto::operator::{AccessKeyInfo, TenantSummary};
+use keyfall_proto::operator::{AccessKeyInfo, TenantSummary, quoted};
 
 use super::{Session, tenant_name};
 use crate::client::{Api, escaped, tenant_path};
@@ -58,7 +58,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::Create { names } => {
             let tenants = create(&api, names).await?;
             for existing in tenants.iter().filter(|tenant| !tenant.created) {
-                let name = &existing.tenant;
+                let name = quoted(&existing.tenant);
                 eprintln!(
                     "{name} exists already; `keyfall access-key add {name}` makes new credentials."
                 );

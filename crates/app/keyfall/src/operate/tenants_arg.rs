@@ -1,10 +1,12 @@
 //! The tenants that a command acts on.
 
-use anyhow::Result;
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
 use keyfall_admin::bodies::Which;
+use keyfall_proto::operator::TenantSummary;
 use serde::Serialize;
 
-use super::keys;
 use crate::client::Api;
 use crate::output::{self, Output};
 
@@ -49,10 +51,23 @@ impl TenantsArg {
         }
     }
 
+    /// Fails on a mistyped name.
+    pub(super) async fn summaries(&self, api: &Api) -> Result<Vec<TenantSummary>> {
+        let mut all: Vec<TenantSummary> = api.get("/tenants").await?;
+        if !self.all {
+            let mut named: BTreeSet<_> = self.tenants.iter().collect();
+            all.retain(|summary| named.remove(&summary.tenant));
+            if let Some(name) = named.first() {
+                bail!("no tenant is named {name:?}; see `keyfall tenant list`");
+            }
+        }
+        Ok(all)
+    }
+
     /// Asks for a yes. A mistyped name fails before the question.
     pub(super) async fn confirm(&self, api: &Api, yes: bool, consequence: &str) -> Result<()> {
-        for tenant in self.tenants.iter().filter(|_| !yes) {
-            keys(api, tenant).await?;
+        if !yes {
+            self.summaries(api).await?;
         }
         output::confirm(yes, consequence)
     }

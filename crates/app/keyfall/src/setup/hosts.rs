@@ -83,7 +83,7 @@ pub fn init(args: Init, out: Output) -> Result<()> {
     report(&cluster, &cluster.inventory.nodes, out)?;
     eprintln!(
         "Then: export KEYFALL_CONFIG={}\nKeep {} private: it holds the CA and every node's keys.",
-        cluster.client_config_path().display(),
+        output::quoted_path(&cluster.client_config_path()),
         cluster.path().display()
     );
     Ok(())
@@ -156,7 +156,7 @@ fn report(cluster: &ClusterDir, nodes: &[NodeEntry], out: Output) -> Result<()> 
     eprintln!(
         "\nFor each node:\n  keyfall node token NAME --dir {} | ssh HOST keyfall join --dir /etc/keyfall\n  \
          ssh HOST keyfall server --config /etc/keyfall/{CONFIG_FILE}",
-        cluster.path().display()
+        output::quoted_path(cluster.path())
     );
     Ok(())
 }
@@ -198,7 +198,10 @@ pub fn join(args: Join, out: Output) -> Result<()> {
         if joined_before {
             format!("Updated the identity of {name}. Send its server SIGHUP to use it.")
         } else {
-            format!("Installed {name}. Start it: keyfall server --config {}", config.display())
+            format!(
+                "Installed {name}. Start it: keyfall server --config {}",
+                output::quoted_path(&config)
+            )
         }
     })
 }

@@ -52,11 +52,17 @@ pub async fn run(command: Command, out: Output) -> Result<()> {
         Command::NewCa(at) => {
             (new_ca(&at)?, "Made a new CA. Once every node has it: keyfall pki renew")
         }
-        Command::Renew(step) => (renew(&step).await?, "Renewed every node's certificates"),
-        Command::DropOldCa(step) => (drop_old_ca(&step).await?, "Only the newest CA is trusted"),
+        Command::Renew(step) => (
+            renew(&step).await?,
+            "Issued new certificates. A node uses its own once it has been brought its files",
+        ),
+        Command::DropOldCa(step) => (
+            drop_old_ca(&step).await?,
+            "Dropped the old CA from the files. A node trusts it until it has been brought its files",
+        ),
     };
     out.report(&serde_json::json!({ "nodes": cluster.inventory.nodes.len() }), || done)?;
-    let dir = cluster.path().display();
+    let dir = output::quoted_path(cluster.path());
     eprintln!(
         "Now bring each node its files:\n  keyfall node token NAME --dir {dir} | \
          ssh HOST 'keyfall join --dir /etc/keyfall && systemctl reload keyfall'\n\

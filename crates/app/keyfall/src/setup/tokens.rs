@@ -68,7 +68,7 @@ fn publish(cluster: &ClusterDir) -> Result<()> {
     eprintln!(
         "A key node that runs from another folder learns this from:\n  \
          keyfall node token NAME --dir {} | ssh HOST keyfall join --dir /etc/keyfall",
-        cluster.path().display()
+        output::quoted_path(cluster.path())
     );
     Ok(())
 }

@@ -152,14 +152,16 @@ async fn answers_match_the_description() {
     check("POST", "/v1/tenants/{tenant}/destroy", json!({}), 409);
     check("POST", "/v1/tenants/{tenant}/destroy", json!({ "when": "2099-01-01T00:00:00Z" }), 200);
     check("POST", "/v1/sweep", json!({ "tenants": ["acme"], "action": "resume" }), 200);
-    check("POST", "/v1/reprotect", acme, 200);
+    check("POST", "/v1/reprotect", acme.clone(), 409);
+    check("POST", "/v1/reprotect", json!({ "tenants": "all", "attach": true }), 200);
     assert_says(
-        cluster.try_run("reprotect acme --yes"),
+        cluster.try_run("reprotect acme --attach"),
         3,
         &["stays so", "is set for 2099", "key destroy acme"],
     );
     check("POST", "/v1/tenants/{tenant}/destroy", json!({}), 200);
-    cluster.run("reprotect acme --yes");
+    check("POST", "/v1/reprotect", acme, 200);
+    cluster.run("reprotect acme --attach");
     check("POST", "/v1/audit/verify", json!({}), 200);
     check("POST", "/v1/nodes/{node}/change", json!({ "action": "evict" }), 409);
     check("POST", "/v1/nodes/{node}/skip-recovery", Value::Null, 200);

@@ -1,6 +1,8 @@
 //! The commands that scripts depend on: their JSON and their exit codes.
 
 use std::fs;
+use std::io::Write;
+use std::process::Stdio;
 
 use serde_json::json;
 
@@ -18,7 +20,7 @@ fn the_demo_holds_every_check() {
 }
 
 #[tokio::test]
-async fn reprotect_outlives_its_command_attaches_and_revokes_again_only_when_told() {
+async fn a1_reprotect_outlives_its_command_and_never_succeeds_without_revoking() {
     let cluster = Cluster::up(3);
     let clients = cluster.tenant("acme");
     fill(&clients[0]).await;
@@ -38,13 +40,26 @@ async fn reprotect_outlives_its_command_attaches_and_revokes_again_only_when_tol
     assert!(status["bytes_left"].as_u64() > Some(0));
     assert_eq!(status["blockers"][0]["kind"], "paused");
     assert_says(cluster.try_run("key destroy acme --yes"), 3, &["keyfall sweep resume acme"]);
+    cluster.tenant("other");
+    assert_says(cluster.try_run("reprotect other --attach"), 1, &["never had a job"]);
+    let both = ["reprotect acme --again", "reprotect acme --attach"];
+    assert_says(cluster.try_run("reprotect --all --yes"), 3, &both);
+    assert_eq!(cluster.key_states("acme"), ["revoked", "active"]);
+    assert_eq!(cluster.json("reprotect other --attach")["versions"][0]["version"], 1);
+    assert_says(cluster.try_run("reprotect acme"), 2, &["--again", "--attach"]);
+    for (answer, code) in [("yes", 1), ("attach", 0)] {
+        let mut command = cluster.command("reprotect acme --no-wait");
+        let mut command = command.stdin(Stdio::piped()).spawn().unwrap();
+        writeln!(command.stdin.take().unwrap(), "{answer}").unwrap();
+        assert_eq!(command.wait().unwrap().code(), Some(code));
+    }
     cluster.run("sweep resume acme");
     eventually("the job", || (cluster.json("status acme")["phase"] == "done").then_some(()));
 
-    let attached = cluster.try_run("reprotect acme --yes");
-    assert_says(attached, 0, &["Certificate", "version 2, is not revoked", "--again"]);
+    let attached = cluster.try_run("reprotect acme --attach");
+    assert_says(attached, 0, &["Certificate", "Nothing new was revoked"]);
     assert_eq!(cluster.key_states("acme"), ["destroyed", "active"]);
-    assert_eq!(cluster.json("reprotect acme --again --yes")["versions"][0]["version"], 2);
+    assert_eq!(cluster.json("reprotect acme --yes")["versions"][0]["version"], 2);
     assert_eq!(cluster.key_states("acme"), ["destroyed", "destroyed", "active"]);
     assert_filled(&clients[1]).await;
 
@@ -138,5 +153,56 @@ fn commands_go_on_while_any_one_key_node_is_frozen() {
         assert_eq!(cluster.json("key rotate acme")["active_version"], done + 2);
         cluster.signal(&node.name, rustix::process::Signal::CONT);
         cluster.wait_until_settled();
+    }
+}
+
+#[test]
+fn a13_a_suggested_command_names_the_same_tenant_when_pasted() {
+    let cluster = Cluster::up(3);
+    let name = "acme o'corp; $(true)";
+    let said = |line: &str| {
+        let output = cluster.command(line).arg(name).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    said("tenant create");
+    for line in [
+        "tenant create",
+        "status",
+        "reprotect --attach",
+        "sweep pause --json",
+        "key revoke --yes",
+        "reprotect --yes",
+        "reprotect --again --no-wait --yes",
+        "status",
+    ] {
+        let text = said(line);
+        let suggestions = text.split(['`', '\n']).filter_map(|part| part.split_once("keyfall "));
+        let mut count = usize::from(line.ends_with("--json"));
+        for (_, arguments) in suggestions.filter(|(_, arguments)| arguments.contains("acme")) {
+            let script = format!("printf '%s\\n' {arguments}");
+            let words = std::process::Command::new("sh").args(["-c", &script]).output().unwrap();
+            assert!(
+                String::from_utf8(words.stdout).unwrap().lines().any(|word| word == name),
+                "{text}"
+            );
+            count += 1;
+        }
+        assert!(count > 0, "`{line}` suggests nothing:\n{text}");
+    }
+}
+
+#[test]
+fn a15_a_closed_pipe_does_not_change_the_exit_code() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    cluster.run("sweep pause acme");
+    cluster.dev("stop storage-1");
+    cluster.run("key revoke acme --yes");
+    for (line, code) in [("key destroy acme --yes --json", 3), ("audit list", 0), ("status x", 1)] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let status =
+            cluster.command(line).stdout(writer.try_clone().unwrap()).stderr(writer).status();
+        assert_eq!(status.unwrap().code(), Some(code), "{line}");
     }
 }

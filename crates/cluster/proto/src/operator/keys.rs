@@ -49,7 +49,7 @@ pub struct RevokeKeys {
 }
 
 /// Revokes every version, and has the cluster destroy them on proof. Returns once the fence holds.
-/// Without `again`, it attaches to a job that has done the same, whether running or finished.
+/// Without `again`, a tenant that has an open job is left as it is, and reported as `attached`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reprotect {
     pub order: Order,
@@ -68,7 +68,7 @@ pub struct KeyChange {
     pub kept_versions: Vec<KeyVersion>,
     /// The open job, or else the last.
     pub job: Option<JobId>,
-    /// True if this order made no new version, as when it attached to an earlier job.
+    /// True if this order made no new version, and so revoked nothing.
     pub attached: bool,
 }
 

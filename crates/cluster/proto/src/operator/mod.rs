@@ -47,12 +47,20 @@ impl Tenants {
 /// Something that stands in the way of a destruction or an eviction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blocker {
-    /// `node-down`, `sweeping`, `paused`, `node-trouble`, `no-good-copy`, `surveying`,
-    /// `too-few-copies`, `key-not-spread`, `too-few-nodes` or `data-at-risk`.
+    /// Such as `node-down` or `paused`. The runbook lists them.
     pub kind: String,
     pub node: Option<String>,
     /// `bucket/key`.
     pub object: Option<String>,
     /// What to do, with the command that does it.
     pub advice: String,
+}
+
+/// `word` as a shell must be given it, so that a suggested command can be pasted whatever the name.
+pub fn quoted(word: &str) -> String {
+    if !word.is_empty() && word.chars().all(|c| c.is_ascii_alphanumeric() || "-_./@".contains(c)) {
+        word.into()
+    } else {
+        format!("'{}'", word.replace('\'', r"'\''"))
+    }
 }

@@ -94,6 +94,8 @@ pub struct Reprotect {
     pub tenants: Which,
     #[serde(default)]
     pub again: bool,
+    #[serde(default)]
+    pub attach: bool,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

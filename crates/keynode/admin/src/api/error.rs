@@ -6,6 +6,7 @@ use axum::response::{IntoResponse, Response};
 use keyfall_net::RpcError;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::keys::KeyError;
+use keyfall_proto::operator::{Blocker, KeyChange, quoted};
 
 use super::bodies::{ApiError, ErrorCode};
 
@@ -16,6 +17,28 @@ pub(super) type Answer<T> = Result<Json<T>, ApiError>;
 impl ApiError {
     pub(super) fn new(code: ErrorCode, message: impl ToString) -> Self {
         Self { code, message: message.to_string(), blockers: Vec::new() }
+    }
+
+    /// A reprotection that left any tenant's current key in use is no success.
+    pub fn unless_all_revoked(changes: &[KeyChange]) -> Result<(), Self> {
+        let job_open = |KeyChange { tenant, active_version, .. }: &KeyChange| {
+            let command = format!("keyfall reprotect {}", quoted(tenant));
+            let advice = format!(
+                "{tenant} has a job already, so its current version, {active_version}, was NOT \
+                 revoked. To revoke that too, run `{command} --again`. Only to follow the job, run \
+                 `{command} --attach`."
+            );
+            Blocker { kind: "job-open".into(), node: None, object: None, advice }
+        };
+        let blockers: Vec<_> = changes.iter().filter(|one| one.attached).map(job_open).collect();
+        let message = match changes.len() - blockers.len() {
+            _ if blockers.is_empty() => return Ok(()),
+            0 => "nothing was revoked".into(),
+            others => {
+                format!("the keys of {others} tenant(s) are revoked, but not those of the rest")
+            }
+        };
+        Err(Self { code: ErrorCode::NotSafeYet, message, blockers })
     }
 }
 

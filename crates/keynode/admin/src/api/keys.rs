@@ -2,14 +2,16 @@
 
 use axum::Json;
 use axum::extract::Path;
-use keyfall_proto::operator::{
-    DestroyKeys, Destruction, DryRun, DryRunReport, KeyChange, KeyInfo, ListKeys, Reprotect,
-    RevokeKeys, RotateKeys, ScheduleRotation, Steer, SteerSweep,
-};
+use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_proto::operator::*;
+use keyfall_proto::view::KeyState;
+use keyfall_types::Timestamp;
 
-use super::bodies::{self, Done, SweepAction, When};
+use super::bodies::{self, ApiError, Done, ErrorCode, SweepAction, When, Which};
 use super::caller::Caller;
 use super::error::Answer;
+
+const TENANTS_AT_ONCE: usize = 32;
 
 pub async fn list(caller: Caller, Path(tenant): Path<String>) -> Answer<Vec<KeyInfo>> {
     caller.control(ListKeys { tenant }).await
@@ -36,10 +38,53 @@ pub async fn revoke(caller: Caller, Json(body): Json<bodies::Revoke>) -> Answer<
 
 pub async fn reprotect(
     caller: Caller,
-    Json(body): Json<bodies::Reprotect>,
+    Json(bodies::Reprotect { tenants, again, attach }): Json<bodies::Reprotect>,
 ) -> Answer<Vec<KeyChange>> {
-    let (order, tenants) = (caller.order(), body.tenants.into());
-    caller.control(Reprotect { order, tenants, again: body.again }).await
+    match (again, attach) {
+        (true, true) => {
+            Err(ApiError::new(ErrorCode::Invalid, "give `again` or `attach`, not both"))
+        }
+        (_, true) => newest_jobs(&caller, tenants).await.map(Json),
+        (_, false) => {
+            let order = Reprotect { order: caller.order(), tenants: tenants.into(), again };
+            let Json(changes) = caller.control(order).await?;
+            ApiError::unless_all_revoked(&changes).map(|()| Json(changes))
+        }
+    }
+}
+
+/// Of all tenants, those that never had a job are left out.
+async fn newest_jobs(caller: &Caller, tenants: Which) -> Result<Vec<KeyChange>, ApiError> {
+    let names = match tenants {
+        Which::Named(names) => names,
+        Which::All => {
+            let tenants = caller.control(ListTenants).await?.0.into_iter();
+            tenants.filter(|tenant| tenant.phase != Phase::Idle).map(|t| t.tenant).collect()
+        }
+    };
+    let jobs = stream::iter(names).map(|tenant| newest_job(caller, tenant));
+    jobs.buffered(TENANTS_AT_ONCE).try_collect().await
+}
+
+async fn newest_job(caller: &Caller, tenant: String) -> Result<KeyChange, ApiError> {
+    let Json(status) = caller.control(GetTenantStatus { tenant: tenant.clone() }).await?;
+    if status.job.is_none() {
+        let start = format!("keyfall reprotect {}", quoted(&tenant));
+        let why = format!("tenant {tenant:?} never had a job to attach to; `{start}` starts one");
+        return Err(ApiError::new(ErrorCode::NotFound, why));
+    }
+    let (Json(keys), now) = (caller.control(ListKeys { tenant }).await?, Timestamp::now());
+    let kept = keys.iter().filter(|key| {
+        key.state == KeyState::Revoked && key.destroy_at.is_none_or(|time| time > now)
+    });
+    Ok(KeyChange {
+        tenant: status.tenant,
+        active_version: status.active_version,
+        revoked_versions: status.revoked_versions,
+        kept_versions: kept.map(|key| key.version).collect(),
+        job: status.job,
+        attached: true,
+    })
 }
 
 pub async fn destroy(

@@ -187,8 +187,17 @@ impl Service {
         for ids in ids.chunks(MAX_TENANTS_PER_CALL) {
             let _turn = self.making_keys.lock().await;
             let state = self.replica.state();
-            // A repeated reprotection would order the destruction of what was revoked since.
-            let ids = ids.iter().filter(|id| !state.tenants[*id].has_obeyed(order));
+            let spares_open_jobs = *change == KeyOrder::Reprotect { again: false };
+            let ids = ids.iter().filter(|id| {
+                !(state.tenants[*id].has_obeyed(order)
+                    || spares_open_jobs && state.jobs.contains_key(*id))
+            });
+            // A job that opens before the commit takes the prepared version, and all starts again.
+            let change = &if spares_open_jobs {
+                KeyOrder::Reprotect { again: true }
+            } else {
+                change.clone()
+            };
             let needed = ids.map(|id| Ok((*id, state.version_to_prepare(order, change, *id)?)));
             let needed = needed.collect::<ControlResult<Vec<_>>>()?;
             let versions =

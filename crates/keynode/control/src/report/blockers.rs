@@ -1,7 +1,7 @@
 //! Turning what a proof lacks into advice.
 
 use keyfall_proto::control::LackingChunk;
-use keyfall_proto::operator::Blocker;
+use keyfall_proto::operator::{Blocker, quoted};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, SurveyId, TenantId};
 
@@ -9,15 +9,6 @@ use super::Reporter;
 use crate::state::{DepartureStage, Gap};
 
 const MAX_BLOCKERS: usize = 200;
-
-/// So that advice can be pasted into a shell, whatever the name.
-fn quoted(name: &str) -> String {
-    if name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c)) {
-        name.into()
-    } else {
-        format!("'{}'", name.replace('\'', r"'\''"))
-    }
-}
 
 fn blocker(kind: &str, advice: impl Into<String>) -> Blocker {
     Blocker { kind: kind.into(), node: None, object: None, advice: advice.into() }
