@@ -177,6 +177,8 @@ impl dyn Disk {
         let numbers = taken.iter().filter_map(|name| name.rsplit_once('.')?.1.parse::<u64>().ok());
         let kept = format!("{name}.{}", numbers.max().unwrap_or(0) + 1);
         self.rename(name, &format!("{SET_ASIDE}/{kept}"))?;
+        let (from, to) = (self.path().join(name), aside.path().join(kept));
+        tracing::warn!(from = %from.display(), to = %to.display(), "set aside");
         aside.sync_dir()?;
         self.sync_dir()
     }

@@ -19,7 +19,7 @@ const SECTOR_BYTES: usize = 512;
 const TOP: u64 = 0;
 
 /// One process's handle on a folder. A crash makes a new handle, and the old ones fail for good.
-/// Faults, crashes and space belong to the whole disk, whichever folder's handle is used.
+/// A crash takes the whole disk. Failures and a capacity hold for the handle's folder and all below.
 #[derive(Clone)]
 pub struct MemoryDisk {
     medium: Arc<Mutex<Medium>>,
@@ -30,14 +30,29 @@ pub struct MemoryDisk {
 #[derive(Default)]
 struct Medium {
     life: u64,
-    capacity_bytes: u64,
+    capacity_bytes: BTreeMap<PathBuf, u64>,
     contents: Contents,
     next_inode: u64,
     open_files: usize,
     changes_left: Option<u64>,
-    failing_syncs: u32,
-    failing_reads: bool,
+    failing_syncs: Failures,
+    failing_reads: Failures,
     held_jobs: Option<Vec<Job>>,
+}
+
+/// How many more calls fail, by folder.
+#[derive(Default)]
+struct Failures(BTreeMap<PathBuf, u32>);
+
+impl Failures {
+    fn take(&mut self, path: &Path) -> io::Result<()> {
+        let mut pending = self.0.iter_mut().filter(|(_, left)| **left > 0);
+        let Some((_, left)) = pending.find(|(folder, _)| path.starts_with(folder)) else {
+            return Ok(());
+        };
+        *left -= 1;
+        Err(Errno::IO.into())
+    }
 }
 
 /// A folder's inode, and a name in that folder.
@@ -64,8 +79,9 @@ struct Rename {
 
 #[derive(Clone, Default)]
 struct Inode {
-    bytes: Vec<u8>,
-    synced: Vec<u8>,
+    /// Shared with images, until either side writes.
+    bytes: Arc<Vec<u8>>,
+    synced: Arc<Vec<u8>>,
     unsynced: Vec<Range<usize>>,
     /// A sync failed, so `bytes` has more than the disk will ever get.
     has_lost_writes: bool,
@@ -114,7 +130,11 @@ impl Inode {
 
     /// Makes a file of `len` bytes durable, with those unsynced sectors that `keeps` picks.
     fn settle(&mut self, len: usize, mut keeps: impl FnMut() -> bool) {
-        self.synced.resize(len, 0);
+        if self.unsynced.is_empty() && self.synced.len() == len {
+            return;
+        }
+        let synced = Arc::make_mut(&mut self.synced);
+        synced.resize(len, 0);
         for range in std::mem::take(&mut self.unsynced) {
             let end = range.end.min(len).min(self.bytes.len());
             let mut start = range.start;
@@ -122,7 +142,7 @@ impl Inode {
                 let sector = start..(start + 1).next_multiple_of(SECTOR_BYTES).min(end);
                 start = sector.end;
                 if keeps() {
-                    self.synced[sector.clone()].copy_from_slice(&self.bytes[sector]);
+                    synced[sector.clone()].copy_from_slice(&self.bytes[sector]);
                 }
             }
         }
@@ -142,6 +162,13 @@ impl Contents {
                 Some(file) => visit(format!("{prefix}{name}"), file),
                 None => self.walk(inode, &format!("{prefix}{name}/"), visit),
             }
+        }
+    }
+
+    fn used_bytes(&self, inode: u64) -> u64 {
+        match self.inodes.get(&inode) {
+            Some(file) => file.bytes.len() as u64,
+            None => self.entries(inode).map(|(_, child)| self.used_bytes(child)).sum(),
         }
     }
 
@@ -197,31 +224,32 @@ impl Medium {
         self.contents.unsynced_renames.push(rename);
     }
 
-    fn free_bytes(&self) -> u64 {
-        let Contents { names, inodes, .. } = &self.contents;
-        let used: usize =
-            names.values().filter_map(|inode| Some(inodes.get(inode)?.bytes.len())).sum();
-        self.capacity_bytes.saturating_sub(used as u64)
-    }
-
-    fn grow(&mut self, inode: u64, len: usize) -> io::Result<()> {
-        let old_len = self.inode(inode).bytes.len();
-        if len > old_len && (len - old_len) as u64 > self.free_bytes() {
-            return Err(io::ErrorKind::StorageFull.into());
+    /// The least of the capacities that hold for `path`.
+    fn space(&self, path: &Path) -> Space {
+        let mut space = Space { total_bytes: u64::MAX, free_bytes: u64::MAX };
+        for (folder, bytes) in self.capacity_bytes.iter().filter(|(f, _)| path.starts_with(f)) {
+            let used = self.inode_of(folder).map_or(0, |inode| self.contents.used_bytes(inode));
+            space.total_bytes = space.total_bytes.min(*bytes);
+            space.free_bytes = space.free_bytes.min(bytes.saturating_sub(used));
         }
-        self.inode(inode).bytes.resize(len.max(old_len), 0);
-        Ok(())
+        space
     }
 
-    fn take_sync_failure(&mut self) -> io::Result<()> {
-        let Some(left) = self.failing_syncs.checked_sub(1) else { return Ok(()) };
-        self.failing_syncs = left;
-        Err(io::Error::other("the sync failed"))
+    fn grow(&mut self, path: &Path, inode: u64, len: usize) -> io::Result<()> {
+        let old_len = self.inode(inode).bytes.len();
+        if len > old_len {
+            if (len - old_len) as u64 > self.space(path).free_bytes {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            Arc::make_mut(&mut self.inode(inode).bytes).resize(len, 0);
+        }
+        Ok(())
     }
 }
 
 impl MemoryDisk {
     pub fn new(capacity_bytes: u64) -> Self {
+        let capacity_bytes = [(PathBuf::new(), capacity_bytes)].into();
         let medium = Medium { capacity_bytes, ..Medium::default() };
         Self { medium: Arc::new(Mutex::new(medium)), life: 0, path: PathBuf::new() }
     }
@@ -270,11 +298,27 @@ impl MemoryDisk {
         next
     }
 
+    /// A separate disk with what the worst power cut would leave of this one.
+    #[must_use]
+    pub fn synced_image(&self) -> Self {
+        let image = self.image();
+        let mut medium = image.medium.lock();
+        let Contents { inodes, names, synced_names, unsynced_renames } = &mut medium.contents;
+        unsynced_renames.clear();
+        names.clone_from(synced_names);
+        for inode in inodes.values_mut() {
+            let synced = inode.synced.clone();
+            *inode = Inode { bytes: synced.clone(), synced, ..Inode::default() };
+        }
+        drop(medium);
+        image
+    }
+
     /// A separate disk with the same contents, to come back to later as an old disk.
     #[must_use]
     pub fn image(&self) -> Self {
         let medium = self.medium.lock();
-        let Medium { capacity_bytes, next_inode, .. } = *medium;
+        let (capacity_bytes, next_inode) = (medium.capacity_bytes.clone(), medium.next_inode);
         let contents = medium.contents.clone();
         let copy = Medium { capacity_bytes, next_inode, contents, ..Medium::default() };
         Self { medium: Arc::new(Mutex::new(copy)), life: 0, path: self.path.clone() }.crash()
@@ -291,15 +335,19 @@ impl MemoryDisk {
 
     /// The next `count` syncs fail, and lose what they should have saved. The cache keeps it.
     pub fn fail_syncs(&self, count: u32) {
-        self.medium.lock().failing_syncs = count;
+        self.medium.lock().failing_syncs.0.insert(self.path.clone(), count);
     }
 
     pub fn fail_reads(&self, failing: bool) {
-        self.medium.lock().failing_reads = failing;
+        self.fail_next_reads(if failing { u32::MAX } else { 0 });
+    }
+
+    pub fn fail_next_reads(&self, count: u32) {
+        self.medium.lock().failing_reads.0.insert(self.path.clone(), count);
     }
 
     pub fn set_capacity(&self, capacity_bytes: u64) {
-        self.medium.lock().capacity_bytes = capacity_bytes;
+        self.medium.lock().capacity_bytes.insert(self.path.clone(), capacity_bytes);
     }
 
     /// Panics if there is no such byte.
@@ -307,8 +355,8 @@ impl MemoryDisk {
         let mut medium = self.medium.lock();
         let inode = medium.inode_of(&self.path.join(name)).expect("no such file");
         let inode = medium.inode(inode);
-        inode.bytes[offset] ^= 1 << bit;
-        if let Some(byte) = inode.synced.get_mut(offset) {
+        Arc::make_mut(&mut inode.bytes)[offset] ^= 1 << bit;
+        if let Some(byte) = Arc::make_mut(&mut inode.synced).get_mut(offset) {
             *byte ^= 1 << bit;
         }
     }
@@ -343,6 +391,11 @@ impl MemoryDisk {
 
     /// The path and bytes of every file in this folder and below.
     pub fn files(&self) -> BTreeMap<String, Vec<u8>> {
+        self.shared_files().into_iter().map(|(path, bytes)| (path, bytes.to_vec())).collect()
+    }
+
+    /// As `files`, but copies nothing. A file that has not changed gives the same `Arc` again.
+    pub fn shared_files(&self) -> BTreeMap<String, Arc<Vec<u8>>> {
         let (medium, mut files) = (self.medium.lock(), BTreeMap::new());
         if let Ok(folder) = medium.inode_of(&self.path) {
             let keep = &mut |path, file: &Inode| drop(files.insert(path, file.bytes.clone()));
@@ -376,10 +429,10 @@ impl MemoryDisk {
         Ok(wanted.map(|(name, _)| name.clone()).collect())
     }
 
-    fn handle(&self, medium: &mut Medium, inode: u64, access: Access) -> Arc<dyn File> {
+    fn handle(&self, medium: &mut Medium, name: &str, inode: u64, access: Access) -> Arc<dyn File> {
         medium.open_files += 1;
         medium.contents.inodes.entry(inode).or_default().handles += 1;
-        Arc::new(MemoryFile { disk: self.clone(), inode, access })
+        Arc::new(MemoryFile { disk: self.at(name), inode, access })
     }
 }
 
@@ -394,7 +447,7 @@ impl Disk for MemoryDisk {
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         let mut medium = self.lock_to_change()?;
         let inode = medium.create(&self.path.join(name))?;
-        Ok(self.handle(&mut medium, inode, access))
+        Ok(self.handle(&mut medium, name, inode, access))
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
@@ -403,7 +456,7 @@ impl Disk for MemoryDisk {
         if !medium.is_file(inode) {
             return Err(io::ErrorKind::IsADirectory.into());
         }
-        Ok(self.handle(&mut medium, inode, access))
+        Ok(self.handle(&mut medium, name, inode, access))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -462,7 +515,7 @@ impl Disk for MemoryDisk {
 
     fn sync_dir(&self) -> io::Result<()> {
         let mut medium = self.lock_to_change()?;
-        medium.take_sync_failure()?;
+        medium.failing_syncs.take(&self.path)?;
         let folder = medium.inode_of(&self.path)?;
         let Contents { synced_names, unsynced_renames, .. } = &mut medium.contents;
         let in_folder = unsynced_renames.extract_if(.., |rename| rename.is_in(folder));
@@ -478,8 +531,7 @@ impl Disk for MemoryDisk {
     }
 
     fn space(&self) -> io::Result<Space> {
-        let medium = self.lock()?;
-        Ok(Space { total_bytes: medium.capacity_bytes, free_bytes: medium.free_bytes() })
+        Ok(self.lock()?.space(&self.path))
     }
 }
 
@@ -509,9 +561,7 @@ impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         self.check_alignment(buffer, offset as usize);
         let mut medium = self.disk.lock()?;
-        if medium.failing_reads {
-            return Err(Errno::IO.into());
-        }
+        medium.failing_reads.take(&self.disk.path)?;
         let (inode, offset) = (medium.inode(self.inode), offset as usize);
         match (self.access, inode.bad_block_in(offset..offset + buffer.len())) {
             (Access::Direct, Some(_)) => return Err(Errno::NODATA.into()),
@@ -545,9 +595,9 @@ impl File for MemoryFile {
                 }
                 medium.inode(self.inode).bad_block = None;
             }
-            medium.grow(self.inode, range.end)?;
+            medium.grow(&self.disk.path, self.inode, range.end)?;
             let inode = medium.inode(self.inode);
-            inode.bytes[range.clone()].copy_from_slice(part);
+            Arc::make_mut(&mut inode.bytes)[range.clone()].copy_from_slice(part);
             inode.unsynced.push(range);
         }
         Ok(())
@@ -555,7 +605,7 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         let mut medium = self.disk.lock_to_change()?;
-        let outcome = medium.take_sync_failure();
+        let outcome = medium.failing_syncs.take(&self.disk.path);
         let inode = medium.inode(self.inode);
         inode.settle(inode.bytes.len(), || outcome.is_ok());
         inode.has_lost_writes |= outcome.is_err();
@@ -575,12 +625,12 @@ impl File for MemoryFile {
         let mut medium = self.disk.lock_to_change()?;
         let inode = medium.inode(self.inode);
         inode.unsynced.push(size as usize..inode.bytes.len());
-        inode.bytes.truncate(size as usize);
+        Arc::make_mut(&mut inode.bytes).truncate(size as usize);
         Ok(())
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
-        self.disk.lock_to_change()?.grow(self.inode, size as usize)
+        self.disk.lock_to_change()?.grow(&self.disk.path, self.inode, size as usize)
     }
 }
 

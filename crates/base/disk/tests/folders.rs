@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keyfall_disk::{Disk, MemoryDisk, RealDisk, SET_ASIDE};
+use keyfall_disk::{Disk, MemoryDisk, RealDisk, SET_ASIDE, Space};
 
 fn on_both_disks(check: fn(&dyn Disk)) {
     let dir = tempfile::tempdir().unwrap();
@@ -62,4 +62,21 @@ fn a_power_cut_leaves_a_folder_whole_in_one_place_or_gone() {
         assert!(kept == [0, 2] || (!is_aside && kept == [2, 0]), "{seed}: {kept:?}");
         assert!(count("removed/") == 0 || (is_removed.is_err() && count("removed/") == 2));
     }
+}
+
+#[test]
+fn failures_and_a_capacity_hold_for_one_folder_and_all_below() {
+    let memory = MemoryDisk::new(1000);
+    let disk: &dyn Disk = &memory;
+    let (small, other) = (disk.folder("small").unwrap(), disk.folder("other").unwrap());
+    let inner = small.folder("inner").unwrap();
+    memory.at("small").set_capacity(10);
+    assert!(inner.replace_file("file", &[1; 11]).is_err());
+    other.replace_file("file", &[1; 995]).unwrap();
+    assert_eq!(inner.space().unwrap(), Space { total_bytes: 10, free_bytes: 5 });
+
+    inner.replace_file("file", b"1").unwrap();
+    memory.at("small").fail_next_reads(1);
+    let reads = [&other, &inner, &inner].map(|folder| folder.read_file("file").is_ok());
+    assert_eq!(reads, [true, false, true]);
 }
