@@ -34,5 +34,5 @@ pub use error::Error;
 pub use http::Method;
 pub use multipart::Upload;
 pub use objects::{Meta, Object};
-pub use request::Request;
+pub use request::{Body, Request};
 pub use sign::Credentials;

@@ -37,7 +37,8 @@ impl Credentials {
         Self { region: region.into(), day_key: Arc::default(), ..self }
     }
 
-    pub(crate) fn sign(
+    /// For callers that deliver the request themselves.
+    pub fn sign(
         &self,
         request: Request,
         host: &str,

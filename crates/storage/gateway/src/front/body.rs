@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::HeaderMap;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::body::{Body, Frame, SizeHint};
 use keyfall_objects::Algorithm;
 use parking_lot::{Mutex, MutexGuard};
 use s3s::{S3Error, S3Result, StdError, s3_error};
@@ -39,7 +39,7 @@ pub(super) struct ExchangeState {
 }
 
 impl Exchange {
-    pub fn new(body: &Incoming) -> Self {
+    pub fn new(body: &s3s::Body) -> Self {
         let body_unread = !body.is_end_stream();
         Self(Arc::new(Mutex::new(ExchangeState { body_unread, ..ExchangeState::default() })))
     }
@@ -95,7 +95,7 @@ impl DocumentCheck {
 }
 
 pub(super) struct RequestBody {
-    incoming: Incoming,
+    incoming: s3s::Body,
     exchange: Exchange,
     allowance: Allowance,
     reframer: Option<Reframer>,
@@ -104,7 +104,7 @@ pub(super) struct RequestBody {
 
 impl RequestBody {
     pub fn new(
-        incoming: Incoming,
+        incoming: s3s::Body,
         head: &HeaderMap,
         exchange: Exchange,
         timeout: Duration,

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use http::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -87,7 +89,9 @@ impl Server {
     }
 
     async fn converse(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
-        let respond = |request| async { Ok::<_, Infallible>(self.front.handle(request).await) };
+        let respond = |request: Request<Incoming>| async {
+            Ok::<_, Infallible>(self.front.handle(request.map(Into::into)).await)
+        };
         {
             let mut connection = pin!(
                 http1::Builder::new()

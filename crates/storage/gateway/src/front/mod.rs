@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, EXPECT};
 use http::{HeaderValue, Method, Request};
-use hyper::body::{Body as _, Incoming};
+use hyper::body::Body as _;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
 use prometheus_client::metrics::counter::Counter;
@@ -64,7 +64,7 @@ impl Front {
         Self { s3: s3.build(), member, client_timeout: config.limits.client_timeout, metrics }
     }
 
-    async fn handle(&self, request: Request<Incoming>) -> HttpResponse {
+    pub async fn handle(&self, request: Request<Body>) -> HttpResponse {
         let started = Instant::now();
         let is_head = request.method() == Method::HEAD;
         // hyper sends no `100 Continue` for an empty body. The AWS CLI then keeps this answer's status
@@ -97,11 +97,7 @@ impl Front {
         response
     }
 
-    async fn route(
-        &self,
-        request: Request<Incoming>,
-        exchange: &Exchange,
-    ) -> S3Result<HttpResponse> {
+    async fn route(&self, request: Request<Body>, exchange: &Exchange) -> S3Result<HttpResponse> {
         let (mut head, body) = request.into_parts();
         guards::check(&mut head)?;
         if self.member.is_evicted() {
