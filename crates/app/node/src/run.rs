@@ -1,7 +1,10 @@
 //! A node's life, from its first socket to its last.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use keyfall_admin::Admin;
+use keyfall_disk::RealDisk;
 use keyfall_member::MemberConfig;
 use keyfall_proto::view::NodeKind;
 use tokio_util::sync::CancellationToken;
@@ -77,7 +80,7 @@ fn is_interrupted(error: &std::io::Error) -> bool {
 impl From<&NodeConfig> for MemberConfig {
     fn from(config: &NodeConfig) -> Self {
         Self {
-            data_dir: config.data_dir.clone(),
+            disk: Arc::new(RealDisk::new(&config.data_dir).expect("the node has claimed it")),
             name: config.name.clone(),
             kind: config.kind,
             address: config.advertise.clone(),

@@ -3,6 +3,7 @@
 //! Call [`Member::join`], add every [`FenceKeeper`], then [`Member::start_renewing`]. From then on
 //! the node may serve whenever [`Member::has_lease`] says so.
 
+mod applicant;
 mod fake;
 mod fences;
 mod follow;
@@ -14,8 +15,9 @@ mod member;
 mod renew;
 mod voters;
 
+pub use applicant::{Applicant, JoinError, MemberConfig};
 pub use fake::FakeHandle;
 pub use fences::FenceKeeper;
 pub use foreground::{ForegroundLatency, Percentiles};
-pub use mark_file::{MarkKeeper, distrust_disk_mark, read_disk_mark};
-pub use member::{JoinError, Member, MemberConfig};
+pub use mark_file::read_disk_mark;
+pub use member::Member;

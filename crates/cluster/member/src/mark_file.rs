@@ -3,19 +3,14 @@
 //! It has two slots, each `length (1) | encoded mark`, written in place by turns. So a torn write
 //! spares the previous mark, and a full disk does not cost the node its lease.
 
-use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use async_trait::async_trait;
-use keyfall_disk::{Format, FormatError};
+use keyfall_disk::{Access, Disk, File, Format, FormatError, Queue};
 use keyfall_proto::lease::DiskMark;
 use keyfall_types::DiskCounter;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
 
 const FILE_NAME: &str = "member";
 const SLOT_BYTES: usize = 4096;
@@ -40,14 +35,10 @@ fn decode_slot(bytes: &[u8]) -> Result<DiskMark, FormatError> {
     Slot::decode(body.ok_or(FormatError::Damaged)?).map(|slot| slot.0)
 }
 
-/// The newest sound mark in `data_dir`. A disk without one counts as empty.
-pub fn read_disk_mark(data_dir: &Path) -> io::Result<Option<DiskMark>> {
-    let bytes = match fs::read(data_dir.join(FILE_NAME)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        bytes => bytes?,
-    };
+/// The newest sound mark in a data directory. A disk without one counts as empty.
+pub fn read_disk_mark(disk: &dyn Disk) -> io::Result<Option<DiskMark>> {
     let mut marks = Vec::new();
-    for slot in bytes.chunks(SLOT_BYTES) {
+    for slot in disk.read_file(FILE_NAME)?.unwrap_or_default().chunks(SLOT_BYTES) {
         match decode_slot(slot) {
             Ok(mark) => marks.push(mark),
             Err(FormatError::Damaged) => {}
@@ -57,87 +48,62 @@ pub fn read_disk_mark(data_dir: &Path) -> io::Result<Option<DiskMark>> {
     Ok(marks.into_iter().max_by_key(|mark| mark.counter))
 }
 
-/// As [`Member::distrust_disk`](crate::Member::distrust_disk), for damage found before joining.
-pub fn distrust_disk_mark(data_dir: &Path) -> io::Result<()> {
-    read_disk_mark(data_dir)?
-        .map_or(Ok(()), |mark| MarkFile::open(data_dir, Some(mark), mark)?.distrust())
-}
-
-/// Where a node's mark is kept: in the file, except in a simulation.
-#[async_trait]
-pub trait MarkKeeper: Send + Sync + 'static {
-    fn read(&self) -> io::Result<Option<DiskMark>>;
-    /// Syncs `mark` in place of `found`. Called once, before the methods below.
-    async fn adopt(&self, found: Option<DiskMark>, mark: DiskMark) -> io::Result<()>;
-    /// Syncs the next counter, and returns it.
-    async fn advance(&self) -> io::Result<DiskCounter>;
-    fn distrust(&self) -> io::Result<()>;
-}
-
-pub(crate) struct MarkInFile {
-    pub data_dir: PathBuf,
-    pub file: Arc<Mutex<Option<MarkFile>>>,
-}
-
-const ADOPTED: &str = "a member adopts its mark first";
-
-#[async_trait]
-impl MarkKeeper for MarkInFile {
-    fn read(&self) -> io::Result<Option<DiskMark>> {
-        read_disk_mark(&self.data_dir)
-    }
-
-    async fn adopt(&self, found: Option<DiskMark>, mark: DiskMark) -> io::Result<()> {
-        let data_dir = self.data_dir.clone();
-        let file = spawn_blocking(move || MarkFile::open(&data_dir, found, mark)).await??;
-        *self.file.lock() = Some(file);
-        Ok(())
-    }
-
-    async fn advance(&self) -> io::Result<DiskCounter> {
-        let file = self.file.clone();
-        spawn_blocking(move || file.lock().as_mut().expect(ADOPTED).advance()).await?
-    }
-
-    fn distrust(&self) -> io::Result<()> {
-        self.file.lock().as_mut().expect(ADOPTED).distrust()
-    }
-}
-
+#[derive(Clone)]
 pub(crate) struct MarkFile {
-    file: File,
+    disk: Arc<dyn Disk>,
+    slots: Arc<Mutex<Slots>>,
+}
+
+struct Slots {
+    file: Arc<dyn File>,
     mark: DiskMark,
 }
 
 impl MarkFile {
     /// Opens the file, which holds `found`, and makes it hold `mark`.
-    pub fn open(data_dir: &Path, found: Option<DiskMark>, mark: DiskMark) -> io::Result<Self> {
-        let path = data_dir.join(FILE_NAME);
-        if found != Some(mark) {
-            keyfall_disk::create_dir(data_dir)?;
-            keyfall_disk::replace(&path, &encode_slot(mark).repeat(2))?;
-        }
-        Ok(Self { file: OpenOptions::new().write(true).open(path)?, mark })
+    pub async fn open(
+        disk: &Arc<dyn Disk>,
+        found: Option<DiskMark>,
+        mark: DiskMark,
+    ) -> io::Result<Self> {
+        let folder = disk.clone();
+        let open = move || {
+            if found != Some(mark) {
+                folder.replace_file(FILE_NAME, &encode_slot(mark).repeat(2))?;
+            }
+            folder.open(FILE_NAME, Access::Cached)
+        };
+        let file = disk.run(Queue::Writes, open).await?;
+        Ok(Self { disk: disk.clone(), slots: Arc::new(Mutex::new(Slots { file, mark })) })
     }
 
     /// Syncs the next counter, and returns it.
-    pub fn advance(&mut self) -> io::Result<DiskCounter> {
-        let mark = DiskMark { counter: self.mark.counter.next(), ..self.mark };
-        self.file.write_all_at(&encode_slot(mark), mark.counter.0 % 2 * SLOT_BYTES as u64)?;
-        self.file.sync_data()?;
-        self.mark = mark;
-        Ok(mark.counter)
+    pub async fn advance(&self) -> io::Result<DiskCounter> {
+        let slots = self.slots.clone();
+        self.disk.run(Queue::Writes, move || slots.lock().advance()).await
     }
 
     /// Writes both slots, so that damage to one cannot bring the trust back.
-    pub fn distrust(&mut self) -> io::Result<()> {
-        self.mark.trusted = false;
-        self.advance().and_then(|_| self.advance()).map(drop)
+    pub fn distrust(&self) -> io::Result<DiskMark> {
+        let mut slots = self.slots.lock();
+        slots.mark.trusted = false;
+        slots.advance().and_then(|_| slots.advance()).map(|_| slots.mark)
+    }
+}
+
+impl Slots {
+    fn advance(&mut self) -> io::Result<DiskCounter> {
+        let mark = DiskMark { counter: self.mark.counter.next(), ..self.mark };
+        self.file.write_at(&encode_slot(mark), mark.counter.0 % 2 * SLOT_BYTES as u64)?;
+        self.file.sync()?;
+        self.mark = mark;
+        Ok(mark.counter)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use keyfall_disk::MemoryDisk;
     use keyfall_proto::lease::ClusterId;
     use keyfall_types::Incarnation;
 
@@ -150,25 +116,32 @@ mod tests {
         trusted: true,
     };
 
-    #[test]
-    fn a_torn_write_leaves_the_previous_counter() {
-        let dir = tempfile::tempdir().unwrap();
-        assert_eq!(read_disk_mark(dir.path()).unwrap(), None);
-        let mut file = MarkFile::open(dir.path(), None, FIRST).unwrap();
-        (0..3).for_each(|_| _ = file.advance().unwrap());
-        assert_eq!(read_disk_mark(dir.path()).unwrap().unwrap().counter, DiskCounter(3));
-        file.file.write_all_at(b"torn", SLOT_BYTES as u64 + 8).unwrap();
-        assert_eq!(read_disk_mark(dir.path()).unwrap().unwrap().counter, DiskCounter(2));
+    async fn marked_disk() -> (MemoryDisk, MarkFile) {
+        let disk = MemoryDisk::new(1 << 20);
+        assert_eq!(read_disk_mark(&disk).unwrap(), None);
+        let file = MarkFile::open(&(Arc::new(disk.clone()) as _), None, FIRST).await.unwrap();
+        (disk, file)
     }
 
-    #[test]
-    fn distrust_outlasts_damage_to_either_slot() {
-        for offset in [0, SLOT_BYTES as u64] {
-            let dir = tempfile::tempdir().unwrap();
-            let mut file = MarkFile::open(dir.path(), None, FIRST).unwrap();
+    #[tokio::test]
+    async fn a_counter_outlasts_a_power_cut_and_a_torn_write_leaves_the_one_before() {
+        let (disk, file) = marked_disk().await;
+        for _ in 0..3 {
+            file.advance().await.unwrap();
+        }
+        let disk = disk.power_loss(0);
+        assert_eq!(read_disk_mark(&disk).unwrap().unwrap().counter, DiskCounter(3));
+        disk.flip_bit(FILE_NAME, SLOT_BYTES + 8, 0);
+        assert_eq!(read_disk_mark(&disk).unwrap().unwrap().counter, DiskCounter(2));
+    }
+
+    #[tokio::test]
+    async fn distrust_outlasts_damage_to_either_slot() {
+        for offset in [0, SLOT_BYTES] {
+            let (disk, file) = marked_disk().await;
             file.distrust().unwrap();
-            file.file.write_all_at(b"torn", offset).unwrap();
-            assert!(!read_disk_mark(dir.path()).unwrap().unwrap().trusted);
+            disk.flip_bit(FILE_NAME, offset + 8, 0);
+            assert!(!read_disk_mark(&disk).unwrap().unwrap().trusted);
         }
     }
 }

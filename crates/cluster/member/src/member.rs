@@ -2,18 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use keyfall_net::{Net, Request};
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
-use keyfall_proto::lease::{CleanReport, Register, Registered, StopCleanly};
-use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_types::{
-    FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp,
-};
+use keyfall_proto::lease::{CleanReport, StopCleanly};
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::{Notify, watch};
@@ -22,42 +19,21 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::leader::LeaderFinder;
 use crate::lease::Lease;
-use crate::mark_file::{MarkInFile, MarkKeeper};
+use crate::mark_file::MarkFile;
 use crate::renew::Outbox;
-use crate::voters::{KnownVoters, keep_asking_for_voters};
-use crate::{FenceKeeper, ForegroundLatency};
+use crate::{Applicant, FenceKeeper, ForegroundLatency, JoinError, MemberConfig};
 
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(1);
-const CALL_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const CALL_PATIENCE: Duration = Duration::from_secs(10);
 const STOP_LIMIT: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Debug)]
-pub struct MemberConfig {
-    pub data_dir: PathBuf,
-    pub name: String,
-    pub kind: NodeKind,
-    /// `host:port` at which other nodes reach this one.
-    pub address: String,
-    pub zone: String,
-    /// Some of the voting key nodes, with their addresses. The view names the rest.
-    pub key_nodes: Vec<(NodeId, String)>,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum JoinError {
-    #[error("cannot use the data directory: {0}")]
-    Disk(#[from] io::Error),
-    #[error("cannot join the cluster: {0}")]
-    Refused(String),
-}
 
 pub(crate) struct Shared {
     pub me: NodeId,
     pub incarnation: Incarnation,
     pub start: Start,
     pub stopped_cleanly: bool,
-    pub finder: Option<LeaderFinder>,
-    pub mark: Option<Arc<dyn MarkKeeper>>,
+    pub finder: Option<Arc<LeaderFinder>>,
+    pub mark: Option<MarkFile>,
     /// The same as `views` holds, for readers on the data path.
     pub view: ArcSwap<ClusterView>,
     pub views: watch::Sender<Arc<ClusterView>>,
@@ -115,65 +91,10 @@ pub struct Member {
     _stop_on_drop: Arc<DropGuard>,
 }
 
-async fn register(finder: &LeaderFinder, request: Register) -> Result<Registered, JoinError> {
-    loop {
-        match finder.call(request.clone(), CALL_PATIENCE).await {
-            Ok(registered) => return Ok(registered),
-            Err(ControlError::Unavailable(why)) => tracing::warn!(why, "waiting for the key nodes"),
-            Err(error) => return Err(JoinError::Refused(error.to_string())),
-        }
-    }
-}
-
 impl Member {
-    /// Registers this start, waiting for control as long as it takes. Returns with a view, but
-    /// before any lease.
-    pub async fn join(net: Net, mut config: MemberConfig) -> Result<Self, JoinError> {
-        let data_dir = config.data_dir.clone();
-        let voters = KnownVoters::recall(&data_dir, &config.key_nodes);
-        config.key_nodes = voters.0.clone().into_iter().collect();
-        let mark = MarkInFile { data_dir: data_dir.clone(), file: Arc::default() };
-        let member = Self::join_with(net, config, Arc::new(mark)).await?;
-        member.spawn(|shared| voters.remember(data_dir, shared.views.subscribe()));
-        Ok(member)
-    }
-
-    /// As [`Self::join`], with the mark kept by `mark` and not in the data directory.
-    pub async fn join_with(
-        net: Net,
-        config: MemberConfig,
-        mark: Arc<dyn MarkKeeper>,
-    ) -> Result<Self, JoinError> {
-        let MemberConfig { name, kind, address, zone, key_nodes, .. } = config;
-        if key_nodes.is_empty() {
-            return Err(JoinError::Refused("the configuration lists no key node".into()));
-        }
-        key_nodes.iter().for_each(|(id, address)| net.set_address(*id, address));
-        let finder = LeaderFinder::new(net.clone(), key_nodes.iter().map(|(id, _)| *id).collect());
-        let disk = mark.read()?;
-        let (nonce, reads) = (rand::random(), FormatVersion::NEWEST);
-        let request = Register { nonce, name, kind, address, zone, disk, reads };
-        let registered = tokio::select! {
-            biased;
-            registered = register(&finder, request) => registered?,
-            never = keep_asking_for_voters(&finder) => never,
-        };
-        let incarnation = registered.disk.incarnation;
-        if incarnation != disk.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
-            tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");
-        }
-        mark.adopt(disk, registered.disk).await?;
-        let member = Self::from_shared(Shared {
-            stopped_cleanly: registered.stopped_cleanly,
-            finder: Some(finder),
-            mark: Some(mark),
-            control_clock: Mutex::new(Some((registered.time, Instant::now()))),
-            ..Shared::new(net.me(), incarnation, registered.start)
-        });
-        member.spawn(|shared| async move { shared.follow_view(registered.revision).await });
-        member.shared.want(registered.revision);
-        _ = member.watch().wait_for(|view| view.revision >= registered.revision).await;
-        Ok(member)
+    /// See [`Applicant::join`].
+    pub async fn join(net: Net, config: MemberConfig) -> Result<Self, JoinError> {
+        Applicant::new(net, config).await?.join().await
     }
 
     pub(crate) fn from_shared(shared: Shared) -> Self {
@@ -181,7 +102,7 @@ impl Member {
         Self { shared: Arc::new(shared), _stop_on_drop: guard }
     }
 
-    fn spawn<F>(&self, task: impl FnOnce(Arc<Shared>) -> F)
+    pub(crate) fn spawn<F>(&self, task: impl FnOnce(Arc<Shared>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -314,9 +235,9 @@ impl Member {
         &self.shared.metrics
     }
 
-    /// Makes the next start a new incarnation. Blocks for two small syncs.
+    /// Makes the next start a new incarnation. Blocks for two small syncs, so call it from a job.
     pub fn distrust_disk(&self) {
-        if let Some(Err(error)) = self.shared.mark.as_ref().map(|mark| mark.distrust()) {
+        if let Some(Err(error)) = self.shared.mark.as_ref().map(MarkFile::distrust) {
             tracing::error!(%error, "cannot mark the disk as damaged; empty it before a restart");
         }
     }

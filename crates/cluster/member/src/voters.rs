@@ -4,18 +4,16 @@
 //! remembers the voters of its last view, and while it waits it asks those it knows for the rest.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keyfall_disk::Format;
+use keyfall_disk::{Disk, Format, Queue};
 use keyfall_proto::lease::ListVoters;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::leader::LeaderFinder;
@@ -34,8 +32,8 @@ impl Format for KnownVoters {
 
 impl KnownVoters {
     /// The file is only a hint: one that cannot be read is passed over, and the config's word wins.
-    pub fn recall(data_dir: &Path, configured: &[(NodeId, String)]) -> Self {
-        let remembered = Self::load(&data_dir.join(FILE_NAME)).ok().flatten();
+    pub fn recall(disk: &dyn Disk, configured: &[(NodeId, String)]) -> Self {
+        let remembered = disk.load::<Self>(FILE_NAME).ok().flatten();
         let remembered = remembered.into_iter().flat_map(|voters| voters.0);
         Self(remembered.chain(configured.iter().cloned()).collect())
     }
@@ -43,17 +41,17 @@ impl KnownVoters {
     /// Saves the voters whenever a view names one that the next start would not know.
     pub async fn remember(
         mut self,
-        data_dir: PathBuf,
+        disk: Arc<dyn Disk>,
         mut views: watch::Receiver<Arc<ClusterView>>,
     ) {
         loop {
             let view = views.borrow_and_update().clone();
             let voters = Self(view.voter_addresses().collect());
             if voters.0.keys().any(|id| !self.0.contains_key(id)) {
-                let (path, saved) = (data_dir.join(FILE_NAME), voters.clone());
-                match spawn_blocking(move || saved.save(&path)).await {
-                    Ok(Err(error)) => tracing::warn!(%error, "cannot save the list of voters"),
-                    _ => self = voters,
+                let (folder, saved) = (disk.clone(), voters.clone());
+                match disk.run(Queue::Writes, move || folder.save(FILE_NAME, &saved)).await {
+                    Err(error) => tracing::warn!(%error, "cannot save the list of voters"),
+                    Ok(()) => self = voters,
                 }
             }
             if views.wait_for(|next| !next.nodes.ptr_eq(&view.nodes)).await.is_err() {

@@ -250,11 +250,11 @@ fn swap_drive(cluster: &Cluster, node: &Node, drive: Drive) {
         return;
     };
     let incarnation = state.view.nodes[&node.id].incarnation;
-    let is_behind = drive
-        .mark
-        .is_none_or(|mark| (mark.incarnation, mark.counter) < (incarnation, record.counter));
+    let mark = keyfall_member::read_disk_mark(&drive.mark).expect("a mark in memory");
+    let is_behind =
+        mark.is_none_or(|mark| (mark.incarnation, mark.counter) < (incarnation, record.counter));
     if is_behind && losses_are_made_good(cluster) {
-        cluster.trace.note(if drive.mark.is_some() { "old-disk" } else { "empty-disk" }, node.id);
+        cluster.trace.note(if mark.is_some() { "old-disk" } else { "empty-disk" }, node.id);
         node.swap_drive(cluster, drive);
     }
 }

@@ -128,7 +128,8 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let unfinished =
         || format!("{} holds no finished backup; check the path", places.dir.display());
     let backup = load_control(&places.dir)?.with_context(unfinished)?;
-    if let Some(mark) = keyfall_member::read_disk_mark(&data_dir)? {
+    let disk = keyfall_disk::RealDisk::new(&data_dir)?;
+    if let Some(mark) = keyfall_member::read_disk_mark(&disk)? {
         ensure!(
             Some(mark.cluster) == backup.0.cluster,
             "that backup is another cluster's; check the path"
@@ -148,7 +149,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let keys = copy_keys(places.backup(), node, &backup.0.view).await?;
     let entries: u64 = copy_chains(&places.dir, &data_dir)?.values().sum();
     if control {
-        keyfall_control::stage_restore(&data_dir, &backup)?;
+        keyfall_control::stage_restore(&disk, &backup)?;
     }
     let (count, refused) = (keys.copied.len(), keys.refused);
     let next = if control {

@@ -189,8 +189,7 @@ impl Service {
         });
         let timings = Timings { renewals, moves: moves.collect(), now };
         let planned = Planning { view: state.view.clone(), moves: timings.moves.clone() };
-        let steps = tokio::task::spawn_blocking(move || planner::plan(&state, &timings)).await;
-        let steps = steps.map_err(|error| ControlError::Unavailable(error.to_string()))?;
+        let steps = self.replica.compute(move || planner::plan(&state, &timings)).await;
         if !steps.is_empty() {
             self.commit(Command::Plan(steps)).await?;
         }

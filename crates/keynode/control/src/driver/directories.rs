@@ -1,59 +1,56 @@
 //! Where control's replica lives: `control/INCARNATION/` in the data directory.
 
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::io;
+use std::sync::Arc;
 
-use keyfall_member::distrust_disk_mark;
+use keyfall_disk::{Disk, Queue};
 use keyfall_types::Incarnation;
 
-pub(super) struct Directories {
-    data_dir: PathBuf,
-    root: PathBuf,
+const ROOT: &str = "control";
+
+pub(super) struct Directories(pub Arc<dyn Disk>);
+
+fn existing(root: &dyn Disk) -> io::Result<Vec<Incarnation>> {
+    Ok(root.folders()?.iter().filter_map(|name| name.parse().ok()).map(Incarnation).collect())
 }
 
 impl Directories {
-    pub fn new(data_dir: &Path) -> Self {
-        Self { data_dir: data_dir.into(), root: data_dir.join("control") }
-    }
-
-    pub fn of(&self, incarnation: Incarnation) -> PathBuf {
-        self.root.join(incarnation.to_string())
-    }
-
-    fn existing(&self) -> io::Result<Vec<Incarnation>> {
-        keyfall_disk::create_dir(&self.root)?;
-        let mut found = Vec::new();
-        for entry in fs::read_dir(&self.root)? {
-            found.extend(
-                entry?.file_name().to_str().and_then(|name| name.parse().ok()).map(Incarnation),
-            );
-        }
-        Ok(found)
+    async fn in_root<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let disk = self.0.clone();
+        self.0.run(Queue::Writes, move || job(&*disk.folder(ROOT)?)).await
     }
 
     /// The incarnation of the replica on this disk.
-    pub fn find_or_begin(&self) -> io::Result<Incarnation> {
-        if let Some(newest) = self.existing()?.into_iter().max() {
-            return Ok(newest);
-        }
-        // If the node has run before, its replica is lost, and must not come back under its old id.
-        distrust_disk_mark(&self.data_dir)?;
-        self.begin(Incarnation::FIRST).map(|()| Incarnation::FIRST)
+    pub async fn find(&self) -> io::Result<Option<Incarnation>> {
+        self.in_root(|root| Ok(existing(root)?.into_iter().max())).await
     }
 
-    /// Makes an empty directory for `incarnation`, and removes every other.
-    pub fn begin(&self, incarnation: Incarnation) -> io::Result<()> {
-        keyfall_disk::create_dir(&self.of(incarnation))?;
-        let others = self.existing()?.into_iter().filter(|other| *other != incarnation);
-        others.map(|other| self.of(other)).try_for_each(fs::remove_dir_all)
+    /// The folders for the checkpoint and for the log, made if need be.
+    pub async fn open(&self, incarnation: Incarnation) -> io::Result<[Arc<dyn Disk>; 2]> {
+        self.in_root(move |root| {
+            let folder = root.folder(&incarnation.to_string())?;
+            let log = folder.folder("raft")?;
+            Ok([folder, log])
+        })
+        .await
     }
 
-    /// Keeps a damaged replica for inspection, in place of any that was kept before.
-    pub fn set_aside(&self) -> io::Result<()> {
-        let aside = self.root.with_extension("damaged");
-        if aside.exists() {
-            fs::remove_dir_all(&aside)?;
-        }
-        fs::rename(&self.root, aside)
+    /// Makes the folder of `incarnation` the only one. The other replicas must have lost their vote.
+    pub async fn keep_only(&self, incarnation: Incarnation) -> io::Result<()> {
+        self.in_root(move |root| {
+            root.folder(&incarnation.to_string())?;
+            let mut others = existing(root)?.into_iter().filter(|other| *other != incarnation);
+            others.try_for_each(|other| root.remove_folder(&other.to_string()))
+        })
+        .await
+    }
+
+    /// Keeps a damaged replica for inspection.
+    pub async fn set_aside(&self) -> io::Result<()> {
+        let disk = self.0.clone();
+        self.0.run(Queue::Writes, move || disk.set_aside(ROOT)).await
     }
 }

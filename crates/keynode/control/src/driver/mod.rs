@@ -21,11 +21,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_member::{JoinError, Member, MemberConfig};
+use keyfall_member::{Applicant, JoinError, Member, MemberConfig};
 use keyfall_net::Net;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::OpenError;
+use keyfall_types::Incarnation;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -72,6 +73,7 @@ pub struct Control {
 struct Shared {
     net: Net,
     config: ControlConfig,
+    applicant: Applicant,
     directories: Directories,
     staged: Option<Arc<Staged>>,
     views: watch::Sender<Arc<ClusterView>>,
@@ -85,24 +87,32 @@ impl Control {
         if let Some(genesis) = &config.genesis {
             check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
         }
-        let staged = Staged::load(&config.member.data_dir)?.map(Arc::new);
+        let staged = Staged::load(&config.member.disk).await?.map(Arc::new);
         config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
-        config.member.key_nodes.iter().for_each(|(id, address)| net.set_address(*id, address));
-        let directories = Directories::new(&config.member.data_dir);
+        let mut applicant = Applicant::new(net.clone(), config.member.clone()).await?;
+        let directories = Directories(config.member.disk.clone());
+        let found = directories.find().await?;
+        if found.is_none() {
+            // If the node has run before, its replica is lost, and must not come back under its old id.
+            applicant.distrust_disk().await?;
+        }
         let has_peers = config.member.key_nodes.iter().any(|(id, _)| *id != net.me());
         let (views, failure, stopped) = Default::default();
-        let shared = Arc::new(Shared { net, config, directories, staged, views, failure, stopped });
-        let opened = match Service::open(&shared, shared.directories.find_or_begin()?).await {
+        let mut shared =
+            Shared { net, config, applicant, directories, staged, views, failure, stopped };
+        let opened = match Service::open(&shared, found.unwrap_or(Incarnation::FIRST)).await {
             Err(OpenError::Corrupt(why)) if has_peers => {
                 tracing::error!(
                     why,
                     "control's files are damaged; the other key nodes will replace them"
                 );
-                shared.directories.set_aside()?;
-                Service::open(&shared, shared.directories.find_or_begin()?).await
+                shared.applicant.distrust_disk().await?;
+                shared.directories.set_aside().await?;
+                Service::open(&shared, Incarnation::FIRST).await
             }
             opened => opened,
         };
+        let shared = Arc::new(shared);
         let service = watch::Sender::new(opened?);
         Ok(Self { _stop_on_drop: shared.stopped.clone().drop_guard(), shared, service })
     }
@@ -119,11 +129,11 @@ impl Control {
             service.found_if_new(genesis, &shared.config.member.key_nodes).await?;
         }
         let member = tokio::select! {
-            member = Member::join(shared.net.clone(), shared.config.member.clone()) => member?,
+            member = shared.applicant.join() => member?,
             never = warn_while_recovering(&service) => never,
         };
         if shared.staged.is_some() {
-            Staged::discard(&shared.config.member.data_dir)?;
+            Staged::discard(&shared.config.member.disk).await?;
         }
         if member.incarnation() == service.incarnation {
             service.confirm_incarnation();
@@ -182,7 +192,7 @@ impl Shared {
         }
         old.stopped.cancel();
         old.host.stop().await;
-        self.directories.begin(member.incarnation())?;
+        self.directories.keep_only(member.incarnation()).await?;
         let fresh = Service::open(self, member.incarnation()).await?;
         fresh.confirm_incarnation();
         Ok(fresh)

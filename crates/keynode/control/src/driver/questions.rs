@@ -24,8 +24,7 @@ impl Service {
         self.handle(Self::certificate);
         self.handle(|service, _, BackUpControl| async move {
             let backup = Backup(service.read().await?);
-            let encoded = tokio::task::spawn_blocking(move || backup.encode().into()).await;
-            encoded.map_err(|error| ControlError::Unavailable(error.to_string()))
+            Ok(service.replica.compute(move || backup.encode().into()).await)
         });
         self.handle(|service, _, ListKeys { tenant }| async move {
             let state = service.read().await?;

@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_disk::Format;
+use keyfall_disk::{Disk, Format, Queue};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::view::{ClusterView, ViewUpdate};
 use keyfall_raft::{Applied, Entry, Machine, SnapshotStream};
@@ -16,13 +15,13 @@ use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp, to_marked};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use crate::state::{Command, Outcome, State};
 
 /// A node that is further behind gets the whole view.
 const VIEWS_KEPT: usize = 1024;
+const CHECKPOINT: &str = "state";
 const UPDATES_KEPT: usize = 8;
 const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
 
@@ -120,7 +119,7 @@ impl Inner {
 }
 
 pub(super) struct Replica {
-    path: PathBuf,
+    disk: Arc<dyn Disk>,
     inner: Mutex<Inner>,
     /// Outlives this replica, and never goes back.
     views: watch::Sender<Arc<ClusterView>>,
@@ -130,14 +129,25 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub async fn open(path: PathBuf, views: watch::Sender<Arc<ClusterView>>) -> io::Result<Self> {
-        let file = path.clone();
-        let checkpoint = spawn_blocking(move || Checkpoint::load(&file)).await??;
+    pub async fn open(
+        disk: Arc<dyn Disk>,
+        views: watch::Sender<Arc<ClusterView>>,
+    ) -> io::Result<Self> {
+        let folder = disk.clone();
+        let checkpoint = disk.run(Queue::Reads, move || folder.load(CHECKPOINT)).await?;
         let inner = Mutex::new(Inner::new(checkpoint.unwrap_or_default()));
         let (changes, saving) = Default::default();
-        let replica = Self { path, inner, views, changes, saving };
+        let replica = Self { disk, inner, views, changes, saving };
         replica.announce();
         Ok(replica)
+    }
+
+    /// Runs work that takes too long for the threads that serve calls.
+    pub fn compute<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = T> + Send + use<T, F> {
+        self.disk.run(Queue::Reads, work)
     }
 
     /// Keep `read` short: commands wait for it.
@@ -228,14 +238,15 @@ impl Machine for Replica {
 
     async fn make_durable(&self) -> io::Result<()> {
         let _turn = self.saving.lock().await;
-        let (checkpoint, path) = (self.inner.lock().checkpoint.clone(), self.path.clone());
-        spawn_blocking(move || checkpoint.save(&path)).await?
+        let (checkpoint, disk) = (self.inner.lock().checkpoint.clone(), self.disk.clone());
+        self.disk.run(Queue::Writes, move || disk.save(CHECKPOINT, &checkpoint)).await
     }
 
     async fn snapshot(&self) -> io::Result<SnapshotStream> {
         let checkpoint = self.inner.lock().checkpoint.clone();
+        let encoded = self.compute(move || checkpoint.encode());
         let pieces = async move {
-            let bytes = Bytes::from(spawn_blocking(move || checkpoint.encode()).await?);
+            let bytes = Bytes::from(encoded.await);
             let pieces = bytes.chunks(SNAPSHOT_PIECE_BYTES).map(|piece| Ok(bytes.slice_ref(piece)));
             io::Result::Ok(stream::iter(pieces.collect::<Vec<_>>()))
         };
@@ -245,7 +256,7 @@ impl Machine for Replica {
     async fn install(&self, applied: Applied, pieces: SnapshotStream) -> io::Result<()> {
         let pieces: Vec<Bytes> = pieces.try_collect().await?;
         let Checkpoint { state, .. } =
-            spawn_blocking(move || Checkpoint::decode(&pieces.concat())).await??;
+            self.compute(move || Checkpoint::decode(&pieces.concat())).await?;
         self.replace(Checkpoint { applied, state }).await
     }
 

@@ -1,9 +1,9 @@
 //! Handing a backup of control to a key node, which then founds control from it.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use keyfall_disk::Format;
+use keyfall_disk::{Disk, Format, Queue};
 use keyfall_member::read_disk_mark;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::settings::{Founder, Genesis};
@@ -12,34 +12,33 @@ use keyfall_proto::view::Node;
 use super::service::Service;
 use crate::state::{Backup, BackupPiece, Command};
 
+const STAGED: &str = "control.restore";
 const PIECE_BYTES: usize = 1 << 20;
 
-fn staged_path(data_dir: &Path) -> PathBuf {
-    data_dir.join("control.restore")
-}
-
 /// Makes the node's next start found control from `backup`, if no voter has a state of its own.
-pub fn stage_restore(data_dir: &Path, backup: &Backup) -> io::Result<()> {
-    if read_disk_mark(data_dir)?.is_some() {
-        let dir = data_dir.display();
+pub fn stage_restore(disk: &dyn Disk, backup: &Backup) -> io::Result<()> {
+    if read_disk_mark(disk)?.is_some() {
+        let dir = disk.path().display();
         return Err(io::Error::other(format!(
             "{dir} has been in use; control is restored only to empty data directories"
         )));
     }
-    keyfall_disk::create_dir(data_dir)?;
-    backup.save(&staged_path(data_dir))
+    disk.save(STAGED, backup)
 }
 
 pub(super) struct Staged(Backup);
 
 impl Staged {
-    pub fn load(data_dir: &Path) -> io::Result<Option<Self>> {
-        Ok(Backup::load(&staged_path(data_dir))?.map(Self))
+    pub async fn load(disk: &Arc<dyn Disk>) -> io::Result<Option<Self>> {
+        let folder = disk.clone();
+        Ok(disk.run(Queue::Reads, move || folder.load(STAGED)).await?.map(Self))
     }
 
     /// Once the node has registered, control runs.
-    pub fn discard(data_dir: &Path) -> io::Result<()> {
-        keyfall_disk::remove(&staged_path(data_dir))
+    pub async fn discard(disk: &Arc<dyn Disk>) -> io::Result<()> {
+        let folder = disk.clone();
+        let discard = move || folder.remove(STAGED).and_then(|()| folder.sync_dir());
+        disk.run(Queue::Writes, discard).await
     }
 
     /// The voters at the time of the backup, who need not be those that first founded the cluster.

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use keyfall_disk::Format;
-use keyfall_member::read_disk_mark;
 use keyfall_net::{Lane, Net, Peer, Request, Role};
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::keys::KeyError;
@@ -80,10 +79,9 @@ pub(super) fn redirect(error: RaftError) -> ControlError {
 impl Service {
     pub async fn open(shared: &Shared, incarnation: Incarnation) -> Result<Arc<Self>, OpenError> {
         let Shared { net, config, directories, views, stopped, .. } = shared;
-        let (directory, stopped) = (directories.of(incarnation), stopped.child_token());
-        let was_registered =
-            read_disk_mark(&config.member.data_dir).map_err(OpenError::Io)?.is_some();
-        let replica = match Replica::open(directory.join("state"), views.clone()).await {
+        let [folder, log] = directories.open(incarnation).await.map_err(OpenError::Io)?;
+        let (was_registered, stopped) = (shared.applicant.mark().is_some(), stopped.child_token());
+        let replica = match Replica::open(folder, views.clone()).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 return Err(OpenError::Corrupt(error.to_string()));
             }
@@ -92,7 +90,7 @@ impl Service {
         let factory = Arc::new(OneReplica { replica: replica.clone(), confirmed: false.into() });
         let may_vote = config.may_vote.clone();
         // Control's record of a clean stop cannot be read before control runs, so none is assumed.
-        let mut host_config = HostConfig::new(directory.join("raft"), incarnation, Role::Key);
+        let mut host_config = HostConfig::new(log.path().into(), incarnation, Role::Key);
         host_config.vote_gate = Some(Arc::new(move |_| may_vote()));
         let host = Host::open(net.clone(), host_config, factory.clone()).await?;
         let (renewals, queue) = mpsc::channel(QUEUED_RENEWALS);

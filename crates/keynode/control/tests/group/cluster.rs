@@ -3,13 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use keyfall_control::{Control, ControlConfig};
+use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_member::{FenceKeeper, Member, MemberConfig};
 use keyfall_net::memory::Network;
 use keyfall_net::{Net, Request, Role};
@@ -23,7 +23,7 @@ use keyfall_types::{Fingerprint, NodeId, RangeId, Revision};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 pub const LEASE: Duration = Duration::from_secs(5);
 pub const KEY_NODES: [u32; 3] = [1, 2, 3];
@@ -62,7 +62,8 @@ pub struct Cluster {
     pub network: Network,
     pub nodes: BTreeMap<u32, Node>,
     pub audit: Arc<Mutex<Vec<OperatorAction>>>,
-    root: tempfile::TempDir,
+    /// A node that has none here starts on an empty one.
+    pub disks: BTreeMap<u32, MemoryDisk>,
 }
 
 fn founder(id: u32) -> Founder {
@@ -76,25 +77,26 @@ impl Cluster {
     pub async fn new() -> Self {
         let network = Network::new(0);
         network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
-        let root = tempfile::tempdir().unwrap();
-        let mut cluster = Self { network, nodes: BTreeMap::new(), audit: Arc::default(), root };
+        let (nodes, audit, disks) = Default::default();
+        let mut cluster = Self { network, nodes, audit, disks };
         KEY_NODES.into_iter().chain(STORAGE).for_each(|id| cluster.start(id));
         cluster.settle().await;
         cluster.call(CreateTenants { order: order(), names: vec!["acme".into()] }).await.unwrap();
         cluster
     }
 
-    pub fn data_dir(&self, id: u32) -> PathBuf {
-        self.root.path().join(id.to_string())
+    pub fn disk(&self, id: u32) -> Arc<dyn Disk> {
+        Arc::new(self.disks[&id].clone())
     }
 
     pub fn config(&self, id: u32) -> MemberConfig {
         let Founder { name, kind, address, zone, .. } = founder(id);
         let key_nodes = KEY_NODES.map(|id| (NodeId(id), founder(id).address)).to_vec();
-        MemberConfig { data_dir: self.data_dir(id), name, kind, address, zone, key_nodes }
+        MemberConfig { disk: self.disk(id), name, kind, address, zone, key_nodes }
     }
 
     pub fn start(&mut self, id: u32) {
+        self.disks.entry(id).or_insert_with(|| MemoryDisk::new(1 << 30));
         let config = self.config(id);
         let net = self.network.join(NodeId(id), if id < 10 { Role::Key } else { Role::Storage });
         serve_keys(&net, self.audit.clone());
@@ -111,8 +113,7 @@ impl Cluster {
         node.member.borrow().iter().for_each(Member::abandon);
         node.task.abort();
         _ = node.task.await;
-        // Lets its last writes land before a test touches its files.
-        sleep(Duration::from_millis(10)).await;
+        self.disks.insert(id, self.disks[&id].crash());
     }
 
     pub fn has_joined(&self, id: u32) -> bool {

@@ -1,4 +1,3 @@
-use std::fs;
 use std::iter::repeat_with;
 use std::sync::atomic::Ordering;
 
@@ -7,7 +6,6 @@ use keyfall_net::{Role, RpcError};
 use keyfall_proto::control::ReportSurveys;
 use keyfall_proto::lease::WatchView;
 use keyfall_proto::operator::*;
-use keyfall_testing::copy_dir;
 use keyfall_types::{Incarnation, NodeId, Revision};
 use tokio::time::sleep;
 
@@ -43,7 +41,7 @@ async fn rule_11_each_key_node_in_turn_comes_back_empty() {
     let mut cluster = Cluster::new().await;
     for id in KEY_NODES {
         cluster.crash(id).await;
-        fs::remove_dir_all(cluster.data_dir(id)).unwrap();
+        cluster.disks.remove(&id);
         cluster.start(id);
         cluster.settle().await;
         assert_eq!(cluster.member(id).await.incarnation(), Incarnation(2));
@@ -58,7 +56,7 @@ async fn rule_11_wiped_founders_never_found_a_second_cluster() {
         cluster.crash(id).await;
     }
     for id in [1, 2] {
-        fs::remove_dir_all(cluster.data_dir(id)).unwrap();
+        cluster.disks.remove(&id);
         cluster.start(id);
     }
     sleep(LEASE * 4).await;
@@ -71,7 +69,7 @@ async fn rule_11_wiped_founders_never_found_a_second_cluster() {
 async fn rule_5_a_wiped_key_node_gets_its_vote_only_with_its_keys() {
     let mut cluster = Cluster::new().await;
     cluster.crash(3).await;
-    fs::remove_dir_all(cluster.data_dir(3)).unwrap();
+    cluster.disks.remove(&3);
     cluster.start(3);
     cluster.nodes[&3].holds_keys.store(false, Ordering::Relaxed);
     sleep(LEASE * 4).await;
@@ -83,13 +81,12 @@ async fn rule_5_a_wiped_key_node_gets_its_vote_only_with_its_keys() {
 #[tokio::test(start_paused = true)]
 async fn rule_11_control_lives_on_when_every_voter_has_an_old_counter() {
     let mut cluster = Cluster::new().await;
-    let marks = KEY_NODES.map(|id| cluster.data_dir(id).join("member"));
-    let old = marks.clone().map(|mark| fs::read(mark).unwrap());
+    let old = KEY_NODES.map(|id| (id, cluster.disks[&id].files()["member"].clone()));
     sleep(LEASE).await;
     for id in KEY_NODES {
         cluster.crash(id).await;
     }
-    marks.into_iter().zip(old).for_each(|(mark, old)| fs::write(mark, old).unwrap());
+    old.iter().for_each(|(id, mark)| cluster.disk(*id).replace_file("member", mark).unwrap());
     KEY_NODES.into_iter().for_each(|id| cluster.start(id));
     assert_eq!(cluster.member(2).await.incarnation(), Incarnation(2));
     assert_works_without(&mut cluster, 3).await;
@@ -98,16 +95,14 @@ async fn rule_11_control_lives_on_when_every_voter_has_an_old_counter() {
 #[tokio::test(start_paused = true)]
 async fn rule_11_a_key_node_with_an_old_or_damaged_disk_is_replaced() {
     let mut cluster = Cluster::new().await;
-    let (disk, copy) = (cluster.data_dir(1), cluster.data_dir(99));
-    copy_dir(&disk, &copy);
+    let copy = cluster.disks[&1].image();
     sleep(LEASE).await;
     cluster.crash(1).await;
-    fs::remove_dir_all(&disk).unwrap();
-    fs::rename(copy, &disk).unwrap();
+    cluster.disks.insert(1, copy);
     cluster.start(1);
     cluster.settle().await;
     cluster.crash(1).await;
-    fs::write(disk.join("control/2/state"), "damaged").unwrap();
+    cluster.disk(1).replace_file("control/2/state", b"damaged").unwrap();
     cluster.start(1);
     assert_eq!(cluster.member(1).await.incarnation(), Incarnation(3));
     assert_works_without(&mut cluster, 2).await;
@@ -116,17 +111,17 @@ async fn rule_11_a_key_node_with_an_old_or_damaged_disk_is_replaced() {
 #[tokio::test(start_paused = true)]
 async fn rule_11_a_key_node_starts_from_a_disk_whose_other_voters_are_gone() {
     let mut cluster = Cluster::new().await;
-    let (disk, copy) = (cluster.data_dir(1), cluster.data_dir(99));
     // Only a checkpoint gives a replica a view of its own as it starts.
-    let (checkpoint, reporter) = (disk.join("control/1/state"), cluster.member(11).await);
-    let first = fs::read(&checkpoint).ok();
-    while fs::read(&checkpoint).ok() == first {
+    let (disk, reporter) = (cluster.disk(1), cluster.member(11).await);
+    let checkpoint = || disk.read_file("control/1/state").unwrap();
+    let first = checkpoint();
+    while checkpoint() == first {
         let report = || reporter.call_control(ReportSurveys { findings: Vec::new() });
         try_join_all(repeat_with(report).take(1000)).await.unwrap();
     }
     // With another disk in between, no leader brings the old replica up to date.
     cluster.crash(1).await;
-    fs::rename(&disk, &copy).unwrap();
+    let copy = cluster.disks.remove(&1).unwrap();
     cluster.start(1);
     for (old, new) in [(2, 4), (3, 5)] {
         cluster.start(new);
@@ -139,9 +134,8 @@ async fn rule_11_a_key_node_starts_from_a_disk_whose_other_voters_are_gone() {
     }
     cluster.crash(1).await;
     // As a config that lists the new voters would.
-    fs::copy(disk.join("voters"), copy.join("voters")).unwrap();
-    fs::remove_dir_all(&disk).unwrap();
-    fs::rename(copy, &disk).unwrap();
+    let voters = cluster.disks.insert(1, copy).unwrap().files()["voters"].clone();
+    cluster.disk(1).replace_file("voters", &voters).unwrap();
     cluster.start(1);
     assert_works_without(&mut cluster, 4).await;
 }

@@ -4,12 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use keyfall_disk::{Access, Disk, File, Job, MemoryDisk, Queue, Space};
-use keyfall_member::MarkKeeper;
-use keyfall_proto::lease::DiskMark;
 use keyfall_store::SegmentName;
-use keyfall_types::DiskCounter;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -24,19 +20,20 @@ pub const LONGEST_STALL: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Drive {
     pub files: MemoryDisk,
-    pub mark: Option<DiskMark>,
+    /// The member's files.
+    pub mark: MemoryDisk,
 }
 
 impl Default for Drive {
     fn default() -> Self {
-        Self { files: MemoryDisk::new(CAPACITY_BYTES), mark: None }
+        Self { files: MemoryDisk::new(CAPACITY_BYTES), mark: MemoryDisk::new(CAPACITY_BYTES) }
     }
 }
 
 impl Drive {
     #[must_use]
     pub fn image(&self) -> Self {
-        Self { files: self.files.image(), mark: self.mark }
+        Self { files: self.files.image(), mark: self.mark.image() }
     }
 }
 
@@ -64,16 +61,6 @@ impl Mounted {
         if stalled_until > Instant::now() {
             sleep_until(stalled_until + random_ms(0..=slowest_ms)).await;
         }
-    }
-
-    async fn change_mark(&self, change: impl FnOnce(&mut Option<DiskMark>)) -> io::Result<()> {
-        // Its sync is no slower for a stalled store, so that a lease can outlast such a stall.
-        sleep(random_ms(0..=1)).await;
-        if self.node.life() != self.life {
-            return Err(io::Error::other("the process has crashed"));
-        }
-        change(&mut self.node.drive.lock().mark);
-        Ok(())
     }
 }
 
@@ -142,32 +129,5 @@ impl Disk for Mounted {
 
     fn space(&self) -> io::Result<Space> {
         self.files.space()
-    }
-}
-
-#[async_trait]
-impl MarkKeeper for Mounted {
-    fn read(&self) -> io::Result<Option<DiskMark>> {
-        Ok(self.node.drive.lock().mark)
-    }
-
-    async fn adopt(&self, _: Option<DiskMark>, mark: DiskMark) -> io::Result<()> {
-        self.change_mark(|kept| *kept = Some(mark)).await
-    }
-
-    async fn advance(&self) -> io::Result<DiskCounter> {
-        let mut counter = DiskCounter::default();
-        self.change_mark(|mark| {
-            let mark = mark.as_mut().expect("a member adopts its mark first");
-            mark.counter = mark.counter.next();
-            counter = mark.counter;
-        })
-        .await?;
-        Ok(counter)
-    }
-
-    fn distrust(&self) -> io::Result<()> {
-        self.node.drive.lock().mark.iter_mut().for_each(|mark| mark.trusted = false);
-        Ok(())
     }
 }

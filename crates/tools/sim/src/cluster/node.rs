@@ -110,7 +110,8 @@ impl Node {
         old.ended.inspect(CancellationToken::cancel);
         old.member.inspect(Member::abandon);
         cluster.network.crash(self.id);
-        let files = &mut self.drive.lock().files;
+        let Drive { files, mark } = &mut *self.drive.lock();
+        *mark = mark.crash();
         *files = match crash {
             Crash::Kill => files.crash(),
             Crash::PowerLoss => files.power_loss(rand::random()),
@@ -150,7 +151,7 @@ impl Node {
             cluster.serve_control(&net);
         }
         let disk = Arc::new(Mounted::new(cluster, self));
-        let joined = Member::join_with(net.clone(), self.config(), disk.clone()).await;
+        let joined = Member::join(net.clone(), self.config()).await;
         let member = joined.map_err(io::Error::other)?;
         // It stands in for the ranges' leaders, and is in no view.
         net.add_joined([CATALOG_HOST]);
@@ -203,7 +204,14 @@ impl Node {
     fn config(&self) -> MemberConfig {
         let Founder { name, kind, address, zone, .. } = founder(self.id);
         let key_nodes = KEY_NODES.map(|id| (id, founder(id).address)).into();
-        MemberConfig { data_dir: Default::default(), name, kind, address, zone, key_nodes }
+        MemberConfig {
+            disk: Arc::new(self.drive.lock().mark.clone()),
+            name,
+            kind,
+            address,
+            zone,
+            key_nodes,
+        }
     }
 }
 
