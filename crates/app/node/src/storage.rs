@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use keyfall_catalog::{Catalog, Ranges};
+use keyfall_catalog::{Catalog, Ranges, RowsIn};
 use keyfall_custodian::{Custodian, Opener};
 use keyfall_disk::RealDisk;
 use keyfall_gateway::{Gateway, GatewayConfig, TlsSource};
@@ -38,10 +38,11 @@ impl Parts for StorageParts {
         let gateway_config = gateway_config(s3, net)?;
 
         let member = Member::join(net.clone(), config.into()).await?;
+        let data_dir = Arc::new(RealDisk::new(&config.data_dir)?);
         let disk = Arc::new(RealDisk::new(&segments_dir(&config.data_dir))?);
         let (store, ranges) = tokio::try_join!(
             Store::open(disk, member.clone()),
-            Ranges::start(net.clone(), member.clone(), &config.data_dir),
+            Ranges::start(net.clone(), member.clone(), data_dir, RowsIn::Fjall),
         )?;
         let keys = KeyClient::new(net.clone(), member.clone());
         member.start_renewing();

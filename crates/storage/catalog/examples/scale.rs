@@ -52,7 +52,14 @@ async fn run() {
     let net = network.join(NODE, Role::Storage);
     net.handle(|_, call: ConfirmCopies| ready(Ok(vec![true; call.chunks.len()])));
     let (member, control) = Member::fake_calling(net.clone(), CONTROL, view.clone());
-    let ranges = Ranges::start(net.clone(), member.clone(), dir).await.unwrap();
+    let ranges = Ranges::start(
+        net.clone(),
+        member.clone(),
+        Arc::new(keyfall_disk::RealDisk::new(dir.as_ref()).unwrap()),
+        keyfall_catalog::RowsIn::Fjall,
+    )
+    .await
+    .unwrap();
     let catalog = &Catalog::new(net, member);
     let state = BucketState { epoch: 1, phase: Phase::Open, config: BucketConfig::default() };
     let open = Command::Install { bucket: bucket(), at: bucket().span("").start, state };

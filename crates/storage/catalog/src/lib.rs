@@ -7,6 +7,7 @@
 //! | `server` | [`Ranges`]: hosts this node's replicas and answers those calls |
 //! | `machine` | What a log entry does to a range. Pure: no disk, socket or clock |
 //! | `disk` | The machine's rows in the node's database, and snapshots of them |
+//! | `store` | What that database is kept in: fjall, or memory in the simulation |
 //! | `leader` | What a leader does unasked: splits, moves, garbage, surveys |
 //!
 //! The catalog knows nothing of S3: `keyfall_objects` gives commands and queries their meaning.
@@ -16,11 +17,13 @@ mod disk;
 mod leader;
 pub mod machine;
 mod server;
+mod store;
 pub mod wire;
 
 pub use client::{Catalog, CatalogError, WriteTicket};
 pub use leader::{drop_copies, find_lacking, higher_floors};
 pub use server::Ranges;
+pub use store::RowsIn;
 
 /// Between three and five quarters of `period`, so that nodes and ranges do not act in step.
 fn jittered(period: std::time::Duration) -> std::time::Duration {

@@ -5,7 +5,6 @@
 
 mod database;
 mod keys;
-mod recovery;
 mod replica;
 mod replicas;
 mod rows;
@@ -18,13 +17,6 @@ pub use replica::{Reader, Replica};
 pub use replicas::Replicas;
 
 use std::io;
-
-/// Runs disk work off the async threads.
-pub async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(io::Error::other)?
-}
 
 /// Damage, unlike a full or failing disk, makes the node start a new incarnation.
 pub fn damage(what: impl std::fmt::Display) -> io::Error {

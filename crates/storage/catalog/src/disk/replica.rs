@@ -69,7 +69,7 @@ impl Header {
     pub fn write_to(&self, batch: &mut Batch, ledger: ledger::Changes) {
         batch.put(&keys::header(self.id()), &self.encode());
         for (key, value) in ledger {
-            batch.set(&keys::ledger(self.id(), &key), value.as_deref());
+            batch.set(keys::ledger(self.id(), &key), value);
         }
     }
 }
@@ -269,11 +269,11 @@ impl Replica {
         };
         let ledger = state.ledger.take_changes();
         drop(state);
-        let mut batch = home.database.batch();
+        let mut batch = Batch::default();
         overlay.write_to(&mut batch);
         header.write_to(&mut batch, ledger);
         if children.is_empty() {
-            home.commit(batch)?;
+            home.database.commit(batch)?;
         } else {
             home.bear((self.0.id, header.shelf), children, batch)?;
         }
@@ -296,9 +296,9 @@ impl Replica {
         let mut rows: ledger::Changes = ledger.rows().map(|(key, _)| (key, None)).collect();
         rows.extend(new_ledger.rows().map(|(key, value)| (key, Some(value))));
 
-        let mut batch = home.database.batch();
-        rows.iter().for_each(|(key, value)| batch.set(&keys::ledger(id, key), value.as_deref()));
-        batch.set(&keys::header(id), header.as_ref().map(Format::encode).as_deref());
+        let mut batch = Batch::default();
+        rows.into_iter().for_each(|(key, value)| batch.set(keys::ledger(id, &key), value));
+        batch.set(keys::header(id), header.as_ref().map(|header| header.encode().into()));
         if let Some(header) = &header {
             batch.delete(&header.litter().key());
         }
@@ -307,7 +307,7 @@ impl Replica {
             batch.put(&litter.key(), &litter.encode());
         }
         self.0.published.lock().before_replace = Some(home.database.view());
-        home.commit(batch)?;
+        home.database.commit(batch)?;
         *self.0.published.lock() =
             Published { header: header.map(Arc::new), ..Published::default() };
         *ledger = new_ledger;

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use keyfall_disk::{Format, Threads};
+use keyfall_disk::{Format, Queue};
 use keyfall_objects::Table;
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_raft::{Applied, ReplicaId};
 use keyfall_types::{Incarnation, RangeId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, SetOnce, mpsc};
+use tokio::sync::{Semaphore, SetOnce, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -23,11 +23,6 @@ use crate::machine::ledger::Ledger;
 use crate::machine::{Child, Range};
 
 const DELETES_PER_BATCH: usize = 1024;
-/// Few, since each gets a heap of its own, which the rows and blocks that it made keep in memory.
-/// Long scans take at most half.
-const FOREGROUND_THREADS: usize = 4;
-/// Writes take turns at the journal anyway. The second thread is for while the first syncs.
-const BACKGROUND_THREADS: usize = 2;
 
 pub struct Replicas {
     pub(super) database: Database,
@@ -40,9 +35,6 @@ pub struct Replicas {
     arrivals: mpsc::UnboundedSender<Replica>,
     failure: SetOnce<io::Error>,
     clearing: Semaphore,
-    write_back_due: Notify,
-    foreground: Threads,
-    background: Threads,
     runtime: Handle,
     tasks: TaskTracker,
     closed: CancellationToken,
@@ -53,6 +45,7 @@ impl Replicas {
     pub fn load(
         database: Database,
         me: ReplicaId,
+        runtime: Handle,
     ) -> io::Result<(Arc<Self>, mpsc::UnboundedReceiver<Replica>)> {
         let view = database.view();
         let mut stored = Vec::new();
@@ -72,38 +65,28 @@ impl Replicas {
             births: Mutex::default(),
             arrivals,
             failure: SetOnce::new(),
-            write_back_due: Notify::new(),
             clearing: Semaphore::new(1),
-            foreground: Threads::new("catalog-read", FOREGROUND_THREADS, || ())?,
-            background: Threads::new("catalog-write", BACKGROUND_THREADS, || ())?,
-            runtime: Handle::current(),
+            runtime,
             tasks: TaskTracker::new(),
             closed: CancellationToken::new(),
         });
         stored.into_iter().for_each(|state| _ = home.add(state.0.id(), Some(state)));
         litter.into_iter().for_each(|litter| home.clear_away(litter));
-        home.tasks.spawn(home.closed.clone().run_until_cancelled_owned(home.clone().write_back()));
+        let write_back = home.closed.clone().run_until_cancelled_owned(home.clone().write_back());
+        home.tasks.spawn_on(write_back, &home.runtime);
         Ok((home, announced))
     }
 
-    pub(super) fn commit(&self, batch: Batch) -> io::Result<()> {
-        let bytes = batch.bytes;
-        batch.commit()?;
-        if self.database.note_written(bytes) {
-            self.write_back_due.notify_one();
-        }
-        Ok(())
+    pub(super) async fn commit(self: &Arc<Self>, batch: Batch) -> io::Result<()> {
+        let home = self.clone();
+        self.blocking(move || home.database.commit(batch)).await
     }
 
     async fn write_back(self: Arc<Self>) -> io::Result<()> {
         loop {
-            self.write_back_due.notified().await;
+            self.database.until_write_back_is_due().await;
             let home = self.clone();
-            self.blocking(move || {
-                home.database.write_back()?;
-                home.database.flush_if_due()
-            })
-            .await?;
+            self.blocking(move || home.database.write_back()).await?;
         }
     }
 
@@ -112,7 +95,7 @@ impl Replicas {
         if self.database.view().get(keys::FOUNDED)?.is_some() {
             return Ok(());
         }
-        let mut batch = self.database.batch();
+        let mut batch = Batch::default();
         batch.put(keys::FOUNDED, &[]);
         let born: Vec<_> = (ranges.into_iter())
             .map(|descriptor| {
@@ -122,7 +105,7 @@ impl Replicas {
                 newborn(&mut batch, Range::new(descriptor), Shelf::fresh(), birth)
             })
             .collect();
-        batch.commit()?;
+        self.database.commit(batch)?;
         self.announce_durably(born)
     }
 
@@ -160,7 +143,7 @@ impl Replicas {
                 born.push(newborn(&mut batch, range, shelf, birth));
             }
         }
-        self.commit(batch)?;
+        self.database.commit(batch)?;
         unwanted.into_iter().for_each(|litter| self.clear_away(litter));
         self.announce_durably(born)
     }
@@ -194,20 +177,20 @@ impl Replicas {
                     keys = home.blocking(move || worker.delete_some(left)).await?;
                 }
             }
-            let mut batch = home.database.batch();
+            let mut batch = Batch::default();
             batch.delete(&litter.key());
-            home.blocking(|| batch.commit()).await
+            home.commit(batch).await
         });
         self.tasks.spawn_on(clear, &self.runtime);
     }
 
     /// Returns the keys that are left.
     fn delete_some(&self, keys: KeyRange) -> io::Result<Option<KeyRange>> {
-        let (mut batch, mut last) = (self.database.batch(), None);
+        let (mut batch, mut last) = (Batch::default(), None);
         for row in self.database.view().scan(keys.clone()).take(DELETES_PER_BATCH) {
             batch.delete(last.insert(row?.0));
         }
-        self.commit(batch)?;
+        self.database.commit(batch)?;
         Ok(last.map(|last| last.to_vec()..keys.end))
     }
 
@@ -216,7 +199,7 @@ impl Replicas {
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        self.run_on(&self.background, work).await
+        self.run_on(Queue::Writes, work).await
     }
 
     /// The same for work that must not queue behind syncs.
@@ -224,22 +207,27 @@ impl Replicas {
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        self.run_on(&self.foreground, work).await
+        self.run_on(Queue::Reads, work).await
     }
 
     async fn run_on<T: Send + 'static>(
         &self,
-        threads: &Threads,
+        queue: Queue,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let result = self.tasks.spawn_blocking_on(work, threads.handle()).await;
-        self.watch_over(result.map_err(io::Error::other)?)
+        let under_way = self.tasks.token();
+        let job = move || {
+            let _under_way = under_way;
+            work()
+        };
+        self.watch_over(self.database.disk().run(queue, job).await)
     }
 
+    /// From a task, since the caller holds the replica's locks and a disk may run a job at once.
     pub(super) fn write_out_soon(self: &Arc<Self>, replica: Replica) {
         let home = self.clone();
-        let write = move || home.watch_over(replica.write_out());
-        self.tasks.spawn_blocking_on(write, self.background.handle());
+        let write = async move { home.blocking(move || replica.write_out()).await };
+        self.tasks.spawn_on(write, &self.runtime);
     }
 
     pub(super) fn watch_over<T>(&self, result: io::Result<T>) -> io::Result<T> {
@@ -284,18 +272,22 @@ fn newborn(batch: &mut Batch, range: Range, shelf: Shelf, birth: Birth) -> (Head
 
 #[cfg(test)]
 mod tests {
+    use keyfall_disk::{Disk, MemoryDisk};
     use keyfall_proto::catalog::Span;
     use keyfall_types::NodeId;
 
     use super::*;
+    use crate::RowsIn;
 
     /// Otherwise, once it is added to the child, it has a replica that was announced too early to be served.
     #[tokio::test]
     async fn a_node_keeps_the_child_of_a_split_only_if_it_is_a_founder() {
-        let (dir, first) = (tempfile::tempdir().unwrap(), Incarnation::FIRST);
-        let database = Database::open(&dir.path().join("rows"), dir.path().join("mark"), first);
+        let (disk, first) =
+            (Arc::new(MemoryDisk::new(1 << 20)) as Arc<dyn Disk>, Incarnation::FIRST);
+        let database = Database::open(RowsIn::Memory.open(&disk).unwrap(), disk, first);
         let founder = |node| ReplicaId::founder(NodeId(node), first);
-        let (home, mut arrivals) = Replicas::load(database.unwrap(), founder(1)).unwrap();
+        let (home, mut arrivals) =
+            Replicas::load(database.unwrap(), founder(1), Handle::current()).unwrap();
         let child = |id, founders| {
             let (span, voters) = (Span::everything(), Vec::new());
             let range =
@@ -303,7 +295,7 @@ mod tests {
             Child { range, founders, split_index: id }
         };
         let children = vec![child(2, vec![founder(2)]), child(3, vec![founder(2), founder(1)])];
-        let (parent, batch) = ((RangeId(1), Shelf::fresh()), home.database.batch());
+        let (parent, batch) = ((RangeId(1), Shelf::fresh()), Batch::default());
         home.bear(parent, children, batch).unwrap();
         assert_eq!(arrivals.try_recv().unwrap().id(), RangeId(3));
         assert!(arrivals.is_empty());

@@ -25,7 +25,7 @@ pub struct Overlay {
 
 impl Overlay {
     pub fn write_to(&self, batch: &mut Batch) {
-        self.changes.iter().for_each(|(key, value)| batch.set(key, value.as_deref()));
+        self.changes.iter().for_each(|(key, value)| batch.set(key.clone(), value.clone()));
     }
 
     /// Drops what the database has, now that it has all of `written`.

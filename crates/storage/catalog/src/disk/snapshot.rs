@@ -9,6 +9,7 @@ use keyfall_objects::Table;
 use keyfall_raft::{Applied, SnapshotStream};
 use serde::{Deserialize, Serialize};
 
+use super::database::Batch;
 use super::keys::{self, ROW_PREFIX_BYTES, Shelf};
 use super::replica::Header;
 use super::{Reader, Replica, damage};
@@ -79,9 +80,9 @@ pub async fn install(
         return Err(damage("a snapshot does not begin with its range"));
     };
     let header = Header { shape, applied, shelf: Shelf::fresh(), birth: None };
-    let mut batch = home.database.batch();
+    let mut batch = Batch::default();
     batch.put(&header.litter().key(), &header.litter().encode());
-    home.blocking(|| batch.commit()).await?;
+    home.commit(batch).await?;
 
     let mut ledger_rows = Vec::new();
     while let Some(piece) = pieces.try_next().await? {
@@ -89,13 +90,11 @@ pub async fn install(
             Piece::Shape(_) => return Err(damage("a snapshot holds two ranges")),
             Piece::Ledger(rows) => ledger_rows.extend(rows),
             Piece::Rows(table, rows) => {
-                let (mut batch, shelf) = (home.database.batch(), header.shelf);
-                let writer = home.clone();
-                let write = move || {
-                    rows.iter().for_each(|(key, value)| batch.put(&shelf.row(table, key), value));
-                    writer.commit(batch)
-                };
-                home.blocking(write).await?;
+                let mut batch = Batch::default();
+                for (key, value) in rows {
+                    batch.set(header.shelf.row(table, &key), Some(value));
+                }
+                home.commit(batch).await?;
             }
         }
     }

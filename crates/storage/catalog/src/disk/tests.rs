@@ -1,6 +1,7 @@
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use keyfall_disk::Format;
+use keyfall_disk::{Disk, Format, MemoryDisk};
 use keyfall_objects::{BucketName, BucketState, Command, Phase, Table};
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_raft::{Entry, Machine, ReplicaId};
@@ -8,14 +9,51 @@ use keyfall_types::{Incarnation, NodeId, RangeId, TenantId, Timestamp};
 
 use super::*;
 use crate::machine::{Order, Stamp};
+use crate::store::{RowScan, RowStore, RowView, RowsIn, Writes};
 use crate::wire::{Commit, Progress, encode};
 
 const ME: NodeId = NodeId(1);
 
-fn found(dir: &tempfile::TempDir) -> (Arc<Replicas>, Replica) {
-    let (dir, first) = (dir.path(), Incarnation::FIRST);
-    let database = Database::open(&dir.join("rows"), dir.join("mark"), first).unwrap();
-    let (home, mut arrivals) = Replicas::load(database, ReplicaId::founder(ME, first)).unwrap();
+/// Rows in memory whose lookups can be made to fail.
+struct Unreliable(Box<dyn RowStore>, Arc<AtomicBool>);
+
+struct Unreadable;
+
+impl RowStore for Unreliable {
+    fn view(&self) -> Arc<dyn RowView> {
+        if self.1.load(Ordering::SeqCst) { Arc::new(Unreadable) } else { self.0.view() }
+    }
+
+    fn commit(&self, writes: Writes) -> io::Result<bool> {
+        self.0.commit(writes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+impl RowView for Unreadable {
+    fn get(&self, _: &[u8]) -> io::Result<Option<bytes::Bytes>> {
+        Err(io::Error::other("unreadable"))
+    }
+
+    fn scan(&self, _: std::ops::Range<Vec<u8>>) -> RowScan {
+        Box::new(std::iter::once(Err(io::Error::other("unreadable"))))
+    }
+}
+
+fn found(fails_reads: &Arc<AtomicBool>) -> (Arc<Replicas>, Replica) {
+    let (disk, first) = (Arc::new(MemoryDisk::new(1 << 30)) as Arc<dyn Disk>, Incarnation::FIRST);
+    let store = Unreliable(RowsIn::Memory.open(&disk).unwrap(), fails_reads.clone());
+    found_in(Database::open(Box::new(store), disk, first).unwrap())
+}
+
+fn found_in(database: Database) -> (Arc<Replicas>, Replica) {
+    let first = Incarnation::FIRST;
+    let (home, mut arrivals) =
+        Replicas::load(database, ReplicaId::founder(ME, first), tokio::runtime::Handle::current())
+            .unwrap();
     let (span, voters) = (Span::everything(), vec![ME]);
     home.found(vec![RangeDescriptor { id: RangeId(1), span, generation: 1, voters }]).unwrap();
     (home, arrivals.try_recv().unwrap())
@@ -53,8 +91,7 @@ async fn epoch_in(reader: &Reader, bucket: BucketName) -> Option<u64> {
 
 #[tokio::test]
 async fn a_reader_keeps_its_moment_while_rows_change_and_are_written_out() {
-    let dir = tempfile::tempdir().unwrap();
-    let (home, replica) = found(&dir);
+    let (home, replica) = found(&Arc::default());
     let mut readers = Vec::new();
     // Several times what is written out at once.
     for epoch in 1..=10_000 {
@@ -72,8 +109,7 @@ async fn a_reader_keeps_its_moment_while_rows_change_and_are_written_out() {
 
 #[tokio::test]
 async fn making_a_replica_durable_writes_out_its_rows_and_its_ledger() {
-    let dir = tempfile::tempdir().unwrap();
-    let (home, replica) = found(&dir);
+    let (home, replica) = found(&Arc::default());
     let stored = |prefix: &[u8]| home.database.view().under(prefix).unwrap().len();
     for epoch in 1..=10 {
         install(&replica, bucket(epoch), epoch).await;
@@ -89,16 +125,46 @@ async fn making_a_replica_durable_writes_out_its_rows_and_its_ledger() {
 
 #[tokio::test]
 async fn rule_9_after_a_failed_apply_no_rows_are_written_without_their_ledger() {
-    let dir = tempfile::tempdir().unwrap();
-    let (home, replica) = found(&dir);
+    let fails_reads = Arc::default();
+    let (home, replica) = found(&fails_reads);
     install(&replica, bucket(1), 1).await;
     replica.make_durable().await.unwrap();
     install(&replica, bucket(2), 2).await;
-    home.database.flush();
-    let mut tables = keyfall_testing::files_under(dir.path());
-    tables.retain(|file| file.parent().is_some_and(|folder| folder.ends_with("tables")));
-    tables.iter().for_each(|table| std::fs::write(table, []).unwrap());
+    fails_reads.store(true, Ordering::SeqCst);
     assert!(try_install(&replica, bucket(1), 3).await.is_err());
     assert!(replica.make_durable().await.is_err());
     home.close().await;
+}
+
+/// Raft cuts its log once `make_durable` has returned. The copy lacks what fjall has only buffered.
+#[tokio::test]
+async fn fjall_has_synced_all_that_was_applied_before_the_log_may_be_cut() {
+    let open = |dir: &tempfile::TempDir| {
+        let disk: Arc<dyn Disk> = Arc::new(keyfall_disk::RealDisk::new(dir.path()).unwrap());
+        let store = RowsIn::Fjall.open(&disk.folder("rows").unwrap()).unwrap();
+        found_in(Database::open(store, disk, Incarnation::FIRST).unwrap())
+    };
+    let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (home, replica) = open(&dir);
+    install(&replica, bucket(1), 7).await;
+    replica.make_durable().await.unwrap();
+    keyfall_testing::copy_dir(dir.path(), copy.path());
+    let unsynced = keyfall_testing::files_under(dir.path()).into_iter().filter(had_unsynced_bytes);
+    assert_eq!(unsynced.collect::<Vec<_>>(), [] as [std::path::PathBuf; 0]);
+    home.close().await;
+
+    let (home, replica) = open(&copy);
+    assert_eq!(epoch_in(&replica.reader().unwrap(), bucket(1)).await, Some(7));
+    home.close().await;
+}
+
+/// Empties the file. The kernel counts the unsynced bytes that it thereby need not write.
+fn had_unsynced_bytes(path: &std::path::PathBuf) -> bool {
+    let cancelled = || {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find(|line| line.starts_with("cancelled_write_bytes")).unwrap().to_owned()
+    };
+    let before = cancelled();
+    std::fs::write(path, []).unwrap();
+    cancelled() != before
 }

@@ -97,10 +97,11 @@ pub fn is_sound(view: &ClusterView, replica: ReplicaId) -> bool {
     exists(view, replica) && node.is_some_and(|node| node.membership == Membership::Member)
 }
 
-/// A view that lags behind the range may not know the node, or its latest incarnation.
+/// A node goes back to an earlier incarnation when that disk returns, so only equality tells. A view
+/// that lags costs time alone: no voter is dropped until another has caught up.
 fn exists(view: &ClusterView, replica: ReplicaId) -> bool {
     view.nodes.get(&replica.node).is_none_or(|node| {
-        node.incarnation <= replica.incarnation && node.membership != Membership::Evicted
+        node.incarnation == replica.incarnation && node.membership != Membership::Evicted
     })
 }
 

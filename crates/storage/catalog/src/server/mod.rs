@@ -2,17 +2,17 @@
 //! its birth to its removal.
 
 mod calls;
+mod earlier;
 pub mod load;
 mod relay;
 mod tending;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use keyfall_disk::Format;
+use keyfall_disk::{Disk, Format, Queue as DiskQueue};
 use keyfall_member::Member;
 use keyfall_net::{Net, Queue, Role};
 use keyfall_proto::catalog::RangeDescriptor;
@@ -21,6 +21,7 @@ use keyfall_raft::{
 };
 use keyfall_types::{Incarnation, RangeId};
 use parking_lot::RwLock;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
@@ -29,7 +30,11 @@ use self::load::Meter;
 use crate::disk::{self, Database, Reader, Replica, Replicas};
 use crate::leader::{self, Office};
 use crate::machine::Order;
+use crate::store::RowsIn;
 use crate::wire::{Declined, Outcome, Submission};
+
+/// In the data directory. It has a folder for each incarnation.
+const FOLDER: &str = "catalog";
 
 /// The server side of the catalog on one storage node.
 pub struct Ranges {
@@ -42,6 +47,7 @@ pub struct Server {
     pub net: Net,
     pub member: Member,
     pub office: Office,
+    data_dir: Arc<dyn Disk>,
     host: Host,
     hosted: RwLock<BTreeMap<RangeId, Arc<Hosted>>>,
     tasks: TaskTracker,
@@ -59,29 +65,37 @@ pub struct Hosted {
 impl Ranges {
     /// If the catalog's files are damaged, this fails with [`io::ErrorKind::Interrupted`]: the node
     /// should start again at once, and will then be a new incarnation that gets its ranges from peers.
-    pub async fn start(net: Net, member: Member, data_dir: impl AsRef<Path>) -> io::Result<Self> {
-        let data_dir = data_dir.as_ref();
-        let error = match Self::open(net, member.clone(), data_dir.to_owned()).await {
+    pub async fn start(
+        net: Net,
+        member: Member,
+        data_dir: Arc<dyn Disk>,
+        rows_in: RowsIn,
+    ) -> io::Result<Self> {
+        let error = match Self::open(net, member.clone(), data_dir.clone(), rows_in).await {
             Ok(ranges) => return Ok(ranges),
             Err(error) => error,
         };
-        let cause = format!("cannot open the catalog in {}: {error}", data_dir.display());
+        let cause = format!("cannot open the catalog in {}: {error}", data_dir.path().display());
         if !disk::is_damage(&error) {
             return Err(io::Error::new(error.kind(), cause));
         }
-        distrust_disk(&member).await;
+        distrust_disk(&member, &data_dir).await;
         let advice = "start the node again, and it will fetch its ranges from other nodes";
         Err(io::Error::new(io::ErrorKind::Interrupted, format!("{cause}; {advice}")))
     }
 
-    async fn open(net: Net, member: Member, data_dir: PathBuf) -> io::Result<Self> {
-        let incarnation = member.incarnation();
-        let dir = data_dir.join("catalog").join(incarnation.to_string());
-        let mut config = HostConfig::new(dir.join("raft"), incarnation, Role::Storage);
+    async fn open(
+        net: Net,
+        member: Member,
+        data_dir: Arc<dyn Disk>,
+        rows_in: RowsIn,
+    ) -> io::Result<Self> {
+        let (founder, disk, runtime) = (member.clone(), data_dir.clone(), Handle::current());
+        let open = move || open_replicas(&founder, disk, rows_in, runtime);
+        let (log, replicas, arrivals) = data_dir.run(DiskQueue::Writes, open).await?;
+        let mut config =
+            HostConfig::new(log.path().to_owned(), member.incarnation(), Role::Storage);
         config.clean_stop = member.stopped_cleanly();
-        let founder = member.clone();
-        let (replicas, arrivals) =
-            disk::blocking(move || open_replicas(&founder, &dir, &data_dir)).await?;
         let factory = Arc::new(Opener(replicas.clone()));
         let host = match Host::open(net.clone(), config, factory).await {
             Ok(host) => host,
@@ -97,6 +111,7 @@ impl Ranges {
             net,
             member,
             office: Office::default(),
+            data_dir,
             host,
             hosted: RwLock::default(),
             tasks: TaskTracker::new(),
@@ -104,6 +119,7 @@ impl Ranges {
         });
         server.spawn(tending::tend_all(server.clone(), arrivals));
         server.spawn(leader::run_office(server.clone()));
+        server.spawn(earlier::remove_once_safe(server.clone()));
         calls::serve(&server);
         Ok(Self { _stop_on_drop: server.stopping.clone().drop_guard(), server, replicas })
     }
@@ -115,7 +131,7 @@ impl Ranges {
             error = self.replicas.failed() => error.to_string(),
         };
         if self.replicas.is_damaged().await {
-            distrust_disk(&self.server.member).await;
+            distrust_disk(&self.server.member, &self.server.data_dir).await;
         }
         cause
     }
@@ -142,37 +158,38 @@ impl Ranges {
     }
 }
 
-async fn distrust_disk(member: &Member) {
+async fn distrust_disk(member: &Member, data_dir: &Arc<dyn Disk>) {
     let member = member.clone();
-    let _ = tokio::task::spawn_blocking(move || member.distrust_disk()).await;
+    data_dir.run(DiskQueue::Writes, move || member.distrust_disk()).await;
 }
+
+/// The folder for the Raft log, and the replicas.
+type Opened = (Arc<dyn Disk>, Arc<Replicas>, mpsc::UnboundedReceiver<Replica>);
 
 fn open_replicas(
     member: &Member,
-    dir: &Path,
-    data_dir: &Path,
-) -> io::Result<(Arc<Replicas>, mpsc::UnboundedReceiver<Replica>)> {
-    // Outside `dir`, so that losing all of that is noticed too.
-    let mark = data_dir.join("catalog.mark");
-    keyfall_disk::create_dir(dir)?;
-    for entry in std::fs::read_dir(data_dir.join("catalog"))? {
-        let of_earlier_incarnation = entry?.path();
-        if of_earlier_incarnation != dir && of_earlier_incarnation.is_dir() {
-            // First, so that a damaged mark does not outlive the database that it was about.
-            keyfall_disk::remove(&mark)?;
-            std::fs::remove_dir_all(of_earlier_incarnation)?;
-        }
+    data_dir: Arc<dyn Disk>,
+    rows_in: RowsIn,
+    runtime: Handle,
+) -> io::Result<Opened> {
+    let (catalogs, name) = (data_dir.folder(FOLDER)?, member.incarnation().to_string());
+    let present = catalogs.folders()?;
+    if !present.is_empty() && !present.contains(&name) {
+        Database::forget_damaged_mark(&data_dir)?;
     }
-    let database = Database::open(&dir.join("rows"), mark, member.incarnation())?;
+    let folder = catalogs.folder(&name)?;
+    let store = rows_in.open(&folder.folder("rows")?)?;
+    let database = Database::open(store, data_dir, member.incarnation())?;
+    let log = folder.folder("raft")?;
     let me = ReplicaId::founder(member.me(), member.incarnation());
-    let (replicas, arrivals) = Replicas::load(database, me)?;
+    let (replicas, arrivals) = Replicas::load(database, me, runtime)?;
     // A later incarnation has forgotten its votes, so it may only join as a new replica (rule 11).
     if member.incarnation() == Incarnation::FIRST {
         let view = member.view();
         let mine = view.first_ranges.iter().filter(|range| range.voters.contains(&member.me()));
         replicas.found(mine.cloned().collect())?;
     }
-    Ok((replicas, arrivals))
+    Ok((log, replicas, arrivals))
 }
 
 struct Opener(Arc<Replicas>);

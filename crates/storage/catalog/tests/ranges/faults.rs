@@ -81,10 +81,11 @@ async fn rule_11_a_database_that_lost_synced_writes_is_replaced_from_peers() {
 
     cluster.change_view(|view| view.nodes[&victim].incarnation.0 += 1);
     cluster.start_node(victim).await.unwrap();
-    assert!(!cluster.data_dir(victim).join("catalog/1").exists());
     let voting = || cluster.ranges_on(victim).iter().any(|range| range.generation > 1);
     eventually("a new voter", voting).await;
     cluster.until_recovered(&[victim]).await;
+    eventually("the old one's removal", || !cluster.data_dir(victim).join("catalog/1").exists())
+        .await;
     // With another node gone, nothing commits without it.
     cluster.kill(NodeId(1)).await;
     put(&cluster.catalog, "after").await;
@@ -112,5 +113,27 @@ async fn a_damaged_mark_stops_one_start_and_not_the_next() {
     cluster.change_view(|view| view.nodes[&victim].incarnation.0 += 1);
     cluster.start_node(victim).await.unwrap();
     eventually("a new replica", || !cluster.ranges_on(victim).is_empty()).await;
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a4_an_earlier_incarnations_catalog_stays_while_a_range_has_no_majority_without_it() {
+    let mut cluster = Cluster::start(3, 3, Settings::default()).await;
+    let stored = put_many(&cluster.catalog, 20).await;
+    let victims = nodes(2..=3);
+    for step in [1, -1] {
+        for victim in &victims {
+            cluster.kill(*victim).await;
+        }
+        for victim in &victims {
+            cluster.change_view(|view| {
+                let number = &mut view.nodes[victim].incarnation.0;
+                *number = number.saturating_add_signed(step);
+            });
+            cluster.start_node(*victim).await.unwrap();
+        }
+        sleep(Duration::from_secs(2)).await;
+    }
+    assert_eq!(newest(&cluster.catalog, "many-000019").await, stored[19].version);
     cluster.stop().await;
 }

@@ -8,12 +8,14 @@ use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-use super::damage;
+use crate::disk::damage;
 
 /// Numbers are skipped only by flushes and compactions.
 const LARGEST_STEP: u64 = 1 << 24;
+const KNOWN_FORMAT: u8 = 3;
 
 pub fn prepare(database: &Path) -> io::Result<()> {
+    check_version(database)?;
     for keyspace in if_present(fs::read_dir(database.join("keyspaces")))?.into_iter().flatten() {
         verify_manifest(&keyspace?.path())?;
     }
@@ -34,6 +36,22 @@ pub fn prepare(database: &Path) -> io::Result<()> {
         file.sync_all()?;
     }
     Ok(())
+}
+
+/// Comes first, since the other checks would take a later format for damage, and cut its journal.
+fn check_version(database: &Path) -> io::Result<()> {
+    match if_present(fs::read(database.join("version")))?.as_deref() {
+        Some([b'F', b'J', b'L', KNOWN_FORMAT, ..]) => Ok(()),
+        Some([b'F', b'J', b'L', later, ..]) if *later > KNOWN_FORMAT => Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!(
+                "its rows have fjall's format {later}, but this release reads {KNOWN_FORMAT}; \
+                 upgrade Keyfall"
+            ),
+        )),
+        None if fs::read_dir(database)?.next().is_none() => Ok(()),
+        _ => Err(damage(format!("{} is missing or wrong", database.join("version").display()))),
+    }
 }
 
 /// Oldest first. The last is the one being written.
