@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::executor::block_on;
 use futures::{StreamExt, stream};
+use keyfall_disk::RealDisk;
 use keyfall_net::pki::Authority;
 use keyfall_net::{Net, Role};
 use keyfall_raft::{
@@ -81,8 +82,11 @@ fn cluster(count: u32, groups: u32) -> Result<Vec<Node>> {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
             addresses.push((id, listener.local_addr()?.to_string()));
             let net = Net::listen(listener, authority.issue(id, Role::Storage)?);
-            let config =
-                HostConfig::new(directory.path().into(), Incarnation::FIRST, Role::Storage);
+            let config = HostConfig::on_disk(
+                Arc::new(RealDisk::new(directory.path())?),
+                Incarnation::FIRST,
+                Role::Storage,
+            );
             anyhow::Ok((
                 Host::open(net.clone(), config, Arc::new(Stateless::default())).await?,
                 net,

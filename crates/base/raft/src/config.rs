@@ -1,9 +1,9 @@
 //! A host's settings.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_disk::Disk;
 use keyfall_net::Role;
 use keyfall_types::Incarnation;
 
@@ -14,8 +14,8 @@ pub type VoteGate = Arc<dyn Fn(GroupKey) -> bool + Send + Sync>;
 
 #[derive(Clone)]
 pub struct HostConfig {
-    /// The host's alone. Delete it before starting a new incarnation.
-    pub directory: PathBuf,
+    /// A folder that is this host's alone, and this incarnation's.
+    pub disk: Arc<dyn Disk>,
     pub incarnation: Incarnation,
     /// The only role that may speak to this host.
     pub role: Role,
@@ -32,9 +32,15 @@ pub struct HostConfig {
 }
 
 impl HostConfig {
-    pub fn new(directory: PathBuf, incarnation: Incarnation, role: Role) -> Self {
+    /// On a folder of the operating system, which is created if need be.
+    pub fn new(directory: std::path::PathBuf, incarnation: Incarnation, role: Role) -> Self {
+        let disk = keyfall_disk::RealDisk::new(&directory).expect("the log's folder is usable");
+        Self::on_disk(Arc::new(disk), incarnation, role)
+    }
+
+    pub fn on_disk(disk: Arc<dyn Disk>, incarnation: Incarnation, role: Role) -> Self {
         Self {
-            directory,
+            disk,
             incarnation,
             role,
             clean_stop: false,

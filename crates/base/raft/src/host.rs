@@ -67,7 +67,7 @@ impl Host {
         factory: Arc<dyn Factory>,
     ) -> Result<Self, OpenError> {
         let failure = Failure::default();
-        let (wal, mut settled) = Wal::open(config.directory.clone(), failure.clone()).await?;
+        let (wal, mut settled) = Wal::open(config.disk.clone(), failure.clone()).await?;
         if !config.clean_stop {
             settled.clear();
         }

@@ -102,6 +102,11 @@ impl Applied {
         self.members.voters().into_iter().collect()
     }
 
+    /// The index of the entry that set the members.
+    pub fn voters_since(&self) -> u64 {
+        self.members.since.map_or(0, |since| since.index)
+    }
+
     pub fn learners(&self) -> Vec<ReplicaId> {
         self.members.learners.clone()
     }

@@ -4,15 +4,14 @@
 //! arrived in full, and a crash leaves nothing behind.
 
 use std::io;
-
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_disk::{Access, Disk, File, Queue};
 use keyfall_net::RpcError;
-use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt, BufReader};
 use tokio::time::Instant;
 
 use super::Replica;
@@ -20,7 +19,7 @@ use crate::core::liveness::PROBE_TIMEOUT_TICKS;
 use crate::engine::{Network, Snapshot, Vote};
 use crate::wal::crc;
 use crate::wire::{Answer, Message, Refusal, Reply};
-use crate::{Applied, ReplicaId, SnapshotStream};
+use crate::{Applied, GroupKey, ReplicaId, SnapshotStream};
 
 /// Pieces are gathered into calls of about this size.
 const CALL_BYTES: usize = 1 << 20;
@@ -72,49 +71,67 @@ pub async fn send(
     }
 }
 
-/// Each piece is stored as its length, its checksum and its bytes.
+/// Each call's pieces are stored as one part.
 pub struct Spool {
     transfer: u64,
     pieces: u64,
-    file: File,
+    disk: Arc<dyn Disk>,
+    file: Arc<dyn File>,
+    parts: Vec<Part>,
     touched: Instant,
 }
 
+#[derive(Clone, Copy)]
+struct Part {
+    offset: u64,
+    bytes: usize,
+    checksum: [u8; 4],
+}
+
 impl Spool {
+    async fn create(disk: Arc<dyn Disk>, group: GroupKey, transfer: u64) -> io::Result<Self> {
+        let same_disk = disk.clone();
+        let file = disk.run(Queue::Writes, move || {
+            let name = format!("spool-{group}.tmp");
+            same_disk.remove(&name)?;
+            let file = same_disk.create(&name, Access::Cached)?;
+            same_disk.remove(&name).map(|()| file)
+        });
+        let (file, touched) = (file.await?, Instant::now());
+        Ok(Self { transfer, pieces: 0, disk, file, parts: Vec::new(), touched })
+    }
+
     async fn append(&mut self, pieces: Vec<Bytes>) -> io::Result<()> {
-        let mut buffer = Vec::new();
-        for piece in &pieces {
-            if piece.len() > MAX_PIECE_BYTES {
-                return Err(io::Error::other("a snapshot piece is larger than 4 MiB"));
-            }
-            buffer.extend((piece.len() as u32).to_be_bytes());
-            buffer.extend(crc(piece));
-            buffer.extend_from_slice(piece);
+        if pieces.iter().any(|piece| piece.len() > MAX_PIECE_BYTES) {
+            return Err(io::Error::other("a snapshot piece is larger than 4 MiB"));
         }
-        self.file.write_all(&buffer).await?;
-        self.file.flush().await?;
-        self.pieces += pieces.len() as u64;
+        let (file, count) = (self.file.clone(), pieces.len() as u64);
+        let offset = self.parts.last().map_or(0, |last| last.offset + last.bytes as u64);
+        let part = self.disk.run(Queue::Writes, move || {
+            let bytes = postcard::to_stdvec(&pieces).map_err(io::Error::other)?;
+            let part = Part { offset, bytes: bytes.len(), checksum: crc(&bytes) };
+            file.write_at(&bytes, offset).map(|()| part)
+        });
+        self.parts.push(part.await?);
+        self.pieces += count;
         self.touched = Instant::now();
         Ok(())
     }
 
-    async fn into_stream(mut self) -> io::Result<SnapshotStream> {
-        self.file.rewind().await?;
-        let reader = BufReader::with_capacity(CALL_BYTES, self.file);
-        let pieces = stream::try_unfold((reader, self.pieces), |(mut reader, left)| async move {
-            if left == 0 {
-                return Ok(None);
-            }
-            let length = (reader.read_u32().await? as usize).min(MAX_PIECE_BYTES);
-            let checksum = reader.read_u32().await?.to_be_bytes();
-            let mut piece = vec![0; length];
-            reader.read_exact(&mut piece).await?;
-            if crc(&piece) != checksum {
-                return Err(io::Error::other("a spooled snapshot changed on the disk"));
-            }
-            Ok(Some((Bytes::from(piece), (reader, left - 1))))
+    fn into_stream(self) -> SnapshotStream {
+        let Self { disk, file, parts, .. } = self;
+        let parts = stream::iter(parts).then(move |part| {
+            let file = file.clone();
+            disk.run(Queue::Reads, move || {
+                let mut bytes = vec![0; part.bytes];
+                file.read_at(&mut bytes, part.offset)?;
+                if crc(&bytes) != part.checksum {
+                    return Err(io::Error::other("a spooled snapshot changed on the disk"));
+                }
+                postcard::from_bytes::<Vec<Bytes>>(&bytes).map_err(io::Error::other)
+            })
         });
-        Ok(pieces.boxed())
+        parts.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten().boxed()
     }
 }
 
@@ -122,10 +139,8 @@ impl Replica {
     pub(super) async fn spool(&self, transfer: u64, first: u64, pieces: Vec<Bytes>) -> Answer {
         let mut incoming = self.incoming_snapshot.lock().await;
         if first == 0 {
-            let directory = self.context.config.directory.clone();
-            let file = tokio::task::spawn_blocking(|| tempfile::tempfile_in(directory)).await;
-            let file = file.map_err(Refusal::failed)?.map_err(Refusal::failed)?.into();
-            *incoming = Some(Spool { transfer, pieces: 0, file, touched: Instant::now() });
+            let spool = Spool::create(self.context.config.disk.clone(), self.key, transfer).await;
+            *incoming = Some(spool.map_err(Refusal::failed)?);
         }
         // Taken out, so that a write that fails or is cancelled ends the transfer.
         let spool = incoming.take_if(|spool| (spool.transfer, spool.pieces) == (transfer, first));
@@ -147,7 +162,7 @@ impl Replica {
         if spool.is_none() && self.progress.durable_index.load(Ordering::SeqCst) >= at.index() {
             return Ok(Reply::Installed(self.vote()));
         }
-        let snapshot = spool.ok_or(Refusal::No)?.into_stream().await.map_err(Refusal::failed)?;
+        let snapshot = spool.ok_or(Refusal::No)?.into_stream();
         let meta =
             openraft::SnapshotMeta { last_log_id: at.log_id(), last_membership: at.membership() };
         let response = self.raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await;

@@ -10,17 +10,17 @@
 //! synced, and is corruption; a bad last frame is a torn write. The salt keeps users' bytes from
 //! passing for a frame. Only the newest file may end in zeroes.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::io;
+use std::sync::Arc;
+
+use keyfall_disk::{Access, Disk, File};
 
 use super::record::{Record, Replayed};
 use crate::OpenError;
 
 const MAGIC: &[u8; 6] = b"KFRAFT";
 const VERSION: u16 = 1;
+const DRAFT: &str = "next.tmp";
 const FILE_HEADER_BYTES: usize = 20;
 const FRAME_HEADER_BYTES: usize = 12;
 /// A sync is much cheaper if the file need not grow, so a busy log is zeroed ahead by this much.
@@ -28,16 +28,14 @@ const ZEROED_AHEAD_BYTES: usize = 256 << 10;
 const BUSY_FILE_BYTES: u64 = 32 << 10;
 
 pub struct Files {
-    directory: PathBuf,
-    /// Holds the lock that keeps a second host out.
-    handle: File,
+    disk: Arc<dyn Disk>,
     oldest: u64,
     newest: u64,
     tail: Tail,
 }
 
 struct Tail {
-    file: File,
+    file: Arc<dyn File>,
     salt: u64,
     /// Up to the end of the last frame.
     bytes: u64,
@@ -45,24 +43,22 @@ struct Tail {
 }
 
 impl Files {
-    pub fn open(directory: &Path) -> Result<(Self, Replayed), OpenError> {
-        keyfall_disk::create_dir(directory)?;
-        let handle = lock(directory)?;
+    pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Replayed), OpenError> {
         let mut replayed = Replayed::default();
-        let (oldest, newest, tail) = match numbers(directory)?[..] {
-            [] => (1, 1, create(directory, 1)?),
+        let (oldest, newest, tail) = match numbers(&*disk)?[..] {
+            [] => (1, 1, create(&*disk, 1)?),
             ref numbers @ [.., newest] => {
                 if newest - numbers[0] + 1 != numbers.len() as u64 {
-                    return Err(corrupt(directory, "a file is missing"));
+                    return Err(OpenError::Corrupt("a file is missing".into()));
                 }
                 for number in numbers[0]..newest {
-                    replay(&path(directory, number), false, &mut replayed)?;
+                    replay(&*disk, &name(number), false, &mut replayed)?;
                 }
-                (numbers[0], newest, replay(&path(directory, newest), true, &mut replayed)?)
+                (numbers[0], newest, replay(&*disk, &name(newest), true, &mut replayed)?)
             }
         };
-        handle.sync_all()?;
-        Ok((Self { directory: directory.to_owned(), handle, oldest, newest, tail }, replayed))
+        disk.sync_dir()?;
+        Ok((Self { disk, oldest, newest, tail }, replayed))
     }
 
     /// Writes one frame and syncs it.
@@ -80,8 +76,8 @@ impl Files {
         if end > tail.file_bytes && tail.bytes >= BUSY_FILE_BYTES {
             frame.resize(frame.len() + ZEROED_AHEAD_BYTES, 0);
         }
-        tail.file.write_all_at(&frame, tail.bytes)?;
-        tail.file.sync_data()?;
+        tail.file.write_at(&frame, tail.bytes)?;
+        tail.file.sync()?;
         tail.file_bytes = tail.file_bytes.max(tail.bytes + frame.len() as u64);
         tail.bytes = end;
         Ok(())
@@ -89,9 +85,9 @@ impl Files {
 
     /// Cuts off the zeroes. The mark of a clean stop counts only at the very end of the file.
     pub fn trim(&mut self) -> io::Result<()> {
-        self.tail.file.set_len(self.tail.bytes)?;
+        self.tail.file.truncate(self.tail.bytes)?;
         self.tail.file_bytes = self.tail.bytes;
-        self.tail.file.sync_all()
+        self.tail.file.sync()
     }
 
     pub fn tail_bytes(&self) -> u64 {
@@ -104,103 +100,88 @@ impl Files {
 
     pub fn start_next(&mut self) -> io::Result<()> {
         self.trim()?;
-        self.tail = create(&self.directory, self.newest + 1)?;
+        self.tail = create(&*self.disk, self.newest + 1)?;
         self.newest += 1;
-        self.handle.sync_all()
+        self.disk.sync_dir()
     }
 
     /// Returns the deleted files, still open: closing them frees their blocks, which can be slow.
-    pub fn delete_older_files(&mut self) -> io::Result<Vec<File>> {
+    pub fn delete_older_files(&mut self) -> io::Result<Vec<Arc<dyn File>>> {
         let mut deleted = Vec::new();
         while self.has_older_files() {
-            let path = path(&self.directory, self.oldest);
-            deleted.push(File::open(&path)?);
-            fs::remove_file(path)?;
-            self.handle.sync_all()?;
+            deleted.push(self.disk.open(&name(self.oldest), Access::Cached)?);
+            self.disk.remove(&name(self.oldest))?;
+            self.disk.sync_dir()?;
             self.oldest += 1;
         }
         Ok(deleted)
     }
 }
 
-/// Waits a little, since a process that was just killed may still be finishing a sync.
-fn lock(directory: &Path) -> io::Result<File> {
-    let handle = File::open(directory)?;
-    for _ in 0..500 {
-        match handle.try_lock() {
-            Ok(()) => return Ok(handle),
-            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
-            Err(TryLockError::Error(error)) => return Err(error),
-        }
-    }
-    let message = format!("another process uses {}; stop it first", directory.display());
-    Err(io::Error::new(io::ErrorKind::ResourceBusy, message))
+fn name(number: u64) -> String {
+    format!("{number:012}.log")
 }
 
-fn path(directory: &Path, number: u64) -> PathBuf {
-    directory.join(format!("{number:012}.log"))
-}
-
-fn numbers(directory: &Path) -> io::Result<Vec<u64>> {
-    let mut numbers = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let name = entry?.file_name();
-        let stem = name.to_str().and_then(|name| name.strip_suffix(".log"));
-        numbers.extend(stem.and_then(|stem| stem.parse::<u64>().ok()));
-    }
-    numbers.sort_unstable();
-    Ok(numbers)
+fn numbers(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    Ok(disk.list()?.iter().filter_map(|name| name.strip_suffix(".log")?.parse().ok()).collect())
 }
 
 /// The file gets its name only once its header is synced, so a bad header is never a torn one.
-fn create(directory: &Path, number: u64) -> io::Result<Tail> {
+fn create(disk: &dyn Disk, number: u64) -> io::Result<Tail> {
     let salt: u64 = rand::random();
     let mut header = [&MAGIC[..], &VERSION.to_le_bytes(), &salt.to_le_bytes()].concat();
     header.extend(crc(&header));
-    let draft = directory.join("next.tmp");
-    let mut file = File::create(&draft)?;
-    file.write_all(&header)?;
-    file.sync_all()?;
-    fs::rename(draft, path(directory, number))?;
+    disk.remove(DRAFT)?;
+    let file = disk.create(DRAFT, Access::Cached)?;
+    file.write_at(&header, 0)?;
+    file.sync()?;
+    disk.rename(DRAFT, &name(number))?;
     Ok(Tail { file, salt, bytes: header.len() as u64, file_bytes: header.len() as u64 })
 }
 
-fn replay(path: &Path, is_newest: bool, replayed: &mut Replayed) -> Result<Tail, OpenError> {
+fn replay(
+    disk: &dyn Disk,
+    name: &str,
+    is_newest: bool,
+    replayed: &mut Replayed,
+) -> Result<Tail, OpenError> {
+    let file = disk.open(name, Access::Cached)?;
     // The last process may have ended because it could not sync its last frame.
-    keyfall_disk::drop_cache(&File::open(path)?)?;
-    let bytes = fs::read(path)?;
-    let salt = read_salt(path, &bytes)?;
+    file.drop_cache()?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(&mut bytes, 0)?;
+    let salt = read_salt(name, &bytes)?;
     let mut offset = FILE_HEADER_BYTES;
     while let Some(body) = frame_at(&bytes, salt, offset) {
-        let records: Vec<Record> = postcard::from_bytes(body)
-            .map_err(|error| corrupt(path, &format!("unreadable at byte {offset}: {error}")))?;
+        // The checksums hold, so these are the bytes that some release wrote.
+        let Ok((records, [])) = postcard::take_from_bytes::<Vec<Record>>(body) else {
+            return Err(later_format(name));
+        };
         records.into_iter().for_each(|record| replayed.apply(record));
         offset += FRAME_HEADER_BYTES + body.len();
     }
-    let file = File::options().write(true).open(path)?;
     if offset < bytes.len() {
         if !is_newest || (offset..bytes.len()).any(|at| header_at(&bytes, salt, at + 1).is_some()) {
-            return Err(corrupt(path, &format!("bad checksum at byte {offset}")));
+            return Err(OpenError::Corrupt(format!("{name}: bad checksum at byte {offset}")));
         }
         if bytes[offset..].iter().any(|byte| *byte != 0) {
-            tracing::warn!(path = %path.display(), offset, "dropping the Raft log's torn tail");
+            tracing::warn!(name, offset, "dropping the Raft log's torn tail");
         }
         replayed.settled.clear();
-        file.set_len(offset as u64)?;
+        file.truncate(offset as u64)?;
     }
     // A killed process may have left its last frame in the page cache only.
-    file.sync_all()?;
+    file.sync()?;
     Ok(Tail { file, salt, bytes: offset as u64, file_bytes: offset as u64 })
 }
 
-fn read_salt(path: &Path, bytes: &[u8]) -> Result<u64, OpenError> {
+fn read_salt(name: &str, bytes: &[u8]) -> Result<u64, OpenError> {
     let header = bytes.first_chunk::<FILE_HEADER_BYTES>();
     let Some(header) = header.filter(|h| h.starts_with(MAGIC) && crc(&h[..16]) == h[16..]) else {
-        return Err(corrupt(path, "bad header"));
+        return Err(OpenError::Corrupt(format!("{name}: bad header")));
     };
     if header[6..8] != VERSION.to_le_bytes() {
-        let message = format!("{} has a newer format; run a newer Keyfall", path.display());
-        return Err(io::Error::new(io::ErrorKind::Unsupported, message).into());
+        return Err(later_format(name));
     }
     Ok(u64::from_le_bytes(std::array::from_fn(|at| header[8 + at])))
 }
@@ -226,6 +207,7 @@ pub fn crc(bytes: &[u8]) -> [u8; 4] {
     crc_fast::crc32_iscsi(bytes).to_le_bytes()
 }
 
-fn corrupt(path: &Path, what: &str) -> OpenError {
-    OpenError::Corrupt(format!("{}: {what}", path.display()))
+fn later_format(name: &str) -> OpenError {
+    let message = format!("{name} has a later format than this release reads; upgrade Keyfall");
+    io::Error::new(io::ErrorKind::Unsupported, message).into()
 }

@@ -5,16 +5,17 @@
 //! data, a new one is begun, each group's image is copied into it between other writes, and the
 //! older files are deleted. So an idle group pins nothing.
 //!
-//! Locks nest in this order: `groups`, a group's log, `queue`.
+//! Locks nest in this order: `groups`, a group's log, `queue`. A disk may run a job on the
+//! caller's thread, so none is held while a write is started.
 
 mod files;
 mod record;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 
+use keyfall_disk::Disk;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
@@ -30,10 +31,13 @@ const SLACK_BYTES: u64 = 16 << 20;
 /// Images are added to a write until they come to this much.
 const COPY_STEP_BYTES: u64 = 256 << 10;
 
+const WRITES: keyfall_disk::Queue = keyfall_disk::Queue::Writes;
+
 /// Told when a record is synced, or never will be.
 pub type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 pub struct Wal {
+    disk: Arc<dyn Disk>,
     groups: Mutex<Groups>,
     queue: Mutex<Queue>,
     failure: Failure,
@@ -61,12 +65,16 @@ struct Writer {
 }
 
 impl Wal {
-    pub async fn open(path: PathBuf, failure: Failure) -> Result<(Arc<Self>, Settled), OpenError> {
-        let opening = tokio::task::spawn_blocking(move || Files::open(&path));
-        let (files, replayed) = opening.await.map_err(io::Error::other)??;
+    pub async fn open(
+        disk: Arc<dyn Disk>,
+        failure: Failure,
+    ) -> Result<(Arc<Self>, Settled), OpenError> {
+        let same_disk = disk.clone();
+        let (files, replayed) = disk.run(WRITES, move || Files::open(same_disk)).await?;
         let live = replayed.groups.into_iter().map(|(key, log)| (key, Arc::new(Mutex::new(log))));
         let idle_writer = Some(Writer { files, to_copy: None });
         let wal = Arc::new(Self {
+            disk,
             groups: Mutex::new(Groups { live: live.collect(), destroyed: replayed.destroyed }),
             queue: Mutex::new(Queue { idle_writer, ..Queue::default() }),
             failure,
@@ -117,7 +125,7 @@ impl Wal {
         result
     }
 
-    /// Refuses all further writes, and frees the directory.
+    /// Refuses all further writes, and closes the files.
     pub fn close(&self) {
         let mut queue = self.queue.lock();
         let queue = std::mem::replace(&mut *queue, Queue { closed: true, ..Queue::default() });
@@ -128,26 +136,34 @@ impl Wal {
         self.queue.lock().closed
     }
 
-    /// Queues the record now; the future only waits for the sync.
+    /// Queues the record now. The future starts the write, and waits for the sync.
     fn write(self: &Arc<Self>, record: Record) -> impl Future<Output = io::Result<()>> + use<> {
-        let (synced, wait) = waiter();
+        let ((synced, wait), wal) = (waiter(), self.clone());
         self.push(record, Some(synced));
-        wait
+        async move {
+            wal.start_writing();
+            wait.await
+        }
     }
 
-    /// A record with no waiter starts no sync, and goes out with the next that does.
-    fn push(self: &Arc<Self>, record: Record, synced: Option<Synced>) {
+    /// A record with no waiter needs no sync, and goes out with the next that does.
+    fn push(&self, record: Record, synced: Option<Synced>) {
         let mut queue = self.queue.lock();
         if queue.closed {
             return synced.into_iter().for_each(|waiter| waiter(Err(closed())));
         }
         queue.records.push(record);
-        let Some(synced) = synced else { return };
-        queue.waiters.push(synced);
-        if let Some(writer) = queue.idle_writer.take() {
+        queue.waiters.extend(synced);
+    }
+
+    fn start_writing(self: &Arc<Self>) {
+        let mut queue = self.queue.lock();
+        if !queue.waiters.is_empty()
+            && let Some(writer) = queue.idle_writer.take()
+        {
             drop(queue);
             let wal = self.clone();
-            tokio::task::spawn_blocking(move || wal.drain(writer));
+            self.disk.spawn(WRITES, Box::new(move || wal.drain(writer)));
         }
     }
 
@@ -189,7 +205,7 @@ impl Wal {
         let Writer { files, to_copy } = writer;
         if to_copy.take_if(|groups| groups.is_empty()).is_some() {
             let deleted = files.delete_older_files()?;
-            tokio::task::spawn_blocking(move || drop(deleted));
+            self.disk.spawn(keyfall_disk::Queue::Background, Box::new(move || drop(deleted)));
         }
         let tail_bytes = files.tail_bytes();
         if !files.has_older_files() {
@@ -254,6 +270,7 @@ impl Log {
         state.apply(change.clone());
         self.wal.push(Record::Change(self.group, change), synced);
         drop(state);
+        self.wal.start_writing();
         self.changed.notify_waiters();
     }
 

@@ -1,11 +1,11 @@
 //! Nodes 1, 2, ... that can be crashed, stopped, rolled back and wiped.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keyfall_disk::MemoryDisk;
 use keyfall_net::Role;
 use keyfall_net::memory::Network;
 use keyfall_raft::{Founding, Group, GroupKey, Host, HostConfig, OpenError, ReplicaId, VoteGate};
@@ -17,7 +17,9 @@ use crate::journal::Journals;
 pub const GROUP: GroupKey = GroupKey(1);
 
 /// The files of a node.
-pub type Disk = BTreeMap<PathBuf, Vec<u8>>;
+pub type Disk = BTreeMap<String, Vec<u8>>;
+
+pub const DISK_BYTES: u64 = 1 << 30;
 
 pub struct Cluster {
     pub network: Network,
@@ -25,7 +27,8 @@ pub struct Cluster {
     pub vote_gates: BTreeMap<u32, VoteGate>,
     pub incarnations: BTreeMap<u32, Incarnation>,
     pub nets: BTreeMap<u32, keyfall_net::Net>,
-    root: tempfile::TempDir,
+    pub disks: BTreeMap<u32, MemoryDisk>,
+    power_cuts: u64,
     running: BTreeMap<u32, Arc<Journals>>,
 }
 
@@ -41,7 +44,8 @@ impl Cluster {
             vote_gates: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             nets: BTreeMap::new(),
-            root: tempfile::tempdir().unwrap(),
+            disks: BTreeMap::new(),
+            power_cuts: seed << 32,
             running: BTreeMap::new(),
         }
     }
@@ -69,23 +73,21 @@ impl Cluster {
         }
     }
 
-    pub fn directory(&self, node: u32) -> PathBuf {
-        self.root.path().join(node.to_string())
-    }
-
     pub async fn start(&mut self, node: u32) {
         self.open(node, false).await.unwrap();
     }
 
     pub async fn open(&mut self, node: u32, clean_stop: bool) -> Result<(), OpenError> {
         let incarnation = self.incarnations.get(&node).copied().unwrap_or(Incarnation::FIRST);
+        let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(DISK_BYTES));
+        let disk = Arc::new(disk.clone());
         let config = HostConfig {
             clean_stop,
             checkpoint_entries: self.checkpoint_entries,
             vote_gate: self.vote_gates.get(&node).cloned(),
-            ..HostConfig::new(self.directory(node), incarnation, Role::Storage)
+            ..HostConfig::on_disk(disk.clone(), incarnation, Role::Storage)
         };
-        let journals = Journals::new(&self.directory(node));
+        let journals = Journals::new(disk);
         let net = self.network.join(NodeId(node), Role::Storage);
         self.nets.insert(node, net.clone());
         *journals.host.lock() = Some(Host::open(net, config, journals.clone()).await?);
@@ -93,10 +95,12 @@ impl Cluster {
         Ok(())
     }
 
+    /// A power cut, which loses some of what was not synced.
     pub async fn crash(&mut self, node: u32) {
         self.network.crash(NodeId(node));
         self.running.remove(&node).unwrap().host.lock().take();
-        // The clock moves only once its last write has ended.
+        self.power_cuts += 1;
+        self.disks.insert(node, self.disks[&node].power_loss(self.power_cuts));
         sleep(Duration::from_millis(1)).await;
     }
 
@@ -107,14 +111,14 @@ impl Cluster {
 
     pub async fn copy_disk(&self, node: u32) -> Disk {
         sleep(Duration::from_millis(1)).await;
-        files(&self.directory(node))
-            .map(|path| (path.clone(), std::fs::read(path).unwrap()))
-            .collect()
+        self.disks[&node].files()
     }
 
-    pub fn replace_disk(&self, node: u32, disk: &Disk) {
-        files(&self.directory(node)).for_each(|path| std::fs::remove_file(path).unwrap());
-        disk.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+    pub fn replace_disk(&mut self, node: u32, files: &Disk) {
+        let memory = MemoryDisk::new(DISK_BYTES);
+        let disk: &dyn keyfall_disk::Disk = &memory;
+        files.iter().for_each(|(name, bytes)| disk.replace_file(name, bytes).unwrap());
+        self.disks.insert(node, memory);
     }
 
     pub fn cut(&self, node: u32, others: &[u32]) {
@@ -194,10 +198,6 @@ const PATIENCE: Duration = Duration::from_secs(20);
 
 pub fn founder(node: u32) -> ReplicaId {
     ReplicaId::founder(NodeId(node), Incarnation::FIRST)
-}
-
-pub fn files(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path())
 }
 
 pub async fn eventually(what: &str, holds: impl Fn() -> bool) {

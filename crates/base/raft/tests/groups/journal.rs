@@ -1,12 +1,12 @@
 //! A machine that lists its commands, and reaches the disk only when told to.
 
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_disk::Disk;
 use keyfall_raft::{Applied, Entry, Factory, Founding, GroupKey, Host, Machine, SnapshotStream};
 use keyfall_types::NodeId;
 use parking_lot::Mutex;
@@ -15,16 +15,16 @@ use parking_lot::Mutex;
 pub const SPLIT: &[u8] = b"split";
 
 pub struct Journals {
-    pub directory: PathBuf,
+    disk: Arc<dyn Disk>,
     pub host: Mutex<Option<Host>>,
     pub opened: Mutex<std::collections::BTreeMap<GroupKey, Arc<Journal>>>,
     me: Weak<Self>,
 }
 
 impl Journals {
-    pub fn new(directory: &Path) -> Arc<Self> {
-        let (directory, host, opened) = (directory.to_owned(), Mutex::default(), Mutex::default());
-        Arc::new_cyclic(|me| Self { directory, host, opened, me: me.clone() })
+    pub fn new(disk: Arc<dyn Disk>) -> Arc<Self> {
+        let (host, opened) = (Mutex::default(), Mutex::default());
+        Arc::new_cyclic(|me| Self { disk, host, opened, me: me.clone() })
     }
 
     /// Opens the group's machine, giving it a founder's state if it has none.
@@ -35,15 +35,17 @@ impl Journals {
         if journal.applied().is_empty() {
             *journal.state.lock() = (Applied::founded(&founding.members), vec!["first".into()]);
         }
-        journal.make_durable().await.unwrap();
-        _ = host.create(founding, journal).await;
+        if journal.make_durable().await.is_ok() {
+            _ = host.create(founding, journal).await;
+        }
     }
 
     fn load(&self, group: GroupKey) -> Arc<Journal> {
-        let path = self.directory.join(format!("journal-{group}"));
-        let state = std::fs::read(&path).map(|bytes| postcard::from_bytes(&bytes).unwrap());
+        let name = format!("journal-{group}");
+        let state = self.disk.read_file(&name).ok().flatten();
+        let state = state.map(|bytes| postcard::from_bytes(&bytes).unwrap());
         let state = Mutex::new(state.unwrap_or_default());
-        let journal = Arc::new(Journal { group, path, state, owner: self.me.clone() });
+        let journal = Arc::new(Journal { group, name, state, owner: self.me.clone() });
         self.opened.lock().insert(group, journal.clone());
         journal
     }
@@ -58,7 +60,7 @@ impl Factory for Journals {
 
 pub struct Journal {
     group: GroupKey,
-    path: PathBuf,
+    name: String,
     state: Mutex<(Applied, Vec<Bytes>)>,
     owner: Weak<Journals>,
 }
@@ -94,11 +96,8 @@ impl Machine for Journal {
     }
 
     async fn make_durable(&self) -> io::Result<()> {
-        // A crashed node's tasks take a moment to end, and must not write meanwhile.
-        if self.owner.strong_count() == 0 {
-            return Err(io::Error::other("crashed"));
-        }
-        std::fs::write(&self.path, postcard::to_stdvec(&*self.state.lock()).unwrap())
+        let owner = self.owner.upgrade().ok_or_else(|| io::Error::other("crashed"))?;
+        owner.disk.replace_file(&self.name, &postcard::to_stdvec(&*self.state.lock()).unwrap())
     }
 
     async fn snapshot(&self) -> io::Result<SnapshotStream> {

@@ -1,14 +1,55 @@
 //! The shared log's files: damage, and size.
 
-use std::path::PathBuf;
+use std::io::ErrorKind;
 
 use keyfall_raft::{GroupKey, OpenError};
 
-use crate::cluster::{Cluster, GROUP, files, seconds};
+use crate::cluster::{Cluster, DISK_BYTES, GROUP, seconds};
 
-fn log_files(cluster: &Cluster) -> Vec<PathBuf> {
-    let is_log = |path: &PathBuf| path.extension().is_some_and(|extension| extension == "log");
-    files(&cluster.directory(1)).filter(is_log).collect()
+fn log_files(cluster: &Cluster) -> Vec<String> {
+    cluster.disks[&1].files().into_keys().filter(|name| name.ends_with(".log")).collect()
+}
+
+fn log_bytes(cluster: &Cluster) -> usize {
+    let files = cluster.disks[&1].files();
+    log_files(cluster).iter().map(|name| files[name].len()).sum()
+}
+
+/// A sole voter has nobody to repair it, so this fails if a sync is missing.
+#[tokio::test(start_paused = true)]
+async fn acknowledged_entries_outlast_a_power_cut_at_every_step() {
+    for seed in 0..200 {
+        let mut cluster = Cluster::new(seed);
+        cluster.start(1).await;
+        cluster.found_group(GROUP, 1).await;
+        let leader = cluster.leader(GROUP).await;
+        cluster.disks[&1].stop_after(seed % 10);
+        let mut acknowledged = vec![bytes::Bytes::from("first")];
+        while leader.propose(vec![b'x'; 700].into()).await.is_ok() {
+            acknowledged.push(vec![b'x'; 700].into());
+        }
+        cluster.crash(1).await;
+        cluster.start(1).await;
+        assert!(cluster.converge(GROUP).await.starts_with(&acknowledged), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a5_an_unknown_record_with_good_checksums_is_a_later_format() {
+    let mut cluster = Cluster::of(1).await;
+    cluster.stop(1).await;
+    let (mut disk, name) = (cluster.copy_disk(1).await, log_files(&cluster).remove(0));
+    let file = disk.get_mut(&name).unwrap();
+    let crc = |bytes: &[u8]| crc_fast::crc32_iscsi(bytes).to_le_bytes();
+    // One record, of variant 99.
+    let body = [1, 99];
+    let fields = [2_u32.to_le_bytes(), crc(&body)].concat();
+    let seal = crc(&[&file[8..16], &(file.len() as u64).to_le_bytes(), &fields].concat());
+    file.extend([&fields[..], &seal, &body].concat());
+    cluster.replace_disk(1, &disk);
+    let error = cluster.open(1, true).await.unwrap_err();
+    assert!(matches!(&error, OpenError::Io(io) if io.kind() == ErrorKind::Unsupported), "{error}");
+    assert_eq!(cluster.copy_disk(1).await, disk);
 }
 
 #[tokio::test(start_paused = true)]
@@ -61,18 +102,16 @@ async fn a_torn_last_write_is_dropped() {
 #[tokio::test(start_paused = true)]
 async fn a_busy_log_grows_in_steps_and_survives_a_crash_and_a_stop() {
     let mut cluster = Cluster::of(1).await;
-    let path = log_files(&cluster).remove(0);
-    let size = || path.metadata().unwrap().len();
     cluster.commit(vec![b'x'; 40_000]).await;
     cluster.commit("b").await;
-    let zeroed_size = size();
+    let zeroed_size = log_bytes(&cluster);
     cluster.commit("c").await;
-    assert_eq!(size(), zeroed_size);
+    assert_eq!(log_bytes(&cluster), zeroed_size);
     cluster.crash(1).await;
     cluster.start(1).await;
     cluster.commit("d").await;
     cluster.stop(1).await;
-    assert!(size() < 50_000, "a clean stop leaves no zeroes");
+    assert!(log_bytes(&cluster) < 50_000, "a clean stop leaves no zeroes");
     cluster.start(1).await;
     assert_eq!(cluster.converge(GROUP).await[3..], ["b", "c", "d"]);
 }
@@ -93,8 +132,7 @@ async fn an_idle_group_pins_no_files_and_loses_nothing() {
         }
         seconds(1).await;
     }
-    let sizes = log_files(&cluster).into_iter().map(|path| path.metadata().unwrap().len());
-    assert!(sizes.sum::<u64>() < 45_000_000, "60 MB were written");
+    assert!(log_bytes(&cluster) < 45_000_000, "60 MB were written");
     assert!(!log_files(&cluster).iter().any(|path| path.ends_with("000000000001.log")));
     cluster.commit("last").await;
     cluster.crash(1).await;
@@ -108,8 +146,7 @@ async fn an_idle_group_pins_no_files_and_loses_nothing() {
 #[tokio::test(start_paused = true)]
 async fn a_failed_write_stops_the_host_and_acknowledges_nothing_more() {
     let cluster = Cluster::of(1).await;
-    // The next file is written under this name first, so it lands on a full device.
-    std::os::unix::fs::symlink("/dev/full", cluster.directory(1).join("next.tmp")).unwrap();
+    cluster.disks[&1].set_capacity(1 << 20);
     let group = cluster.group(1);
     for _ in 0..1000 {
         if group.propose(vec![1; 100_000].into()).await.is_err() {
@@ -117,6 +154,7 @@ async fn a_failed_write_stops_the_host_and_acknowledges_nothing_more() {
         }
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     }
+    cluster.disks[&1].set_capacity(DISK_BYTES);
     assert!(group.propose("more".into()).await.is_err());
-    assert!(cluster.host(1).failed().await.contains("No space left"));
+    assert!(cluster.host(1).failed().await.contains("no storage space"));
 }
