@@ -351,6 +351,8 @@ components:
         bytes_left: { type: integer }
         sweep_bytes_per_s: { type: integer }
         foreground_p99_us: { type: integer, description: On the worst node }
+        format: { type: integer, description: The cluster's format version }
+        problems: { $ref: "#/components/schemas/Blockers" }
     Credentials:
       type: object
       properties:

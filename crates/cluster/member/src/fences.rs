@@ -42,9 +42,7 @@ impl Shared {
             }
             self.lease.send_modify(|lease| lease.store_fences(view.revision));
             // Operators wait for these changes alone, so others cost no message.
-            if stored.is_none_or(|old| {
-                !old.tenants.ptr_eq(&view.tenants) || !old.access_keys.ptr_eq(&view.access_keys)
-            }) {
+            if stored.is_none_or(|old| view.has_orders_since(&old)) {
                 self.acknowledge_now.notify_one();
             }
             if self.outbox.lock().has_clean_reports() {

@@ -1,5 +1,6 @@
 //! Settings on which the whole cluster agrees.
 
+use std::fmt;
 use std::time::Duration;
 
 use keyfall_types::NodeId;
@@ -27,7 +28,7 @@ pub struct Founder {
     pub zone: String,
 }
 
-/// Fixed when the cluster is founded, and carried in the view.
+/// Carried in the view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -64,5 +65,66 @@ impl Default for Settings {
             scrub_every: Duration::from_hours(7 * 24),
             range_split_bytes: 64 << 20,
         }
+    }
+}
+
+impl Settings {
+    /// Zero would mean "all the time" to one who meant "never".
+    pub fn check(&self) -> Result<(), String> {
+        let zeroes = [
+            ("evict_after", self.evict_after.is_zero()),
+            ("compare_every", self.compare_every.is_zero()),
+            ("scrub_every", self.scrub_every.is_zero()),
+            ("range_split_bytes", self.range_split_bytes == 0),
+        ];
+        match zeroes.into_iter().find(|(_, is_zero)| *is_zero) {
+            Some((name, _)) => Err(format!("0 does not turn `{name}` off; give more")),
+            None => Ok(()),
+        }
+    }
+
+    #[must_use]
+    pub fn with(&self, change: &SettingsChange) -> Self {
+        Self {
+            evict_after: change.evict_after.unwrap_or(self.evict_after),
+            job_deadline: change.job_deadline.unwrap_or(self.job_deadline),
+            delete_grace: change.delete_grace.unwrap_or(self.delete_grace),
+            compare_every: change.compare_every.unwrap_or(self.compare_every),
+            scrub_every: change.scrub_every.unwrap_or(self.scrub_every),
+            range_split_bytes: change.range_split_bytes.unwrap_or(self.range_split_bytes),
+            ..self.clone()
+        }
+    }
+}
+
+/// New values for a running cluster. Not `lease`: control would miscount those that it has granted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SettingsChange {
+    #[serde(with = "humantime_serde")]
+    pub evict_after: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub job_deadline: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub delete_grace: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub compare_every: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub scrub_every: Option<Duration>,
+    pub range_split_bytes: Option<u64>,
+}
+
+impl fmt::Display for SettingsChange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let times = [
+            ("evict_after", self.evict_after),
+            ("job_deadline", self.job_deadline),
+            ("delete_grace", self.delete_grace),
+            ("compare_every", self.compare_every),
+            ("scrub_every", self.scrub_every),
+        ];
+        let times = times.iter().filter_map(|(name, time)| Some(format!("{name}={:?}", (*time)?)));
+        let size = self.range_split_bytes.map(|bytes| format!("range_split_bytes={bytes}"));
+        f.write_str(&times.chain(size).collect::<Vec<_>>().join(" "))
     }
 }

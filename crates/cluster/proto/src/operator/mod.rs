@@ -2,12 +2,14 @@
 //!
 //! Every call that changes something carries an [`Order`], is audited, and is safe to retry.
 
+mod administration;
 mod evidence;
 mod keys;
 mod nodes;
 mod status;
 mod tenants;
 
+pub use administration::*;
 pub use evidence::*;
 pub use keys::*;
 pub use nodes::*;
@@ -23,11 +25,14 @@ pub const MAX_TENANTS_PER_CALL: usize = 10_000;
 pub struct Order {
     pub actor: String,
     pub id: u64,
+    /// Stands for the client's idempotency key, which must not serve for two different orders.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub key: Option<u64>,
 }
 
 impl Order {
     pub fn by(actor: impl Into<String>) -> Self {
-        Self { actor: actor.into(), id: rand::random() }
+        Self { actor: actor.into(), id: rand::random(), key: None }
     }
 }
 

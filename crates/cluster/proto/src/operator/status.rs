@@ -1,7 +1,7 @@
 //! How the cluster and its jobs stand, and what a job would do.
 
 use keyfall_net::requests;
-use keyfall_types::{JobId, KeyVersion, Timestamp};
+use keyfall_types::{FormatVersion, JobId, KeyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Blocker;
@@ -112,6 +112,11 @@ pub struct ClusterStatus {
     pub sweep_bytes_per_s: u64,
     /// On the worst node.
     pub foreground_p99_us: u32,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub format: FormatVersion,
+    /// What makes requests fail or holds up a job, or soon will.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub problems: Vec<Blocker>,
 }
 
 /// What `Reprotect` would do. Has the catalog count the tenant's data, and changes nothing.

@@ -8,6 +8,7 @@ use keyfall_types::{Fingerprint, FormatVersion, GroupId, NodeId, Revision, Surve
 use serde::{Deserialize, Serialize};
 
 use super::{AccessKey, ClusterView, Group, Node, Survey, Tenant};
+use crate::settings::Settings;
 
 /// What brings a view up to date.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +30,10 @@ pub struct ViewDelta {
     tenants: Changes<TenantId, Arc<Tenant>>,
     access_keys: Changes<String, AccessKey>,
     surveys: Changes<SurveyId, Arc<Survey>>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    admins: Changes<String, Option<String>>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    settings: Option<Settings>,
     #[serde(default, with = "keyfall_types::since_v2")]
     format: FormatVersion,
 }
@@ -74,6 +79,8 @@ impl ClusterView {
             tenants: collect_changes(&old.tenants, &self.tenants),
             access_keys: collect_changes(&old.access_keys, &self.access_keys),
             surveys: collect_changes(&old.surveys, &self.surveys),
+            admins: collect_changes(&old.admins, &self.admins),
+            settings: (self.settings != old.settings).then(|| self.settings.clone()),
             format: self.format,
         }
     }
@@ -90,6 +97,8 @@ impl ClusterView {
                 apply_changes(&mut view.tenants, &delta.tenants);
                 apply_changes(&mut view.access_keys, &delta.access_keys);
                 apply_changes(&mut view.surveys, &delta.surveys);
+                apply_changes(&mut view.admins, &delta.admins);
+                view.settings = delta.settings.clone().unwrap_or(view.settings);
                 view
             }),
         }

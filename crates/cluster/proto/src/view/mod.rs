@@ -39,9 +39,20 @@ pub struct ClusterView {
     /// Every member reads this version, so what is new in it may be stored and sent.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub format: FormatVersion,
+    /// By name, the hash of an admin's token, or `None` once it is withdrawn. Outranks key nodes' files.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub admins: OrdMap<String, Option<String>>,
 }
 
 impl ClusterView {
+    /// Whether the change from `old` is of a kind that operators wait for, and so nodes acknowledge.
+    pub fn has_orders_since(&self, old: &Self) -> bool {
+        !self.tenants.ptr_eq(&old.tenants)
+            || !self.access_keys.ptr_eq(&old.access_keys)
+            || self.admins != old.admins
+            || self.settings != old.settings
+    }
+
     pub fn is_evicted(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.membership == Membership::Evicted)
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_net::Peer;
 use keyfall_proto::audit::OperatorAction;
 use keyfall_proto::control::{ControlError, ControlResult};
@@ -17,6 +18,7 @@ use crate::report;
 use crate::state::{Command, FreshKey, KeyOrder, NewTenant, State};
 
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(90);
+const COMMITS_AT_ONCE: usize = 256;
 const OVERRIDE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An order waits this long for its audit entry, which is committed and so cannot be lost.
 const AUDIT_WAIT: Duration = Duration::from_millis(500);
@@ -52,9 +54,13 @@ fn access_key_id(tenant: TenantId, order: &Order) -> String {
     format!("KF{:08X}{:016X}", tenant.0 >> 32, order.id ^ tenant.0)
 }
 
+fn audit_entry(actor: String, action: &str, tenant: Option<TenantId>, detail: String) -> Command {
+    let (time, action) = (Timestamp::now(), action.into());
+    Command::Audit(OperatorAction { time, actor, action, tenant, version: None, detail })
+}
+
 pub(super) fn override_action(Order { actor, .. }: Order, detail: String) -> Command {
-    let (time, action) = (Timestamp::now(), "skip-recovery".into());
-    Command::Audit(OperatorAction { time, actor, action, tenant: None, version: None, detail })
+    audit_entry(actor, "skip-recovery", None, detail)
 }
 
 impl Service {
@@ -64,6 +70,11 @@ impl Service {
         self.handle(Self::destroy_keys);
         self.handle(Self::change_node);
         self.handle(Self::override_recovery);
+        self.handle(Self::administer);
+        self.handle(Self::record_lock_release);
+        self.handle(|service, _, IsRecovering| async move {
+            service.group().is_ok_and(|group| group.status().recovering)
+        });
         self.handle(|service, _, RevokeAccessKey { order, tenant, access_key }| async move {
             let tenant = service.read().await?.tenant_named(&tenant)?;
             service.commit(Command::RevokeAccessKey { order, tenant, access_key }).await?;
@@ -91,6 +102,28 @@ impl Service {
             service.await_spread().await;
             Ok(())
         });
+    }
+
+    async fn administer(self: Arc<Self>, _: Peer, request: Administer) -> ControlResult<()> {
+        let withdraws = matches!(request.change, Administration::SetAdmin { token_hash: None, .. });
+        let only_records = matches!(request.change, Administration::AdoptAdmin { .. });
+        self.commit(Command::Administer(request)).await?;
+        if withdraws {
+            tokio::join!(self.fence(), self.await_audit());
+        } else if !only_records {
+            self.await_spread().await;
+        }
+        Ok(())
+    }
+
+    async fn record_lock_release(
+        self: Arc<Self>,
+        _: Peer,
+        RecordLockRelease { tenant, access_key, bypasses_retention, version }: RecordLockRelease,
+    ) -> ControlResult<()> {
+        let action = if bypasses_retention { "bypass-governance" } else { "lift-hold" };
+        let detail = format!("object version {version}");
+        self.commit(audit_entry(access_key, action, Some(tenant), detail)).await
     }
 
     async fn await_audit(&self) {
@@ -145,15 +178,28 @@ impl Service {
         self.commit(Command::CreateTenants { order: order.clone(), credential_key, tenants })
             .await?;
         drop(turn);
-        self.await_spread().await;
         let state = self.replica.state();
+        let mut shown_again = Vec::new();
         let created = |tenant: String| {
-            let record = &state.tenants[&state.tenant_named(&tenant)?];
+            let id = state.tenant_named(&tenant)?;
+            let record = &state.tenants[&id];
             let access_key = record.access_keys.first().map(|(id, _)| id.clone());
             let (created, revision) = (record.has_obeyed(&order), state.view.revision);
+            if let Some(key) = access_key.clone().filter(|_| !created) {
+                shown_again.push(audit_entry(
+                    order.actor.clone(),
+                    "show-access-key",
+                    Some(id),
+                    key,
+                ));
+            }
             Ok(CreatedTenant { tenant, created, access_key, revision })
         };
-        names.into_iter().map(created).collect()
+        let created = names.into_iter().map(created).collect::<ControlResult<_>>()?;
+        let recorded = stream::iter(shown_again).map(|entry| self.commit(entry));
+        recorded.buffer_unordered(COMMITS_AT_ONCE).try_collect::<()>().await?;
+        self.await_spread().await;
+        Ok(created)
     }
 
     async fn add_access_key(

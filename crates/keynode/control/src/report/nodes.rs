@@ -104,6 +104,8 @@ impl Reporter {
             bytes_left: self.bytes_left().values().sum(),
             sweep_bytes_per_s: self.live_loads().map(|load| load.sweep_bytes_per_s).sum(),
             foreground_p99_us: self.worst_p99_us(),
+            format: view.format,
+            problems: Vec::new(),
         }
     }
 }

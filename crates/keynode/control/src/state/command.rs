@@ -4,7 +4,7 @@ use keyfall_proto::audit::{ChainHead, OperatorAction};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::{GroupFilled, SurveyFinding};
 use keyfall_proto::lease::{ClusterId, Register, Registered, Renewal, StopCleanly};
-use keyfall_proto::operator::{Destruction, NodeChange, Order, Steer};
+use keyfall_proto::operator::{Administer, Destruction, NodeChange, Order, Steer};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{COPIES, Move, Rights};
 use keyfall_types::{
@@ -101,21 +101,24 @@ pub enum Command {
 
     /// Has the bytes of version 1, as the last such command. Only nodes that know it get to see it.
     RaiseFormat(super::RaiseFormat),
+    #[serde(with = "keyfall_types::only_v2")]
+    Administer(Administer),
 }
 
 impl Command {
-    pub(super) fn is_order(&self) -> bool {
-        matches!(
-            self,
-            Self::CreateTenants { .. }
-                | Self::AddAccessKey { .. }
-                | Self::RevokeAccessKey { .. }
-                | Self::ChangeKeys { .. }
-                | Self::ScheduleRotation { .. }
-                | Self::Steer { .. }
-                | Self::Destroy { .. }
-                | Self::ChangeNode { .. }
-        )
+    pub(super) fn order(&self) -> Option<&Order> {
+        match self {
+            Self::CreateTenants { order, .. }
+            | Self::AddAccessKey { order, .. }
+            | Self::RevokeAccessKey { order, .. }
+            | Self::ChangeKeys { order, .. }
+            | Self::ScheduleRotation { order, .. }
+            | Self::Steer { order, .. }
+            | Self::Destroy { order, .. }
+            | Self::ChangeNode { order, .. }
+            | Self::Administer(Administer { order, .. }) => Some(order),
+            _ => None,
+        }
     }
 }
 
@@ -140,6 +143,7 @@ pub enum KeyOrder {
     Rotate,
     /// Empty for every version so far.
     Revoke(Vec<KeyVersion>),
+    /// Only release 0.1.0 logs this without `again`, which then joins any earlier job.
     Reprotect {
         again: bool,
     },

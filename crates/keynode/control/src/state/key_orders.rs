@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::Order;
 use keyfall_proto::view::LiveKey;
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_types::{FormatVersion, KeyVersion, TenantId};
 
 use super::{About, FreshKey, KeyOrder, State, VersionRecord, invalid};
 
@@ -72,6 +72,8 @@ impl State {
                     self.revoke(order, *id, versions, fresh)
                 }
                 (_, Some(fresh)) => self.revoke(order, *id, &[], fresh),
+                // A late copy must not order the destruction of what was revoked since.
+                (_, None) if self.format() >= FormatVersion::V2 => continue,
                 (_, None) => {}
             }
             // Attaching to an earlier reprotection must not undo a cancellation made since.

@@ -3,6 +3,7 @@
 //! The same commands give the same state on every replica. A command's time is recorded for people
 //! and says when a schedule is due, but never makes anything safe.
 
+mod administration;
 mod command;
 mod departures;
 mod destruction;
@@ -40,7 +41,7 @@ pub use restore::{Backup, BackupPiece};
 pub use surveys::{SurveyPurpose, SurveyRecord};
 pub use tenants::{Act, DestroyOrder, TenantRecord, VersionRecord};
 
-use repeats::{Obeyed, OrderDigest};
+use repeats::{KeysUsed, Obeyed};
 
 /// Past this many unrecorded actions, operators must wait for the audit.
 const MAX_UNRECORDED_ACTIONS: usize = 200_000;
@@ -73,6 +74,8 @@ pub struct State {
     /// How many actions came before those in `unrecorded`.
     pub recorded: u64,
     obeyed: Obeyed,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    keys_used: KeysUsed,
     last_job: u64,
     last_survey: u64,
     last_serial: u64,
@@ -91,8 +94,10 @@ impl State {
         let before = self.view.clone();
         let outcome = self.dispatch_once(command);
         let view = &mut self.view;
-        let fences_changed =
-            !view.tenants.ptr_eq(&before.tenants) || !view.access_keys.ptr_eq(&before.access_keys);
+        // Founding sets the settings, which is no order.
+        let fences_changed = before.revision != Revision::default()
+            && view.has_orders_since(&before)
+            || !view.tenants.ptr_eq(&before.tenants);
         if fences_changed
             || view.format != before.format
             || !view.nodes.ptr_eq(&before.nodes)
@@ -107,16 +112,8 @@ impl State {
         outcome.map(|outcome| outcome.at(view.revision))
     }
 
-    fn dispatch_once(&mut self, command: Command) -> ControlResult<Outcome> {
-        let Some(order) = OrderDigest::of(&command) else { return self.dispatch(command) };
-        if self.obeyed.contains(order) {
-            return Ok(Outcome::Done);
-        }
-        self.dispatch(command).inspect(|_| self.obeyed.remember(order))
-    }
-
     fn dispatch(&mut self, command: Command) -> ControlResult<Outcome> {
-        if command.is_order() && self.unrecorded.len() > MAX_UNRECORDED_ACTIONS {
+        if command.order().is_some() && self.unrecorded.len() > MAX_UNRECORDED_ACTIONS {
             let why = "the audit is not being written; check the key nodes' disks and logs";
             return Err(ControlError::Unavailable(why.into()));
         }
@@ -158,6 +155,7 @@ impl State {
             Command::ChangeNode { order, node, change } => {
                 self.change_node(&order, node, change)?
             }
+            Command::Administer(order) => self.administer(order)?,
             Command::Fenced { tenants, revision } => self.fenced(&tenants, revision),
             Command::Advance(tenants) => self.advance_jobs(tenants),
             Command::Certify { serials, heads } => self.certify(&serials, heads),

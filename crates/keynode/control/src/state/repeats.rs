@@ -2,10 +2,11 @@
 //! must not undo a later order: drain a node that was resumed, or schedule a cancelled destruction.
 
 use imbl::Vector;
+use keyfall_proto::control::ControlResult;
 use keyfall_types::to_marked;
 use serde::{Deserialize, Serialize};
 
-use super::Command;
+use super::{Command, Outcome, State, invalid};
 
 /// Far more than operators give while a connection can stay stuck.
 const REMEMBERED: usize = 4096;
@@ -14,18 +15,23 @@ const REMEMBERED: usize = 4096;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Obeyed(Vector<OrderDigest>);
 
-/// Covers what was ordered too, since a client may use one idempotency key for different orders.
+/// The latest idempotency keys, each with the id of the one order that it stands for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct KeysUsed(Vector<(u64, u64)>);
+
+/// Covers what was ordered too, since one order may take several commands.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct OrderDigest([u8; 16]);
+struct OrderDigest([u8; 16]);
 
 impl OrderDigest {
-    pub fn of(command: &Command) -> Option<Self> {
+    fn of(command: &Command) -> Option<Self> {
         let bytes = match command {
             // Each copy has its own salt.
             Command::AddAccessKey { access_key, .. } => to_marked(access_key),
             Command::ScheduleRotation { .. }
             | Command::Steer { .. }
             | Command::Destroy { .. }
+            | Command::Administer(_)
             | Command::ChangeNode { .. } => to_marked(command),
             _ => return None,
         };
@@ -34,15 +40,29 @@ impl OrderDigest {
     }
 }
 
-impl Obeyed {
-    pub fn contains(&self, order: OrderDigest) -> bool {
-        self.0.contains(&order)
+fn remember<T: Clone>(latest: &mut Vector<T>, item: Option<T>) {
+    latest.extend(item);
+    if latest.len() > REMEMBERED {
+        latest.pop_front();
     }
+}
 
-    pub fn remember(&mut self, order: OrderDigest) {
-        self.0.push_back(order);
-        if self.0.len() > REMEMBERED {
-            self.0.pop_front();
+impl State {
+    pub(super) fn dispatch_once(&mut self, command: Command) -> ControlResult<Outcome> {
+        let key = command.order().and_then(|order| Some((order.key?, order.id)));
+        let earlier = key.and_then(|(key, _)| self.keys_used.0.iter().find(|used| used.0 == key));
+        if earlier.is_some() && earlier != key.as_ref() {
+            return invalid(
+                "that Idempotency-Key was used for another request; nothing was done, so send this one with a new key",
+            );
         }
+        let (new_key, digest) = (key.filter(|_| earlier.is_none()), OrderDigest::of(&command));
+        if digest.is_some_and(|digest| self.obeyed.0.contains(&digest)) {
+            return Ok(Outcome::Done);
+        }
+        let outcome = self.dispatch(command)?;
+        remember(&mut self.obeyed.0, digest);
+        remember(&mut self.keys_used.0, new_key);
+        Ok(outcome)
     }
 }

@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Order, Steer};
 use keyfall_proto::view::{AccessKey, Rights, Steering, Tenant};
-use keyfall_types::{Fingerprint, KeyVersion, Revision, TenantId, Timestamp};
+use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{About, FreshKey, NewTenant, State, check_name, invalid};
@@ -181,7 +181,10 @@ impl State {
     ) -> ControlResult<()> {
         self.check_tenant(tenant)?;
         let record = &self.tenants[&tenant];
-        if record.revoked_access_keys.iter().any(|revoked| revoked == access_key) {
+        // A repeated order may have made the id again.
+        let is_back =
+            self.format() >= FormatVersion::V2 && self.view.access_keys.contains_key(access_key);
+        if !is_back && record.revoked_access_keys.iter().any(|revoked| revoked == access_key) {
             return Ok(());
         }
         // A typing error must not pass for a revocation.

@@ -55,7 +55,7 @@ fn a_late_copy_of_an_order_does_not_undo_a_later_order() {
 }
 
 #[test]
-fn reprotect_attaches_to_a_running_or_finished_job_unless_told_again() {
+fn a_reprotection_in_a_log_of_the_first_release_joins_any_earlier_job() {
     let mut world = World::new(3);
     world.revoke();
     world.reprotect();
@@ -103,4 +103,29 @@ fn tenant_names_that_could_forge_a_log_line_or_an_option_or_a_path_are_refused()
         assert!(state.new_tenant_names(&[name.into()]).is_err(), "{name:?}");
     }
     assert_eq!(state.new_tenant_names(&["acme".into(), "<b>é".into()]).unwrap().len(), 1);
+}
+
+#[test]
+fn d16_a_late_copy_of_a_reprotection_orders_no_destruction() {
+    let (mut world, first) = (World::new(3), order());
+    world.change_keys(first.clone(), KeyOrder::Reprotect { again: true }).unwrap();
+    world.destroy(Destruction::Cancel).unwrap();
+    world.revoke();
+    world.change_keys(first, KeyOrder::Reprotect { again: true }).unwrap();
+    world.prove();
+    assert_eq!(world.key_states(), [Revoked, Revoked, Active]);
+}
+
+#[test]
+fn an_access_key_id_that_was_made_again_can_be_revoked_again() {
+    let mut world = World::new(3);
+    let (tenant, access_key) = (TENANT, String::from("KEY"));
+    let revoke =
+        Command::RevokeAccessKey { order: order(), tenant, access_key: access_key.clone() };
+    let rights = world.state.view.access_keys["KEY"].rights;
+    let add = Command::AddAccessKey { order: order(), tenant, access_key, rights, salt: [1; 16] };
+    for command in [revoke.clone(), add, revoke] {
+        world.apply(command).unwrap();
+    }
+    assert!(world.state.view.access_keys.is_empty());
 }

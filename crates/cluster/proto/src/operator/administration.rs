@@ -1,0 +1,56 @@
+//! The cluster's settings, who may give orders, and what is audited without being an order.
+
+use keyfall_net::requests;
+use keyfall_types::TenantId;
+use serde::{Deserialize, Serialize};
+
+use super::Order;
+use crate::control::ControlResult;
+use crate::settings::SettingsChange;
+
+/// Returns once every node has the change, or has lost its lease. Needs format 2.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Administer {
+    pub order: Order,
+    pub change: Administration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Administration {
+    Settings(SettingsChange),
+    /// `None` withdraws the name's token.
+    SetAdmin {
+        name: String,
+        token_hash: Option<String>,
+    },
+    /// A token that only a key node's file has is being used. Does nothing if the name is known.
+    AdoptAdmin {
+        name: String,
+        token_hash: String,
+    },
+    /// Only an entry in the audit.
+    Note {
+        action: String,
+        detail: String,
+    },
+}
+
+/// A gateway is about to lift a hold or bypass a retention, and may once this is answered. Needs format 2.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordLockRelease {
+    pub tenant: TenantId,
+    pub access_key: String,
+    pub bypasses_retention: bool,
+    /// The version's id. An object's name stays out of the audit, which is not sealed.
+    pub version: String,
+}
+
+/// Is this voter's own replica waiting to hear from the others (rule 11)? Needs no leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsRecovering;
+
+requests! {
+    Administer => ControlResult<()>, "operator.administer", Background, [Key];
+    RecordLockRelease => ControlResult<()>, "control.record-lock-release", Foreground, [Storage];
+    IsRecovering => bool, "operator.is-recovering", Consensus, [Key];
+}

@@ -1,0 +1,52 @@
+//! The cluster's settings, and its admins.
+
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{Administer, Administration};
+use keyfall_proto::settings::SettingsChange;
+
+use super::{About, State, check_name, invalid};
+
+impl State {
+    pub(super) fn administer(
+        &mut self,
+        Administer { order, change }: Administer,
+    ) -> ControlResult<()> {
+        let (action, detail) = match change {
+            Administration::Settings(change) => {
+                self.change_settings(&change)?;
+                ("change-settings".into(), change.to_string())
+            }
+            Administration::AdoptAdmin { name, .. } if self.view.admins.contains_key(&name) => {
+                return Ok(());
+            }
+            Administration::AdoptAdmin { name, token_hash } => {
+                self.view.admins.insert(name.clone(), Some(token_hash));
+                ("adopt-admin-token".into(), name)
+            }
+            Administration::SetAdmin { name, token_hash } => {
+                check_name("token", &name)?;
+                let action = if token_hash.is_some() { "add" } else { "remove" };
+                self.view.admins.insert(name.clone(), token_hash);
+                (format!("{action}-admin-token"), name)
+            }
+            Administration::Note { action, detail } => (action, detail),
+        };
+        self.audit(&order.actor, &action, About::Cluster, detail);
+        Ok(())
+    }
+
+    fn change_settings(&mut self, change: &SettingsChange) -> ControlResult<()> {
+        let settings = self.view.settings.with(change);
+        if change.to_string().is_empty() {
+            return invalid("name a setting to change");
+        }
+        settings.check().map_err(ControlError::Invalid)?;
+        for (tenant, job) in self.jobs.clone().iter().filter(|_| change.job_deadline.is_some()) {
+            if let Some(open) = &mut self.tenant_mut(*tenant).job {
+                open.deadline = job.started_at.plus(settings.job_deadline);
+            }
+        }
+        self.view.settings = settings;
+        Ok(())
+    }
+}
