@@ -1,27 +1,121 @@
-//! One backup folder is brought up to date through the faults, and at the end replaces every voter's disk.
+//! One backup folder is brought up to date through the faults. At the end every voter's disk is lost, and
+//! the operator restores a backup from before the first job, and only then the right one.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use rand::seq::IndexedRandom;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::{KeyState, KeyVersion, Node, Role, disk, execute};
-use crate::context::{ALL_TENANTS, Context};
+use crate::context::{ALL_TENANTS, Context, LOADED_TENANTS};
 use crate::jobs::key_files;
 use crate::report::Problem;
 
 const BACKUP_EVERY: Duration = Duration::from_secs(2);
+const FIRST: &str = "first";
+const NEWEST: &str = "newest";
+/// Far longer than a job takes, and than `evict_after`.
+const TIME_UNDER_OLD_CONTROL: Duration = Duration::from_secs(30);
+
+pub struct Backup<'a> {
+    context: &'a Context<'a>,
+    pub folder: PathBuf,
+    key: PathBuf,
+}
+
+impl<'a> Backup<'a> {
+    pub fn named(context: &'a Context<'a>, name: &str) -> Self {
+        let folder = context.round.dir.join(format!("backup-{name}"));
+        Self { context, key: folder.with_extension("key"), folder }
+    }
+
+    pub async fn create(&self, voter: &Node) -> Result<()> {
+        self.run("backup create", voter, &self.key).await
+    }
+
+    pub async fn restore(&self, voter: &Node, options: &str) -> Result<()> {
+        self.run(&format!("backup restore {options}"), voter, &self.key).await
+    }
+
+    /// The medium with the backup key is not mounted.
+    pub async fn confirm_refusal_without_key(&self, voter: &Node) -> Result<()> {
+        let mount_point = tempfile::tempdir_in(self.context.round.scratch_dir())?;
+        let before = disk::digests(&self.folder)?;
+        let outcome = self.run("backup create", voter, &mount_point.path().join("key")).await;
+        if outcome.is_ok() || disk::digests(&self.folder)? != before {
+            let detail = format!("a backup was changed without its key: {outcome:?}");
+            self.context.find(Problem::BadBackup, detail);
+        }
+        Ok(())
+    }
+
+    async fn run(&self, line: &str, voter: &Node, key: &Path) -> Result<()> {
+        let mut command = self.context.cluster.cli.command(line);
+        command.arg(&self.folder).arg("--node").arg(voter.config()).arg("--backup-key").arg(key);
+        execute(&mut command).await?.success().map(drop)
+    }
+
+    fn has(&self, key: &KeyVersion) -> bool {
+        !key_files::find_in(&self.folder, std::slice::from_ref(&key.fingerprint)).is_empty()
+    }
+
+    /// The backup must then have each key that was live throughout, and none that was destroyed before.
+    async fn refresh(&self) -> Result<()> {
+        let (context, voter) = (self.context, any_voter(self.context)?);
+        let before = every_key(context).await?;
+        self.create(&voter).await?;
+        let after = every_key(context).await?;
+        for key in before {
+            let is_live = after
+                .iter()
+                .any(|it| it.fingerprint == key.fingerprint && it.state != KeyState::Destroyed);
+            if self.has(&key) && key.state == KeyState::Destroyed {
+                context.find(Problem::KeyKept, format!("a backup from {} has {key:?}", voter.name));
+            } else if is_live && !self.has(&key) {
+                let detail = format!("a backup from {} lacks {key:?}", voter.name);
+                context.find(Problem::BadBackup, detail);
+            }
+        }
+        context.tally("backups", 1);
+        Ok(())
+    }
+
+    /// As "Restoring every key node" in `docs/backup.md` has it.
+    async fn restore_every_voter(&self) -> Result<()> {
+        let (context, cluster) = (self.context, self.context.cluster);
+        context.note(format!("restoring every voter from {}", self.folder.display()));
+        cluster.cli.run("dev down").await?;
+        for voter in cluster.nodes_of(Role::Key) {
+            disk::empty(&voter.data_dir)?;
+            self.restore(&voter, "--control").await?;
+        }
+        for role in [Role::Key, Role::Learner, Role::Storage] {
+            for node in cluster.nodes_of(role) {
+                cluster.start(&node).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Before any job.
+pub async fn prepare(context: &Context<'_>) -> Result<()> {
+    match context.round.options.backups {
+        true => Backup::named(context, FIRST).refresh().await,
+        false => Ok(()),
+    }
+}
 
 /// Asks any voter, healthy or not. The command may fail, but must not succeed wrongly.
 pub async fn keep_up_to_date(context: &Context<'_>, stop: &CancellationToken) {
     while context.round.options.backups
         && stop.run_until_cancelled(sleep(BACKUP_EVERY)).await.is_some()
     {
-        if let Err(error) = back_up(context).await {
+        if let Err(error) = Backup::named(context, NEWEST).refresh().await {
             context.note(format!("no backup: {error:#}"));
             context.tally("backups that failed", 1);
         }
@@ -29,22 +123,13 @@ pub async fn keep_up_to_date(context: &Context<'_>, stop: &CancellationToken) {
 }
 
 /// Needs a cluster that is healthy and has no job. Returns whether it serves again.
-pub async fn restore_every_voter(context: &Context<'_>) -> bool {
-    let cluster = context.cluster;
+pub async fn lose_every_voter(context: &Context<'_>) -> bool {
+    let newest = Backup::named(context, NEWEST);
     let restore = async {
-        context.eventually("a last backup", async || back_up(context).await).await?;
-        context.note("restoring every voter");
+        context.eventually("a last backup", async || newest.refresh().await).await?;
         context.is_restoring.store(true, Ordering::Relaxed);
-        cluster.cli.run("dev down").await?;
-        for voter in cluster.nodes_of(Role::Key) {
-            disk::empty(&voter.data_dir)?;
-            run(context, "backup restore --control", &voter).await?;
-        }
-        for role in [Role::Key, Role::Learner, Role::Storage] {
-            for node in cluster.nodes_of(role) {
-                cluster.start(&node).await?;
-            }
-        }
+        try_first_backup(context, &newest).await?;
+        newest.restore_every_voter().await?;
         context.is_restoring.store(false, Ordering::Relaxed);
         crate::nemesis::await_every_node(context).await
     };
@@ -60,41 +145,40 @@ pub async fn restore_every_voter(context: &Context<'_>) -> bool {
     }
 }
 
-/// The backup must then have each key that was live throughout, and none that was destroyed before.
-async fn back_up(context: &Context<'_>) -> Result<()> {
-    let voters = context.cluster.nodes_of(Role::Key);
-    let voter = voters.choose(&mut rand::rng()).context("there is no voter")?;
-    let before = every_key(context).await?;
-    run(context, "backup create", voter).await?;
-    let after = every_key(context).await?;
-    for key in before {
-        let is_held = !key_files::find_in(&folder(context), std::slice::from_ref(&key.fingerprint))
-            .is_empty();
-        let is_live = after
-            .iter()
-            .any(|it| it.fingerprint == key.fingerprint && it.state != KeyState::Destroyed);
-        if is_held && key.state == KeyState::Destroyed {
-            context.find(Problem::KeyKept, format!("a backup from {} has {key:?}", voter.name));
-        } else if is_live && !is_held {
-            context.find(Problem::BadBackup, format!("a backup from {} lacks {key:?}", voter.name));
-        }
+/// That control has none of the keys that the data is under. It must say so, certify nothing and spoil nothing.
+async fn try_first_backup(context: &Context<'_>, newest: &Backup<'_>) -> Result<()> {
+    let (cli, mut needed) = (&context.cluster.cli, every_key(context).await?);
+    needed.retain(|key| key.state != KeyState::Destroyed);
+    if let Err(error) = Backup::named(context, FIRST).restore_every_voter().await {
+        context.note(format!("the first backup was refused: {error:#}"));
+        return Ok(());
     }
-    context.tally("backups", 1);
+    let line = format!("reprotect {} --again --yes", LOADED_TENANTS[0]);
+    let certifies = async {
+        while cli.run(&line).await.is_err() {
+            sleep(BACKUP_EVERY).await;
+        }
+    };
+    if timeout(TIME_UNDER_OLD_CONTROL, certifies).await.is_ok() {
+        context.find(Problem::FalseSuccess, format!("`{line}` certified data that no key opens"));
+    }
+    let status = execute(&mut cli.command("status")).await?;
+    if !status.printed().contains("backup") {
+        context.find(Problem::BadBackup, format!("an old control says: {}", status.printed()));
+    }
+    let refreshed = newest.create(&any_voter(context)?).await;
+    let lost: Vec<_> = needed.iter().filter(|key| !newest.has(key)).collect();
+    ensure!(lost.is_empty(), "an old control erased {lost:?} from a newer backup: {refreshed:?}");
+    context.tally("restores of an old backup", 1);
     Ok(())
+}
+
+fn any_voter(context: &Context<'_>) -> Result<Node> {
+    let voters = context.cluster.nodes_of(Role::Key);
+    voters.choose(&mut rand::rng()).cloned().context("there is no voter")
 }
 
 async fn every_key(context: &Context<'_>) -> Result<Vec<KeyVersion>> {
     let lists = futures::future::try_join_all(ALL_TENANTS.map(|tenant| context.keys(tenant)));
     Ok(lists.await?.concat())
-}
-
-async fn run(context: &Context<'_>, line: &str, voter: &Node) -> Result<()> {
-    let mut command = context.cluster.cli.command(line);
-    command.arg(folder(context)).arg("--node").arg(voter.config());
-    command.arg("--backup-key").arg(context.round.dir.join("backup.key"));
-    execute(&mut command).await?.success().map(drop)
-}
-
-fn folder(context: &Context<'_>) -> PathBuf {
-    context.round.dir.join("backup")
 }

@@ -48,11 +48,17 @@ impl Campaign {
         ensure!(keyfall.is_file(), "{} is missing; build it, or give --keyfall", keyfall.display());
         ensure!(
             !self.options.needs_root() || rustix::process::geteuid().is_root(),
-            "partitions, full disks and clock jumps need root; become root, or leave them out with --faults"
+            "partitions, full or sick disks and clock jumps need root; become root, or leave them out with --faults"
         );
         ensure!(
-            !self.options.kinds().contains(&Kind::ClockJump) || self.options.faketime.is_file(),
+            !self.options.kinds().into_iter().any(Kind::falsifies_clock)
+                || self.options.faketime.is_file(),
             "clock jumps need libfaketime; install it, give --faketime, or leave them out with --faults"
+        );
+        ensure!(
+            !self.options.kinds().into_iter().any(Kind::needs_strace)
+                || Command::new("strace").arg("--version").output().await.is_ok(),
+            "sick disks need strace; install it, or leave them out with --families"
         );
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;

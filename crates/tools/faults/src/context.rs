@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -56,6 +57,8 @@ pub struct Context<'a> {
     pub revoked: Mutex<BTreeSet<(String, u32)>>,
     /// By the jobs that faults have run.
     pub destroyed: Mutex<Destroyed>,
+    /// Disks that have been taken from their nodes, and those nodes' names.
+    pub absent_disks: Mutex<BTreeMap<PathBuf, String>>,
     /// While set, nodes that are down stay down.
     pub is_restoring: AtomicBool,
     pub timeline: File,

@@ -45,15 +45,33 @@ pub enum Problem {
     EvictionUndone,
     /// The format rose too soon, or an upgrade cost a node its disk.
     BadUpgrade,
-    /// A node ran on a disk that it must refuse, or changed it.
+    /// A node ran on a disk that it must refuse.
     WrongStart,
+    /// A node erased or changed a file that it does not understand.
+    ErasedUnknown,
+    /// A command exited 0 with its work not done.
+    FalseSuccess,
+    /// A job waited a minute for a sick node without naming it.
+    Unnamed,
     /// A job or a node's return did not finish.
     Stuck,
     Panic,
-    /// An error or a long wait that a single fault does not excuse.
+    /// An error that a single fault does not excuse.
     Disruption,
+    /// A long wait that a single fault does not excuse.
+    Slow,
     /// The run itself could not go on, or could not decide. Not a pass.
     Undecided,
+}
+
+impl Problem {
+    /// Whether a machine that is too busy could cause it, with nothing wrong in the store.
+    fn is_missed_limit(self) -> bool {
+        matches!(
+            self,
+            Self::Stuck | Self::Slow | Self::Unnamed | Self::GarbageKept | Self::Undecided
+        )
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,13 +115,23 @@ impl Report {
 
     /// With one node at a time killed or frozen, clients of the others must get no error and no long wait.
     pub fn demand_flawless_service(&mut self) {
-        let flawed = self.service.0.iter().filter(|(_, quality)| !quality.is_flawless());
+        self.demand_no_errors(|_| true);
+        self.demand(Problem::Slow, |_, quality| quality.waits_over_2_s > 0);
+    }
+
+    /// Of healthy nodes, while just the faults that `matter` are in force.
+    pub fn demand_no_errors(&mut self, matter: impl Fn(&str) -> bool) {
+        self.demand(Problem::Disruption, |faults, quality| {
+            matter(faults) && !quality.errors.is_empty()
+        });
+    }
+
+    fn demand(&mut self, problem: Problem, is_flawed: impl Fn(&str, &Quality) -> bool) {
+        let flawed = self.service.0.iter().filter(|(faults, quality)| is_flawed(faults, quality));
         let details: Vec<_> = flawed
             .map(|(faults, quality)| format!("{faults}: {quality}; first {}", quality.examples[0]))
             .collect();
-        details
-            .into_iter()
-            .for_each(|detail| self.add(Finding { problem: Problem::Disruption, detail }));
+        details.into_iter().for_each(|detail| self.add(Finding { problem, detail }));
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -122,8 +150,12 @@ impl Report {
     }
 
     pub fn headline(&self) -> String {
-        let verdict =
-            if self.passed() { "passed".into() } else { format!("FAILED {:?}", self.problems) };
+        let (limits, promises): (BTreeMap<&Problem, &u64>, BTreeMap<_, _>) =
+            self.problems.iter().partition(|(problem, _)| problem.is_missed_limit());
+        let verdict = match self.passed() {
+            true => "passed".into(),
+            false => format!("FAILED; broken promises {promises:?}; missed limits {limits:?}"),
+        };
         let faults: u64 = self.faults.values().sum();
         format!(
             "{faults} faults, {} jobs, {} checked operations: {verdict}",

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-pub use crate::nemesis::{Kind, Overlap};
+pub use crate::nemesis::{Family, Kind, Overlap};
 
 use crate::check::Check;
 use crate::cluster::{Cli, Cluster, disk};
@@ -35,6 +35,9 @@ pub struct Options {
     /// The faults to draw from, separated by commas [default: all]
     #[arg(long, value_enum, value_delimiter = ',')]
     pub faults: Vec<Kind>,
+    /// Draw from all faults of these families, separated by commas
+    #[arg(long, value_enum, value_delimiter = ',', conflicts_with = "faults")]
+    pub families: Vec<Family>,
     /// How many faults may be in force at once
     #[arg(long, value_enum, default_value_t = Overlap::Roles)]
     pub overlap: Overlap,
@@ -55,7 +58,7 @@ pub struct Options {
     /// Also write, copy and slowly read objects of 16 to 96 MiB
     #[arg(long)]
     pub large_objects: bool,
-    /// Keep a backup up to date through the faults, and at the end restore every voter from it
+    /// Keep a backup up to date through the faults, and at the end restore every voter: from a stale one, and then from it
     #[arg(long)]
     pub backups: bool,
     /// The last release's binary, which an operator then starts by mistake now and then
@@ -82,11 +85,18 @@ pub struct Options {
 }
 
 impl Options {
-    pub fn kinds(&self) -> &[Kind] {
+    pub fn kinds(&self) -> Vec<Kind> {
+        let is_wanted = |kind: &Kind| match kind {
+            _ if !self.families.is_empty() && !self.families.contains(&kind.family()) => false,
+            Kind::WrongBinary => self.released.is_some(),
+            // These need a tenant that no other job touches.
+            Kind::Commands | Kind::FullDisks => !self.reprotect_all,
+            _ => true,
+        };
         match self.faults.as_slice() {
-            [] if self.single => &[Kind::Kill, Kind::Freeze],
-            [] => Kind::value_variants(),
-            kinds => kinds,
+            [] if self.single && self.families.is_empty() => vec![Kind::Kill, Kind::Freeze],
+            [] => Kind::value_variants().iter().copied().filter(is_wanted).collect(),
+            kinds => kinds.to_vec(),
         }
     }
 
@@ -137,6 +147,8 @@ impl Round {
             .run(&mut report)?;
         if self.options.single {
             report.demand_flawless_service();
+        } else {
+            report.demand_no_errors(is_one_sickness);
         }
         self.tidy(&cluster, &report).await?;
         Ok(report)
@@ -181,6 +193,7 @@ impl Round {
             faults: Mutex::default(),
             revoked: Mutex::default(),
             destroyed: Mutex::default(),
+            absent_disks: Mutex::default(),
             is_restoring: false.into(),
             timeline: File::create(self.dir.join("timeline.txt"))?,
         };
@@ -199,6 +212,7 @@ impl Round {
         let (options, stop_load) = (&self.options, CancellationToken::new());
         let overlap = if options.single { Overlap::None } else { options.overlap };
         watch::prepare(context).await?;
+        backups::prepare(context).await?;
         let ranges_at_first = context.cluster.range_count().await?;
         let wind_down = async {
             let _ = timeout(options.duration, context.winding_down.cancelled()).await;
@@ -211,7 +225,8 @@ impl Round {
                     Err(error) => context.give_up(format!("the upgrade: {error:#}")).await,
                 }
             }
-            tokio::join!(nemesis::run(context, overlap, options.kinds()), wind_down);
+            let kinds = options.kinds();
+            tokio::join!(nemesis::run(context, overlap, &kinds), wind_down);
         };
         let torment = async {
             let (mut destroyed, ()) = tokio::join!(jobs::run(context), faults);
@@ -222,7 +237,7 @@ impl Round {
             stop_load.cancel();
             destroyed
         };
-        let (destroyed, overwritten, (), ()) = tokio::join!(
+        let (mut destroyed, overwritten, (), ()) = tokio::join!(
             torment,
             watch::run(context, &stop_load),
             backups::keep_up_to_date(context, &stop_load),
@@ -238,7 +253,8 @@ impl Round {
             let ranges =
                 context.eventually("`status`", async || context.cluster.range_count().await);
             context.tally("splits", ranges.await?.saturating_sub(ranges_at_first));
-            if options.backups && backups::restore_every_voter(context).await {
+            if options.backups && backups::lose_every_voter(context).await {
+                destroyed.extend(jobs::run_last(context).await);
                 read_back(context).await;
                 destroyed.check_key_files(context).await;
                 destroyed.check_restored_audit(context).await;
@@ -262,6 +278,12 @@ impl Round {
         }
         Ok(())
     }
+}
+
+/// `faults` is as the report has it, such as `syncs-fail storage` or `kill key + freeze storage`.
+fn is_one_sickness(faults: &str) -> bool {
+    let kind = faults.split(' ').next().and_then(|name| Kind::from_str(name, false).ok());
+    !faults.contains('+') && kind.is_some_and(|kind| kind.family() == Family::Sickness)
 }
 
 async fn read_back(context: &Context<'_>) {

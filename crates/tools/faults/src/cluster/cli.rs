@@ -24,6 +24,7 @@ pub struct Cli {
 pub struct Outcome {
     pub code: Option<i32>,
     pub stdout: Vec<u8>,
+    stderr: Vec<u8>,
     description: String,
 }
 
@@ -103,6 +104,10 @@ impl Outcome {
         Ok(self.stdout)
     }
 
+    pub fn printed(&self) -> String {
+        String::from_utf8_lossy(&[&self.stdout[..], &self.stderr].concat()).into_owned()
+    }
+
     fn json<T: DeserializeOwned>(self) -> Result<T> {
         let description = self.description.clone();
         serde_json::from_slice(&self.success()?).context(description)
@@ -130,5 +135,10 @@ pub async fn execute(command: &mut Command) -> Result<Outcome> {
     let last_lines: Vec<&str> = printed.lines().rev().take(4).collect();
     let said = last_lines.into_iter().rev().collect::<Vec<_>>().join(" | ");
     let description = format!("{line} ended with {}: {said}", output.status);
-    Ok(Outcome { code: output.status.code(), stdout: output.stdout, description })
+    Ok(Outcome {
+        code: output.status.code(),
+        stdout: output.stdout,
+        stderr: output.stderr,
+        description,
+    })
 }

@@ -69,27 +69,31 @@ pub async fn copy(from: &Path, to: &Path) -> Result<()> {
     execute(Command::new("cp").arg("-a").arg(from.join(".")).arg(to)).await?.success().map(drop)
 }
 
-/// Flips one bit of a random file, and says where.
-pub fn flip_bit(dir: &Path, rng: &mut impl Rng) -> Result<Option<(PathBuf, u64)>> {
+/// Draws a folder first, so that the few small files that matter most are hit as often as the many segments.
+pub fn choose_file(dir: &Path, rng: &mut impl Rng) -> Option<(PathBuf, u64)> {
     let files = files(dir);
-    // A folder first, so that the few small files that matter most are hit as often as the many segments.
     let mut folders: Vec<_> = files.iter().map(|(path, _)| path.parent()).collect();
     folders.sort();
     folders.dedup();
     let folder = folders.choose(rng).copied().flatten();
     let in_folder: Vec<_> = files.iter().filter(|(path, _)| path.parent() == folder).collect();
-    let Some((path, size)) = in_folder.choose(rng) else { return Ok(None) };
-    let file = match File::options().read(true).write(true).open(path) {
+    in_folder.choose(rng).map(|file| (*file).clone())
+}
+
+/// Flips one bit of a random file, and says where.
+pub fn flip_bit(dir: &Path, rng: &mut impl Rng) -> Result<Option<(PathBuf, u64)>> {
+    let Some((path, size)) = choose_file(dir, rng) else { return Ok(None) };
+    let file = match File::options().read(true).write(true).open(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
     // The zeroes that are written ahead of a log's end are of no interest.
-    let mut end = *size;
+    let mut end = size;
     while end > 0 {
         let (offset, mut around) = (rng.random_range(0..end), [0; 16]);
         if file.read_at(&mut around, offset)? > 0 && around != [0; 16] {
             file.write_all_at(&[around[0] ^ (1 << rng.random_range(0..8))], offset)?;
-            return Ok(Some((path.clone(), offset)));
+            return Ok(Some((path, offset)));
         }
         end = offset;
     }

@@ -3,6 +3,7 @@
 mod cli;
 pub mod disk;
 pub mod network;
+pub mod sickness;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

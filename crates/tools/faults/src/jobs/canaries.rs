@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::record::fresh_body;
 use crate::report::Problem;
 
-const BUCKET: &str = "canaries";
+pub const BUCKET: &str = "canaries";
 const COUNT: usize = 8;
 
 /// Each is one chunk.

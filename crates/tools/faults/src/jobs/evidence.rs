@@ -1,15 +1,13 @@
-//! After a destruction: clean disks and a certificate that verifies.
+//! After a destruction: clean disks, no key file, and an audit that has it all.
 
 use std::collections::BTreeSet;
-use std::fs;
 
 use anyhow::{Result, ensure};
-use serde::Deserialize;
 
 use super::audit::{self, Trace};
 use super::key_files;
 use super::search::{self, Sample};
-use crate::cluster::{Node, Role, execute};
+use crate::cluster::{Node, Role};
 use crate::context::Context;
 use crate::history::now_us;
 use crate::nemesis::Kind;
@@ -22,30 +20,6 @@ pub struct Destroyed {
     fingerprints: Vec<String>,
     samples: Vec<Sample>,
     traces: Vec<Trace>,
-}
-
-#[derive(Deserialize)]
-struct Certificate {
-    versions: Vec<Certified>,
-    rewritten: Rewritten,
-    nodes: Vec<Disk>,
-    disks_outstanding: Vec<Disk>,
-    key_nodes_erased: Vec<String>,
-}
-
-#[derive(Debug, Deserialize)]
-struct Certified {
-    version: u32,
-}
-
-#[derive(Deserialize)]
-struct Rewritten {
-    copies: u64,
-}
-
-#[derive(Deserialize)]
-struct Disk {
-    node: String,
 }
 
 impl Destroyed {
@@ -124,41 +98,4 @@ impl Destroyed {
     pub async fn check_restored_audit(&self, context: &Context<'_>) {
         context.tally("audited unwraps after a restore", audit::check(context, &self.traces).await);
     }
-}
-
-/// It must verify, and account for the disk of each of `nodes`. Returns the copies that it says
-/// were rewritten, and the key nodes that it says have erased the keys.
-pub async fn check_certificate(
-    context: &Context<'_>,
-    tenant: &str,
-    versions: &[u32],
-    nodes: &[Node],
-) -> Result<(u64, Vec<String>)> {
-    let (cli, file) =
-        (&context.cluster.cli, context.round.dir.join(format!("certificate-{tenant}.json")));
-    let fetch = async || {
-        let text = cli.run(&format!("certificate show {tenant} --json")).await?;
-        let certificate: Certificate = serde_json::from_slice(&text)?;
-        let certified = &certificate.versions;
-        ensure!(
-            versions.iter().all(|version| certified.iter().any(|entry| entry.version == *version)),
-            "the newest is for {certified:?}"
-        );
-        fs::write(&file, text)?;
-        Ok(certificate)
-    };
-    let certificate =
-        context.eventually(&format!("a certificate for {tenant} {versions:?}"), fetch).await?;
-    execute(cli.command("certificate verify").arg(&file).arg("--ca").arg(cli.dir.join("ca.pem")))
-        .await?
-        .success()?;
-    let disks = certificate.nodes.iter().chain(&certificate.disks_outstanding);
-    let named: Vec<_> = disks.map(|disk| &disk.node).chain(&certificate.key_nodes_erased).collect();
-    for Node { name, .. } in nodes {
-        ensure!(
-            named.contains(&name),
-            "the certificate of {tenant} {versions:?} leaves out {name}"
-        );
-    }
-    Ok((certificate.rewritten.copies, certificate.key_nodes_erased))
 }

@@ -9,13 +9,13 @@ use tokio::time::{Instant, sleep};
 
 use super::audit::Trace;
 use super::canaries::Canaries;
-use super::evidence::{self, Destroyed};
+use super::certificate::Certificate;
+use super::evidence::Destroyed;
 use super::key_files;
 use super::search::{self, Sample};
 use crate::cluster::{EXIT_NOT_SAFE_YET, EXIT_WRONG_USAGE, Holding, KeyState, Node, Role, execute};
 use crate::context::{ALL_TENANTS, Context, QUIET_TENANT, SPARE_TENANT};
 use crate::history::now_us;
-use crate::nemesis::Kind;
 use crate::report::Problem;
 
 /// The default lease, and a second.
@@ -177,21 +177,15 @@ impl<'a> Job<'a> {
     }
 
     async fn check_certificate(self) -> Trace {
-        let Self {
-            context, tenant, since_us, mut nodes, versions, fingerprints, chunks_read, ..
-        } = self;
-        // An evicted node that has erased its disk owes no report.
-        nodes.retain(|node| !context.was_hit(node, since_us, Kind::evicts_storage));
-        let checked = evidence::check_certificate(context, tenant, &versions, &nodes).await;
-        let (copies_rewritten, erased_on) = checked.unwrap_or_else(|error| {
-            context.find(Problem::BadEvidence, format!("{error:#}"));
-            (0, Vec::new())
-        });
-        for node in nodes.iter().filter(|node| erased_on.contains(&node.name)) {
-            let kept = key_files::find([node], &fingerprints);
-            if !kept.is_empty() && !context.was_hit(node, since_us, Kind::brings_back_data) {
-                context.find(Problem::KeyKept, format!("the certificate calls {kept:?} erased"));
+        let Self { context, tenant, since_us, nodes, versions, fingerprints, chunks_read, .. } =
+            self;
+        let mut copies_rewritten = 0;
+        match Certificate::fetch(context, tenant, &versions).await {
+            Ok(certificate) => {
+                certificate.check(context, &nodes, &fingerprints, since_us).await;
+                copies_rewritten = certificate.copies_rewritten();
             }
+            Err(error) => context.find(Problem::BadEvidence, format!("{error:#}")),
         }
         Trace { tenant: tenant.to_owned(), versions, copies_rewritten, chunks_read }
     }
@@ -269,8 +263,7 @@ impl<'a> Job<'a> {
         let (elapsed, context) = (started.elapsed(), self.context);
         context.note(format!("revoked {} {:?} in {elapsed:.2?}", self.tenant, self.versions));
         if context.round.options.single && elapsed > MAX_REVOKE_TIME {
-            context
-                .find(Problem::Disruption, format!("revoking {} took {elapsed:.2?}", self.tenant));
+            context.find(Problem::Slow, format!("revoking {} took {elapsed:.2?}", self.tenant));
         }
         let mut report = context.report.lock();
         report.longest_revoke_ms = report.longest_revoke_ms.max(elapsed.as_millis() as u64);

@@ -2,6 +2,7 @@
 
 mod audit;
 mod canaries;
+mod certificate;
 mod evidence;
 mod job;
 pub mod key_files;
@@ -15,6 +16,7 @@ use tokio::time::sleep;
 
 use crate::context::{Context, SWEPT_TENANTS};
 
+pub use canaries::{BUCKET as CANARY_BUCKET, Canaries};
 pub use evidence::Destroyed;
 use job::Job;
 pub use job::SpareJob;

@@ -11,10 +11,11 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rustix::process::Signal;
 use tokio::time::sleep;
 
-use super::Kind;
+use super::{Kind, commands, refusal, sick, slips};
 use crate::cluster::network::{self, Cut};
 use crate::cluster::{Node, Role, disk};
 use crate::context::Context;
+use crate::history::now_us;
 use crate::report::Problem;
 
 const CLOCK_OFFSETS: [&str; 8] = ["+90", "-90", "+14m", "-14m", "+3h", "-3h", "+400d", "-400d"];
@@ -57,7 +58,7 @@ pub async fn inject(
             sleep(outage + Duration::from_secs(2)).await;
             disk::make_room(&node.data_dir).await?;
         }
-        Kind::ClockJump => jump_clock(context, node, rng).await?,
+        Kind::ClockJump | Kind::AllClocks => jump_clocks(context, victims, rng).await?,
         Kind::Drain => {
             change_membership(context, node, "drain", "drained").await?;
             resume(context, node).await?;
@@ -66,6 +67,24 @@ pub async fn inject(
         Kind::Grow => return cluster.grow("dev add").await,
         Kind::Silence => fall_silent(context, node, rng).await?,
         Kind::Replace => return replace(context, node, rng).await,
+        Kind::MissingMount | Kind::MissingMounts => {
+            slips::miss_mounts(context, victims, rng).await?
+        }
+        Kind::WrongDisk => refusal::wrong_disk(context, node).await?,
+        Kind::WrongBinary => refusal::wrong_binary(context, node).await?,
+        Kind::OldBackup => slips::restore_old_backup(context, node, rng).await?,
+        Kind::Commands => commands::fumble(context, rng).await?,
+        Kind::FullDisks => slips::fill_disks(context, victims, rng).await?,
+        Kind::ReadsFail
+        | Kind::ReadsHang
+        | Kind::SyncsFail
+        | Kind::SyncsHang
+        | Kind::ReadOnly
+        | Kind::DiskGone
+        | Kind::StaysFull
+        | Kind::UnreadableFile
+        | Kind::StrayFile
+        | Kind::CutLink => sick::inject(context, kind, victims, rng).await?,
     }
     if matches!(kind, Kind::Kill | Kind::Stop | Kind::RestartAll | Kind::EmptyDisk | Kind::Evict) {
         sleep(outage).await;
@@ -74,7 +93,7 @@ pub async fn inject(
 }
 
 /// Too short to be noticed, about an election, or longer than a lease.
-fn draw_outage(rng: &mut SmallRng) -> Duration {
+pub fn draw_outage(rng: &mut SmallRng) -> Duration {
     let range = [0..500, 500..3000, 3000..9000][rng.random_range(0..3)].clone();
     Duration::from_millis(rng.random_range(range))
 }
@@ -86,24 +105,25 @@ fn draw_cuts(context: &Context<'_>, kind: Kind, node: &Node, rng: &mut SmallRng)
         let count = rng.random_range(1..others.len());
         others = others.into_iter().choose_multiple(rng, count);
     }
-    let one_way = [
-        ("what it sends", [true, false, false, true]),
-        ("what it receives", [false, true, true, false]),
-        ("the connections that it opens", [true, true, false, false]),
-        ("the connections to it", [false, false, true, true]),
-    ];
-    let (what, lost) = if kind == Kind::OneWay {
-        one_way[rng.random_range(0..4)]
-    } else {
-        ("everything", [true; 4])
-    };
+    let (what, lost) = draw_losses(kind == Kind::OneWay, rng);
     let names: Vec<&str> = others.iter().map(|other| other.name.as_str()).collect();
     context.note(format!("{} loses {what}, towards {}", node.name, names.join(" ")));
     others.iter().flat_map(|other| cuts(node, other, lost)).collect()
 }
 
+/// In words, and as `cuts` takes them.
+pub fn draw_losses(one_way: bool, rng: &mut SmallRng) -> (&'static str, [bool; 4]) {
+    let ways = [
+        ("what it sends", [true, false, false, true]),
+        ("what it receives", [false, true, true, false]),
+        ("the connections that it opens", [true, true, false, false]),
+        ("the connections to it", [false, false, true, true]),
+    ];
+    if one_way { ways[rng.random_range(0..4)] } else { ("everything", [true; 4]) }
+}
+
 /// Whether these are `lost`: the node's calls, the replies to it, the calls to it, its replies.
-fn cuts(node: &Node, other: &Node, lost: [bool; 4]) -> [Cut; 2] {
+pub fn cuts(node: &Node, other: &Node, lost: [bool; 4]) -> [Cut; 2] {
     [
         Cut { caller: node.number, callee: other.number, calls: lost[0], replies: lost[1] },
         Cut { caller: other.number, callee: node.number, calls: lost[2], replies: lost[3] },
@@ -167,20 +187,26 @@ async fn flip_bits(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Re
     Ok(())
 }
 
-async fn jump_clock(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
-    let file = context.round.scratch_dir().join(format!("{}.clock", node.name));
+/// The nodes' clocks stay in step with each other.
+async fn jump_clocks(context: &Context<'_>, nodes: &[Node], rng: &mut SmallRng) -> Result<()> {
+    let cluster = context.cluster;
+    let file = context.round.scratch_dir().join(format!("{}.clock", now_us()));
+    let whose = if let [node] = nodes { &node.name } else { "every node" };
     let set_offset = |offset: &str| {
-        context.note(format!("the clock of {} is off by {offset}", node.name));
+        context.note(format!("the clock of {whose} is off by {offset}"));
         fs::write(file.with_extension("next"), offset)
             .and_then(|()| fs::rename(file.with_extension("next"), &file))
     };
     set_offset("+0")?;
-    context.cluster.kill(node).await?;
-    context.cluster.start_with_false_clock(node, &context.round.options.faketime, &file).await?;
-    super::recover(context, node, Kind::Kill).await?;
+    let library = &context.round.options.faketime;
+    try_join_all(nodes.iter().map(|node| cluster.kill(node))).await?;
+    try_join_all(nodes.iter().map(|node| cluster.start_with_false_clock(node, library, &file)))
+        .await?;
+    try_join_all(nodes.iter().map(|node| super::recover(context, node, Kind::Kill))).await?;
     for _ in 0..2 {
         set_offset(CLOCK_OFFSETS.choose(rng).context("there are offsets")?)?;
-        sleep(Duration::from_millis(rng.random_range(1500..4000))).await;
+        sleep(Duration::from_millis(rng.random_range(1500..4000)) * nodes.len().min(3) as u32)
+            .await;
     }
     set_offset("+0")?;
     sleep(Duration::from_secs(2)).await;

@@ -42,36 +42,167 @@ pub enum Kind {
     Silence,
     /// A key node, dead or alive, is replaced by a new one
     Replace,
+    /// It starts once before its disk is mounted
+    MissingMount,
+    /// So do most storage nodes, at once
+    MissingMounts,
+    /// It is started on another node's disk
+    WrongDisk,
+    /// It is started with the released binary
+    WrongBinary,
+    /// An old backup is restored on one voter
+    OldBackup,
+    /// Commands are repeated, interrupted and given out of order
+    Commands,
+    /// Every storage node's disk is full, or every key node's
+    FullDisks,
+    /// All wall clocks jump together
+    AllClocks,
+    /// Its reads fail until a job has finished
+    ReadsFail,
+    /// Its reads hang that long
+    ReadsHang,
+    /// Its syncs fail that long
+    SyncsFail,
+    /// Its syncs hang that long
+    SyncsHang,
+    /// Its disk refuses every change that long
+    ReadOnly,
+    /// Its disk refuses every call that long
+    DiskGone,
+    /// Its disk is full that long
+    StaysFull,
+    /// One of its files cannot be read that long
+    UnreadableFile,
+    /// A file that is not its own lies among its files that long
+    StrayFile,
+    /// Its link to one other node is cut that long, one way or both
+    CutLink,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Family {
+    /// Crashes, partitions, lost disks and changes of membership
+    Failures,
+    /// What an operator does by mistake
+    Slips,
+    /// A node that runs but cannot do its work
+    Sickness,
 }
 
 impl Kind {
+    pub fn family(self) -> Family {
+        match self {
+            Self::MissingMount
+            | Self::MissingMounts
+            | Self::WrongDisk
+            | Self::WrongBinary
+            | Self::OldBackup
+            | Self::Commands
+            | Self::FullDisks
+            | Self::AllClocks => Family::Slips,
+            Self::StaysFull | Self::StrayFile | Self::CutLink => Family::Sickness,
+            _ if self.needs_strace() => Family::Sickness,
+            _ => Family::Failures,
+        }
+    }
+
+    pub fn needs_strace(self) -> bool {
+        matches!(
+            self,
+            Self::ReadsFail
+                | Self::ReadsHang
+                | Self::SyncsFail
+                | Self::SyncsHang
+                | Self::ReadOnly
+                | Self::DiskGone
+                | Self::UnreadableFile
+        )
+    }
+
     pub fn needs_root(self) -> bool {
-        self.is_network() || matches!(self, Self::StalePair | Self::FullDisk | Self::ClockJump)
+        self.is_network()
+            || self.needs_strace()
+            || self.falsifies_clock()
+            || matches!(
+                self,
+                Self::StalePair
+                    | Self::CutLink
+                    | Self::FullDisk
+                    | Self::FullDisks
+                    | Self::StaysFull
+            )
     }
 
     pub fn applies_to(self, role: Role) -> bool {
         match self {
-            Self::Drain | Self::Evict | Self::Grow | Self::Silence | Self::StalePair => {
-                role == Role::Storage
-            }
+            Self::Drain
+            | Self::Evict
+            | Self::Grow
+            | Self::Silence
+            | Self::StalePair
+            | Self::RestartAll
+            | Self::MissingMounts
+            | Self::Commands
+            | Self::AllClocks => role == Role::Storage,
             Self::Replace => role != Role::Storage,
+            Self::OldBackup => role == Role::Key,
+            Self::FullDisks => role != Role::Learner,
             _ => true,
         }
     }
 
-    pub fn evicts_storage(self) -> bool {
-        matches!(self, Self::Evict | Self::Silence)
+    /// Whether no other fault may be in force meanwhile.
+    pub fn comes_alone(self) -> bool {
+        self.family() == Family::Sickness
+            || matches!(
+                self,
+                Self::RestartAll
+                    | Self::StalePair
+                    | Self::MissingMounts
+                    | Self::FullDisks
+                    | Self::AllClocks
+            )
     }
 
-    /// Whether the node may come back with less than it acknowledged.
-    pub fn loses_data(self) -> bool {
-        self.evicts_storage()
-            || matches!(self, Self::EmptyDisk | Self::OldDisk | Self::FlipBits | Self::Replace)
+    pub fn falsifies_clock(self) -> bool {
+        matches!(self, Self::ClockJump | Self::AllClocks)
+    }
+
+    /// Whether a storage node may be evicted for it.
+    pub fn may_evict(self) -> bool {
+        self.family() == Family::Sickness || matches!(self, Self::Evict | Self::Silence)
+    }
+
+    /// Whether the operator puts other files in the node's data directory.
+    pub fn swaps_disk(self) -> bool {
+        matches!(
+            self,
+            Self::OldDisk
+                | Self::MissingMount
+                | Self::MissingMounts
+                | Self::WrongDisk
+                | Self::OldBackup
+        )
     }
 
     /// Whether the node's disk may hold data under destroyed keys until the node has recovered.
     pub fn brings_back_data(self) -> bool {
-        self.evicts_storage() || self == Self::OldDisk
+        self.may_evict() || self.swaps_disk()
+    }
+
+    /// Whether the node may come back with less than it should hold.
+    pub fn unsettles(self) -> bool {
+        self.brings_back_data()
+            || matches!(
+                self,
+                Self::EmptyDisk
+                    | Self::FlipBits
+                    | Self::Replace
+                    | Self::Drain
+                    | Self::FullDisk
+                    | Self::FullDisks
+            )
     }
 
     /// Whether the node does nothing but miss messages.
@@ -86,12 +217,16 @@ impl Kind {
 
     pub fn weight(self) -> u32 {
         match self {
-            Self::Kill | Self::Freeze | Self::Partition | Self::OneWay => 3,
-            Self::EmptyDisk | Self::OldDisk | Self::FlipBits | Self::FullDisk | Self::ClockJump => {
-                2
-            }
-            Self::Stop | Self::RestartAll | Self::Drain | Self::Evict | Self::Grow => 1,
-            Self::Silence | Self::Replace | Self::StalePair => 1,
+            Self::Kill | Self::Freeze | Self::Partition | Self::OneWay | Self::Commands => 3,
+            Self::EmptyDisk
+            | Self::OldDisk
+            | Self::FlipBits
+            | Self::FullDisk
+            | Self::ClockJump
+            | Self::MissingMount
+            | Self::OldBackup
+            | Self::CutLink => 2,
+            _ => 1,
         }
     }
 }

@@ -4,9 +4,12 @@
 //! touch more than a minority of the storage nodes or of the key nodes, nor destroy more than one disk
 //! of each kind before the cluster has made up for it.
 
+mod commands;
 mod inject;
 mod kind;
 mod refusal;
+mod sick;
+mod slips;
 pub mod upgrade;
 
 use std::sync::atomic::Ordering;
@@ -16,12 +19,12 @@ use anyhow::{Context as _, Result, ensure};
 use clap::ValueEnum;
 use futures::future::{join_all, try_join_all};
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tokio::sync::RwLock;
 use tokio::time::sleep;
 
-pub use kind::Kind;
+pub use kind::{Family, Kind};
 
 use crate::cluster::{Node, Role};
 use crate::context::Context;
@@ -66,7 +69,7 @@ pub async fn run(context: &Context<'_>, overlap: Overlap, kinds: &[Kind]) {
         Overlap::None => vec![lane(0, &[Role::Storage, Role::Key, Role::Learner], |_| true)],
         _ => vec![
             lane(0, &[Role::Storage], |_| true),
-            lane(1, &[Role::Key, Role::Learner], |kind| kind != Kind::RestartAll),
+            lane(1, &[Role::Key, Role::Learner], |_| true),
         ],
     };
     if overlap == Overlap::Minority {
@@ -91,9 +94,9 @@ impl Lane<'_> {
                 continue;
             }
             let Some(kind) = self.draw_kind(role) else { continue };
-            let _turn = match kind {
-                Kind::RestartAll | Kind::StalePair => (Some(whole_cluster.write().await), None),
-                _ => (None, Some(whole_cluster.read().await)),
+            let _turn = match kind.comes_alone() {
+                true => (Some(whole_cluster.write().await), None),
+                false => (None, Some(whole_cluster.read().await)),
             };
             if context.winding_down.is_cancelled() {
                 return;
@@ -131,20 +134,35 @@ impl Lane<'_> {
         self.kinds.choose_weighted(&mut self.rng, weight).ok().copied()
     }
 
-    async fn cause(&mut self, kind: Kind, role: Role) -> Result<()> {
-        let (context, from_us) = (self.context, now_us());
+    fn draw_victims(&mut self, kind: Kind, role: Role) -> Vec<Node> {
+        let (context, rng) = (self.context, &mut self.rng);
         let mut free = context.cluster.nodes_of(role);
-        free.retain(|node| !context.was_hit(node, from_us, |_| true));
-        let count = if kind == Kind::StalePair { 2 } else { 1 };
-        let victims: Vec<Node> = free.choose_multiple(&mut self.rng, count).cloned().collect();
-        if role == Role::Learner && victims.is_empty() {
-            // Another lane has the only one.
+        free.retain(|node| !context.was_hit(node, now_us(), |_| true));
+        free.shuffle(rng);
+        free.truncate(match kind {
+            Kind::RestartAll | Kind::AllClocks => return context.cluster.nodes(),
+            Kind::FullDisks => free.len(),
+            Kind::MissingMounts => rng.random_range(free.len() / 2 + 1..=free.len()),
+            Kind::StalePair => 2,
+            _ => 1,
+        });
+        if kind == Kind::CutLink {
+            let others = context.cluster.nodes().into_iter();
+            let other =
+                others.filter(|other| free.iter().all(|node| node.name != other.name)).choose(rng);
+            free.extend(other);
+        }
+        free
+    }
+
+    async fn cause(&mut self, kind: Kind, role: Role) -> Result<()> {
+        let (context, victims) = (self.context, self.draw_victims(kind, role));
+        if victims.is_empty() {
+            // Another lane has the only learner.
             return Ok(());
         }
-        ensure!(victims.len() == count, "too many nodes have a fault");
         let nodes = match kind {
-            Kind::RestartAll => context.cluster.nodes(),
-            Kind::Grow => Vec::new(),
+            Kind::Grow | Kind::Commands => Vec::new(),
             _ => victims.clone(),
         };
         let mut rng = SmallRng::from_rng(&mut self.rng);
@@ -155,7 +173,7 @@ impl Lane<'_> {
             try_join_all(recovering.iter().map(|node| recover(context, node, kind))).await.map(drop)
         };
         during(context, kind, &kind.to_string(), &nodes, suffer).await?;
-        if role == Role::Learner && kind != Kind::RestartAll {
+        if role == Role::Learner {
             context.tally("faults of learners", 1);
         }
         Ok(())
@@ -206,7 +224,6 @@ pub async fn await_every_node(context: &Context<'_>) -> Result<()> {
 /// Starts the node as a service manager would, and waits until it has caught up.
 async fn recover(context: &Context<'_>, node: &Node, kind: Kind) -> Result<()> {
     let (cluster, revoked) = (context.cluster, context.revoked.lock().clone());
-    let must_settle = kind.loses_data() || matches!(kind, Kind::Drain | Kind::FullDisk);
     let attempt = async || {
         cluster.start(node).await?;
         cluster.confirm_ready(node).await?;
@@ -215,7 +232,7 @@ async fn recover(context: &Context<'_>, node: &Node, kind: Kind) -> Result<()> {
         }
         let member = cluster.membership(node).await?;
         ensure!(
-            member.up && member.state == "member" && (member.settled || !must_settle),
+            member.up && member.state == "member" && (member.settled || !kind.unsettles()),
             "it is {member:?}"
         );
         Ok(())

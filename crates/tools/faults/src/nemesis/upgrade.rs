@@ -48,7 +48,7 @@ pub async fn run(context: &Context<'_>, released: &Path) -> Result<Destroyed> {
     for role in [Role::Storage, Role::Key] {
         let nodes = context.cluster.nodes_of(role);
         let node = nodes.choose(&mut upgrade.rng).context("a role has no node")?;
-        let attempt = refusal::wrong_binary(context, node, released);
+        let attempt = refusal::wrong_binary(context, node);
         during(context, Kind::Stop, "released binary", std::slice::from_ref(node), attempt).await?;
     }
     // A node that took its files for damaged ones would be refilled by the others, unnoticed.

@@ -39,6 +39,9 @@ pub struct Load {
     /// The most requests a second from all clients together. Each endpoint gets 25 more reads
     #[arg(long, default_value_t = 2500, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Write only to one bucket, at its end. Over 1,000 requests a second make that range hot
+    #[arg(long)]
+    pub hot_range: bool,
 }
 
 pub struct Recorder {
@@ -94,12 +97,16 @@ impl Recorder {
         for number in 0..load.clients {
             let session = self.session(number as usize);
             clients.spawn(
-                Worker::new(session, seed.wrapping_mul(1000).wrapping_add(number.into()))
-                    .run(gap, stop.clone()),
+                Worker::new(
+                    session,
+                    load.hot_range,
+                    seed.wrapping_mul(1000).wrapping_add(number.into()),
+                )
+                .run(gap, stop.clone()),
             );
         }
         for number in 0..self.endpoints.len() {
-            clients.spawn(worker::glance(self.session(number), stop.clone()));
+            clients.spawn(worker::glance(self.session(number), load.hot_range, stop.clone()));
         }
         clients.join_all().await;
     }

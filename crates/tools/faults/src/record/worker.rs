@@ -31,12 +31,13 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 pub struct Worker {
     session: Session,
+    one_bucket: bool,
     rng: SmallRng,
 }
 
 impl Worker {
-    pub fn new(session: Session, seed: u64) -> Self {
-        Self { session, rng: SmallRng::seed_from_u64(seed) }
+    pub fn new(session: Session, one_bucket: bool, seed: u64) -> Self {
+        Self { session, one_bucket, rng: SmallRng::seed_from_u64(seed) }
     }
 
     pub async fn run(mut self, gap: Duration, stop: CancellationToken) {
@@ -51,7 +52,7 @@ impl Worker {
 
     /// Returns false after an error.
     async fn take_turn(&mut self) -> bool {
-        let fresh = hot_key(&self.session, &mut self.rng);
+        let fresh = hot_key(&self.session, self.one_bucket, &mut self.rng);
         let (key, change_share) = match self.rng.random_range(0..4) {
             0 | 1 => (fresh, 0.6),
             2 => (Key { index: self.rng.random_range(SPREAD_KEYS), ..fresh }, 0.6),
@@ -145,10 +146,10 @@ impl Worker {
 
 /// Reads hot keys without waiting for earlier answers. A fault soon has every client of its node
 /// waiting, and then only these reads can show that the node would give a stale answer.
-pub async fn glance(session: Session, stop: CancellationToken) {
+pub async fn glance(session: Session, one_bucket: bool, stop: CancellationToken) {
     let turns = stream::repeat(()).then(|()| sleep(GLANCE_EVERY)).take_until(stop.cancelled());
     let read = |()| {
-        let key = hot_key(&session, &mut rand::rng());
+        let key = hot_key(&session, one_bucket, &mut rand::rng());
         let session = &session;
         async move {
             if rand::random() {
@@ -162,10 +163,11 @@ pub async fn glance(session: Session, stop: CancellationToken) {
     turns.for_each_concurrent(None, read).await;
 }
 
-fn hot_key(session: &Session, rng: &mut impl Rng) -> Key {
+fn hot_key(session: &Session, one_bucket: bool, rng: &mut impl Rng) -> Key {
+    let tenants = if one_bucket { 1 } else { session.recorder.tenants.len() };
     Key {
-        tenant: rng.random_range(0..session.recorder.tenants.len()) as u16,
-        versioned: rng.random(),
+        tenant: rng.random_range(0..tenants) as u16,
+        versioned: one_bucket || rng.random(),
         slot: (now_us() / SLOT_US) as u32,
         index: rng.random_range(0..HOT_KEYS),
     }

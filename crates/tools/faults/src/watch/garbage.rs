@@ -42,9 +42,7 @@ pub async fn overwrite(context: &Context<'_>) -> Overwritten {
         overwritten.acknowledged += u64::from(outcome.is_ok());
         let nodes = context.cluster.nodes_of(Role::Storage);
         overwritten.under_false_clocks += u64::from(
-            nodes
-                .iter()
-                .any(|node| context.was_hit(node, since_us, |kind| kind == Kind::ClockJump)),
+            nodes.iter().any(|node| context.was_hit(node, since_us, Kind::falsifies_clock)),
         );
     }
     overwritten

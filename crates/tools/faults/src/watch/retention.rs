@@ -1,4 +1,4 @@
-//! Retention never ends early, also while one node's clock is wrong (P5).
+//! Retention never ends early, whatever the nodes' clocks say (P5).
 
 use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
@@ -8,8 +8,6 @@ use keyfall_s3_client::{Method, Request};
 use tokio_util::sync::CancellationToken;
 
 use crate::context::{Context, LOADED_TENANTS};
-use crate::history::now_us;
-use crate::nemesis::Kind;
 use crate::record::fresh_body;
 use crate::report::Problem;
 
@@ -30,7 +28,6 @@ const VERSIONS_AT_ONCE: usize = 8;
 
 struct Retained {
     version: String,
-    written_us: u64,
     until: SystemTime,
 }
 
@@ -61,13 +58,13 @@ fn put() -> Request {
 }
 
 async fn write_with_short_period(context: &Context<'_>) -> Option<Retained> {
-    let (written_us, until) = (now_us(), SystemTime::now() + SHORT_PERIOD);
+    let until = SystemTime::now() + SHORT_PERIOD;
     let request = put()
         .header("x-amz-object-lock-mode", "COMPLIANCE")
         .header(UNTIL_HEADER, humantime::format_rfc3339_seconds(until).to_string());
     let version = context.client(TENANT).send(request).await.ok()?.meta().version_id?;
     // The header drops the fraction.
-    Some(Retained { version, written_us, until: until - Duration::from_secs(1) })
+    Some(Retained { version, until: until - Duration::from_secs(1) })
 }
 
 /// Tries to delete the version or to lift its retention. False once it is no longer retained.
@@ -90,14 +87,14 @@ async fn survives_attack(context: &Context<'_>, retained: &Retained) -> bool {
         }
         _ => {
             let detail = format!("version {} was {attack} {left:.0?} early", retained.version);
-            blame(context, retained.written_us, detail);
+            context.find(Problem::RetentionEndedEarly, detail);
             false
         }
     }
 }
 
 async fn check_default_period(context: &Context<'_>) {
-    let (since_us, sent) = (now_us(), SystemTime::now());
+    let sent = SystemTime::now();
     let Ok(written) = context.client(TENANT).send(put()).await else { return };
     let head =
         Request::new(Method::HEAD, BUCKET, KEY).version(written.meta().version_id.as_deref());
@@ -105,22 +102,10 @@ async fn check_default_period(context: &Context<'_>) {
     let text = found.headers.get(UNTIL_HEADER).and_then(|value| value.to_str().ok());
     let until = text.and_then(|text| humantime::parse_rfc3339(text).ok());
     if until < Some(sent + DEFAULT_PERIOD - DEFAULT_PERIOD_SLACK) {
-        blame(context, since_us, format!("a default retention of one day ends at {text:?}"));
+        context.find(
+            Problem::RetentionEndedEarly,
+            format!("a default retention of one day ends at {text:?}"),
+        );
     }
     context.tally("default retentions", 1);
-}
-
-/// Two wrong clocks at once may end retention.
-fn blame(context: &Context<'_>, since_us: u64, detail: String) {
-    let faults = context.faults.lock().clone();
-    let jumps: Vec<_> = (faults.iter())
-        .filter(|(kind, fault)| *kind == Kind::ClockJump && fault.until_us >= since_us)
-        .map(|(_, fault)| fault)
-        .collect();
-    let overlaps_an_earlier = |index: usize| {
-        jumps[..index].iter().any(|earlier| earlier.until_us >= jumps[index].from_us)
-    };
-    if !(0..jumps.len()).any(overlaps_an_earlier) {
-        context.find(Problem::RetentionEndedEarly, detail);
-    }
 }

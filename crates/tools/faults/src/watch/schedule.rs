@@ -68,7 +68,7 @@ impl<'a> Revoked<'a> {
             Ok(())
         };
         context.eventually("a scheduled destruction", is_destroyed).await?;
-        let jumped = |node| context.was_hit(node, since_us, |kind| kind == Kind::ClockJump);
+        let jumped = |node| context.was_hit(node, since_us, Kind::falsifies_clock);
         if let Ok(early) = due.duration_since(SystemTime::now())
             && !context.cluster.nodes_of(Role::Key).iter().any(jumped)
         {

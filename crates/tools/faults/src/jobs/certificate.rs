@@ -1,0 +1,116 @@
+//! A certificate verifies, accounts for every disk, and says nothing of one that is not so (P4).
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+
+use super::key_files;
+use crate::cluster::{Node, execute};
+use crate::context::Context;
+use crate::nemesis::Kind;
+use crate::report::Problem;
+
+#[derive(Deserialize)]
+pub struct Certificate {
+    #[serde(skip)]
+    tenant_name: String,
+    versions: Vec<Certified>,
+    rewritten: Option<Rewritten>,
+    nodes: Vec<Disk>,
+    disks_outstanding: Vec<Disk>,
+    key_nodes_erased: Vec<String>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Certified {
+    version: u32,
+}
+
+#[derive(Deserialize)]
+struct Rewritten {
+    copies: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Disk {
+    node: String,
+}
+
+impl Certificate {
+    /// The newest, which must cover `versions` and verify.
+    pub async fn fetch(context: &Context<'_>, tenant: &str, versions: &[u32]) -> Result<Self> {
+        let (cli, file) =
+            (&context.cluster.cli, context.round.dir.join(format!("certificate-{tenant}.json")));
+        let fetch = async || {
+            let text = cli.run(&format!("certificate show {tenant} --json")).await?;
+            let certificate: Self = serde_json::from_slice(&text)?;
+            let covers_all = versions.iter().all(|version| certificate.covers(*version));
+            ensure!(covers_all, "the newest is for {:?}", certificate.versions);
+            fs::write(&file, text)?;
+            Ok(Self { tenant_name: tenant.into(), ..certificate })
+        };
+        let certificate =
+            context.eventually(&format!("a certificate for {tenant} {versions:?}"), fetch).await?;
+        let mut verify = cli.command("certificate verify");
+        execute(verify.arg(&file).arg("--ca").arg(cli.dir.join("ca.pem"))).await?.success()?;
+        Ok(certificate)
+    }
+
+    /// None, where the figure is unknown.
+    pub fn copies_rewritten(&self) -> u64 {
+        self.rewritten.as_ref().and_then(|rewritten| rewritten.copies).unwrap_or(0)
+    }
+
+    /// `nodes` are those that the cluster had when the job began, at `since_us`.
+    pub async fn check(
+        &self,
+        context: &Context<'_>,
+        nodes: &[Node],
+        fingerprints: &[String],
+        since_us: u64,
+    ) {
+        let title = format!("the certificate of {} {:?}", self.tenant_name, self.versions);
+        let names = |disks: &[Disk], name: &str| disks.iter().any(|disk| disk.node == name);
+        for node @ Node { name, .. } in nodes {
+            let was_hit = |matters| context.was_hit(node, since_us, matters);
+            if names(&self.nodes, name) {
+                let holdings =
+                    context.cluster.cli.inspect(&node.data_dir).await.unwrap_or_default();
+                let left = holdings
+                    .iter()
+                    .find(|it| it.tenant == self.tenant_name && self.covers(it.key_version));
+                if left.is_some() && !was_hit(Kind::swaps_disk as fn(Kind) -> bool) {
+                    context.find(
+                        Problem::RevokedDataOnDisk,
+                        format!("{title} calls {name} clean, which has {left:?}"),
+                    );
+                }
+            } else if self.key_nodes_erased.contains(name) {
+                let kept = key_files::find([node], fingerprints);
+                if !kept.is_empty() && !was_hit(Kind::swaps_disk) {
+                    context.find(Problem::KeyKept, format!("{title} calls {kept:?} erased"));
+                }
+            // An evicted node that has erased its disk owes no report.
+            } else if !names(&self.disks_outstanding, name) && !was_hit(Kind::may_evict) {
+                context.find(Problem::BadEvidence, format!("{title} leaves out {name}"));
+            }
+        }
+        let absent_disks = context.absent_disks.lock().clone();
+        for (dir, name) in absent_disks {
+            if !key_files::find_in(&dir, fingerprints).is_empty() {
+                context.tally("absent disks with a destroyed key", 1);
+                if !names(&self.disks_outstanding, &name) {
+                    context.find(
+                        Problem::KeyKept,
+                        format!("{title} leaves out another disk of {name}, which has the key"),
+                    );
+                }
+            }
+        }
+    }
+
+    fn covers(&self, version: u32) -> bool {
+        self.versions.iter().any(|certified| certified.version == version)
+    }
+}

@@ -1,0 +1,205 @@
+//! A node that runs but cannot do its work. It stays so until a whole job has finished beside it.
+//!
+//! A job must finish, or name the node, within a minute. Only a key node, which the cluster never evicts by
+//! itself, is mended once it is named.
+
+use std::convert::Infallible;
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, bail};
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore};
+use rustix::process::Signal;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+
+use super::Kind;
+use super::inject::{cuts, draw_losses};
+use crate::cluster::sickness::{CHANGES, HANG, LOOKUPS, READS, SYNCS, SickDisk};
+use crate::cluster::{Node, Role, disk, network};
+use crate::context::{Context, SWEPT_TENANTS};
+use crate::report::Problem;
+
+const TIME_TO_NAME: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// These name a node that is working, too.
+const BLOCKERS_OF_PROGRESS: [&str; 2] = ["sweeping", "surveying"];
+
+#[derive(Debug, Deserialize)]
+struct Status {
+    blockers: Vec<Blocker>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Blocker {
+    kind: String,
+    node: Option<String>,
+    advice: String,
+}
+
+/// A cut link has two `victims`.
+pub async fn inject(
+    context: &Context<'_>,
+    kind: Kind,
+    victims: &[Node],
+    rng: &mut SmallRng,
+) -> Result<()> {
+    let node = &victims[0];
+    match kind {
+        Kind::CutLink => {
+            let one_way = rng.random();
+            let (what, lost) = draw_losses(one_way, rng);
+            context.note(format!("{} loses {what}, towards {}", node.name, victims[1].name));
+            network::partition("link", &cuts(node, &victims[1], lost)).await?;
+            await_job(context, victims).await;
+            network::heal("link").await
+        }
+        Kind::StaysFull => {
+            disk::fill(&node.data_dir, 0).await?;
+            endure(context, node, keep_running(context, node)).await?;
+            disk::make_room(&node.data_dir).await
+        }
+        Kind::StrayFile => add_stray_file(context, node, rng).await,
+        _ => sicken_disk(context, kind, node, rng).await,
+    }
+}
+
+async fn sicken_disk(
+    context: &Context<'_>,
+    kind: Kind,
+    node: &Node,
+    rng: &mut SmallRng,
+) -> Result<()> {
+    let (cluster, mut only_file) = (context.cluster, None);
+    let (calls, effect) = match kind {
+        Kind::ReadsFail => (READS.into(), "error=EIO"),
+        Kind::ReadsHang => (READS.into(), HANG),
+        Kind::SyncsFail => (SYNCS.into(), "error=EIO"),
+        Kind::SyncsHang => (SYNCS.into(), HANG),
+        Kind::ReadOnly => (CHANGES.into(), "error=EROFS"),
+        Kind::DiskGone => ([READS, CHANGES, LOOKUPS].join(","), "error=EIO"),
+        Kind::UnreadableFile => {
+            let (file, _) = disk::choose_file(&node.data_dir, rng).context("it has no file")?;
+            context.note(format!("{} cannot be read", file.display()));
+            only_file = Some(file);
+            (format!("{READS},read,openat"), "error=EIO")
+        }
+        _ => bail!("{kind} is no sickness of a disk"),
+    };
+    restart_sometimes(context, node, rng).await?;
+    endure(context, node, SickDisk { calls, effect, only_file }.afflict(cluster, node)).await?;
+    match effect {
+        HANG => cluster.signal(node, Signal::CONT).await.map(drop),
+        // Mending such a disk takes a restart.
+        _ => cluster.kill(node).await,
+    }
+}
+
+/// Something that an operator or a tool has left beside the node's files.
+async fn add_stray_file(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
+    let (sibling, _) = disk::choose_file(&node.data_dir, rng).context("it has no file")?;
+    let stray = match rng.random_range(0..3) {
+        0 => sibling.with_added_extension("bak"),
+        1 => sibling.with_file_name("notes.txt"),
+        _ => sibling.with_file_name("lost+found").join("#12"),
+    };
+    let mut junk = vec![0; 5000];
+    rng.fill_bytes(&mut junk);
+    let incarnation = async || {
+        let look = async || context.cluster.membership(node).await;
+        context.eventually("`node list`", look).await.map(|member| member.incarnation)
+    };
+    let incarnation_before = incarnation().await?;
+    fs::create_dir_all(stray.parent().context("a file has a folder")?)?;
+    fs::write(&stray, &junk)?;
+    context.note(format!("left {}", stray.display()));
+    restart_sometimes(context, node, rng).await?;
+    endure(context, node, keep_running(context, node)).await?;
+
+    let is_kept = (disk::files(&node.data_dir).iter())
+        .any(|(path, size)| *size == 5000 && fs::read(path).is_ok_and(|bytes| bytes == junk));
+    // The catalog's database tidies its own folders, and an evicted node erases all that it has.
+    let is_in_database = stray.components().any(|part| part.as_os_str() == "rows");
+    if !is_kept && !is_in_database && incarnation().await? == incarnation_before {
+        context.find(Problem::ErasedUnknown, format!("{} is gone", stray.display()));
+    }
+    if stray.exists() {
+        fs::remove_file(&stray)?;
+    }
+    if let Some(folder) = stray.parent().filter(|it| it.ends_with("lost+found") && it.exists()) {
+        fs::remove_dir(folder)?;
+    }
+    Ok(())
+}
+
+/// A start reads what a running node has in memory.
+async fn restart_sometimes(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
+    if rng.random_bool(0.4) {
+        context.note(format!("{} starts on its sick disk", node.name));
+        context.cluster.kill(node).await?;
+    }
+    Ok(())
+}
+
+/// As a service manager would.
+async fn keep_running(context: &Context<'_>, node: &Node) -> Result<Infallible> {
+    loop {
+        // The node may well refuse to start.
+        let _ = context.cluster.start(node).await;
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+async fn endure(
+    context: &Context<'_>,
+    node: &Node,
+    sickness: impl Future<Output = Result<Infallible>>,
+) -> Result<()> {
+    tokio::select! {
+        Err(error) = sickness => Err(error),
+        () = await_job(context, std::slice::from_ref(node)) => Ok(()),
+    }
+}
+
+/// Returns once a job has begun and ended. One that takes too long ends the round by itself.
+async fn await_job(context: &Context<'_>, sick: &[Node]) {
+    let jobs = || context.report.lock().jobs;
+    let (goal, mut seen, mut deadline) = (jobs() + 2, jobs(), Some(Instant::now() + TIME_TO_NAME));
+    while seen < goal && context.winding_down.run_until_cancelled(sleep(LOOK_EVERY)).await.is_some()
+    {
+        if jobs() > seen {
+            (seen, deadline) = (jobs(), Some(Instant::now() + TIME_TO_NAME));
+            continue;
+        }
+        let Some(due) = deadline else { continue };
+        let blockers = blockers(context).await;
+        if let Some(Blocker { kind, advice, .. }) = blockers.iter().find(|it| it.names_any(sick)) {
+            context.note(format!("a job names the sick node: {kind}: {advice}"));
+            context.tally("sick nodes named", 1);
+        } else if Instant::now() > due {
+            let name = &sick[0].name;
+            context.find(Problem::Unnamed, format!("{name} is sick, and jobs say {blockers:?}"));
+        } else {
+            continue;
+        }
+        if sick.iter().all(|node| node.role != Role::Storage) {
+            return;
+        }
+        deadline = None;
+    }
+    context.tally("jobs that finished beside a sick node", (seen >= goal).into());
+}
+
+async fn blockers(context: &Context<'_>) -> Vec<Blocker> {
+    let ask = async |tenant| context.cluster.cli.json::<Status>(&format!("status {tenant}")).await;
+    let statuses = futures::future::join_all(SWEPT_TENANTS.map(ask)).await;
+    statuses.into_iter().flatten().flat_map(|status| status.blockers).collect()
+}
+
+impl Blocker {
+    fn names_any(&self, nodes: &[Node]) -> bool {
+        !BLOCKERS_OF_PROGRESS.contains(&self.kind.as_str())
+            && nodes.iter().any(|node| self.node.as_ref() == Some(&node.name))
+    }
+}

@@ -1,0 +1,104 @@
+//! An operator's slips with disks, backups and clocks. Each may cost time, and nothing else.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use futures::future::{join_all, try_join_all};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tokio::time::sleep;
+
+use super::inject::draw_outage;
+use crate::backups::Backup;
+use crate::cluster::{Node, Role, disk};
+use crate::context::{Context, SPARE_TENANT};
+use crate::jobs::{CANARY_BUCKET, SpareJob, await_sweep_of_every_tenant};
+use crate::record::fresh_body;
+use crate::report::Problem;
+
+/// The nodes start once on the empty folders beneath their mounts, and are left stopped with their disks back.
+pub async fn miss_mounts(context: &Context<'_>, nodes: &[Node], rng: &mut SmallRng) -> Result<()> {
+    let cluster = context.cluster;
+    let end = async |node, cleanly| {
+        if cleanly { cluster.stop(node).await } else { cluster.kill(node).await }
+    };
+    let cleanly = rng.random();
+    try_join_all(nodes.iter().map(|node| end(node, cleanly))).await?;
+    let disks = try_join_all(nodes.iter().map(|node| take_disk(context, node))).await?;
+    // A node may refuse to start so.
+    join_all(nodes.iter().map(|node| cluster.start(node))).await;
+    sleep(draw_outage(rng) + Duration::from_secs(1)).await;
+    let cleanly = rng.random();
+    try_join_all(nodes.iter().map(|node| end(node, cleanly))).await?;
+    for (node, real_disk) in nodes.iter().zip(disks) {
+        if node.role != Role::Storage {
+            // It stays hidden beneath the mount, with whatever keys it was given.
+            take_disk(context, node).await?;
+        }
+        context.absent_disks.lock().remove(&real_disk);
+        disk::copy(&real_disk, &node.data_dir).await?;
+        std::fs::remove_dir_all(real_disk)?;
+    }
+    Ok(())
+}
+
+/// Leaves the stopped node an empty data directory, and says where its files are now.
+async fn take_disk(context: &Context<'_>, node: &Node) -> Result<PathBuf> {
+    let place = tempfile::tempdir_in(context.round.scratch_dir())?.keep();
+    disk::copy(&node.data_dir, &place).await?;
+    disk::empty(&node.data_dir)?;
+    context.absent_disks.lock().insert(place.clone(), node.name.clone());
+    Ok(place)
+}
+
+/// One voter gets a backup that is some jobs old, while the others are sound. Any of this may be refused.
+pub async fn restore_old_backup(
+    context: &Context<'_>,
+    voter: &Node,
+    rng: &mut SmallRng,
+) -> Result<()> {
+    let backup = Backup::named(context, "forgotten");
+    if !backup.folder.exists() {
+        context.eventually("a backup", async || backup.create(voter).await).await?;
+        await_sweep_of_every_tenant(context).await;
+    }
+    backup.confirm_refusal_without_key(voter).await?;
+    context.cluster.stop(voter).await?;
+    let (options, empties) =
+        [("", false), ("--control", false), ("--control", true)][rng.random_range(0..3)];
+    if empties {
+        disk::empty(&voter.data_dir)?;
+    }
+    let outcome = backup.restore(voter, options).await.map_err(|error| error.to_string());
+    context
+        .note(format!("restored {} with `{options}`, emptied: {empties}: {outcome:?}", voter.name));
+    Ok(())
+}
+
+/// With all these disks full, no node may end, and reads, deletes and a whole job must go on.
+pub async fn fill_disks(context: &Context<'_>, nodes: &[Node], rng: &mut SmallRng) -> Result<()> {
+    let cluster = context.cluster;
+    let mut job = SpareJob::prepare(context, rng).await?;
+    let client = || context.client(SPARE_TENANT);
+    let put = async || Ok(client().put(CANARY_BUCKET, "doomed", fresh_body(2000)).await?);
+    context.eventually("a write", put).await?;
+    try_join_all(nodes.iter().map(|node| disk::fill(&node.data_dir, 0))).await?;
+    let carry_on = async {
+        sleep(draw_outage(rng)).await;
+        job.revoke_while_paused().await?;
+        job.read().await?;
+        let delete = async || Ok(client().delete(CANARY_BUCKET, "doomed", None).await?);
+        context.eventually("a delete", delete).await?;
+        job.finish().await
+    };
+    let outcome = carry_on.await;
+    for node in nodes {
+        if cluster.pid(node).await?.is_none() {
+            context.find(Problem::Disruption, format!("{} ended on a full disk", node.name));
+        }
+        disk::make_room(&node.data_dir).await?;
+    }
+    context.destroyed.lock().extend(outcome.context("with the disks full")?);
+    Ok(())
+}
