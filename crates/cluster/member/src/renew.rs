@@ -41,7 +41,7 @@ impl Outbox {
                 self.clean.remove(&report.tenant);
             }
         }
-        self.keys.take_if(|keys| committed.keys == Some(*keys));
+        self.keys.take_if(|keys| committed.keys.as_ref() == Some(keys));
     }
 }
 
@@ -82,7 +82,7 @@ impl Shared {
         // Taken before the counter advances, so a disk with that counter is as they describe it.
         let (clean, keys) = {
             let outbox = self.outbox.lock();
-            (outbox.ready(fenced).take(limit).cloned().collect(), outbox.keys)
+            (outbox.ready(fenced).take(limit).cloned().collect(), outbox.keys.clone())
         };
         let counter = self.advance_counter().await?;
         let renewal = Renewal { start: self.start, counter, clean, keys };

@@ -1,8 +1,10 @@
 //! What nodes tell control, and ask of it. `Member::call_control` finds the leader.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use keyfall_net::requests;
 use keyfall_types::{
-    ChunkId, GroupEpoch, GroupId, Incarnation, NodeId, RangeId, Revision, SurveyId, TenantId,
+    ChunkId, GroupEpoch, GroupId, Incarnation, KeyVersion, NodeId, RangeId, Revision, SurveyId, TenantId,
     Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -117,13 +119,57 @@ pub struct SweepTotals {
     pub key_calls: u64,
 }
 
-/// How a key node's files stand, as revisions of the view.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// How a key node's files stand, as revisions of the view. It speaks for the present start alone,
+/// and replaces that start's earlier reports, since a file can rot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyReport {
     /// It has synced the file of every version that is live at this revision (rule 5).
     pub held: Revision,
     /// It has erased, for good, every version that is destroyed at this revision.
     pub erased: Revision,
+    /// What keeps those two from the newest revision, so that other tenants need not wait.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub gaps: Option<KeyGaps>,
+    /// The voters whose copies of the audit this start has fetched in full.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub audit_level_with: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyGaps {
+    pub revision: Revision,
+    /// For each tenant, the live versions of which the node has no sound file.
+    pub lacking: BTreeMap<TenantId, BTreeSet<KeyVersion>>,
+    /// The tenants of whom a destroyed key's file is left. `None` if that is not known.
+    pub unerased: Option<BTreeSet<TenantId>>,
+}
+
+impl KeyReport {
+    /// Whether the node has every key that was live at `revision` and still is.
+    pub fn holds_all(&self, revision: Revision) -> bool {
+        self.held >= revision
+    }
+
+    /// The same for one key.
+    pub fn holds(&self, tenant: TenantId, version: KeyVersion, revision: Revision) -> bool {
+        self.holds_all(revision) || self.gaps_at(revision).is_some() && !self.lacks(tenant, version)
+    }
+
+    /// Whether the node has looked for the key, and has no sound file of it.
+    pub fn lacks(&self, tenant: TenantId, version: KeyVersion) -> bool {
+        let lacking = self.gaps.as_ref().and_then(|gaps| gaps.lacking.get(&tenant));
+        lacking.is_some_and(|versions| versions.contains(&version))
+    }
+
+    /// Whether the tenant's keys that were destroyed by `revision` are gone for good.
+    pub fn has_erased(&self, tenant: TenantId, revision: Revision) -> bool {
+        let unerased = self.gaps_at(revision).and_then(|gaps| gaps.unerased.as_ref());
+        self.erased >= revision || unerased.is_some_and(|tenants| !tenants.contains(&tenant))
+    }
+
+    fn gaps_at(&self, revision: Revision) -> Option<&KeyGaps> {
+        self.gaps.as_ref().filter(|gaps| gaps.revision >= revision)
+    }
 }
 
 /// Sent with each renewal. For display and placement; never part of a proof.

@@ -1,14 +1,15 @@
 //! Key material as it crosses the network, and the key service's calls.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use keyfall_net::requests;
-use keyfall_types::{ChunkId, Fingerprint, KeyVersion, NodeId, Revision, TenantId};
+use keyfall_types::{ChunkId, Fingerprint, Incarnation, KeyVersion, NodeId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 pub use crate::audit::{AuditHeads, ChainHead, OperatorAction, RecordActions};
-use crate::view::{ClusterView, KeyState, Membership, Node, NodeKind};
+use crate::view::{ClusterView, KeyState, LiveKey, Membership, Node, NodeKind, Tenant};
 
 /// The most keys that one call may mint or unwrap.
 pub const MAX_KEYS_PER_CALL: usize = 16_384;
@@ -108,7 +109,63 @@ impl KeyError {
     }
 }
 
+/// A key node, with the disk that it has now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyHolder {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    pub votes: bool,
+}
+
+/// The newest that a disk has seen of a tenant's keys. It outranks a control that was restored from
+/// an older backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownKeys {
+    pub name: String,
+    pub active: KeyVersion,
+    /// Lower versions that are not here are destroyed.
+    pub live: BTreeMap<KeyVersion, LiveKey>,
+}
+
+impl KnownKeys {
+    pub fn of(tenant: &Tenant) -> Self {
+        Self { name: tenant.name.clone(), active: tenant.active, live: tenant.live_keys.clone() }
+    }
+
+    /// Whether the version may no longer take writes.
+    pub fn fences(&self, version: KeyVersion) -> bool {
+        version <= self.active && self.live.get(&version).is_none_or(|key| key.revoked)
+    }
+
+    /// Whether this has a version or a revocation that `tenant` lacks.
+    pub fn is_ahead_of(&self, tenant: &Tenant) -> bool {
+        let mut live = tenant.live_keys.iter();
+        self.active > tenant.active || live.any(|(v, key)| !key.revoked && self.fences(*v))
+    }
+
+    /// Adds what `other` knows. A version's fingerprint never changes, and nothing is taken back.
+    pub fn merge(&mut self, other: &Self) {
+        self.live.retain(|version, _| *version > other.active || other.live.contains_key(version));
+        for (version, key) in &other.live {
+            if *version > self.active {
+                self.live.insert(*version, *key);
+            }
+            self.live.entry(*version).and_modify(|known| known.revoked |= key.revoked);
+        }
+        self.active = self.active.max(other.active);
+    }
+}
+
 impl ClusterView {
+    pub fn key_holders(&self) -> Vec<KeyHolder> {
+        let holder = |(node, Node { kind, incarnation, .. }): (NodeId, &Node)| KeyHolder {
+            node,
+            incarnation: *incarnation,
+            votes: *kind == NodeKind::KeyVoter,
+        };
+        self.key_nodes().map(holder).collect()
+    }
+
     /// The nodes that serve keys, with or without a vote.
     pub fn key_nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
         let serves =
@@ -146,6 +203,8 @@ impl UnwrapPath {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PrepareKeys {
     pub versions: Vec<(TenantId, KeyVersion)>,
+    /// Where they go. A node sends this only to itself, so it needs no older layout.
+    pub holders: Vec<KeyHolder>,
 }
 
 /// Fresh data keys under the tenant's active version, which is no older than `at_least`.

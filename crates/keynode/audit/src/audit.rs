@@ -1,6 +1,6 @@
 //! The handle that the key service records through, and the audit's calls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::view::{ClusterView, KeyState};
 use keyfall_types::{NodeId, Timestamp};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -110,6 +110,11 @@ impl Audit {
             }
             Counted::Refusal { .. } => false,
         });
+    }
+
+    /// The other voters whose entries this node has all fetched, at some time since it started.
+    pub fn level_with(&self) -> watch::Receiver<BTreeSet<NodeId>> {
+        self.0.library.level_with.subscribe()
     }
 
     pub async fn stop(&self) {

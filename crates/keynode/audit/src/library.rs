@@ -1,6 +1,6 @@
 //! All the chains on this node's disk, and fetching what other key nodes have beyond them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,10 +8,11 @@ use std::time::Duration;
 use keyfall_disk::{Disk, Queue};
 use keyfall_member::Member;
 use keyfall_net::Net;
-use keyfall_types::NodeId;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{Backoff, NodeId};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
 
 use crate::copy::{CHAIN_SUFFIX, ChainCopy};
 use crate::frame::Tip;
@@ -19,6 +20,7 @@ use crate::peers::{Answer, Append, ReadPiece, ask, gather_tips};
 
 pub(crate) const FOLDER: &str = "audit";
 const FETCH_EVERY: Duration = Duration::from_secs(10);
+const RETRY: Backoff = Backoff::between(Duration::from_millis(100), FETCH_EVERY);
 const TIPS_TIMEOUT: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -29,6 +31,8 @@ pub(crate) struct Library {
     copies: Mutex<BTreeMap<String, Arc<ChainCopy>>>,
     fetching: tokio::sync::Mutex<()>,
     gap_found: Notify,
+    /// The voters whose copies this start has once had in full.
+    pub level_with: watch::Sender<BTreeSet<NodeId>>,
 }
 
 impl Library {
@@ -50,6 +54,7 @@ impl Library {
             copies,
             fetching: Default::default(),
             gap_found: Notify::new(),
+level_with: watch::Sender::default(),
         })
     }
 
@@ -96,9 +101,22 @@ impl Library {
     }
 
     pub async fn keep_fetching(&self) {
+        let (mut views, mut retry) = (self.member.watch(), RETRY);
         loop {
+            let view = views.borrow_and_update().clone();
             self.fetch_missing().await;
-            let _ = timeout(FETCH_EVERY, self.gap_found.notified()).await;
+            let is_level =
+                |voter| voter == self.net.me() || self.level_with.borrow().contains(&voter);
+            let is_done = !self.is_voter(&view) || view.key_voters().all(is_level);
+            let voters = |view: &ClusterView| -> Vec<_> {
+                view.key_voters().map(|voter| (voter, view.is_up(voter))).collect()
+            };
+            tokio::select! {
+                biased;
+                () = self.gap_found.notified() => {}
+                Ok(_) = views.wait_for(|new| voters(new) != voters(&view)) => retry = RETRY,
+                () = sleep(if is_done { FETCH_EVERY } else { retry.next_pause() }) => {}
+            }
         }
     }
 
@@ -106,14 +124,15 @@ impl Library {
     pub async fn fetch_missing(&self) {
         let _alone = self.fetching.lock().await;
         let view = self.member.view();
-        let is_voter = view.key_voters().any(|voter| voter == self.net.me());
+        let is_voter = self.is_voter(&view);
         let others = view.key_nodes().map(|(id, _)| id);
         let peers: Vec<_> =
             others.filter(|id| *id != self.net.me() && !self.net.is_suspect(*id)).collect();
-        for (peer, tips) in gather_tips(&self.net, peers, TIPS_TIMEOUT).await {
+        let answers = gather_tips(&self.net, peers, TIPS_TIMEOUT).await;
+        for (&peer, tips) in &answers {
             for (chain, tip) in tips {
-                let wanted = is_voter || self.copies.lock().contains_key(&chain);
-                if wanted && let Err(cause) = self.fetch(peer, &chain, tip.bytes).await {
+                let wanted = is_voter || self.copies.lock().contains_key(chain);
+                if wanted && let Err(cause) = self.fetch(peer, chain, tip.bytes).await {
                     tracing::warn!(cause, "cannot copy audit entries");
                     if self.net.is_suspect(peer) {
                         break;
@@ -121,6 +140,19 @@ impl Library {
                 }
             }
         }
+        let own = self.tips();
+        for voter in view.key_voters().filter(|_| is_voter) {
+            let has = |(chain, tip): (&String, &Tip)| {
+                own.get(chain).is_some_and(|own| own.bytes >= tip.bytes)
+            };
+            if answers.get(&voter).is_some_and(|tips| tips.iter().all(has)) {
+                self.level_with.send_if_modified(|voters| voters.insert(voter));
+            }
+        }
+    }
+
+    fn is_voter(&self, view: &ClusterView) -> bool {
+        view.key_voters().any(|voter| voter == self.net.me())
     }
 
     async fn fetch(&self, peer: NodeId, chain: &str, up_to: u64) -> Answer<()> {

@@ -45,7 +45,7 @@ fn founder(id: u32) -> Founder {
 }
 
 fn renewal(node: u32, clean: Vec<CleanReport>) -> Command {
-    let keys = KeyReport { held: Revision(u64::MAX), erased: Revision(0) };
+    let keys = KeyReport { held: Revision(u64::MAX), erased: Revision(0), ..KeyReport::default() };
     let keys = (node <= KEY_NODES).then_some(keys);
     Command::Renew(vec![(
         NodeId(node),

@@ -1,17 +1,23 @@
 //! Copying key files between a key node and a backup. A backup is laid out like a data directory,
 //! with a backup key in the place of the root key.
+//!
+//! A backup may be older or newer than control, so version numbers say nothing here. A key is erased
+//! only if control has destroyed that very fingerprint.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use keyfall_disk::RealDisk;
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::keys::KeyMaterial;
+use keyfall_types::Fingerprint;
 
-use crate::files::{KeyFiles, file_name, keys_dir};
-use crate::root::RootKeys;
-use crate::roster::{KeyName, Roster};
+use crate::files::{Contents, FOLDER, KeyFiles};
+use crate::root::{RootKeyFile, RootKeys};
+use crate::roster::KeyName;
+
+type Keys = BTreeMap<KeyName, KeyMaterial>;
 
 /// A directory that holds `keys`, and the file with the key that seals them.
 #[derive(Clone, Copy)]
@@ -20,49 +26,106 @@ pub struct KeyPlace<'a> {
     pub sealing_key: &'a Path,
 }
 
+/// The keys of a place, and how many files it has.
+async fn read(files: &KeyFiles, roots: Arc<RootKeys>, syncs: bool) -> io::Result<(Keys, usize)> {
+    let found = files.read_all(roots, syncs).await?;
+    let count = found.len();
+    let keys = found.into_iter().filter_map(|(file, contents)| match contents {
+        Contents::Key(material) => Some((file.key, material)),
+        Contents::Damaged | Contents::Unknown(_) => None,
+    });
+    Ok((keys.collect(), count))
+}
+
+impl KeyPlace<'_> {
+    /// Changes nothing, so its node may be running.
+    async fn read(self) -> io::Result<Keys> {
+        let files = KeyFiles::open(Arc::new(RealDisk::read_only(self.dir)?)).await?;
+        let read = read(&files, Arc::new(RootKeys::load(self.sealing_key)?), false).await;
+        let dir = self.dir.join(FOLDER);
+        let explain = |e: io::Error| io::Error::new(e.kind(), format!("{}: {e}", dir.display()));
+        self.check_opened(read.map_err(explain)?)
+    }
+
+    fn check_opened(self, (keys, files): (Keys, usize)) -> io::Result<Keys> {
+        if keys.is_empty() && files > 0 { Err(self.wrong_key()) } else { Ok(keys) }
+    }
+
+    fn wrong_key(self) -> io::Error {
+        let (key, dir) = (self.sealing_key.display(), self.dir.display());
+        io::Error::other(format!(
+            "{key} opens no key in {dir}; give the key that sealed them, and check that its \
+             medium is mounted"
+        ))
+    }
+}
+
 #[derive(Debug)]
-pub struct CopiedKeys {
-    pub copied: BTreeSet<KeyName>,
-    /// Keys of the source that are destroyed. They were not copied.
-    pub refused: usize,
-    /// Files of the target whose keys are destroyed. They are gone.
+pub struct BackedUp {
+    /// Live keys that neither the node nor the backup has.
+    pub lacking: Vec<KeyName>,
+    /// Files of destroyed keys, which are gone from the backup.
     pub erased: usize,
 }
 
-/// Reads `from` without changing it, so its node may be running.
-///
-/// Both places may have missed a destruction that `view` shows, so the newest of the three decides.
-pub async fn copy_keys(
-    from: KeyPlace<'_>,
-    to: KeyPlace<'_>,
-    view: &ClusterView,
-) -> io::Result<CopiedKeys> {
-    let source = KeyFiles(Arc::new(RealDisk::read_only(&keys_dir(from.dir))?));
-    let found = source.read_all(Arc::new(RootKeys::load(from.sealing_key)?)).await?;
-    if found.is_empty() && !source.list().await?.is_empty() {
-        let (key, dir) = (from.sealing_key.display(), from.dir.display());
-        return Err(io::Error::other(format!(
-            "{key} opens no key in {dir}; give the key that sealed them"
-        )));
+/// Makes the backup key only for a folder that has no keys yet.
+pub async fn back_up_keys(
+    node: KeyPlace<'_>,
+    backup: KeyPlace<'_>,
+    live: &[KeyName],
+    destroyed: &BTreeSet<Fingerprint>,
+) -> io::Result<BackedUp> {
+    let mut theirs = node.read().await?;
+    let sealing_key = RootKeyFile::at(backup.sealing_key)?;
+    let files = KeyFiles::open(Arc::new(RealDisk::new(backup.dir)?)).await?;
+    let mut dead = files.list().await?;
+    if dead.is_empty() {
+        sealing_key.create()?;
     }
-    let sealing = RootKeys::load(to.sealing_key)?;
-    let target = KeyFiles(Arc::new(RealDisk::new(&keys_dir(to.dir))?));
-    let (theirs, ours) = (source.load_roster().await?, target.load_roster().await?);
-    let newer = |a, b| std::cmp::max_by_key(a, b, |roster: &Roster| roster.revision);
-    let roster = newer(Roster::of(view), newer(theirs, ours));
+    let roots = match sealing_key.load() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(backup.wrong_key()),
+        loaded => Arc::new(loaded?),
+    };
+    sealing_key.sync()?;
+    let ours = backup.check_opened(read(&files, roots.clone(), true).await?)?;
+    let (mut new, mut lacking) = (Vec::new(), Vec::new());
+    for name in live.iter().filter(|name| !ours.contains_key(name)) {
+        match theirs.remove_entry(name) {
+            Some(key) => new.push(key),
+            None => lacking.push(*name),
+        }
+    }
+    files.write(&new, roots.current()).await?.check()?;
+    dead.retain(|file| destroyed.contains(&file.key.fingerprint));
+    let erased = dead.len();
+    files.erase(dead).await?.check()?;
+    Ok(BackedUp { lacking, erased })
+}
 
-    let keys = found.into_iter().map(|(_, name, material)| (name, material));
-    let (dead, live): (Vec<_>, Vec<_>) = keys.partition(|(name, _)| roster.is_dead(name));
-    let copied: BTreeSet<_> = live.iter().map(|(name, _)| *name).collect();
-    target.write(&live, sealing.current()).await?;
+#[derive(Debug)]
+pub struct Restored {
+    pub keys: BTreeSet<KeyName>,
+    /// Keys that the node or the backup knows as destroyed. They were left out.
+    pub destroyed: usize,
+}
 
-    let mut stale = target.list().await?;
-    stale.retain(|(file, name)| {
-        roster.is_dead(name)
-            || (copied.contains(name) && *file != file_name(name, sealing.current()))
-    });
-    let erased = stale.iter().filter(|(_, name)| roster.is_dead(name)).count();
-    target.save_roster(Arc::new(roster)).await?;
-    target.erase(stale.into_iter().map(|(file, _)| file).collect()).await?;
-    Ok(CopiedKeys { copied, refused: dead.len(), erased })
+/// Only adds files. The node must be stopped.
+pub async fn restore_keys(
+    backup: KeyPlace<'_>,
+    node: KeyPlace<'_>,
+    destroyed: &BTreeSet<Fingerprint>,
+) -> io::Result<Restored> {
+    let theirs = backup.read().await?;
+    let root_key = RootKeyFile::at(node.sealing_key)?;
+    root_key.create()?;
+    root_key.sync()?;
+    let roots = Arc::new(root_key.load()?);
+    let files = KeyFiles::open(Arc::new(RealDisk::new(node.dir)?)).await?;
+    let (roster, (ours, _)) = (files.load_roster().await?, read(&files, roots.clone(), true).await?);
+    let (dead, mut live): (Vec<_>, Vec<_>) = (theirs.into_iter())
+        .partition(|(name, _)| roster.is_dead(name) || destroyed.contains(&name.fingerprint));
+    let keys = live.iter().map(|(name, _)| *name).collect();
+    live.retain(|(name, _)| !ours.contains_key(name));
+    files.write(&live, roots.current()).await?.check()?;
+    Ok(Restored { keys, destroyed: dead.len() })
 }

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keyfall_crypto::{fingerprint, random_material};
 use keyfall_net::requests;
-use keyfall_proto::keys::{KeyError, KeyMaterial, PrepareKeys};
+use keyfall_proto::keys::{KeyError, KeyHolder, KeyMaterial, PrepareKeys};
 use keyfall_types::{Fingerprint, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,7 @@ impl KeyRing {
         let ring = self.clone();
         self.net().handle(move |_, StoreKeys(keys)| {
             let ring = ring.clone();
-            async move { ring.store(keys).await.map(drop).map_err(KeyError::unavailable) }
+            async move { ring.store(keys).await.map_err(KeyError::unavailable) }
         });
         let ring = self.clone();
         self.net().handle(move |caller, asked| std::future::ready(ring.share(caller.node, asked)));
@@ -61,15 +61,14 @@ impl KeyRing {
         };
         let keys: Vec<_> = asked.versions.into_iter().map(draw).collect();
         let fingerprints = keys.iter().map(|(name, _)| name.fingerprint).collect();
-        self.spread(StoreKeys(keys)).await?;
+        self.spread(StoreKeys(keys), &asked.holders).await?;
         Ok(fingerprints)
     }
 
-    /// Sends keys to every key node, and returns once a majority of voters has them (rule 5).
-    pub(crate) async fn spread(&self, keys: StoreKeys) -> Result<(), KeyError> {
-        let roster = self.roster();
+    /// Sends keys to every holder, and returns once a majority of the voters has them (rule 5).
+    async fn spread(&self, keys: StoreKeys, holders: &[KeyHolder]) -> Result<(), KeyError> {
         let mut by_voters = FuturesUnordered::new();
-        for &node in &roster.key_nodes {
+        for &KeyHolder { node, votes, .. } in holders {
             let (net, keys) = (self.net().clone(), keys.clone());
             // Spawned, so that slower nodes get the keys too.
             let stored = tokio::spawn(async move {
@@ -77,11 +76,11 @@ impl KeyRing {
                     net.call(node, keys, STORE_TIMEOUT).await.map_err(KeyError::unavailable);
                 stored.flatten().map_err(|error| format!("key node {node}: {error}"))
             });
-            if roster.voters.contains(&node) {
+            if votes {
                 by_voters.push(stored);
             }
         }
-        let (mut lacking, mut causes) = (roster.voters.len() / 2 + 1, Vec::new());
+        let (mut lacking, mut causes) = (by_voters.len() / 2 + 1, Vec::new());
         while lacking > 0 && by_voters.len() >= lacking {
             match by_voters.next().await {
                 Some(Ok(Ok(()))) => lacking -= 1,

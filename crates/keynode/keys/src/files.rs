@@ -3,10 +3,9 @@
 //! A name always has the same contents, so a file is written in place and no draft is left behind.
 
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use keyfall_crypto::{RootKey, SealedKey};
 use keyfall_disk::{Access, BLOCK_BYTES, Disk, File, Format, FormatError, Queue};
 use keyfall_proto::keys::KeyMaterial;
@@ -20,6 +19,8 @@ pub(crate) const FOLDER: &str = "keys";
 const ROSTER_FILE: &str = "roster";
 /// Syncs that run side by side share journal commits, which makes thousands of them quick.
 const PARALLEL_JOBS: usize = 16;
+/// Few, so that nothing else waits long for a disk thread.
+const FILES_PER_JOB: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct KeyFile {
@@ -42,26 +43,49 @@ pub fn read_key_file(
     Ok((name, roots.all().iter().find_map(unseal).ok_or(FormatError::Damaged)?))
 }
 
-pub(crate) fn keys_dir(data_dir: &Path) -> PathBuf {
-    data_dir.join(FOLDER)
+/// How a file's name shows which root key sealed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RootId([u8; 8]);
+
+impl RootId {
+    pub fn of(root: &RootKey) -> Self {
+        Self(*root.fingerprint().0.first_chunk().expect("a fingerprint has 16 bytes"))
+    }
 }
 
-pub(crate) fn file_name(name: &KeyName, root: &RootKey) -> String {
-    let KeyName { tenant, version, fingerprint } = name;
-    format!(
-        "{:016x}-{version}-{fingerprint}-{}.key",
-        tenant.0,
-        hex::encode(&root.fingerprint().0[..8])
-    )
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FileName {
+    pub key: KeyName,
+    pub root: RootId,
 }
 
-fn parse_file_name(file: &str) -> Option<KeyName> {
-    let mut parts = file.strip_suffix(".key")?.split('-');
-    Some(KeyName {
-        tenant: TenantId(u64::from_str_radix(parts.next()?, 16).ok()?),
-        version: KeyVersion(parts.next()?.parse().ok()?),
-        fingerprint: parts.next()?.parse().ok()?,
-    })
+impl FileName {
+    fn parse(text: &str) -> Option<Self> {
+        let mut parts = text.strip_suffix(".key")?.split('-');
+        let key = KeyName {
+            tenant: TenantId(u64::from_str_radix(parts.next()?, 16).ok()?),
+            version: KeyVersion(parts.next()?.parse().ok()?),
+            fingerprint: parts.next()?.parse().ok()?,
+        };
+        let root = RootId(hex::FromHex::from_hex(parts.next()?).ok()?);
+        parts.next().is_none().then_some(Self { key, root })
+    }
+}
+
+impl std::fmt::Display for FileName {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let KeyName { tenant, version, fingerprint } = self.key;
+        write!(f, "{:016x}-{version}-{fingerprint}-{}.key", tenant.0, hex::encode(self.root.0))
+    }
+}
+
+/// What the disk, and not the page cache, has in a file.
+pub(crate) enum Contents {
+    Key(KeyMaterial),
+    /// Or sealed by another root key.
+    Damaged,
+    /// It may well be sound.
+    Unknown(io::Error),
 }
 
 /// To change part of a block the kernel reads it first, so a bad one can only be written whole.
@@ -72,100 +96,142 @@ fn overwrite(file: &dyn File, bytes: &[u8]) -> io::Result<()> {
     })
 }
 
-#[derive(Clone)]
-pub(crate) struct KeyFiles(pub Arc<dyn Disk>);
+fn read(disk: &dyn Disk, name: FileName, roots: &RootKeys, syncs: bool) -> io::Result<Contents> {
+    let file = disk.open(&name.to_string(), Access::Cached)?;
+    file.drop_cache()?;
+    let mut bytes = [0; BLOCK_BYTES];
+    let length = file.read_at(&mut bytes, 0)?;
+    match read_key_file(&bytes[..length], roots) {
+        Ok((key, material)) if key == name.key => {
+            if syncs {
+                file.sync()?;
+            }
+            Ok(Contents::Key(material))
+        }
+        Ok(_) | Err(FormatError::Damaged) => Ok(Contents::Damaged),
+        Err(later) => Err(later.into()),
+    }
+}
 
-impl KeyFiles {
-    /// Damaged files too.
-    pub async fn list(&self) -> io::Result<Vec<(String, KeyName)>> {
-        let files = self.run(|disk| disk.list()).await?;
-        Ok(files
-            .into_iter()
-            .filter_map(|file| parse_file_name(&file).map(|name| (file, name)))
-            .collect())
+fn write(disk: &dyn Disk, name: FileName, bytes: &[u8]) -> io::Result<()> {
+    let file = match disk.create(&name.to_string(), Access::Cached) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            disk.open(&name.to_string(), Access::Cached)
+        }
+        created => created,
+    }?;
+    overwrite(&*file, bytes)?;
+    file.truncate(bytes.len() as u64)?;
+    file.sync()
+}
+
+/// Overwrites before it unlinks, so that the key does not linger in free blocks.
+fn erase(disk: &dyn Disk, name: FileName) -> io::Result<()> {
+    let file = match disk.open(&name.to_string(), Access::Cached) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        opened => opened?,
+    };
+    overwrite(&*file, &vec![0; file.size()? as usize])?;
+    file.sync()?;
+    disk.remove(&name.to_string())
+}
+
+/// The files on which a change failed. The others are changed durably.
+#[derive(Default)]
+#[must_use]
+pub(crate) struct Failures(pub Vec<(FileName, io::Error)>);
+
+impl Failures {
+    pub fn has(&self, name: FileName) -> bool {
+        self.0.iter().any(|(failed, _)| *failed == name)
     }
 
-    /// Every file that opens, by file name.
+    pub fn check(self) -> io::Result<()> {
+        self.0.into_iter().next().map_or(Ok(()), |(name, error)| Err(about(name, &error)))
+    }
+}
+
+pub(crate) fn about(name: FileName, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("key file {name}: {error}"))
+}
+
+/// The folder of key files, and the threads that work on it.
+#[derive(Clone)]
+pub(crate) struct KeyFiles {
+    disk: Arc<dyn Disk>,
+    queue: Queue,
+}
+
+impl KeyFiles {
+    pub async fn open(data: Arc<dyn Disk>) -> io::Result<Self> {
+        let queue = Queue::Writes;
+        Ok(Self { disk: data.clone().run(queue, move || data.folder(FOLDER)).await?, queue })
+    }
+
+    /// For work on every file, which a new key or an erasure must not wait for.
+    pub fn in_background(&self) -> Self {
+        Self { disk: self.disk.clone(), queue: Queue::Background }
+    }
+
+    /// Damaged files too.
+    pub async fn list(&self) -> io::Result<Vec<FileName>> {
+        self.run(|disk| Ok(disk.list()?.iter().filter_map(|name| FileName::parse(name)).collect()))
+            .await
+    }
+
+    /// With `syncs`, what it finds outlasts a power cut. A killed process may have left files that
+    /// only the page cache holds.
     pub async fn read_all(
         &self,
         roots: Arc<RootKeys>,
-    ) -> io::Result<Vec<(String, KeyName, KeyMaterial)>> {
-        let files = self.list().await?;
-        self.run(move |disk| {
-            let mut keys = Vec::new();
-            for (file, expected) in files {
-                let bytes = disk.read_file(&file).ok().flatten().unwrap_or_default();
-                match read_key_file(&bytes, &roots) {
-                    Ok((name, material)) if name == expected => keys.push((file, name, material)),
-                    Err(newer @ FormatError::Version { .. }) => return Err(newer.into()),
-                    _ => {
-                        tracing::warn!(file, "a key file is damaged, or is under another root key")
-                    }
-                }
-            }
-            Ok(keys)
-        })
-        .await
-    }
-
-    /// Has the page cache take every file from the disk again, so that [`Self::read_all`] sees what
-    /// a start after a power cut would.
-    pub async fn refresh_cache(&self) -> io::Result<()> {
-        let (files, disk) = (self.list().await?, self.0.clone());
-        let refresh = move || {
-            for (name, _) in files {
-                let dropped = disk.open(&name, Access::Cached).and_then(|file| file.drop_cache());
-                // `read_all` meets the same failure.
-                _ = dropped.and_then(|()| disk.read_file(&name));
-            }
+        syncs: bool,
+    ) -> io::Result<Vec<(FileName, Contents)>> {
+        let read = move |disk: &dyn Disk, name| {
+            (name, read(disk, name, &roots, syncs).unwrap_or_else(Contents::Unknown))
         };
-        self.0.run(Queue::Reads, refresh).await;
-        Ok(())
+        let found = self.each(self.list().await?, read).await;
+        for (name, contents) in &found {
+            if let Contents::Unknown(error) = contents
+                && error.kind() == io::ErrorKind::Unsupported
+            {
+                return Err(about(*name, error));
+            }
+        }
+        if syncs {
+            self.sync_dir().await?;
+        }
+        Ok(found)
     }
 
-    /// A killed process may have left files that only the page cache holds.
-    pub async fn sync(&self, files: Vec<String>) -> io::Result<()> {
-        self.change_all(files, |disk, file| disk.open(&file, Access::Cached)?.sync()).await
-    }
-
-    pub async fn write(&self, keys: &[(KeyName, KeyMaterial)], root: &RootKey) -> io::Result<()> {
-        let seal = |(name, material): &(KeyName, KeyMaterial)| {
-            let sealed = root.seal(name.tenant, name.version, material);
-            (file_name(name, root), KeyFile { name: *name, sealed }.encode())
+    pub async fn write(
+        &self,
+        keys: &[(KeyName, KeyMaterial)],
+        root: &RootKey,
+    ) -> io::Result<Failures> {
+        let seal = |(key, material): &(KeyName, KeyMaterial)| {
+            let sealed = root.seal(key.tenant, key.version, material);
+            (FileName { key: *key, root: RootId::of(root) }, KeyFile { name: *key, sealed }.encode())
         };
-        self.change_all(keys.iter().map(seal).collect(), |disk, (name, bytes)| {
-            let file = match disk.create(&name, Access::Cached) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                    disk.open(&name, Access::Cached)
-                }
-                created => created,
-            }?;
-            overwrite(&*file, &bytes)?;
-            file.truncate(bytes.len() as u64)?;
-            file.sync()
-        })
-        .await
+        let write = |disk: &dyn Disk, (name, bytes): (_, Vec<u8>)| {
+            write(disk, name, &bytes).err().map(|error| (name, error))
+        };
+        self.change(keys.iter().map(seal).collect(), write).await
     }
 
-    /// Overwrites before it unlinks, so that the key does not linger in free blocks.
-    pub async fn erase(&self, files: Vec<String>) -> io::Result<()> {
-        self.change_all(files, |disk, name| {
-            let file = disk.open(&name, Access::Cached)?;
-            overwrite(&*file, &vec![0; file.size()? as usize])?;
-            file.sync()?;
-            disk.remove(&name)
-        })
-        .await
+    pub async fn erase(&self, names: Vec<FileName>) -> io::Result<Failures> {
+        self.change(names, |disk, name| erase(disk, name).err().map(|error| (name, error))).await
     }
 
     /// A damaged roster counts as none: control's view and other key nodes bring it back.
     pub async fn load_roster(&self) -> io::Result<Roster> {
-        let bytes = self.run(|disk| disk.read_file(ROSTER_FILE)).await?;
-        Ok(bytes.and_then(|bytes| Roster::decode(&bytes).ok()).unwrap_or_default())
+        match self.run(|disk| disk.load(ROSTER_FILE)).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(Roster::default()),
+            loaded => Ok(loaded?.unwrap_or_default()),
+        }
     }
 
     pub async fn save_roster(&self, roster: Arc<Roster>) -> io::Result<()> {
-        self.run(move |disk| disk.replace_file(ROSTER_FILE, &roster.encode())).await
+        self.run(move |disk| disk.save(ROSTER_FILE, &*roster)).await
     }
 
     pub async fn sync_dir(&self) -> io::Result<()> {
@@ -178,27 +244,38 @@ impl KeyFiles {
         T: Send + 'static,
         F: FnOnce(&dyn Disk) -> T + Send + 'static,
     {
-        let disk = self.0.clone();
-        self.0.run(Queue::Writes, move || job(&*disk))
+        let disk = self.disk.clone();
+        self.disk.run(self.queue, move || job(&*disk))
     }
 
-    async fn change_all<T: Send + 'static>(
+    async fn change<T: Send + 'static>(
         &self,
-        mut items: Vec<T>,
-        change: fn(&dyn Disk, T) -> io::Result<()>,
-    ) -> io::Result<()> {
+        items: Vec<T>,
+        change: fn(&dyn Disk, T) -> Option<(FileName, io::Error)>,
+    ) -> io::Result<Failures> {
         if items.is_empty() {
-            return Ok(());
+            return Ok(Failures::default());
         }
-        let per_job = items.len().div_ceil(PARALLEL_JOBS);
-        let mut jobs = Vec::new();
-        while !items.is_empty() {
-            let share = items.split_off(items.len().saturating_sub(per_job));
-            jobs.push(
-                self.run(move |disk| share.into_iter().try_for_each(|item| change(disk, item))),
-            );
-        }
-        join_all(jobs).await.into_iter().collect::<io::Result<()>>()?;
-        self.sync_dir().await
+        let failures = self.each(items, change).await.into_iter().flatten().collect();
+        self.sync_dir().await?;
+        Ok(Failures(failures))
+    }
+
+    async fn each<T: Send + 'static, R: Send + 'static>(
+        &self,
+        items: Vec<T>,
+        job: impl Fn(&dyn Disk, T) -> R + Clone + Send + 'static,
+    ) -> Vec<R> {
+        let per_job = items.len().div_ceil(PARALLEL_JOBS).min(FILES_PER_JOB);
+        let (mut items, files) = (items.into_iter(), self.clone());
+        let jobs = std::iter::from_fn(move || {
+            let (share, job): (Vec<_>, _) = (items.by_ref().take(per_job).collect(), job.clone());
+            let has_work = !share.is_empty();
+            let work = move |disk: &dyn Disk| -> Vec<R> {
+                share.into_iter().map(|item| job(disk, item)).collect()
+            };
+            has_work.then(|| files.run(work))
+        });
+        stream::iter(jobs).buffered(PARALLEL_JOBS).concat().await
     }
 }

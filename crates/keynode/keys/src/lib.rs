@@ -10,8 +10,10 @@ mod ring;
 mod root;
 mod roster;
 mod service;
+mod tending;
+mod upkeep;
 
-pub use backup::{CopiedKeys, KeyPlace, copy_keys};
+pub use backup::{BackedUp, KeyPlace, Restored, back_up_keys, restore_keys};
 pub use files::read_key_file;
 pub use ring::KeyRing;
 pub use root::{RootKeyFile, RootKeys, create_root_key};

@@ -72,12 +72,18 @@ impl Roster {
         })
     }
 
-    /// Whether the key is destroyed, or lost the race for its version. A key that is newer than
-    /// this roster may be about to be committed, or be committed already, so it is never dead.
+    pub fn is_live(&self, name: &KeyName) -> bool {
+        let versions = self.live.get(&name.tenant);
+        versions.is_some_and(|versions| versions.contains(&(name.version, name.fingerprint)))
+    }
+
+    /// Whether the key's version is destroyed, which proved that no disk has anything under that
+    /// number. Until then a rival for the number is kept: it may have lost a race, or be the real
+    /// key that a restored control has forgotten. A key that is newer than the roster is never dead.
     pub fn is_dead(&self, name: &KeyName) -> bool {
         self.live.get(&name.tenant).is_some_and(|versions| {
-            versions.last().is_some_and(|(active, _)| name.version <= *active)
-                && !versions.contains(&(name.version, name.fingerprint))
+            versions.last().is_some_and(|(active, _)| name.version < *active)
+                && versions.binary_search_by_key(&name.version, |(version, _)| *version).is_err()
         })
     }
 }

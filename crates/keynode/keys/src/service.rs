@@ -13,6 +13,7 @@ use keyfall_audit::{Audit, Counted, Release};
 use keyfall_crypto::derive_secret;
 use keyfall_member::{FenceKeeper, Member};
 use keyfall_net::{Net, Peer, Request};
+use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::{
     AccessSecret, Bulk, CREDENTIAL_KEY, CustodianUnwrap, DataKey, Envelope, KeyError, Keys,
     MAX_KEYS_PER_CALL, Mint, MintReply, RotateRootKey, Secret, Unwrap, UnwrapPath, UnwrapReply,
@@ -62,7 +63,7 @@ impl KeyService {
             member.metrics().lock().register(name, help, counter.clone());
         }
         ring.follow(member.watch());
-        ring.spawn(forward_reports(ring.clone(), member.clone()));
+        ring.spawn(forward_reports(ring.clone(), audit.clone(), member.clone()));
         member.add_fence_keeper(Arc::new(CountKeeper(audit.clone())));
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let large_calls = Semaphore::new(threads.div_ceil(2));
@@ -121,7 +122,7 @@ impl KeyService {
         let turn = self.wait_turn(chunks.len()).await?;
         let mut keys = Vec::with_capacity(chunks.len());
         for slice in chunks.chunks(SLICE) {
-            keys.extend(held.key.mint(slice, self.0.member.me()));
+            keys.extend(held.cipher().mint(slice, self.0.member.me()));
             pause_if(&turn).await;
         }
         let view = self.leased_view()?;
@@ -186,7 +187,7 @@ impl KeyService {
                 keys.extend(run.iter().map(|envelope| {
                     held.as_ref()
                         .map_err(Clone::clone)?
-                        .key
+                        .cipher()
                         .unwrap(envelope.chunk, &envelope.wrapped)
                 }));
             }
@@ -285,12 +286,18 @@ fn releases(envelopes: &[Envelope], keys: &Unwrapped) -> Vec<Release> {
         .collect()
 }
 
-async fn forward_reports(ring: KeyRing, member: Member) {
-    let mut reports = ring.reports();
+async fn forward_reports(ring: KeyRing, audit: Audit, member: Member) {
+    let (mut files, mut level, mut views) =
+        (ring.0.report.subscribe(), audit.level_with(), member.watch());
     loop {
-        member.report_keys(*reports.borrow_and_update());
-        if reports.changed().await.is_err() {
-            return;
+        let (format, audit_level_with) = (member.view().format, level.borrow_and_update().clone());
+        member.report_keys(KeyReport { audit_level_with, ..files.borrow_and_update().clone() });
+        tokio::select! {
+            biased;
+            _ = files.changed() => {}
+            _ = level.changed() => {}
+            // Control kept only those fields that the older format has.
+            _ = views.wait_for(|view| view.format != format) => {}
         }
     }
 }

@@ -2,18 +2,20 @@
 //!
 //! Keys are read from the node's own files, so an admin token alone never yields them.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use keyfall_admin::bodies::ControlBackup;
 use keyfall_audit::{copy_chains, wait_for_heads};
-use keyfall_control::state::Backup;
+use keyfall_control::state::{Backup, VersionRecord};
 use keyfall_disk::Format;
-use keyfall_keys::{KeyPlace, copy_keys, create_root_key, live_keys};
+use keyfall_keys::{KeyName, KeyPlace, back_up_keys, live_keys, restore_keys};
 use keyfall_node::NodeConfig;
 use keyfall_proto::view::NodeKind;
+use keyfall_types::Fingerprint;
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -87,14 +89,17 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
             "{} is another cluster's backup; give another folder",
             dir.display()
         );
+        check_not_newer(&earlier, &backup, &dir)?;
     }
-    create_root_key(&places.backup_key)?;
     let node = KeyPlace { dir: &data_dir, sealing_key: &root_key };
-    let keys = copy_keys(node, places.backup(), &backup.0.view).await?;
-    ensure!(
-        live_keys(&backup.0.view).iter().all(|key| keys.copied.contains(key)),
-        "this node lacks a key, or one was destroyed just now; check that the node is up, and run this again"
-    );
+    let live = live_keys(&backup.0.view);
+    let keys = back_up_keys(node, places.backup(), &live, &destroyed(&backup)).await?;
+    if let Some(KeyName { version, fingerprint, .. }) = keys.lacking.first() {
+        bail!(
+            "this node lacks a key (version {version}, fingerprint {fingerprint}), or it was destroyed \
+             just now; check that the node is up, see `keyfall status`, and run this again"
+        );
+    }
     let entries = copy_certified_audit(&data_dir, &dir, &backup).await?;
     // Saved in any case: a gap in the audit must not stand in the way of backing up the keys.
     backup.save(&dir.join(CONTROL_FILE))?;
@@ -102,7 +107,7 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
         "the backup has the keys and control's state, but this node lacks audit entries that a certificate names; \
          check that it is a voter and is up, run `keyfall audit verify`, and run this again",
     )?;
-    let (count, erased) = (keys.copied.len(), keys.erased);
+    let (count, erased) = (live.len(), keys.erased);
     session.out.report(&json!({ "keys": count, "erased_keys": erased, "audit_entries": entries }), || {
         format!(
             "{} holds {count} keys, {entries} audit entries and control's state. Destroyed keys erased from it: {erased}.\n\
@@ -110,6 +115,27 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
             dir.display()
         )
     })
+}
+
+fn versions(backup: &Backup) -> impl Iterator<Item = &VersionRecord> {
+    backup.0.tenants.values().flat_map(|tenant| tenant.versions.values())
+}
+
+fn destroyed(backup: &Backup) -> BTreeSet<Fingerprint> {
+    versions(backup).filter(|key| key.destroyed_at.is_some()).map(|key| key.fingerprint).collect()
+}
+
+/// After a restore from an older backup, a newer one may be all that is left of some keys.
+fn check_not_newer(earlier: &Backup, now: &Backup, dir: &Path) -> Result<()> {
+    let known: BTreeSet<_> = versions(now).map(|key| key.fingerprint).collect();
+    let mut live = versions(earlier).filter(|key| key.destroyed_at.is_none());
+    let Some(key) = live.find(|key| !known.contains(&key.fingerprint)) else { return Ok(()) };
+    bail!(
+        "{} has the key {}, which the cluster does not know, so control was restored from an older \
+         backup. It is unchanged; restore from it, or give another folder",
+        dir.display(),
+        key.fingerprint
+    )
 }
 
 /// An entry is committed on any two key nodes, so this one may get it later. Waits for all that the
@@ -144,14 +170,13 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let listen = NodeConfig::load(&places.node)?.listen;
     let _port = std::net::TcpListener::bind(listen)
         .with_context(|| format!("cannot use the node's address {listen}; stop the node first"))?;
-    create_root_key(&root_key)?;
     let node = KeyPlace { dir: &data_dir, sealing_key: &root_key };
-    let keys = copy_keys(places.backup(), node, &backup.0.view).await?;
+    let keys = restore_keys(places.backup(), node, &destroyed(&backup)).await?;
     let entries: u64 = copy_chains(&places.dir, &data_dir)?.values().sum();
     if control {
         keyfall_control::stage_restore(&disk, &backup)?;
     }
-    let (count, refused) = (keys.copied.len(), keys.refused);
+    let (count, refused) = (keys.keys.len(), keys.destroyed);
     let next = if control {
         "Do the same for every voter, then start them all."
     } else {

@@ -200,11 +200,8 @@ impl Service {
 
 /// The destructions whose erasure every live key node has confirmed, or had time to.
 fn certifiable(state: &State) -> impl Iterator<Item = u64> {
-    let erasures = if state.uncertified.is_empty() { Vec::new() } else { state.erasures() };
-    let erased =
-        erasures.into_iter().filter(|(node, _)| state.is_up(*node)).map(|(_, at)| at).min();
-    state.uncertified.iter().copied().take_while(move |serial| {
+    state.uncertified.iter().copied().filter(|serial| {
         let facts = &state.destructions[serial];
-        erased >= Some(facts.revision) || state.now.since(facts.destroyed_at) > ERASURE_WAIT
+        state.is_erased_where_up(facts) || state.now.since(facts.destroyed_at) > ERASURE_WAIT
     })
 }

@@ -42,7 +42,11 @@ fn sorted(mut blockers: Vec<Blocker>) -> Vec<Blocker> {
 impl Reporter {
     pub fn destruction_blockers(&self, tenant: TenantId) -> Vec<Blocker> {
         let gaps = self.state.destruction_gaps(tenant).into_iter();
-        sorted(gaps.flat_map(|gap| self.explain(gap, Some(tenant))).collect())
+        let mut blockers: Vec<_> = gaps.flat_map(|gap| self.explain(gap, Some(tenant))).collect();
+        if !blockers.is_empty() {
+            blockers.extend(self.lost_key(tenant).map(|advice| blocker("key-lost", advice)));
+        }
+        sorted(blockers)
     }
 
     /// What would hold up a job that started now.
@@ -50,6 +54,7 @@ impl Reporter {
         let down = self.state.storage_members().filter(|(id, _)| self.seems_down(*id));
         let mut blockers: Vec<_> = down.map(|(id, _)| self.node_down(id)).collect();
         blockers.extend(self.paused(tenant));
+        blockers.extend(self.lost_key(tenant).map(|advice| blocker("key-lost", advice)));
         sorted(blockers)
     }
 

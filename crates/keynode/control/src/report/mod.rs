@@ -2,6 +2,7 @@
 
 mod blockers;
 mod certificate;
+mod lost_keys;
 mod nodes;
 mod tenants;
 

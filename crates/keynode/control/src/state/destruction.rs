@@ -63,14 +63,19 @@ impl State {
         if let Stage::Verifying(survey) = job.stage {
             gaps.push(Gap::Unverified(survey));
         }
-        gaps.extend(self.key_gaps(self.tenants[&tenant].active().created_revision));
+        gaps.extend(self.key_gaps(tenant));
         gaps
     }
 
-    /// The new key must be on a majority of voters, and on every reachable one (rule 5).
-    pub fn key_gaps(&self, made: Revision) -> impl Iterator<Item = Gap> {
-        let (holding, lacking): (Vec<_>, Vec<_>) =
-            self.view.key_voters().partition(|voter| self.nodes[voter].keys.held >= made);
+    /// The keys that the tenant's data is now under must be on a majority of voters, and on every
+    /// reachable one (rule 5).
+    fn key_gaps(&self, tenant: TenantId) -> impl Iterator<Item = Gap> {
+        let made = self.tenants[&tenant].active().created_revision;
+        let holds = |voter: &NodeId| {
+            let mut keys = self.view.tenants[&tenant].live_keys.iter();
+            keys.all(|(v, key)| key.revoked || self.nodes[voter].keys.holds(tenant, *v, made))
+        };
+        let (holding, lacking): (Vec<_>, Vec<_>) = self.view.key_voters().partition(holds);
         let on_majority = holding.len() > lacking.len();
         lacking
             .into_iter()
@@ -224,12 +229,11 @@ impl State {
         serial
     }
 
-    /// Every key node that is not evicted, with the revision up to which it has erased.
-    pub fn erasures(&self) -> Vec<(NodeId, Revision)> {
-        let records = self.nodes.iter().filter(|(id, record)| {
-            self.view.nodes[*id].kind != NodeKind::Storage && record.unerased_since.is_none()
-        });
-        records.map(|(id, record)| (*id, record.keys.erased)).collect()
+    /// Whether every key node that is up has erased the keys.
+    pub fn is_erased_where_up(&self, facts: &Destroyed) -> bool {
+        let mut up = self.view.key_nodes().filter(|(_, node)| node.up).peekable();
+        up.peek().is_some()
+            && up.all(|(id, _)| self.nodes[&id].keys.has_erased(facts.tenant, facts.revision))
     }
 
     pub(super) fn certify(&mut self, serials: &[u64], heads: Vec<ChainHead>) {
@@ -256,7 +260,7 @@ impl State {
             if had_left || facts.evicted.contains(id) {
                 continue;
             }
-            let has_erased = record.keys.erased >= facts.revision;
+            let has_erased = record.keys.has_erased(facts.tenant, facts.revision);
             if has_erased { &mut erased_on } else { &mut unconfirmed }.push(*id);
             if record.disk_replaced >= Some(facts.revision) && !facts.disks_replaced.contains(id) {
                 facts.disks_replaced.push(*id);

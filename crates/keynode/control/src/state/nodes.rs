@@ -7,7 +7,7 @@ use keyfall_proto::control::{ControlError, ControlResult, KeyReport};
 use keyfall_proto::lease::{DiskMark, Register, Registered, Renewal, StopCleanly};
 use keyfall_proto::settings::Founder;
 use keyfall_proto::view::{Membership, Node, NodeKind};
-use keyfall_types::{DiskCounter, Incarnation, NodeId, Revision, Start, TenantId};
+use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, Departure, Outcome, State, check_name, invalid};
@@ -107,6 +107,9 @@ impl State {
             revision: Revision::default(),
             time: self.now,
         };
+        if self.view.format >= FormatVersion::V2 {
+            record.keys = KeyReport::default();
+        }
         (record.registration, record.closed) = (Some((nonce, answer)), false);
         Ok(answer)
     }
@@ -207,9 +210,13 @@ impl State {
         }
         record.counter = renewal.counter;
         record.renewals += 1;
-        if let Some(KeyReport { held, erased }) = renewal.keys {
-            record.keys.held = record.keys.held.max(held);
-            record.keys.erased = record.keys.erased.max(erased);
+        match renewal.keys {
+            Some(report) if self.view.format >= FormatVersion::V2 => record.keys = report,
+            Some(KeyReport { held, erased, .. }) => {
+                record.keys.held = record.keys.held.max(held);
+                record.keys.erased = record.keys.erased.max(erased);
+            }
+            None => {}
         }
         if !self.is_up(id) {
             self.view.nodes[&id].up = true;

@@ -170,7 +170,7 @@ pub async fn eventually(holds: impl AsyncFn() -> bool) {
 }
 
 fn serve_keys(net: &Net, audit: Arc<Mutex<Vec<OperatorAction>>>) {
-    net.handle(|_, PrepareKeys { versions }| async move {
+    net.handle(|_, PrepareKeys { versions, .. }| async move {
         Ok(vec![Fingerprint::default(); versions.len()])
     });
     net.handle(|_, AuditHeads| async { Ok(Vec::new()) });
@@ -207,7 +207,7 @@ async fn run(
         if control.is_none() {
             give_evidence(&member, &view).await;
         } else if holds_keys.load(Ordering::Relaxed) {
-            member.report_keys(KeyReport { held: view.revision, erased: view.revision });
+            member.report_keys(KeyReport { held: view.revision, erased: view.revision, ..KeyReport::default() });
         }
         _ = timeout(Duration::from_secs(1), views.changed()).await;
     }

@@ -1,0 +1,96 @@
+//! Keeping the ring in step with the roster: erasing what is dead, fetching what is missing, and
+//! reporting both. One tenant's trouble holds up no other's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_proto::control::{KeyGaps, KeyReport};
+use keyfall_types::{Backoff, Revision, TenantId};
+use tokio::time::timeout;
+
+use crate::ring::KeyRing;
+use crate::roster::Roster;
+
+const RETRY: Backoff = Backoff::between(Duration::from_millis(200), Duration::from_secs(2));
+const LOOK_EVERY: Duration = Duration::from_mins(1);
+
+/// The tenants of whom a destroyed key's file is left. `None` if that is not known.
+type Unerased = Option<BTreeSet<TenantId>>;
+
+impl KeyRing {
+    pub(crate) async fn keep_tending(self, mut saved: Arc<Roster>) {
+        let mut retry = RETRY;
+        loop {
+            let roster = self.roster();
+            let unerased = self.erase_dead(&roster, &mut saved).await;
+            let unerased = unerased
+                .inspect_err(|error| tracing::error!(%error, "cannot erase destroyed keys"))
+                .ok();
+            if !self.missing().is_empty() {
+                self.report(&roster, &unerased);
+                if let Err(error) = self.fetch_missing().await {
+                    tracing::error!(%error, "cannot store a key");
+                }
+            }
+            let pause = if self.report(&roster, &unerased) {
+                retry = RETRY;
+                LOOK_EVERY
+            } else {
+                retry.next_pause()
+            };
+            _ = timeout(pause, self.0.changed.notified()).await;
+        }
+    }
+
+    /// An erasure is for good only once the roster is saved: after a restart on an older view, the
+    /// node would fetch the key again.
+    async fn erase_dead(
+        &self,
+        roster: &Arc<Roster>,
+        saved: &mut Arc<Roster>,
+    ) -> io::Result<BTreeSet<TenantId>> {
+        let files = &self.0.files;
+        drop(self.0.roots.write().await);
+        self.change(|state| {
+            state.keys.retain(|name, _| !roster.is_dead(name));
+            state.filed.retain(|name, _| !roster.is_dead(name));
+        });
+        let mut dead = files.list().await?;
+        dead.retain(|file| roster.is_dead(&file.key));
+        let mut saving = Ok(());
+        if !Arc::ptr_eq(roster, saved) {
+            saving = files.save_roster(roster.clone()).await.inspect(|()| *saved = roster.clone());
+        }
+        // A full disk must not keep a destroyed key alive, so erase even if that failed.
+        let failures = files.erase(dead).await?.0;
+        // An earlier try may have unlinked a file without syncing that.
+        files.sync_dir().await?;
+        for (file, error) in &failures {
+            tracing::error!(%file, %error, "cannot erase a destroyed key");
+        }
+        saving.map(|()| failures.iter().map(|(file, _)| file.key.tenant).collect())
+    }
+
+    /// True if nothing is left to do.
+    fn report(&self, roster: &Roster, unerased: &Unerased) -> bool {
+        let state = self.0.state.read();
+        let mut lacking = BTreeMap::<_, BTreeSet<_>>::new();
+        for name in roster.live_keys().filter(|name| !state.filed.contains_key(name)) {
+            lacking.entry(name.tenant).or_default().insert(name.version);
+        }
+        let at = |is_so: bool| if is_so { roster.revision } else { Revision::default() };
+        let (holds, has_erased) =
+            (lacking.is_empty(), unerased.as_ref().is_some_and(BTreeSet::is_empty));
+        let gaps = KeyGaps { revision: roster.revision, lacking, unerased: unerased.clone() };
+        let report = KeyReport {
+            held: at(holds),
+            erased: at(has_erased),
+            gaps: (!holds || !has_erased).then_some(gaps),
+            ..KeyReport::default()
+        };
+        self.0.report.send_if_modified(|old| std::mem::replace(old, report.clone()) != report);
+        holds && has_erased
+    }
+}

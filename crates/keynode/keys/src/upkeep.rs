@@ -1,0 +1,112 @@
+//! Keeping one sound file, under the current root key, for each key. A rotation of the root key is
+//! the same work. It runs in the background, and nothing else waits for it.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_proto::keys::RootKeyRotated;
+use keyfall_types::Backoff;
+use tokio::time::sleep;
+
+use crate::files::{Contents, FileName, RootId, about};
+use crate::ring::KeyRing;
+
+const CHECK_EVERY: Duration = Duration::from_mins(1);
+/// Added for each key, so that checks stay a small part of what the disk does.
+const REST_PER_KEY: Duration = Duration::from_millis(5);
+const RETRY: Backoff = Backoff::between(Duration::from_millis(200), CHECK_EVERY);
+
+impl KeyRing {
+    /// At every step each key has a file under a key in the root key file, so a crash loses none.
+    pub(crate) async fn rotate_root_key(&self) -> io::Result<RootKeyRotated> {
+        let _alone = self.0.upkeep.lock().await;
+        let mut roots = self.0.roots.write().await;
+        let old = roots.clone();
+        *roots = Arc::new(self.0.files.run(move |_| old.with_new_key()).await?);
+        let fingerprint = roots.current().fingerprint().to_string();
+        drop(roots);
+        self.mend_files().await?;
+        Ok(RootKeyRotated { fingerprint, key_files: self.0.state.read().filed.len() as u64 })
+    }
+
+    pub(crate) async fn keep_files_sound(self, mut is_tidy: bool) {
+        let mut retry = RETRY;
+        loop {
+            if is_tidy {
+                retry = RETRY;
+                let keys = self.0.state.read().keys.len() as u32;
+                sleep(CHECK_EVERY + REST_PER_KEY * keys).await;
+            } else {
+                sleep(retry.next_pause()).await;
+            }
+            let _alone = self.0.upkeep.lock().await;
+            let mended = self.mend_files().await;
+            is_tidy = mended.inspect_err(|error| tracing::error!(%error, "key files")).is_ok();
+        }
+    }
+
+    /// A file that does not open stays until its key has another, or is dead: the disk may recover,
+    /// or the operator may only have configured the wrong root key.
+    async fn mend_files(&self) -> io::Result<()> {
+        let (files, roots) = (self.0.files.in_background(), self.0.roots.read().await.clone());
+        let (current, filed) = (RootId::of(roots.current()), self.0.state.read().filed.clone());
+        let found = files.read_all(roots.clone(), false).await?;
+        let is_key = |(file, contents): &(FileName, Contents)| {
+            matches!(contents, Contents::Key(_)).then_some(*file)
+        };
+        let sound: BTreeSet<_> = found.iter().filter_map(is_key).collect();
+        let mut unfiled = Vec::new();
+        self.change(|state| {
+            for (key, root) in filed {
+                if !sound.contains(&FileName { key, root }) {
+                    state.filed.remove(&key);
+                }
+            }
+            // A file that opens but is not in `filed` may never have been synced.
+            let held = state.keys.iter().filter(|(key, _)| state.filed.get(key) != Some(&current));
+            unfiled.extend(held.map(|(key, held)| (*key, held.material.clone())));
+            unfiled.extend(found.iter().filter_map(|(file, contents)| match contents {
+                Contents::Key(material) if !state.keys.contains_key(&file.key) => {
+                    Some((file.key, material.clone()))
+                }
+                _ => None,
+            }));
+        });
+        let written = self.write(&files, &unfiled).await;
+        if !unfiled.is_empty() {
+            self.0.changed.notify_one();
+        }
+
+        let has_file = |file: &FileName| self.0.state.read().filed.get(&file.key) == Some(&current);
+        let (replaced, kept): (Vec<_>, Vec<_>) = (found.into_iter())
+            .filter(|(file, _)| file.root != current || !has_file(file))
+            .partition(|(file, _)| has_file(file));
+        files.erase(replaced.into_iter().map(|(file, _)| file).collect()).await?.check()?;
+        written?;
+        self.check_needless(kept)?;
+        if roots.all().len() > 1 {
+            let fewer = files.run(move |_| roots.without_old_keys()).await?;
+            *self.0.roots.write().await = Arc::new(fewer);
+        }
+        Ok(())
+    }
+
+    /// Fails if one of these files, which did not open, may be all that this node has of a key.
+    fn check_needless(&self, unopened: Vec<(FileName, Contents)>) -> io::Result<()> {
+        let roster = self.roster();
+        for (file, contents) in unopened.into_iter().filter(|(file, _)| !roster.is_dead(&file.key)) {
+            match contents {
+                Contents::Unknown(error) => return Err(about(file, &error)),
+                _ if roster.is_live(&file.key) => {
+                    let why = "it is damaged, or under another root key, and no key node has yet \
+                               supplied its key";
+                    return Err(about(file, &io::Error::other(why)));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
