@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use keyfall_audit::Audit;
+use keyfall_audit::{Audit, Reserve};
 use keyfall_control::{Control, ControlConfig};
 use keyfall_disk::RealDisk;
 use keyfall_keys::{KeyRing, KeyService, RootKeyFile};
@@ -19,6 +19,7 @@ pub struct KeyParts {
     control: Option<Control>,
     member: Member,
     keys: KeyService,
+    _reserve: Reserve,
 }
 
 impl Parts for KeyParts {
@@ -27,6 +28,7 @@ impl Parts for KeyParts {
         let root_key = config.root_key.as_deref().context("a key node needs `root_key`")?;
         let root_key = RootKeyFile::outside(root_key, &config.data_dir)?;
         let data = Arc::new(RealDisk::new(&config.data_dir)?);
+        let mut reserve = Reserve::start(data.clone()).await;
         let ring = KeyRing::open(net.clone(), data.clone(), root_key).await?;
         let (control, member) = if config.kind == NodeKind::KeyVoter {
             let gate = ring.clone();
@@ -44,8 +46,9 @@ impl Parts for KeyParts {
         };
         let audit = Audit::start(net.clone(), member.clone(), data).await?;
         let keys = KeyService::start(net.clone(), member.clone(), ring, audit);
+        reserve.report_to(member.clone());
         member.start_renewing();
-        Ok(Self { control, member, keys })
+        Ok(Self { control, member, keys, _reserve: reserve })
     }
 
     fn member(&self) -> &Member {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_net::requests;
 use keyfall_types::{
-    ChunkId, GroupEpoch, GroupId, Incarnation, KeyVersion, NodeId, RangeId, Revision, SurveyId, TenantId,
-    Timestamp,
+    ChunkId, GroupEpoch, GroupId, Incarnation, KeyVersion, NodeId, RangeId, Revision, SurveyId,
+    TenantId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 

@@ -14,24 +14,22 @@ use keyfall_proto::audit::{
 };
 use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::view::{ClusterView, KeyState};
-use keyfall_types::{NodeId, Timestamp};
+use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::author::{Author, copies_needed};
-use crate::entry::{Counted, Filed, Release, file_action, node_name};
-use crate::frame::Tip;
+use crate::author::Author;
+use crate::entry::{Counted, Filed, Release, file_action, own_action};
 use crate::library::{FOLDER, Library};
-use crate::list;
-use crate::peers::{Answer, Append, CheckCopies, FromCopies, ReadPiece, Tips, ask, gather_tips};
+use crate::peers::{Answer, Append, CheckCopies, FromCopies, ReadPiece, Tips, ask};
+use crate::{heads, list};
 
 /// Refusals are recorded at once, but a flood of them at most this often.
 const REFUSAL_GAP: Duration = Duration::from_millis(200);
 const ROUTINE_COUNTS_EVERY: Duration = Duration::from_mins(15);
 const MAX_COUNTERS: usize = 100_000;
-const HEADS_TIMEOUT: Duration = Duration::from_millis(500);
 const LIST_TIMEOUT: Duration = Duration::from_secs(20);
 const STOP_LIMIT: Duration = Duration::from_millis(500);
 
@@ -65,12 +63,12 @@ impl Audit {
         audit
             .0
             .author
-            .write(&[audit.own_action("start", String::new())])
+            .write(vec![audit.own_action("start", String::new())])
             .map_err(io::Error::other)?;
         Ok(audit)
     }
 
-    /// The keys may leave only after this returns `Ok`: the entries are then synced on two key nodes.
+    /// The keys may leave only after this returns `Ok`: the entries are then synced on most voters.
     pub async fn record_releases(
         &self,
         custodian: NodeId,
@@ -79,11 +77,11 @@ impl Audit {
     ) -> Result<(), KeyError> {
         let entries: Vec<_> =
             releases.into_iter().map(|release| release.file(custodian, purpose)).collect();
-        self.0.author.commit(&entries).await
+        self.0.author.commit(entries).await
     }
 
     pub async fn record_actions(&self, actions: Vec<OperatorAction>) -> Result<(), KeyError> {
-        self.0.author.commit(&actions.into_iter().map(file_action).collect::<Vec<_>>()).await
+        self.0.author.commit(actions.into_iter().map(file_action).collect()).await
     }
 
     pub fn count(&self, what: Counted, count: u64) {
@@ -119,9 +117,9 @@ impl Audit {
 
     pub async fn stop(&self) {
         self.write_counts(|_| true);
-        let last = [self.own_action("stop", String::new())];
+        let last = vec![self.own_action("stop", String::new())];
         // If the other key nodes stopped first, they fetch these entries from here later.
-        let _ = timeout(STOP_LIMIT, self.0.author.commit(&last)).await;
+        let _ = timeout(STOP_LIMIT, self.0.author.commit(last)).await;
         self.0.stopped.cancel();
     }
 
@@ -130,7 +128,7 @@ impl Audit {
         let me = self.0.library.net.me();
         let sums = counts.iter().filter(|(what, _)| due(what));
         let entries: Vec<_> = sums.map(|(what, count)| what.clone().file(*count, me)).collect();
-        if !entries.is_empty() && self.0.author.write(&entries).is_ok() {
+        if !entries.is_empty() && self.0.author.write(entries).is_ok() {
             counts.retain(|what, _| !due(what));
         }
     }
@@ -151,39 +149,13 @@ impl Audit {
     }
 
     fn own_action(&self, action: &str, detail: String) -> Filed {
-        let Library { net, member, .. } = &self.0.library;
-        file_action(OperatorAction {
-            time: Timestamp::now(),
-            actor: format!("key:{}", node_name(&member.view(), net.me())),
-            action: action.into(),
-            tenant: None,
-            version: None,
-            detail,
-        })
+        own_action(&self.0.library.member, action, detail)
     }
 
-    /// A head that only one disk holds may be lost with it, and would then look like tampering.
     async fn heads(&self) -> Result<Vec<ChainHead>, KeyError> {
-        self.0.author.commit(&[]).await?;
+        self.0.author.commit(Vec::new()).await?;
         let Library { net, member, .. } = &self.0.library;
-        let view = member.view();
-        let nodes: Vec<_> =
-            view.key_nodes().map(|(id, _)| id).filter(|id| !net.is_suspect(*id)).collect();
-        let answers = gather_tips(net, nodes, HEADS_TIMEOUT).await;
-        let needed = copies_needed(&view);
-        if answers.len() < needed {
-            return Err(KeyError::unavailable("no second key node answers"));
-        }
-        let mut by_chain: BTreeMap<String, Vec<Tip>> = BTreeMap::new();
-        for (chain, tip) in answers.into_values().flatten() {
-            by_chain.entry(chain).or_default().push(tip);
-        }
-        let head = |(chain, mut tips): (String, Vec<Tip>)| {
-            tips.sort_by_key(|tip| std::cmp::Reverse(tip.entries));
-            let tip = tips.get(needed - 1)?;
-            Some(ChainHead { chain, entries: tip.entries, hash: tip.hash.to_string() })
-        };
-        Ok(by_chain.into_iter().filter_map(head).collect())
+        heads::gather(net, &member.view()).await
     }
 
     /// From this node's copies if it is a voter and they are sound, or else from another voter's.
@@ -230,7 +202,7 @@ impl Audit {
             .repaired
             .iter()
             .map(|problem| self.own_action("audit-repair", problem.to_string()));
-        self.0.author.write(&repairs.collect::<Vec<_>>())?;
+        self.0.author.write(repairs.collect())?;
         Ok(report)
     }
 

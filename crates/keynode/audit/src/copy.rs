@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::frame::{PIECE_BYTES, Tip, Walk};
 
 pub(crate) const CHAIN_SUFFIX: &str = ".chain";
+/// In the refusal of an append, by which its author knows to begin another chain.
+pub(crate) const CANNOT_GROW: &str = "this node's copy";
 const SECTOR_BYTES: usize = 512;
 const MARK_EVERY_BYTES: u64 = 1 << 20;
 
@@ -110,12 +112,15 @@ impl ChainCopy {
         let (index, fault) = copy.read_index(file.clone(), size)?;
         let end = index.tip();
         if let Some(fault) = fault {
-            if fault == ChainFault::Truncated || has_hole_from(&*file, end.bytes, size)? {
+            let is_torn = match fault {
+                ChainFault::Truncated => true,
+                ChainFault::Unreadable => false,
+                _ => has_hole_from(&*file, end.bytes, size)?,
+            };
+            if is_torn {
                 file.truncate(end.bytes)?;
             } else {
-                copy.stuck.store(true, Ordering::Relaxed);
-                let entry = end.entries + 1;
-                tracing::error!(chain = copy.name, entry, "damaged; run `keyfall audit verify`");
+                copy.get_stuck();
             }
         }
         // A killed process may have left entries that only the page cache holds.
@@ -201,7 +206,7 @@ impl ChainCopy {
         let known = start.bytes.checked_sub(offset);
         let fresh = known.and_then(|known| piece.get(known as usize..)).unwrap_or_default();
         let (mut tip, mut added) = (start, Vec::new());
-        let foreign = |_| io::Error::other("the entries do not continue this node's copy");
+        let foreign = |_| io::Error::other(format!("the entries do not continue {CANNOT_GROW}"));
         while let Some(frame) =
             tip.read(&fresh[(tip.bytes - start.bytes) as usize..]).map_err(foreign)?
         {
@@ -232,16 +237,16 @@ impl ChainCopy {
 
     fn write(&self, writer: &mut Writer, offset: u64, frames: &[u8]) -> io::Result<()> {
         // Opened anew each time, so that a file that was swapped or removed is noticed.
-        let file =
-            if offset == 0 { self.open_or_create(&self.chain_file())? } else { self.file()? };
+        let file = if offset == 0 { self.open_or_create(&self.chain_file()) } else { self.file() };
+        let file = match file {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(self.get_stuck()),
+            opened => opened?,
+        };
         if writer.dirty {
             file.truncate(offset)?;
         }
         if file.size()? != offset {
-            self.stuck.store(true, Ordering::Relaxed);
-            return Err(io::Error::other(
-                "this node's copy is damaged; run `keyfall audit verify`",
-            ));
+            return Err(self.get_stuck());
         }
         writer.dirty = true;
         file.write_at(frames, offset)?;
@@ -251,6 +256,13 @@ impl ChainCopy {
         }
         (writer.dirty, writer.linked) = (false, true);
         Ok(())
+    }
+
+    fn get_stuck(&self) -> io::Error {
+        if !self.stuck.swap(true, Ordering::Relaxed) {
+            tracing::error!(chain = self.name, "damaged; run `keyfall audit verify`");
+        }
+        io::Error::other(format!("{CANNOT_GROW} is damaged; run `keyfall audit verify`"))
     }
 
     /// The index file is `length (4) | mark`, over and over. Whatever follows a bad one is ignored.

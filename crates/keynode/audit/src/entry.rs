@@ -1,5 +1,6 @@
 //! What an entry says. These types are the disk format: add variants only at the end.
 
+use keyfall_member::Member;
 use keyfall_net::Peer;
 use keyfall_proto::audit::{AuditLine, OperatorAction};
 use keyfall_proto::keys::Purpose;
@@ -80,6 +81,18 @@ pub(crate) fn file_action(action: OperatorAction) -> Filed {
         text
     });
     (tenant, Entry { time, version, count: 1, event: Event::Action { actor, action, detail } })
+}
+
+/// Something that this key node did by itself.
+pub(crate) fn own_action(member: &Member, action: &str, detail: String) -> Filed {
+    file_action(OperatorAction {
+        time: Timestamp::now(),
+        actor: format!("key:{}", node_name(&member.view(), member.me())),
+        action: action.into(),
+        tenant: None,
+        version: None,
+        detail,
+    })
 }
 
 pub(crate) fn node_name(view: &ClusterView, node: NodeId) -> String {

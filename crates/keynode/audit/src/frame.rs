@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use keyfall_disk::File;
-use keyfall_proto::audit::ChainFault;
+use keyfall_proto::audit::{ChainFault, ChainHead};
 use keyfall_types::{Digest, TenantId};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,10 @@ impl Tip {
     pub fn origin(chain: &str) -> Self {
         let hash = blake3::derive_key("keyfall 2027-01 audit chain", chain.as_bytes());
         Self { bytes: 0, entries: 0, hash: Digest(hash) }
+    }
+
+    pub fn head_of(&self, chain: &str) -> ChainHead {
+        ChainHead { chain: chain.into(), entries: self.entries, hash: self.hash.to_string() }
     }
 
     fn after(&self, body: &[u8]) -> Self {

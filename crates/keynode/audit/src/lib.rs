@@ -1,6 +1,6 @@
 //! Evidence: hash chains of who used which key, and signed certificates of destruction.
 //!
-//! Each start of a key node writes one chain (`author`). Every voter keeps a copy of every chain
+//! Each start of a key node begins a chain (`author`). Every voter keeps a copy of every chain
 //! (`library`): the author pushes new entries, and voters fetch from each other what they missed.
 
 mod audit;
@@ -10,11 +10,14 @@ pub mod certificate;
 mod copy;
 mod entry;
 mod frame;
+mod heads;
 mod library;
 mod list;
 mod peers;
+mod reserve;
 mod verify;
 
 pub use audit::Audit;
 pub use backup::{copy_chains, wait_for_heads};
 pub use entry::{Counted, Release};
+pub use reserve::Reserve;

@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use crate::copy::{CHAIN_SUFFIX, ChainCopy};
 use crate::frame::Tip;
 use crate::peers::{Answer, Append, ReadPiece, ask, gather_tips};
+use crate::reserve::check_room;
 
 pub(crate) const FOLDER: &str = "audit";
 const FETCH_EVERY: Duration = Duration::from_secs(10);
@@ -44,7 +45,9 @@ impl Library {
             let open = |name: &str| {
                 Ok((name.to_owned(), Arc::new(ChainCopy::open(files.clone(), name.to_owned())?)))
             };
-            chains.map(open).collect::<io::Result<_>>()
+            let copies = chains.map(open).collect::<io::Result<_>>()?;
+            // A killed process may have made a file whose name is not yet durable.
+            files.sync_dir().map(|()| copies)
         };
         let copies = Mutex::new(disk.run(Queue::Reads, open_all).await?);
         Ok(Self {
@@ -54,7 +57,7 @@ impl Library {
             copies,
             fetching: Default::default(),
             gap_found: Notify::new(),
-level_with: watch::Sender::default(),
+            level_with: watch::Sender::default(),
         })
     }
 
@@ -92,8 +95,12 @@ level_with: watch::Sender::default(),
     }
 
     pub async fn append(&self, Append { chain, offset, piece }: Append) -> Answer<u64> {
-        let length =
-            self.with_copy(&chain, Queue::Writes, move |copy| copy.append(offset, &piece)).await?;
+        let disk = self.disk.clone();
+        let append = move |copy: &ChainCopy| {
+            check_room(&*disk)?;
+            copy.append(offset, &piece)
+        };
+        let length = self.with_copy(&chain, Queue::Writes, append).await?;
         if length < offset {
             self.gap_found.notify_one();
         }

@@ -41,6 +41,9 @@ pub(crate) struct Finding {
     damage: Option<Flaw>,
     /// Claims that the copy does not bear out, by who made them.
     unmet: Vec<(Option<NodeId>, Flaw)>,
+    /// How long the copy is or has been, with whatever follows any damage.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    bytes: Option<u64>,
 }
 
 /// Blocks.
@@ -48,6 +51,10 @@ fn check_copy(copy: &ChainCopy, mut claims: Vec<Claim>) -> Finding {
     claims.sort_unstable_by(|a, b| b.cmp(a));
     let (index, file) = copy.snapshot();
     let (mut rebuilt, mut finding) = (Index::new(&copy.name), Finding::default());
+    finding.bytes = match &file {
+        Ok((_, size)) => Some(index.tip().bytes.max(*size)),
+        Err(error) => (error.kind() == std::io::ErrorKind::NotFound).then_some(index.tip().bytes),
+    };
     let fault = match file {
         Err(error) if error.kind() != std::io::ErrorKind::NotFound => Some(ChainFault::Unreadable),
         Err(_) => (index.tip().entries > 0).then_some(ChainFault::Truncated),
@@ -96,6 +103,13 @@ fn judge(findings: &BTreeMap<NodeId, Finding>, voters: usize) -> BTreeMap<NodeId
         Some((*node, finding.damage.or(unmet).or(outvoted)?))
     };
     findings.iter().filter_map(verdict).collect()
+}
+
+/// Whether the sound copies have every committed entry that a faulty one may hold: they are a
+/// majority, or one is at least as long.
+fn is_covered(faulty: &Finding, sound: &[&Finding], voters: usize) -> bool {
+    sound.len() > voters / 2
+        || faulty.bytes.is_some() && sound.iter().any(|other| other.bytes >= faulty.bytes)
 }
 
 /// The outcome of one check by all voters.
@@ -192,6 +206,8 @@ impl Library {
             report.chains += 1;
             report.entries += findings.values().map(|finding| finding.entries).max().unwrap_or(0);
             let faulty = judge(&findings, voters.len());
+            let sound = findings.iter().filter(|(node, _)| !faulty.contains_key(node));
+            let sound: Vec<_> = sound.map(|(_, finding)| finding).collect();
             for (node, &(entry, fault)) in &faulty {
                 report.problems.push(AuditProblem {
                     node: name(node),
@@ -199,7 +215,7 @@ impl Library {
                     entry,
                     fault,
                 });
-                if faulty.len() < findings.len() {
+                if is_covered(&findings[node], &sound, voters.len()) {
                     round.replaceable.entry(*node).or_default().push(chain.clone());
                 }
             }

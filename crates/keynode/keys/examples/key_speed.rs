@@ -77,8 +77,11 @@ impl Rig {
     /// Gives every tenant `version`, and revokes the older ones.
     async fn add_version(&mut self, version: KeyVersion) {
         let versions: Vec<_> = (1..=TENANTS).map(|id| (TenantId(id), version)).collect();
-        let prepared =
-            self.admin.call(KEY_NODES[0], PrepareKeys { versions: versions.clone(), holders: self.view.key_holders() }, LONG);
+        let prepared = self.admin.call(
+            KEY_NODES[0],
+            PrepareKeys { versions: versions.clone(), holders: self.view.key_holders() },
+            LONG,
+        );
         for ((id, _), fingerprint) in versions.into_iter().zip(prepared.await.unwrap().unwrap()) {
             let fresh = || FakeKeyService::view(&[], id, 0).tenants[&id].clone();
             let tenant = Arc::make_mut(self.view.tenants.entry(id).or_insert_with(fresh));

@@ -121,7 +121,8 @@ pub async fn restore_keys(
     root_key.sync()?;
     let roots = Arc::new(root_key.load()?);
     let files = KeyFiles::open(Arc::new(RealDisk::new(node.dir)?)).await?;
-    let (roster, (ours, _)) = (files.load_roster().await?, read(&files, roots.clone(), true).await?);
+    let (roster, (ours, _)) =
+        (files.load_roster().await?, read(&files, roots.clone(), true).await?);
     let (dead, mut live): (Vec<_>, Vec<_>) = (theirs.into_iter())
         .partition(|(name, _)| roster.is_dead(name) || destroyed.contains(&name.fingerprint));
     let keys = live.iter().map(|(name, _)| *name).collect();

@@ -210,7 +210,10 @@ impl KeyFiles {
     ) -> io::Result<Failures> {
         let seal = |(key, material): &(KeyName, KeyMaterial)| {
             let sealed = root.seal(key.tenant, key.version, material);
-            (FileName { key: *key, root: RootId::of(root) }, KeyFile { name: *key, sealed }.encode())
+            (
+                FileName { key: *key, root: RootId::of(root) },
+                KeyFile { name: *key, sealed }.encode(),
+            )
         };
         let write = |disk: &dyn Disk, (name, bytes): (_, Vec<u8>)| {
             write(disk, name, &bytes).err().map(|error| (name, error))

@@ -96,7 +96,8 @@ impl KeyRing {
     /// Fails if one of these files, which did not open, may be all that this node has of a key.
     fn check_needless(&self, unopened: Vec<(FileName, Contents)>) -> io::Result<()> {
         let roster = self.roster();
-        for (file, contents) in unopened.into_iter().filter(|(file, _)| !roster.is_dead(&file.key)) {
+        for (file, contents) in unopened.into_iter().filter(|(file, _)| !roster.is_dead(&file.key))
+        {
             match contents {
                 Contents::Unknown(error) => return Err(about(file, &error)),
                 _ if roster.is_live(&file.key) => {

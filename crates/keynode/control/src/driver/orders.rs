@@ -142,7 +142,9 @@ impl Service {
         if versions.is_empty() {
             return Ok(Vec::new());
         }
-        let why = match self.ask_own_node(PrepareKeys { versions }, PREPARE_TIMEOUT).await {
+        let holders = self.replica.with(|state| state.view.key_holders());
+        let why = match self.ask_own_node(PrepareKeys { versions, holders }, PREPARE_TIMEOUT).await
+        {
             Ok(fingerprints) => return Ok(fingerprints),
             Err(why) => why,
         };

@@ -207,7 +207,11 @@ async fn run(
         if control.is_none() {
             give_evidence(&member, &view).await;
         } else if holds_keys.load(Ordering::Relaxed) {
-            member.report_keys(KeyReport { held: view.revision, erased: view.revision, ..KeyReport::default() });
+            member.report_keys(KeyReport {
+                held: view.revision,
+                erased: view.revision,
+                ..KeyReport::default()
+            });
         }
         _ = timeout(Duration::from_secs(1), views.changed()).await;
     }

@@ -173,7 +173,11 @@ impl World {
     }
 
     pub fn report_keys(&mut self, nodes: &[u32]) {
-        let report = KeyReport { held: self.state.view.revision, erased: self.state.view.revision, ..KeyReport::default() };
+        let report = KeyReport {
+            held: self.state.view.revision,
+            erased: self.state.view.revision,
+            ..KeyReport::default()
+        };
         nodes.iter().for_each(|id| assert!(self.renew(*id, Vec::new(), Some(report.clone()))));
     }
 

@@ -221,7 +221,11 @@ struct KeyFiles(Member);
 #[async_trait]
 impl FenceKeeper for KeyFiles {
     async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
-        self.0.report_keys(KeyReport { held: view.revision, erased: view.revision, ..KeyReport::default() });
+        self.0.report_keys(KeyReport {
+            held: view.revision,
+            erased: view.revision,
+            ..KeyReport::default()
+        });
         Ok(())
     }
 }
