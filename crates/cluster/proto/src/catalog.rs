@@ -1,7 +1,7 @@
 //! The catalog's key space, and how it is cut into ranges.
 
 use bytes::Bytes;
-use keyfall_types::{NodeId, RangeId, TenantId};
+use keyfall_types::{Incarnation, NodeId, RangeId, TenantId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -111,7 +111,14 @@ pub struct RangeDescriptor {
     /// descriptors that overlap, the one with the higher generation is the newer.
     pub generation: u64,
     pub voters: Vec<NodeId>,
+    /// In a leader's report: for each voter, the disk that holds its replica, or [`NO_REPLICA`].
+    /// Empty if unknown.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub incarnations: Vec<Incarnation>,
 }
+
+/// The voter is not known to have received the range's state. No disk has this number.
+pub const NO_REPLICA: Incarnation = Incarnation(0);
 
 #[cfg(test)]
 mod tests {

@@ -157,7 +157,8 @@ fn serve_control(net: &Net) -> watch::Receiver<u64> {
 
 fn first_view() -> ClusterView {
     let (span, voters) = (Span::everything(), vec![NODE]);
-    let range = RangeDescriptor { id: RangeId(1), span, generation: 1, voters };
+    let range =
+        RangeDescriptor { id: RangeId(1), span, generation: 1, voters, incarnations: Vec::new() };
     let mut view = ClusterView { first_ranges: Arc::new(vec![range]), ..Default::default() };
     let node = Node {
         name: "storage-1".into(),

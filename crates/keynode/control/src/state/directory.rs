@@ -1,7 +1,7 @@
 //! Where the catalog's ranges last said they were.
 
 use imbl::OrdMap;
-use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
+use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,15 @@ impl Directory {
                 .all(|old| old.generation <= range.generation && old != range)
     }
 
-    pub(super) fn insert(&mut self, range: RangeDescriptor) {
+    pub(super) fn insert(&mut self, mut range: RangeDescriptor) {
+        // A new leader has not yet heard from every voter that its predecessor had.
+        let earlier = self.by_start.get(&range.span.start);
+        if let Some(old) =
+            earlier.filter(|old| (old.id, old.generation) == (range.id, range.generation))
+        {
+            let pairs = range.incarnations.iter_mut().zip(&old.incarnations);
+            pairs.filter(|(new, _)| **new == NO_REPLICA).for_each(|(new, old)| *new = *old);
+        }
         if !self.is_news(&range) {
             return;
         }
@@ -59,7 +67,7 @@ impl Directory {
             for span in
                 [Some(before), after].iter().flatten().filter_map(|s| s.intersect(&old.span))
             {
-                self.put(RangeDescriptor { span, ..old.clone() });
+                self.put(RangeDescriptor { span, incarnations: Vec::new(), ..old.clone() });
             }
         }
         self.put(range);

@@ -66,7 +66,13 @@ impl State {
         };
         let voters =
             planner::place_range(self, &[], |node| self.directory.ranges_on(node), |_| true);
-        let range = RangeDescriptor { id: RangeId(index + 1), span, generation: 1, voters };
+        let range = RangeDescriptor {
+            id: RangeId(index + 1),
+            span,
+            generation: 1,
+            voters,
+            incarnations: Vec::new(),
+        };
         self.directory.insert(range.clone());
         range
     }

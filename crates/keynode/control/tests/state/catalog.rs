@@ -10,7 +10,13 @@ fn the_directory_follows_a_split_in_any_order_and_never_has_a_gap() {
         let mut world = World::new(6);
         let parent = world.ranges().remove(0);
         let cut = Span::of_tenant(TenantId(99)).start;
-        let half = |id, span| RangeDescriptor { id, span, generation: 2, voters: vec![NodeId(16)] };
+        let half = |id, span| RangeDescriptor {
+            id,
+            span,
+            generation: 2,
+            voters: vec![NodeId(16)],
+            incarnations: Vec::new(),
+        };
         let left = half(parent.id, Span { end: Some(cut.clone()), ..parent.span.clone() });
         let right = half(RangeId(77), Span { start: cut, ..parent.span.clone() });
         let reports = [left, right, parent];

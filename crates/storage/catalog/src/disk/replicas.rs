@@ -290,8 +290,13 @@ mod tests {
             Replicas::load(database.unwrap(), founder(1), Handle::current()).unwrap();
         let child = |id, founders| {
             let (span, voters) = (Span::everything(), Vec::new());
-            let range =
-                Range::new(RangeDescriptor { id: RangeId(id), span, generation: 1, voters });
+            let range = Range::new(RangeDescriptor {
+                id: RangeId(id),
+                span,
+                generation: 1,
+                voters,
+                incarnations: Vec::new(),
+            });
             Child { range, founders, split_index: id }
         };
         let children = vec![child(2, vec![founder(2)]), child(3, vec![founder(2), founder(1)])];

@@ -55,7 +55,14 @@ fn found_in(database: Database) -> (Arc<Replicas>, Replica) {
         Replicas::load(database, ReplicaId::founder(ME, first), tokio::runtime::Handle::current())
             .unwrap();
     let (span, voters) = (Span::everything(), vec![ME]);
-    home.found(vec![RangeDescriptor { id: RangeId(1), span, generation: 1, voters }]).unwrap();
+    home.found(vec![RangeDescriptor {
+        id: RangeId(1),
+        span,
+        generation: 1,
+        voters,
+        incarnations: Vec::new(),
+    }])
+    .unwrap();
     (home, arrivals.try_recv().unwrap())
 }
 

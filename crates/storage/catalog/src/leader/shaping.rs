@@ -3,9 +3,9 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use keyfall_proto::catalog::{Position, RangeDescriptor};
+use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor};
 use keyfall_raft::ReplicaId;
-use keyfall_types::{NodeId, RangeId};
+use keyfall_types::{FormatVersion, NodeId, RangeId};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -160,8 +160,28 @@ impl Shaper<'_> {
         distinct.then_some(founders)
     }
 
+    fn describe(&self) -> Option<RangeDescriptor> {
+        let header = self.hosted.replica.header()?;
+        let mut range = header.shape.descriptor.clone();
+        if self.server.member.view().format >= FormatVersion::V2 {
+            let (voters, lag) = (header.applied.voters(), self.hosted.group.lag());
+            // The log begins after a founder's state, so a replica with none lacks more than all of it.
+            let has_state = |voter: &ReplicaId| {
+                *voter == self.hosted.group.id()
+                    || lag.get(voter).is_some_and(|lag| *lag < header.applied.index())
+            };
+            let disk_of = |node: &NodeId| {
+                let mut here = voters.iter().filter(|voter| voter.node == *node);
+                let only = here.next().filter(|voter| here.next().is_none() && has_state(voter));
+                only.map_or(NO_REPLICA, |voter| voter.incarnation)
+            };
+            range.incarnations = range.voters.iter().map(disk_of).collect();
+        }
+        Some(range)
+    }
+
     fn report(&mut self) {
-        let now = self.hosted.descriptor();
+        let now = self.describe();
         if let Some(range) = now.as_ref().filter(|_| now != self.reported) {
             self.server.office.descriptors.post(range.id, range.clone());
         }

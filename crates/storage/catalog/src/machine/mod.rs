@@ -227,6 +227,7 @@ impl Range {
             span: Span { start: split.at, end },
             generation: shape.descriptor.generation + 1,
             voters: split.founders.iter().map(|founder| founder.node).collect(),
+            incarnations: Vec::new(),
         });
         range.ledger = self.ledger.duplicate();
         range.shape.neighbours.clone_from(&shape.neighbours);

@@ -45,6 +45,7 @@ impl Whole {
             span: Span::everything(),
             generation: 1,
             voters: vec![],
+            incarnations: Vec::new(),
         };
         let mut whole = Self(Range::new(descriptor), MemoryRows::default());
         let config = BucketConfig { versioning: Versioning::Enabled, ..BucketConfig::default() };

@@ -56,7 +56,7 @@ impl Ages for Log {
 impl Control {
     pub(super) fn found(now: Timestamp, genesis: Genesis) -> Self {
         let (id, span, voters) = (RangeId(1), Span::everything(), vec![CATALOG_HOST]);
-        let range = RangeDescriptor { id, span, generation: 2, voters };
+        let range = RangeDescriptor { id, span, generation: 2, voters, incarnations: Vec::new() };
         let tenants = TENANTS.map(|id| NewTenant {
             id,
             name: format!("t{id}"),
