@@ -260,6 +260,12 @@ impl MemoryDisk {
         Self { path: self.path.join(path), ..self.clone() }
     }
 
+    /// A handle on the top folder.
+    #[must_use]
+    pub fn top(&self) -> Self {
+        Self { path: PathBuf::new(), ..self.clone() }
+    }
+
     /// The process dies, and the page cache lives on. Returns the next process's handle.
     #[must_use]
     pub fn crash(&self) -> Self {

@@ -7,6 +7,8 @@
 mod chores;
 mod directories;
 mod format;
+#[cfg(feature = "inspect")]
+mod inspect;
 mod leases;
 mod node_calls;
 mod orders;
