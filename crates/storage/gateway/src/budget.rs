@@ -11,14 +11,17 @@ use keyfall_types::TenantId;
 use parking_lot::Mutex;
 use s3s::S3Result;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 
 use crate::error::slow_down;
 
 const HELD_PER_FREE: u64 = 4;
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+/// How often a waiter asks itself whether to give up.
+pub(crate) const RECHECK: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
-pub(crate) struct Budget(Arc<Mutex<Ledger>>);
+pub(crate) struct Budget(Arc<Mutex<Accounts>>);
 
 /// Given back when it is dropped.
 pub(crate) struct Share {
@@ -28,8 +31,9 @@ pub(crate) struct Share {
 }
 
 #[derive(Default)]
-struct Ledger {
-    free: u64,
+struct Accounts {
+    capacity: u64,
+    used: u64,
     held: BTreeMap<TenantId, u64>,
     /// No queue is empty. The limit on connections bounds them.
     waiting: BTreeMap<TenantId, VecDeque<Waiter>>,
@@ -42,41 +46,66 @@ struct Waiter {
 
 impl Budget {
     pub fn new(capacity: u64) -> Self {
-        Self(Arc::new(Mutex::new(Ledger { free: capacity, ..Ledger::default() })))
+        Self(Arc::new(Mutex::new(Accounts { capacity, ..Accounts::default() })))
     }
 
-    /// Only if there is room now, and nobody is waiting for any.
+    pub fn capacity_for_one_to_hold(amount: u64) -> u64 {
+        amount + amount.div_ceil(HELD_PER_FREE)
+    }
+
+    /// What is held beyond a smaller capacity stays held.
+    pub fn resize(&self, capacity: u64) {
+        self.settle(|accounts| std::mem::replace(&mut accounts.capacity, capacity) < capacity);
+    }
+
+    /// For what is not needed: only while most is free, and nobody is waiting for any.
     pub fn take_spare(&self, tenant: TenantId, amount: u64) -> Option<Share> {
-        let mut ledger = self.0.lock();
-        let is_taken = ledger.waiting.is_empty() && ledger.try_take(tenant, amount);
+        let mut accounts = self.0.lock();
+        let is_taken = accounts.waiting.is_empty()
+            && accounts.used + amount <= accounts.capacity / 4
+            && accounts.try_take(tenant, amount);
         is_taken.then(|| Share { budget: self.clone(), tenant, amount })
     }
 
     /// Waits briefly, then gives `SlowDown`.
     pub async fn take(&self, tenant: TenantId, amount: u64) -> S3Result<Share> {
-        let granted = {
-            let mut ledger = self.0.lock();
-            if !ledger.waiting.contains_key(&tenant) && ledger.try_take(tenant, amount) {
+        self.take_unless(tenant, amount, |waited| waited >= PATIENCE).await
+    }
+
+    pub async fn take_unless(
+        &self,
+        tenant: TenantId,
+        amount: u64,
+        gives_up: impl Fn(Duration) -> bool,
+    ) -> S3Result<Share> {
+        let mut granted = {
+            let mut accounts = self.0.lock();
+            if !accounts.waiting.contains_key(&tenant) && accounts.try_take(tenant, amount) {
                 return Ok(Share { budget: self.clone(), tenant, amount });
             }
             let (grant, granted) = oneshot::channel();
-            ledger.waiting.entry(tenant).or_default().push_back(Waiter { amount, grant });
+            accounts.waiting.entry(tenant).or_default().push_back(Waiter { amount, grant });
             granted
         };
-        let share = tokio::time::timeout(PATIENCE, granted).await.ok().and_then(Result::ok);
-        share.ok_or_else(|| {
-            // A smaller request may have been queued behind this one.
-            self.settle(tenant, 0);
-            slow_down()
-        })
+        let began = Instant::now();
+        loop {
+            match timeout(RECHECK, &mut granted).await {
+                Ok(Ok(share)) => return Ok(share),
+                Err(_) if !gives_up(began.elapsed()) => {}
+                _ => break,
+            }
+        }
+        drop(granted);
+        // A smaller request may have been queued behind this one.
+        self.settle(|_| true);
+        Err(slow_down())
     }
 
-    /// Takes `amount` back from `tenant`, and serves the waiters for whom there is now room.
-    fn settle(&self, tenant: TenantId, amount: u64) {
+    /// Serves the waiters for whom there is now room, if `change` says that there may be more.
+    fn settle(&self, change: impl FnOnce(&mut Accounts) -> bool) {
         let served = {
-            let mut ledger = self.0.lock();
-            ledger.give_back(tenant, amount);
-            ledger.serve_waiters()
+            let mut accounts = self.0.lock();
+            if change(&mut accounts) { accounts.serve_waiters() } else { Vec::new() }
         };
         for (tenant, Waiter { amount, grant }) in served {
             // If the waiter has just left, dropping its share passes it on.
@@ -87,11 +116,14 @@ impl Budget {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.budget.settle(self.tenant, self.amount);
+        self.budget.settle(|accounts| {
+            accounts.give_back(self.tenant, self.amount);
+            true
+        });
     }
 }
 
-impl Ledger {
+impl Accounts {
     fn held(&self, tenant: TenantId) -> u64 {
         self.held.get(&tenant).copied().unwrap_or(0)
     }
@@ -99,14 +131,14 @@ impl Ledger {
     fn try_take(&mut self, tenant: TenantId, amount: u64) -> bool {
         let held = self.held(tenant);
         let is_fair = |left: &u64| held == 0 || held + amount <= left.saturating_mul(HELD_PER_FREE);
-        let Some(left) = self.free.checked_sub(amount).filter(is_fair) else { return false };
-        self.free = left;
+        let Some(left) = self.capacity.checked_sub(self.used + amount).filter(is_fair) else { return false };
+        self.used = self.capacity - left;
         self.held.insert(tenant, held + amount);
         true
     }
 
     fn give_back(&mut self, tenant: TenantId, amount: u64) {
-        self.free += amount;
+        self.used -= amount;
         match self.held(tenant) - amount {
             0 => self.held.remove(&tenant),
             held => self.held.insert(tenant, held),
@@ -155,8 +187,8 @@ mod tests {
         assert_eq!(*refusal.code(), S3ErrorCode::SlowDown);
         assert_eq!(take_all(&budget, MODEST).len(), 16);
         drop(hoard);
-        let ledger = budget.0.lock();
-        assert_eq!((ledger.free, ledger.held.len(), ledger.waiting.len()), (100, 0, 0));
+        let accounts = budget.0.lock();
+        assert_eq!((accounts.used, accounts.held.len(), accounts.waiting.len()), (0, 0, 0));
     }
 
     #[tokio::test(start_paused = true)]

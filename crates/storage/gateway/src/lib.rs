@@ -4,6 +4,7 @@
 //! - `api`: one function for each S3 operation, from s3s's types to the catalog's and back;
 //! - `data`: bodies to chunks and chunks to bodies, and the calls to the catalog.
 
+mod admission;
 mod api;
 mod budget;
 mod checksum;
@@ -68,7 +69,6 @@ impl Gateway {
             catalog,
             replicas,
             buffers: budget::Budget::new(config.limits.buffer_memory.0),
-            guesses: data::Guesses::new(),
             region: config.region.clone(),
         });
         let front = front::Front::new(&config, member, keys, backend);

@@ -1,7 +1,6 @@
 //! `GetObject`, `HeadObject` and `GetObjectAttributes`.
 
-use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -9,7 +8,6 @@ use futures::{Stream, StreamExt};
 use http::{HeaderMap, HeaderValue};
 use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
-use keyfall_proto::chunk::ChunkRef;
 use parking_lot::Mutex;
 use s3s::dto::{
     self, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectInput, GetObjectOutput,
@@ -21,7 +19,6 @@ use super::amend::Amendment;
 use super::conditions::{ReadConditions, Verdict};
 use super::convert::{self, set, text_header, with_checksum, with_headers};
 use super::{Caller, Reply, attributes, lock};
-use crate::budget::Share;
 use crate::error::refused;
 use crate::{checksum, data};
 
@@ -33,17 +30,6 @@ struct Read {
     conditions: ReadConditions,
     with_checksum: bool,
     overrides: [(&'static str, Option<String>); 6],
-}
-
-impl Read {
-    /// Whether it asks for all of the newest version, and is likely to get it.
-    fn is_plain(&self) -> bool {
-        let ReadConditions { if_none_match, if_modified_since, .. } = &self.conditions;
-        self.version.is_none()
-            && self.selection == Selection::All
-            && if_none_match.is_none()
-            && if_modified_since.is_none()
-    }
 }
 
 macro_rules! read_of {
@@ -81,40 +67,10 @@ impl Caller {
     ) -> Reply<GetObjectOutput> {
         let read = read_of!(self, request.input);
         let name = read.name.clone();
-        let is_plain = read.is_plain();
-        let (headers, selected, early) = {
-            let describe = pin!(self.describe(read, &request.headers, Wanted::Chunks));
-            if is_plain {
-                let fetch = async |chunk| self.read_early(chunk).await;
-                self.backend.guesses.look_up_and_fetch(&name, describe, fetch).await?
-            } else {
-                describe.await.map(|(headers, selected)| (headers, selected, None))?
-            }
-        };
-        let body = match early {
-            Some(content) => s3s::Body::from(content?).into(),
-            None => self.stream(name, selected).await?,
-        };
-        let output = GetObjectOutput { body: Some(body), ..Default::default() };
-        Ok(S3Response::with_headers(output, headers))
-    }
-
-    /// `None` if there is no memory to spare for a chunk that may not be wanted.
-    async fn read_early(&self, chunk: ChunkRef) -> Option<S3Result<Bytes>> {
-        let buffers = Arc::new(self.backend.buffers.take_spare(self.tenant, chunk.len.into())?);
-        let content = self.backend.read_chunk(self.tenant, &chunk).await;
-        Some(content.map(|bytes| Bytes::from_owner(Frame { bytes, _buffers: buffers })))
-    }
-
-    async fn stream(&self, name: ObjectName, selected: Selected) -> S3Result<StreamingBlob> {
-        let size = selected.bytes.end - selected.bytes.start;
-        // A slice keeps its whole chunk in memory.
-        let whole_chunks =
-            selected.first.slices.iter().map(|(chunk, _)| u64::from(chunk.len)).sum();
-        let buffers = Arc::new(self.buffers(data::window_bytes(size.max(whole_chunks))).await?);
+        let (headers, selected) = self.describe(read, &request.headers, Wanted::Chunks).await?;
         let bytes = data::download(&self.backend, name, selected).await?;
-        let bytes = data::making_way(self.backend.member.clone(), bytes);
-        Ok(StreamingBlob::wrap(ResponseBody { bytes: Mutex::new(bytes), buffers }))
+        let body = Some(StreamingBlob::wrap(ResponseBody(Mutex::new(bytes))));
+        Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, headers))
     }
 
     pub(super) async fn head_object(
@@ -285,29 +241,13 @@ fn parts_page(
     }
 }
 
-struct ResponseBody<S> {
-    /// Never locked: s3s wants a body to be `Sync`.
-    bytes: Mutex<S>,
-    buffers: Arc<Share>,
-}
-
-/// Keeps its memory counted until the last byte has gone to the client.
-struct Frame {
-    bytes: Bytes,
-    _buffers: Arc<Share>,
-}
-
-impl AsRef<[u8]> for Frame {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
+/// Never locked: s3s wants a body to be `Sync`.
+struct ResponseBody<S>(Mutex<S>);
 
 impl<S: Stream<Item = S3Result<Bytes>> + Unpin> Stream for ResponseBody<S> {
     type Item = S3Result<Bytes>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        let next = self.bytes.get_mut().poll_next_unpin(cx);
-        next.map_ok(|bytes| Bytes::from_owner(Frame { bytes, _buffers: self.buffers.clone() }))
+        self.0.get_mut().poll_next_unpin(cx)
     }
 }

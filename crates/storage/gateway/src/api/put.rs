@@ -140,7 +140,6 @@ impl Caller {
     ) -> S3Result<Staged> {
         let _buffers = self.buffers(data::window_bytes(offered.size)).await?;
         let body = stream::iter(offered.body).flatten().map_err(body_error);
-        let body = data::making_way(self.backend.member.clone(), body);
         let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
         let staged = data::stage(&self.backend, name, offered.size, algorithm, body).await?;
         let trailers = offered.trailers.and_then(|trailers| trailers.take());

@@ -1,4 +1,7 @@
 //! Streams the selected bytes of a version, reading a few chunks ahead.
+//!
+//! A download owns the memory for one chunk, so it can always go on. It reads ahead only with memory
+//! that is to spare, so slow clients cannot fill the node.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -9,12 +12,14 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use keyfall_objects::{ChunkPage, Piece, Query, Selected};
 use keyfall_proto::catalog::ObjectName;
-use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES};
 use keyfall_types::TenantId;
 use s3s::S3Result;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Backend;
+use super::{Backend, CHUNKS_IN_FLIGHT};
+use crate::budget::Share;
 use crate::error::unavailable;
 use crate::panics::uncontained;
 
@@ -23,11 +28,29 @@ type Slice = (ChunkRef, Range<u32>);
 struct Download {
     backend: Arc<Backend>,
     name: ObjectName,
+    own_memory: Arc<Mutex<Share>>,
     reading: VecDeque<AbortOnDropHandle<S3Result<Bytes>>>,
     /// Known chunks that are not yet being read.
     slices: VecDeque<Slice>,
     /// What the catalog has yet to be asked about.
     pieces: VecDeque<Piece>,
+}
+
+enum Memory {
+    Own { _held: OwnedMutexGuard<Share> },
+    Spare { _held: Share },
+}
+
+/// Keeps its memory counted until the last byte has gone to the client.
+struct Counted {
+    bytes: Bytes,
+    _memory: Memory,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 /// Reads the first chunk before it returns, so that most failures can still be told in a status.
@@ -36,7 +59,13 @@ pub(crate) async fn download(
     name: ObjectName,
     selected: Selected,
 ) -> S3Result<impl Stream<Item = S3Result<Bytes>> + Send + Unpin + use<>> {
+    // A slice keeps its whole chunk in memory.
+    let largest_chunk = match selected.first.rest.is_none() && selected.later.is_empty() {
+        true => selected.first.slices.iter().map(|(chunk, _)| chunk.len.into()).max().unwrap_or(0),
+        false => MAX_CHUNK_BYTES as u64,
+    };
     let mut download = Download {
+        own_memory: Arc::new(Mutex::new(backend.buffers.take(name.tenant, largest_chunk).await?)),
         backend: backend.clone(),
         name,
         reading: VecDeque::new(),
@@ -59,10 +88,14 @@ impl Download {
 
     async fn next(&mut self) -> S3Result<Option<Bytes>> {
         let tenant = self.name.tenant;
-        while self.backend.may_add_chunk(self.reading.len())
+        while self.reading.len() < CHUNKS_IN_FLIGHT
             && let Some(slice) = self.next_slice().await?
         {
-            let read = read(self.backend.clone(), tenant, slice);
+            let Some(memory) = self.memory_for(&slice.0).await else {
+                self.slices.push_front(slice);
+                break;
+            };
+            let read = read(self.backend.clone(), tenant, slice, memory);
             if self.is_finished() {
                 // The only chunk needs no task of its own.
                 return read.await.map(Some);
@@ -71,6 +104,19 @@ impl Download {
         }
         let Some(oldest) = self.reading.pop_front() else { return Ok(None) };
         oldest.await.map_err(|error| unavailable("store", error))?.map(Some)
+    }
+
+    /// `None` if reading ahead must wait.
+    async fn memory_for(&self, chunk: &ChunkRef) -> Option<Memory> {
+        if let Ok(_held) = self.own_memory.clone().try_lock_owned() {
+            Some(Memory::Own { _held })
+        } else if let Some(_held) = self.backend.buffers.take_spare(self.name.tenant, chunk.len.into()) {
+            Some(Memory::Spare { _held })
+        } else if self.reading.is_empty() {
+            Some(Memory::Own { _held: self.own_memory.clone().lock_owned().await })
+        } else {
+            None
+        }
     }
 
     async fn next_slice(&mut self) -> S3Result<Option<Slice>> {
@@ -86,13 +132,14 @@ impl Download {
     }
 }
 
-async fn read(backend: Arc<Backend>, tenant: TenantId, (chunk, wanted): Slice) -> S3Result<Bytes> {
-    Ok(backend.read_chunk(tenant, &chunk).await?.slice(wanted.start as usize..wanted.end as usize))
-}
-
-impl Backend {
-    pub async fn read_chunk(&self, tenant: TenantId, chunk: &ChunkRef) -> S3Result<Bytes> {
-        let plain = uncontained(pin!(self.replicas.read(tenant, chunk))).await;
-        plain.map_err(|error| unavailable("store", error))
-    }
+async fn read(
+    backend: Arc<Backend>,
+    tenant: TenantId,
+    (chunk, wanted): Slice,
+    _memory: Memory,
+) -> S3Result<Bytes> {
+    let plain = uncontained(pin!(backend.replicas.read(tenant, &chunk))).await;
+    let plain = plain.map_err(|error| unavailable("store", error))?;
+    let bytes = plain.slice(wanted.start as usize..wanted.end as usize);
+    Ok(Bytes::from_owner(Counted { bytes, _memory }))
 }

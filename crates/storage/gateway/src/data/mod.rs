@@ -2,12 +2,9 @@
 
 mod buckets;
 mod download;
-mod guess;
-mod make_way;
 mod upload;
 
 use std::pin::pin;
-use std::time::Duration;
 
 use keyfall_catalog::{Catalog, CatalogError};
 use keyfall_member::Member;
@@ -20,8 +17,6 @@ use keyfall_replicas::Replicas;
 use s3s::{S3Error, S3Result, s3_error};
 
 pub(crate) use self::download::download;
-pub(crate) use self::guess::Guesses;
-pub(crate) use self::make_way::making_way;
 pub(crate) use self::upload::{Staged, stage};
 
 use crate::budget::Budget;
@@ -30,8 +25,6 @@ use crate::panics::uncontained;
 
 /// Chunks of one body that are being written or read at once, at most.
 const CHUNKS_IN_FLIGHT: usize = 3;
-/// Past this, small requests are taken to be queueing behind the bursts of large ones.
-const CROWDED_P99: Duration = Duration::from_millis(25);
 /// How often a request helps another's change of its bucket along, before it gives up.
 const BUCKET_RETRIES: usize = 20;
 
@@ -41,11 +34,10 @@ pub(crate) struct Backend {
     pub replicas: Replicas,
     /// In bytes.
     pub buffers: Budget,
-    pub guesses: Guesses,
     pub region: String,
 }
 
-/// The memory that streaming a body of this size holds at most.
+/// The memory that storing a body of this size holds at most.
 pub(crate) fn window_bytes(body_bytes: u64) -> u64 {
     body_bytes.min(((CHUNKS_IN_FLIGHT + 1) * MAX_CHUNK_BYTES) as u64)
 }
@@ -81,8 +73,7 @@ fn answer_of<T: TryFrom<Answer>>(reply: Result<Reply, CatalogError>) -> Result<T
 impl Backend {
     /// Whether a body that has `in_flight` chunks under way may start another.
     fn may_add_chunk(&self, in_flight: usize) -> bool {
-        in_flight == 0
-            || in_flight < CHUNKS_IN_FLIGHT && self.member.foreground().p99() < CROWDED_P99
+        in_flight < CHUNKS_IN_FLIGHT
     }
 
     pub async fn read<T: TryFrom<Answer>>(&self, query: Query) -> Result<T, Failure> {

@@ -15,7 +15,8 @@ use s3s::{S3Error, S3Result, s3_error};
 use super::body::{DocumentCheck, Exchange};
 use super::guards;
 use crate::api::{self, Caller};
-use crate::budget::{Budget, Share};
+use crate::admission::Gate;
+use crate::budget::Share;
 use crate::checksum::Claims;
 use crate::config::MAX_XML_BYTES;
 use crate::data::Backend;
@@ -55,7 +56,7 @@ fn unknown_key() -> S3Error {
 pub(super) struct Admission {
     pub member: Member,
     pub backend: Arc<Backend>,
-    pub requests: Budget,
+    pub requests: Arc<Gate>,
 }
 
 #[async_trait]
@@ -63,7 +64,7 @@ impl S3Access for Admission {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
         let caller = self.caller(request)?;
         check_operation(request, &caller)?;
-        let slot = self.requests.take(caller.tenant, 1).await?;
+        let pass = self.requests.admit(caller.tenant).await?;
         let operation = request.s3_op().name();
         let is_timed =
             matches!(operation, "GetObject" | "HeadObject" | "PutObject" | "DeleteObject");
@@ -76,7 +77,8 @@ impl S3Access for Admission {
         let extensions = request.extensions_mut();
         extensions.insert(caller);
         let mut state = extensions.get::<Exchange>().expect("the front adds it").lock();
-        (state.is_timed, state.document, state.shares) = (is_timed, document, [Some(slot), memory]);
+        (state.is_timed, state.document) = (is_timed, document);
+        (state.pass, state.document_memory) = (Some(pass), memory);
         Ok(())
     }
 }

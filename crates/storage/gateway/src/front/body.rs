@@ -15,6 +15,7 @@ use s3s::{S3Error, S3Result, StdError, s3_error};
 
 use super::aws_chunked::Reframer;
 use super::slow_clients::Allowance;
+use crate::admission::Pass;
 use crate::budget::Share;
 use crate::checksum::{self, Claims, Digests, Hasher};
 use crate::error::{lacking, sha256_mismatch};
@@ -34,8 +35,8 @@ pub(super) struct ExchangeState {
     pub is_timed: bool,
     /// Set if s3s will read the body itself.
     pub document: Option<DocumentCheck>,
-    /// Held until the request is answered.
-    pub shares: [Option<Share>; 2],
+    pub document_memory: Option<Share>,
+    pub pass: Option<Pass>,
 }
 
 impl Exchange {
@@ -128,7 +129,9 @@ impl RequestBody {
     }
 
     fn poll_client(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
-        let Poll::Ready(frame) = Pin::new(&mut self.incoming).poll_frame(cx) else {
+        let polled = Pin::new(&mut self.incoming).poll_frame(cx);
+        self.exchange.lock().pass.iter_mut().for_each(|pass| pass.set_working(polled.is_ready()));
+        let Poll::Ready(frame) = polled else {
             ready!(self.allowance.poll_exhausted(cx));
             return Poll::Ready(Err(s3_error!(RequestTimeout, "The body arrived too slowly.")));
         };

@@ -26,8 +26,8 @@ use tokio::time::Instant;
 pub(crate) use self::connections::serve;
 
 use self::body::{Exchange, RequestBody};
+use crate::admission::Gate;
 use crate::api::{self, Operations};
-use crate::budget::Budget;
 use crate::config::{GatewayConfig, MAX_XML_BYTES};
 use crate::data::Backend;
 use crate::panics::contain;
@@ -52,7 +52,7 @@ impl Front {
     ) -> Self {
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_XML_BYTES as usize;
-        let requests = Budget::new(config.limits.requests);
+        let requests = Gate::new(config.limits.requests);
         let mut s3 = S3ServiceBuilder::new(Operations);
         s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
         s3.set_auth(access::Secrets { member: member.clone(), keys });
@@ -76,6 +76,7 @@ impl Front {
             Err(s3_error!(InternalError, "This request met a bug. The node's log says where."))
         });
         let mut state = exchange.lock();
+        state.pass = None;
         let mut response = state.failure.take().map_or(outcome, Err).unwrap_or_else(render);
         let (status, headers) = (response.status(), response.headers_mut());
         if status.as_u16() >= 400 {

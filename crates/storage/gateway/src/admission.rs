@@ -1,0 +1,240 @@
+//! Lets in only as many requests as the cluster answers promptly, and turns the excess away early.
+//!
+//! By Little's law, a limit of `rate x TARGET` requests at work grows while they take less than
+//! `TARGET`, and stops growing when they queue inside the cluster. The queue then forms here, where
+//! tenants take turns and nothing has been spent on it. Reads and writes share it, so both keep their share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_types::TenantId;
+use parking_lot::Mutex;
+use s3s::S3Result;
+use tokio::time::Instant;
+
+use crate::budget::{Budget, PATIENCE, RECHECK, Share};
+
+const TARGET: Duration = Duration::from_millis(20);
+/// On top of what the rate allows: room for bursts, and for a gateway to win its share of the cluster.
+const ALWAYS_AT_WORK: u64 = 32;
+const TICK: Duration = RECHECK;
+/// Rates are taken over this many ticks. A request that works longer has stalled, as in a failover, and
+/// no longer keeps others out.
+const TICKS: usize = 4;
+/// A queue that has grown for this many ticks on end is no burst.
+const OVERLOADED_AFTER_TICKS: u32 = 8;
+
+#[derive(Clone, Copy, Default)]
+struct Tick {
+    arrived: u64,
+    admitted: u64,
+    /// Those that went to work in this tick, and are still at it.
+    working: u64,
+    stalled: u64,
+}
+
+/// The decisions, by ticks.
+#[derive(Default)]
+struct Load {
+    now: u64,
+    ticks: [Tick; TICKS],
+    /// All that are admitted: at work, stalled, or waiting for their clients.
+    held: u64,
+    growing_for_ticks: u32,
+}
+
+impl Load {
+    fn sum(&self, count: impl Fn(&Tick) -> u64) -> u64 {
+        self.ticks.iter().map(count).sum()
+    }
+
+    fn tick(&mut self, number: u64) -> &mut Tick {
+        &mut self.ticks[number as usize % TICKS]
+    }
+
+    fn advance_to(&mut self, now: u64) {
+        for number in self.now.max(now.saturating_sub(TICKS as u64)) + 1..=now {
+            // A backlog that is clearing, or clients that wait for their answers, arrive no faster.
+            let is_growing = self.sum(|tick| tick.arrived) * 8 > self.sum(|tick| tick.admitted) * 9
+                && self.sum(|tick| tick.stalled) * 32 < self.sum(|tick| tick.admitted);
+            self.growing_for_ticks = if is_growing { self.growing_for_ticks + 1 } else { 0 };
+            *self.tick(number) = Tick { stalled: self.tick(number).working, ..Tick::default() };
+        }
+        self.now = self.now.max(now);
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.growing_for_ticks >= OVERLOADED_AFTER_TICKS
+    }
+
+    fn most_held(&self) -> u64 {
+        let share_of_window = TARGET.div_duration_f32(TICK * TICKS as u32);
+        let by_rate = (self.sum(|tick| tick.admitted) as f32 * share_of_window) as u64;
+        ALWAYS_AT_WORK + by_rate + self.held - self.sum(|tick| tick.working)
+    }
+}
+
+pub(crate) struct Gate {
+    budget: Budget,
+    most_requests: u64,
+    opened: Instant,
+    load: Mutex<Load>,
+}
+
+/// An admitted request.
+pub(crate) struct Pass {
+    gate: Arc<Gate>,
+    working_since_tick: Option<u64>,
+    _share: Share,
+}
+
+impl Gate {
+    pub fn new(most_requests: u64) -> Arc<Self> {
+        let (budget, opened) = (Budget::new(0), Instant::now());
+        Arc::new(Self { budget, most_requests, opened, load: Mutex::default() })
+    }
+
+    fn update<T>(&self, change: impl FnOnce(&mut Load) -> T) -> T {
+        let (result, most_held) = {
+            let mut load = self.load.lock();
+            load.advance_to((self.opened.elapsed().as_millis() / TICK.as_millis()) as u64);
+            (change(&mut load), load.most_held())
+        };
+        self.budget.resize(Budget::capacity_for_one_to_hold(most_held).min(self.most_requests));
+        result
+    }
+
+    pub async fn admit(self: &Arc<Self>, tenant: TenantId) -> S3Result<Pass> {
+        self.update(|load| load.tick(load.now).arrived += 1);
+        let gives_up = |waited| self.update(|load| load.is_overloaded()) || waited >= PATIENCE;
+        let _share = self.budget.take_unless(tenant, 1, gives_up).await?;
+        let now = self.update(|load| {
+            load.held += 1;
+            load.tick(load.now).admitted += 1;
+            load.tick(load.now).working += 1;
+            load.now
+        });
+        Ok(Pass { gate: self.clone(), working_since_tick: Some(now), _share })
+    }
+}
+
+impl Pass {
+    /// A request that waits for its client is no load.
+    pub fn set_working(&mut self, is_working: bool) {
+        if is_working != self.working_since_tick.is_some() {
+            let since = self.working_since_tick;
+            self.working_since_tick = self.gate.update(|load| {
+                end_work(load, since);
+                load.tick(load.now).working += u64::from(is_working);
+                is_working.then_some(load.now)
+            });
+        }
+    }
+}
+
+fn end_work(load: &mut Load, since_tick: Option<u64>) {
+    if let Some(since) = since_tick.filter(|since| since + TICKS as u64 > load.now) {
+        load.tick(since).working -= 1;
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        self.gate.update(|load| {
+            end_work(load, self.working_since_tick);
+            load.held -= 1;
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::{sleep, sleep_until};
+
+    use super::*;
+
+    const GREEDY: TenantId = TenantId(1);
+    const QUIET: TenantId = TenantId(2);
+
+    const fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    /// A cluster that serves one request a millisecond, in turn.
+    struct Model {
+        gate: Arc<Gate>,
+        began: Instant,
+        server: tokio::sync::Mutex<()>,
+    }
+
+    impl Model {
+        fn new() -> Arc<Self> {
+            let (gate, began) = (Gate::new(2048), Instant::now());
+            Arc::new(Self { gate, began, server: Default::default() })
+        }
+
+        /// For each request of those seconds: whether it was served, and when it was answered.
+        async fn send(
+            self: &Arc<Self>,
+            tenant: TenantId,
+            per_s: u64,
+            seconds: std::ops::Range<u64>,
+        ) -> Vec<(bool, Duration)> {
+            let requests = (seconds.start * per_s..seconds.end * per_s).map(|nth| {
+                let (model, at) = (self.clone(), self.began + ms(nth * 1000 / per_s));
+                tokio::spawn(async move {
+                    sleep_until(at).await;
+                    let Ok(_pass) = model.gate.admit(tenant).await else {
+                        return (false, at.elapsed());
+                    };
+                    let _turn = model.server.lock().await;
+                    sleep(ms(1)).await;
+                    (true, at.elapsed())
+                })
+            });
+            join_all(requests).await.into_iter().map(Result::unwrap).collect()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overload_keeps_the_peak_rate_spares_a_quiet_tenant_and_ends_with_the_load() {
+        for times in [2, 5] {
+            let model = Model::new();
+            let (_, greedy, quiet, after) = tokio::join!(
+                model.send(GREEDY, 1000 * times, 0..1),
+                model.send(GREEDY, 1000 * times, 1..5),
+                model.send(QUIET, 20, 0..5),
+                model.send(GREEDY, 500, 6..7),
+            );
+            let (served, refused): (Vec<_>, Vec<_>) = greedy.iter().partition(|(served, _)| *served);
+            assert!(served.len() > 3800, "{} were served", served.len());
+            assert!(refused.iter().all(|(_, took): &(bool, Duration)| *took <= ms(200)));
+            assert!(quiet.iter().all(|(served, took)| *served && *took < ms(100)), "{quiet:?}");
+            assert!(after.iter().all(|(served, took)| *served && *took <= ms(2)));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_of_a_second_and_a_half_turns_nobody_away() {
+        let model = Model::new();
+        let stall = async {
+            sleep(ms(1000)).await;
+            let _turn = model.server.lock().await;
+            sleep(ms(1500)).await;
+        };
+        let (answers, ()) = tokio::join!(model.send(GREEDY, 500, 0..6), stall);
+        assert_eq!(answers.iter().filter(|(served, _)| !served).count(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_wait_for_their_clients_keep_nobody_out() {
+        let (gate, began, mut passes) = (Gate::new(2048), Instant::now(), Vec::new());
+        for _ in 0..1000 {
+            let mut pass = gate.admit(GREEDY).await.unwrap();
+            pass.set_working(false);
+            passes.push(pass);
+        }
+        assert_eq!(began.elapsed(), Duration::ZERO);
+    }
+}
