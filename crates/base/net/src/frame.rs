@@ -2,28 +2,32 @@
 //!
 //! ```text
 //! frame   = length: u32le | call id: u64le | payload     length counts the payload
-//! request = postcard(method: str) | postcard(request) | attachment
+//! request = postcard(method: str, deadline) | postcard(request) | attachment
 //! reply   = postcard(Result<reply, RpcError>) | attachment      under the id of its request
-//! strain  = one byte, from the server                           under the id 2^64 - 1
 //! ```
 
 use bytes::Bytes;
 use keyfall_types::FormatVersion;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use crate::strain::Strain;
+use crate::shed::Deadline;
 use crate::{Request, RpcError};
 
 /// The better first.
 pub(crate) const ALPN: [(&[u8], FormatVersion); 2] =
     [(b"keyfall/2", FormatVersion::V2), (b"keyfall/1", FormatVersion::V1)];
 pub(crate) const HEADER_BYTES: usize = 12;
-/// No call has this id, and a client drops a reply that nobody waits for. So it needs no new version.
-pub(crate) const STRAIN_ID: u64 = u64::MAX;
 
 /// The largest encoded request or reply.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Head<'a> {
+    pub method: &'a str,
+    #[serde(with = "keyfall_types::since_v2")]
+    pub deadline: Option<Deadline>,
+}
 
 /// Ready for the socket.
 pub(crate) struct Frame {
@@ -33,9 +37,12 @@ pub(crate) struct Frame {
 }
 
 impl Frame {
-    pub fn request<R: Request>(mut request: R) -> Result<Self, RpcError> {
+    pub fn request<R: Request>(
+        mut request: R,
+        deadline: Option<Deadline>,
+    ) -> Result<Self, RpcError> {
         let attachment = request.attachment().map(std::mem::take).unwrap_or_default();
-        Self::encode(&(R::METHOD, request), attachment)
+        Self::encode(&(Head { method: R::METHOD, deadline }, request), attachment)
     }
 
     pub fn reply<R: Request>(mut reply: R::Reply) -> Self {
@@ -45,10 +52,6 @@ impl Frame {
 
     pub fn refusal(error: RpcError) -> Self {
         Self::encode(&Err::<(), _>(error), Bytes::new()).expect("an error is small")
-    }
-
-    pub fn strain(Strain(strain): Strain) -> Self {
-        Self::encode(&strain, Bytes::new()).expect("a byte is small").with_id(STRAIN_ID)
     }
 
     fn encode(value: &impl Serialize, attachment: Bytes) -> Result<Self, RpcError> {
@@ -101,10 +104,10 @@ pub(crate) fn parse_header(header: &[u8; HEADER_BYTES]) -> (usize, u64) {
     (u32::from_le_bytes([a, b, c, d]) as usize, u64::from_le_bytes(id))
 }
 
-/// Splits a request's payload into its method and its body.
-pub(crate) fn split_request(payload: &Bytes) -> Result<(&str, Bytes), RpcError> {
-    let (method, body) = postcard::take_from_bytes(payload).map_err(malformed)?;
-    Ok((method, payload.slice_ref(body)))
+/// Splits a request's payload into its head and its body.
+pub(crate) fn split_request(payload: &Bytes) -> Result<(Head<'_>, Bytes), RpcError> {
+    let (head, body) = postcard::take_from_bytes(payload).map_err(malformed)?;
+    Ok((head, payload.slice_ref(body)))
 }
 
 pub(crate) fn decode_request<R: Request>(body: &Bytes) -> Result<R, RpcError> {

@@ -115,8 +115,9 @@ impl Handlers {
         version: FormatVersion,
         payload: &Bytes,
     ) -> BoxFuture<'static, Frame> {
-        let started = frame::split_request(payload).and_then(|(method, body)| {
-            let handler = self.admit(peer, method)?;
+        let split = version.coding(|| frame::split_request(payload));
+        let started = split.and_then(|(head, body)| {
+            let handler = self.admit(peer, head.method)?;
             (handler.encoded)(&handler, peer, version, &body)
         });
         started.unwrap_or_else(|error| std::future::ready(Frame::refusal(error)).boxed())

@@ -1,24 +1,28 @@
 //! Calls between nodes.
 //!
 //! Declare a call with [`requests!`], serve it with [`Net::handle`] and make it with [`Net::call`].
+//! [`Net::ask`] gets an answer from any of several peers.
 //! A [`Net`] runs over mutual TLS ([`Net::listen`]) or, in tests, over a [`memory::Network`].
 
+mod ask;
 mod frame;
 mod handlers;
-mod health;
 mod hedge;
 pub mod memory;
 mod net;
 mod patience;
+mod peers;
 pub mod pki;
 mod queue;
 mod request;
-mod strain;
+mod shed;
 mod tls;
 
+pub use ask::{Ask, Candidate, Miss};
 pub use frame::MAX_FRAME_BYTES;
 pub use hedge::hedge;
 pub use net::Net;
 pub use patience::Patience;
+pub use peers::Score;
 pub use queue::{Overloaded, Queue};
 pub use request::{Lane, Peer, Request, Role, RpcError};

@@ -16,16 +16,20 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::ask::Asking;
 use crate::frame::{self, Frame};
 use crate::handlers::Handlers;
-use crate::health::Health;
+use crate::peers::{Peers, Score};
 use crate::pki::{Identity, PkiError};
-use crate::strain::Strains;
+use crate::shed::{Deadline, Shedder};
 use crate::{Lane, Peer, Request, Role, RpcError, memory, tls};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A call that has waited this long has its peer probed, even if nobody asks about that peer.
 const SLOW_CALL: Duration = Duration::from_secs(1);
+
+/// Differences in time below this say nothing about a peer.
+const TIME_NOISE: Duration = Duration::from_millis(2);
 
 /// Answered by every node, to tell a slow call from a silent peer.
 #[derive(Serialize, Deserialize)]
@@ -37,12 +41,21 @@ crate::requests! { Ping => (), "net.ping", Foreground, [Storage, Custodian, Key]
 pub(crate) struct Host {
     pub id: NodeId,
     pub handlers: Handlers,
-    pub health: Health,
-    pub strains: Strains,
+    pub peers: Peers,
+    pub asking: Asking,
+    pub shedder: Shedder,
+    started: Instant,
     pub addresses: RwLock<HashMap<NodeId, Arc<str>>>,
     pub stopped: CancellationToken,
     bytes_sent: [AtomicU64; Lane::ALL.len()],
-    calls_sent: Mutex<BTreeMap<&'static str, u64>>,
+    methods: Mutex<BTreeMap<&'static str, Method>>,
+}
+
+/// This node's calls of one kind to others.
+#[derive(Default)]
+struct Method {
+    sent: u64,
+    usual_time: Duration,
 }
 
 impl Host {
@@ -52,12 +65,14 @@ impl Host {
         Arc::new(Self {
             id,
             handlers,
-            health: Health::default(),
-            strains: Strains::default(),
+            peers: Peers::default(),
+            asking: Asking::default(),
+            shedder: Shedder::default(),
+            started: Instant::now(),
             addresses: RwLock::default(),
             stopped: CancellationToken::new(),
             bytes_sent: Default::default(),
-            calls_sent: Mutex::default(),
+            methods: Mutex::default(),
         })
     }
 
@@ -116,7 +131,7 @@ impl Net {
         Self { host, role, transport: Transport::Tls(client) }
     }
 
-    /// A second identity to call with. It shares addresses, handlers and health with this one.
+    /// A second identity to call with. It shares addresses, handlers and scores with this one.
     #[must_use]
     pub fn with_identity(&self, identity: Identity) -> Self {
         let role = identity.peer().role;
@@ -166,8 +181,9 @@ impl Net {
         self.host.addresses.write().insert(node, address.as_ref().into());
     }
 
-    /// Serves `R` from now on, in place of any earlier handler. Each call runs in its own task, to
-    /// its end even if the caller goes away. `handler` itself must return its future at once.
+    /// Serves `R` from now on, in place of any earlier handler. A call that has expired or is shed
+    /// never starts. Any other runs in its own task, to its end even if the caller goes away.
+    /// `handler` itself must return its future at once.
     pub fn handle<R, F, Fut>(&self, handler: F)
     where
         R: Request,
@@ -211,18 +227,19 @@ impl Net {
             tokio::time::sleep(Duration::from_millis(1)).await;
             return Err(RpcError::Unreachable("this node has stopped".into()));
         }
+        if to == self.me() {
+            return self.call_self(request, timeout).await;
+        }
+        self.host.methods.lock().entry(R::METHOD).or_default().sent += 1;
         // Other lanes carry long polls and bulk work, which say nothing about latency.
         let timed = R::LANE == Lane::Foreground && R::METHOD != Ping::METHOD;
-        let mut stopwatch = timed.then(|| Stopwatch::start(&self.host.health, to));
-        let reply = if to == self.me() {
-            self.call_self(request, timeout).await
-        } else {
-            *self.host.calls_sent.lock().entry(R::METHOD).or_default() += 1;
-            let (version, payload) = self.exchange(to, request, timeout).await?;
-            version.coding(|| frame::decode_reply::<R>(&payload))
-        };
-        if let Some(stopwatch) = &mut stopwatch {
-            stopwatch.answered = reply.is_ok();
+        let mut stopwatch = timed.then(|| Stopwatch::start(&self.host, to, R::METHOD));
+        let (version, payload) = self.exchange(to, request, timeout).await?;
+        let reply = version.coding(|| frame::decode_reply::<R>(&payload));
+        match (&reply, &mut stopwatch) {
+            (Err(_), Some(_)) => self.note_refusal(to),
+            (Ok(_), Some(stopwatch)) => stopwatch.answered = true,
+            (_, None) => {}
         }
         reply
     }
@@ -244,11 +261,15 @@ impl Net {
         request: R,
         timeout: Duration,
     ) -> Result<(FormatVersion, Bytes), RpcError> {
+        let began = Instant::now();
         let encode = |version: FormatVersion| {
-            let frame = version.coding(|| Frame::request(request));
+            let left = timeout.saturating_sub(began.elapsed()).as_millis();
+            let sent_ms = self.host.started.elapsed().as_millis() as u64;
+            let deadline = Deadline { sent_ms, left_ms: left.try_into().unwrap_or(u64::MAX) };
+            let frame = version.coding(|| Frame::request(request, Some(deadline)));
             frame.inspect(|frame| self.host.count_sent(R::LANE, frame))
         };
-        self.host.health.asked(to);
+        self.host.peers.asked(to);
         let mut reply = std::pin::pin!(async {
             match &self.transport {
                 Transport::Tls(client) => client.exchange(to, R::LANE, encode).await,
@@ -260,47 +281,72 @@ impl Net {
         });
         let mut result = tokio::time::timeout(timeout.min(SLOW_CALL), &mut reply).await;
         if result.is_err() && timeout > SLOW_CALL {
-            self.is_suspect(to);
+            self.score(to);
             result = tokio::time::timeout(timeout - SLOW_CALL, reply).await;
         }
         let result = result.unwrap_or(Err(RpcError::Timeout));
         match result {
-            Ok(_) => self.host.health.answered(to),
+            Ok(_) => self.host.peers.answered(to),
             Err(RpcError::Malformed(_)) => {}
-            Err(_) => self.host.health.failed(to),
+            Err(_) => self.host.peers.failed(to),
         }
         result
     }
 
-    /// Whether `node` lately refused, broke off or timed out a call, or has gone silent. Asking
-    /// sends a suspect node a probe now and then, so it recovers without real calls paying for it.
-    pub fn is_suspect(&self, node: NodeId) -> bool {
-        let peers = self.host.addresses.read().len();
-        let verdict = self.host.health.judge(node, peers);
-        if verdict.probe {
+    /// Asking sends a silent node a probe now and then, so it recovers without real calls paying for it.
+    pub fn score(&self, node: NodeId) -> Score {
+        let (score, probe) = self.host.peers.judge(node);
+        if probe {
             let net = self.clone();
             self.host.spawn(async move {
-                // The outcome lands in `health`, like that of any call.
+                // The outcome lands in the score, like that of any call.
                 let _ = net.call(node, Ping, PROBE_TIMEOUT).await;
-                net.host.health.probed(node);
+                net.host.peers.probed(node);
             });
         }
-        verdict.suspect
+        score
     }
 
-    /// The smoothed time that foreground calls to `node` take. Zero if there were none.
-    pub fn latency(&self, node: NodeId) -> Duration {
-        self.host.health.latency(node)
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.score(node) == Score::Silent
     }
 
-    /// The share of its work that `node` should be spared where others can do it, from 0 to under 1.
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.is_silent(node)
+    }
+
     pub fn relief(&self, node: NodeId) -> f64 {
-        self.host.strains.relief(node)
+        if self.score(node) == Score::Spared { 0.9 } else { 0.0 }
+    }
+
+    /// `node` answered, but would not do the work.
+    pub fn note_refusal(&self, node: NodeId) {
+        self.host.peers.refused(node);
+    }
+
+    /// A node that is behind in a job is spared other work.
+    pub fn set_behind(&self, node: NodeId, is_behind: bool) {
+        self.host.peers.set_behind(node, is_behind);
+    }
+
+    pub(crate) fn has_link(&self, node: NodeId, lane: Lane) -> bool {
+        match &self.transport {
+            Transport::Tls(client) => node == self.me() || client.has_link(node, lane),
+            Transport::Memory(_) => true,
+        }
+    }
+
+    /// Connects ahead of need, or keeps an idle connection open for some more minutes.
+    pub async fn open_link(&self, node: NodeId, lane: Lane) -> Result<(), RpcError> {
+        match &self.transport {
+            Transport::Tls(client) if node != self.me() => client.open_link(node, lane).await,
+            _ => Ok(()),
+        }
     }
 
     /// Calls that this node has made to others, by method.
     pub fn calls_sent(&self) -> BTreeMap<&'static str, u64> {
-        self.host.calls_sent.lock().clone()
+        self.host.methods.lock().iter().map(|(name, method)| (*name, method.sent)).collect()
     }
 
     /// Bytes of requests and replies that this node has sent to others on `lane`.
@@ -311,20 +357,31 @@ impl Net {
 
 /// Records a call's duration when dropped, so that the loser of a hedge counts too.
 struct Stopwatch<'a> {
-    health: &'a Health,
+    host: &'a Host,
     node: NodeId,
+    method: &'static str,
     started: Instant,
     answered: bool,
 }
 
 impl<'a> Stopwatch<'a> {
-    fn start(health: &'a Health, node: NodeId) -> Self {
-        Self { health, node, started: Instant::now(), answered: false }
+    fn start(host: &'a Host, node: NodeId, method: &'static str) -> Self {
+        Self { host, node, method, started: Instant::now(), answered: false }
     }
 }
 
 impl Drop for Stopwatch<'_> {
     fn drop(&mut self) {
-        self.health.sample(self.node, self.started.elapsed(), self.answered);
+        let took = self.started.elapsed();
+        let usual = {
+            let mut methods = self.host.methods.lock();
+            let Method { sent, usual_time } = methods.entry(self.method).or_default();
+            if self.answered {
+                let weight = (*sent).clamp(1, 64) as u32;
+                *usual_time = (*usual_time * (weight - 1) + took) / weight;
+            }
+            *usual_time
+        };
+        self.host.peers.sample(self.node, took.div_duration_f32(usual + TIME_NOISE), self.answered);
     }
 }

@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+/// From half of `time` to all of it, so that nodes which failed together do not try again together.
+pub fn jittered(time: Duration) -> Duration {
+    time.mul_f32(rand::random_range(0.5..=1.0))
+}
+
 /// Doubles with each failure, up to a limit. It reads no clock: the caller sleeps.
 #[derive(Clone, Copy, Debug)]
 pub struct Backoff {

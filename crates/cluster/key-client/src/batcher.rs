@@ -1,17 +1,12 @@
 //! Turns single unwraps into calls: one goes at once, and those that queue behind it go together.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use keyfall_net::Queue;
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, UnwrapPath};
-use tokio::time::{Instant, sleep_until};
 
 use crate::router::{Route, Router};
 
-const LONGEST_GAP: Duration = Duration::from_millis(8);
-/// The timer rounds up to this.
-const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
 /// A slow call is hedged, so little waits long behind it.
 const CALLS_UNDER_WAY: usize = 1;
 
@@ -36,18 +31,12 @@ impl Batcher {
 
     async fn dispatch(self) {
         while let Some(batch) = self.queue.take(|_| 0) {
-            let sent_at = Instant::now();
             let (envelopes, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             let keys = self.router.unwrap(&envelopes, self.path, Route::FOREGROUND).await;
             let keys = keys.unwrap_or_else(|error| vec![Err(error); replies.len()]);
             for (reply, key) in replies.into_iter().zip(keys) {
                 // The reader may have gone.
                 let _ = reply.send(key);
-            }
-            // Where a round trip is dear, fewer and fuller calls are worth a short wait.
-            let gap = (self.router.usual_time() * 2).min(LONGEST_GAP);
-            if gap > sent_at.elapsed() + SHORTEST_SLEEP && !self.queue.has_full_batch() {
-                sleep_until(sent_at + gap).await;
             }
         }
     }

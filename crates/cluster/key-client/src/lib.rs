@@ -1,6 +1,5 @@
 //! A storage node's calls to the key service: batched, hedged, pooled and cached.
 
-mod allowance;
 mod batcher;
 mod cache;
 mod client;

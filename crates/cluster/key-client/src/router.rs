@@ -1,31 +1,45 @@
-//! Chooses key nodes for a call, hedges between them, and retries until one answers.
+//! Chooses the key nodes for a call.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use keyfall_member::Member;
-use keyfall_net::{Net, Patience, Request, hedge};
+use keyfall_net::{Ask, Lane, Miss, Net, Request, Score};
 use keyfall_proto::keys::{
     AccessSecret, Bulk, CustodianUnwrap, DataKey, Envelope, KeyError, MAX_KEYS_PER_CALL, Mint,
     MintedKey, Secret, Unwrap, UnwrapPath, UnwrapReply,
 };
-use keyfall_types::{Backoff, ChunkId, KeyVersion, NodeId, Revision, TenantId};
+use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision, TenantId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
-
-use crate::allowance::Allowance;
 
 /// A node takes turns among this many key nodes, so that a hedge finds a warm connection.
 const NEAR: usize = 3;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// Long enough for control to elect a leader and grant key nodes new leases.
-const PATIENCE: Duration = Duration::from_secs(8);
-const LEAST_HEDGE: Duration = Duration::from_millis(20);
-const NOTABLY_SLOWER: Duration = Duration::from_millis(8);
-const MOST_HEDGE: Duration = Duration::from_millis(250);
-const MOST_BULK_HEDGE: Duration = Duration::from_secs(2);
-const FIRST_ROUND: Duration = Duration::from_millis(700);
-const BACKOFF: Backoff = Backoff::between(Duration::from_millis(5), Duration::from_millis(200));
+
+/// For a chunk's read or write, which does the retrying.
+const FOR_A_CHUNK: Ask = Ask {
+    name: "keys",
+    lane: Lane::Foreground,
+    soonest_hedge: Duration::from_millis(10),
+    resend_after: CALL_TIMEOUT,
+    retries: false,
+    limit: CALL_TIMEOUT,
+};
+const FOR_A_SECRET: Ask = Ask {
+    resend_after: Duration::from_millis(700),
+    retries: true,
+    // Long enough for control to elect a leader and grant key nodes new leases.
+    limit: Duration::from_secs(8),
+    ..FOR_A_CHUNK
+};
+const IN_BULK: Ask = Ask {
+    name: "keys in bulk",
+    lane: Lane::Background,
+    soonest_hedge: Duration::from_millis(400),
+    resend_after: CALL_TIMEOUT,
+    ..FOR_A_SECRET
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Route {
@@ -45,21 +59,6 @@ pub(crate) struct Router {
     net: Net,
     pub member: Member,
     rota: Arc<Mutex<Rota>>,
-    foreground_calls: Arc<Calls>,
-    bulk_calls: Arc<Calls>,
-}
-
-/// What the calls of one kind share.
-struct Calls {
-    patience: Patience,
-    further_attempts: Allowance,
-}
-
-impl Calls {
-    fn hedged_between(soonest: Duration, latest: Duration) -> Arc<Self> {
-        let patience = Patience::between(soonest, latest);
-        Arc::new(Self { patience, further_attempts: Allowance::default() })
-    }
 }
 
 #[derive(Default)]
@@ -72,9 +71,7 @@ struct Rota {
 
 impl Router {
     pub fn new(net: Net, member: Member) -> Self {
-        let foreground_calls = Calls::hedged_between(LEAST_HEDGE, MOST_HEDGE);
-        let bulk_calls = Calls::hedged_between(MOST_HEDGE, MOST_BULK_HEDGE);
-        Self { net, member, rota: Arc::default(), foreground_calls, bulk_calls }
+        Self { net, member, rota: Arc::default() }
     }
 
     /// All the keys come from one key node, under one version.
@@ -88,8 +85,8 @@ impl Router {
         let at_least = view.tenants.get(&tenant).map_or(KeyVersion::FIRST, |tenant| tenant.active);
         let request = Mint { tenant, chunks, at_least, revision: view.revision };
         let minted = match route.bulk {
-            true => self.persist(route, |node| self.call(node, Bulk(request.clone()))).await?,
-            false => self.persist(route, |node| self.call(node, request.clone())).await?,
+            true => self.ask(route, |node| self.call(node, Bulk(request.clone()))).await?,
+            false => self.ask(route, |node| self.call(node, request.clone())).await?,
         };
         if minted.keys.first().is_some_and(|key| key.version > at_least) {
             self.member.catch_up(minted.revision).await;
@@ -105,8 +102,7 @@ impl Router {
     ) -> Result<Vec<Result<DataKey, KeyError>>, KeyError> {
         let mut keys = Vec::with_capacity(envelopes.len());
         for batch in envelopes.chunks(MAX_KEYS_PER_CALL) {
-            let answer =
-                self.persist(route, |node| self.unwrap_at(node, batch, path, route)).await?;
+            let answer = self.ask(route, |node| self.unwrap_at(node, batch, path, route)).await?;
             // The caller's next step depends on the state that the key node saw.
             if answer
                 .keys
@@ -120,15 +116,10 @@ impl Router {
         Ok(keys)
     }
 
-    /// The smoothed time that a foreground call takes.
-    pub fn usual_time(&self) -> Duration {
-        self.foreground_calls.patience.usual()
-    }
-
     pub async fn secret(&self, access_key: &str) -> Result<Secret, KeyError> {
         let revision = self.member.view().revision;
         let ask = |node| self.call(node, AccessSecret { access_key: access_key.into(), revision });
-        self.persist(Route::FOREGROUND, ask).await
+        self.ask_as(&FOR_A_SECRET, None, ask).await
     }
 
     async fn unwrap_at(
@@ -160,73 +151,45 @@ impl Router {
         self.net.call(node, request, CALL_TIMEOUT).await.map_err(failed)?
     }
 
+    async fn ask<T, Fut>(&self, route: Route, call: impl Fn(NodeId) -> Fut) -> Result<T, KeyError>
+    where
+        Fut: Future<Output = Result<T, KeyError>>,
+    {
+        self.ask_as(if route.bulk { &IN_BULK } else { &FOR_A_CHUNK }, route.avoid, call).await
+    }
+
     /// Any answer but `Unavailable` is final, since every key node would give the same.
-    async fn persist<T, Fut>(
+    async fn ask_as<T, Fut>(
         &self,
-        route: Route,
-        ask: impl Fn(NodeId) -> Fut,
+        ask: &Ask,
+        avoid: Option<NodeId>,
+        call: impl Fn(NodeId) -> Fut,
     ) -> Result<T, KeyError>
     where
         Fut: Future<Output = Result<T, KeyError>>,
     {
-        let started = Instant::now();
-        let calls = if route.bulk { &self.bulk_calls } else { &self.foreground_calls };
-        let (mut backoff, mut has_asked) = (BACKOFF, false);
-        loop {
-            let delay = calls.patience.limit();
-            let attempt = |node| {
-                let (is_further, answer) = (std::mem::replace(&mut has_asked, true), ask(node));
-                async move {
-                    if is_further {
-                        calls.further_attempts.spend(self.nodes_per_key_node()).await;
-                    }
-                    let asked = Instant::now();
-                    match answer.await {
-                        Err(KeyError::Unavailable(cause)) => Err(cause),
-                        answer => Ok((answer, asked.elapsed())),
-                    }
-                }
-            };
-            // If the others refuse for a moment, a frozen node must not hold up the next round.
-            let limit = started.elapsed().max(FIRST_ROUND).max(delay * 3);
-            // A new connection takes about as long as a hedge waits. When a revocation has every node
-            // connect at once, hedging through all key nodes would multiply the handshakes.
-            let most = if backoff.is_at_first() { NEAR } else { usize::MAX };
-            let candidates = self.candidates(route.avoid).into_iter().take(most);
-            let round = timeout(limit, hedge(candidates, delay, attempt));
-            let causes = match round.await {
-                Ok(Ok((answer, took))) => {
-                    calls.patience.record(took);
-                    return answer;
-                }
-                Ok(Err(causes)) => causes.join("; "),
-                Err(_) => "no answer in time".into(),
-            };
-            if started.elapsed() >= PATIENCE {
-                return Err(KeyError::Unavailable(causes));
-            }
-            sleep(backoff.next_pause()).await;
-        }
+        let attempt = |node, _| {
+            call(node).map(|answer| match answer {
+                Err(KeyError::Unavailable(cause)) => Err(Miss::Refused(cause)),
+                answer => Ok(answer),
+            })
+        };
+        let nodes = self.candidates(avoid);
+        self.net.ask(ask, || nodes.clone(), attempt).await.unwrap_or_else(|cause| {
+            Err(KeyError::Unavailable(cause.unwrap_or_else(|| "no answer in time".into())))
+        })
     }
 
-    fn nodes_per_key_node(&self) -> u32 {
-        self.member.view().nodes.len().div_ceil(self.rota.lock().key_nodes.len().max(1)) as u32
-    }
-
-    /// The key nodes in the order to try: silent and slow ones last.
     fn candidates(&self, avoid: Option<NodeId>) -> Vec<NodeId> {
         let mut nodes = self.next_turn();
         // A cluster with a single key node has nothing to check it against.
         if nodes.len() > 1 {
             nodes.retain(|(node, _)| Some(*node) != avoid);
         }
-        let mut judged: Vec<_> = (nodes.into_iter())
-            .map(|(node, up)| (node, !up || self.net.is_suspect(node), self.net.latency(node)))
-            .collect();
-        let measured = judged.iter().filter(|(_, silent, latency)| !silent && !latency.is_zero());
-        let least = measured.take(NEAR).map(|(.., latency)| *latency).min().unwrap_or_default();
-        judged.sort_by_key(|(_, silent, latency)| (*silent, *latency > least * 3 + NOTABLY_SLOWER));
-        judged.into_iter().map(|(node, ..)| node).collect()
+        nodes.sort_by_cached_key(
+            |(node, up)| if *up { self.net.score(*node) } else { Score::Silent },
+        );
+        nodes.into_iter().map(|(node, _)| node).collect()
     }
 
     fn next_turn(&self) -> Vec<(NodeId, bool)> {

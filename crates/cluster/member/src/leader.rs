@@ -2,17 +2,14 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use keyfall_net::{Net, Request, RpcError};
+use keyfall_net::{Ask, Miss, Net, Request, RpcError};
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_types::{Backoff, NodeId};
+use keyfall_types::NodeId;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 /// A leader that is silent for this long may be frozen, so the other voters are asked as well.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(400);
-const BACKOFF: Backoff = Backoff::between(Duration::from_millis(20), Duration::from_millis(200));
 /// How long a live leader may work on one call, such as the creation of thousands of tenants.
 const CALL_TIMEOUT: Duration = Duration::from_mins(2);
 
@@ -45,54 +42,47 @@ impl LeaderFinder {
     where
         R: Request<Reply = ControlResult<T>> + Clone,
     {
-        let give_up_at = Instant::now() + patience;
-        let voters = self.voters();
-        let mut turns = voters.iter().copied().cycle();
-        let mut running = FuturesUnordered::new();
-        let mut asked = Vec::new();
-        let mut next = *self.leader.lock();
-        let (mut next_at, mut backoff) = (Instant::now(), BACKOFF);
-        let mut trouble = "no key node answers".to_owned();
-        loop {
-            if Instant::now() >= next_at {
-                let idle = |node: &NodeId| !asked.contains(node);
-                let in_turn = || turns.by_ref().take(voters.len()).find(idle);
-                if let Some(node) = next.take().filter(idle).or_else(in_turn) {
-                    let call = self.net.call(node, request.clone(), CALL_TIMEOUT);
-                    running.push(async move { (node, call.await) });
-                    asked.push(node);
-                }
-                next_at = Instant::now() + ASK_ANOTHER_AFTER;
+        let ask = Ask {
+            name: R::METHOD,
+            lane: R::LANE,
+            soonest_hedge: ASK_ANOTHER_AFTER,
+            resend_after: CALL_TIMEOUT,
+            retries: true,
+            limit: patience + CALL_TIMEOUT,
+        };
+        let began = Instant::now();
+        let voters = || {
+            let leader = *self.leader.lock();
+            let others = self.voters().into_iter().filter(|voter| Some(*voter) != leader);
+            leader.into_iter().chain(others).filter(|_| began.elapsed() < patience).collect()
+        };
+        let attempt = |node, _| {
+            let call = self.net.call(node, request.clone(), CALL_TIMEOUT);
+            async move { self.judge(node, call.await) }
+        };
+        self.net.ask(&ask, voters, attempt).await.unwrap_or_else(|cause| {
+            Err(ControlError::Unavailable(cause.unwrap_or_else(|| "no key node answers".into())))
+        })
+    }
+
+    fn judge<T>(
+        &self,
+        node: NodeId,
+        reply: Result<ControlResult<T>, RpcError>,
+    ) -> Result<ControlResult<T>, Miss<String>> {
+        match reply {
+            Ok(Err(ControlError::NotLeader(hint))) => {
+                hint.inspect(|hint| *self.leader.lock() = Some(*hint));
+                Err(Miss::Elsewhere("the key nodes have no leader; most of them must be up".into()))
             }
-            let answer = tokio::select! {
-                biased;
-                Some(answer) = running.next() => Some(answer),
-                () = sleep_until(next_at) => None,
-            };
-            if let Some((node, reply)) = answer {
-                asked.retain(|other| *other != node);
-                match reply {
-                    Ok(Err(ControlError::NotLeader(hint))) => {
-                        trouble = "the key nodes have no leader; most of them must be up".into();
-                        next = hint.filter(|hint| *hint != node);
-                    }
-                    Ok(reply) => {
-                        *self.leader.lock() = Some(node);
-                        return reply;
-                    }
-                    Err(error @ (RpcError::Forbidden | RpcError::Malformed(_))) => {
-                        return Err(ControlError::Invalid(error.to_string()));
-                    }
-                    Err(error) => trouble = format!("key node {node}: {error}"),
-                }
-                let follow_at_once =
-                    backoff.is_at_first() && next.is_some_and(|n| !asked.contains(&n));
-                let pause = backoff.next_pause();
-                next_at = Instant::now() + if follow_at_once { Duration::ZERO } else { pause };
+            Ok(reply) => {
+                *self.leader.lock() = Some(node);
+                Ok(reply)
             }
-            if Instant::now() >= give_up_at && asked.iter().all(|node| self.net.is_suspect(*node)) {
-                return Err(ControlError::Unavailable(trouble));
+            Err(error @ (RpcError::Forbidden | RpcError::Malformed(_))) => {
+                Ok(Err(ControlError::Invalid(error.to_string())))
             }
+            Err(error) => Err(Miss::Elsewhere(format!("key node {node}: {error}"))),
         }
     }
 }

@@ -207,7 +207,8 @@ mod tests {
                 model.send(QUIET, 20, 0..5),
                 model.send(GREEDY, 500, 6..7),
             );
-            let (served, refused): (Vec<_>, Vec<_>) = greedy.iter().partition(|(served, _)| *served);
+            let (served, refused): (Vec<_>, Vec<_>) =
+                greedy.iter().partition(|(served, _)| *served);
             assert!(served.len() > 3800, "{} were served", served.len());
             assert!(refused.iter().all(|(_, took): &(bool, Duration)| *took <= ms(200)));
             assert!(quiet.iter().all(|(served, took)| *served && *took < ms(100)), "{quiet:?}");

@@ -131,7 +131,9 @@ impl Accounts {
     fn try_take(&mut self, tenant: TenantId, amount: u64) -> bool {
         let held = self.held(tenant);
         let is_fair = |left: &u64| held == 0 || held + amount <= left.saturating_mul(HELD_PER_FREE);
-        let Some(left) = self.capacity.checked_sub(self.used + amount).filter(is_fair) else { return false };
+        let Some(left) = self.capacity.checked_sub(self.used + amount).filter(is_fair) else {
+            return false;
+        };
         self.used = self.capacity - left;
         self.held.insert(tenant, held + amount);
         true

@@ -11,17 +11,15 @@ use std::time::Duration;
 
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
-use keyfall_net::{Net, Patience};
+use keyfall_net::{Net, Score};
 use keyfall_proto::chunk::RecordHeader;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{Backoff, NodeId};
+use keyfall_types::NodeId;
 use tokio::sync::Semaphore;
 
 /// A chunk's read or write, retries included, gives up after this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// The first retry comes at once, since it goes elsewhere.
-const BACKOFF: Backoff = Backoff::between(Duration::from_millis(1), Duration::from_millis(200));
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReplicaError {
@@ -42,7 +40,6 @@ struct Inner {
     keys: KeyClient,
     cache: cache::ChunkCache,
     locality: locality::Locality,
-    reads: Patience,
     /// One permit for each byte of third copies that are still on their way after the write returned.
     trailing_bytes: Arc<Semaphore>,
 }
@@ -55,7 +52,6 @@ impl Replicas {
             member,
             keys,
             cache: cache::ChunkCache::new(),
-            reads: Patience::between(read::SOONEST_HEDGE, read::LATEST_HEDGE),
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
         }))
     }
@@ -72,7 +68,15 @@ impl Replicas {
 }
 
 impl Inner {
-    fn looks_healthy(&self, view: &ClusterView, node: NodeId) -> bool {
-        view.is_up(node) && !self.net.is_suspect(node)
+    fn score(&self, view: &ClusterView, node: NodeId) -> Score {
+        if view.is_up(node) { self.net.score(node) } else { Score::Silent }
     }
+}
+
+fn unavailable(cause: impl ToString) -> ReplicaError {
+    ReplicaError::Unavailable(cause.to_string())
+}
+
+fn too_late() -> ReplicaError {
+    unavailable("no answer in time")
 }

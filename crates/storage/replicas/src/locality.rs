@@ -105,7 +105,9 @@ mod tests {
         for _ in 0..CHUNKS {
             let gateway = &nodes[random.random_range(..gateways) as usize];
             let preferred = gateway.preferred_groups(&view, tenant);
-            let (_, group) = choose_group(&view, &preferred, |_| true, || random.random()).unwrap();
+            let (_, group) =
+                choose_group(&view, &preferred, |_| keyfall_net::Score::Good, || random.random())
+                    .unwrap();
             local += u32::from(group.has_member(gateway.me));
             for node in group.nodes() {
                 copies[node.0 as usize] += 1;

@@ -3,16 +3,24 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use keyfall_net::{Ask, Lane, Miss};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, StoreError};
-use keyfall_types::{NodeId, TenantId};
-use tokio::time::{Instant, sleep};
+use keyfall_types::TenantId;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::placement::read_order;
-use crate::{BACKOFF, CALL_TIMEOUT, GIVE_UP_AFTER, Inner, ReplicaError, Replicas};
+use crate::{CALL_TIMEOUT, GIVE_UP_AFTER, Inner, ReplicaError, Replicas, too_late, unavailable};
 
-pub const SOONEST_HEDGE: Duration = Duration::from_millis(15);
-pub const LATEST_HEDGE: Duration = Duration::from_millis(300);
+const READ: Ask = Ask {
+    name: "chunk read",
+    lane: Lane::Foreground,
+    soonest_hedge: Duration::from_millis(5),
+    resend_after: Duration::from_secs(2),
+    retries: true,
+    limit: GIVE_UP_AFTER,
+};
 /// All members may lack a chunk for a moment, to a gateway whose view of the group is behind.
 const MISSING_FOR_SURE: Duration = Duration::from_secs(2);
 
@@ -24,60 +32,40 @@ impl Replicas {
 
 impl Inner {
     async fn fetch(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
-        let began = Instant::now();
-        let mut backoff = BACKOFF;
-        loop {
-            let error = match self.ask_group(tenant, chunk).await {
-                Ok(content) => {
-                    self.reads.record(began.elapsed());
+        let (began, lacking) = (Instant::now(), Mutex::new(Vec::new()));
+        let holders = || {
+            let view = self.member.view();
+            let Some(group) = view.groups.get(&chunk.group) else {
+                // A group that is newer than the view may be anywhere, and this node is as good a guess.
+                return vec![self.net.me()];
+            };
+            if began.elapsed() >= MISSING_FOR_SURE
+                && group.nodes().all(|node| lacking.lock().contains(&node))
+            {
+                return Vec::new();
+            }
+            read_order(group, chunk, self.net.me(), |node| self.score(&view, node)).into()
+        };
+        let ask = async |node, left: Duration| {
+            lacking.lock().retain(|other| *other != node);
+            let request = ReadChunk { tenant, chunk: *chunk };
+            match self.net.call(node, request, left.min(CALL_TIMEOUT)).await {
+                Ok(Ok(content)) if keyfall_crypto::digest(&content) == chunk.digest => {
                     return Ok(content);
                 }
-                Err(error) => error,
-            };
-            let patience =
-                if error == ReplicaError::Missing { MISSING_FOR_SURE } else { GIVE_UP_AFTER };
-            if began.elapsed() >= patience {
-                return Err(error);
+                Ok(Ok(_)) => {
+                    tracing::error!(%node, chunk = %chunk.id, "a copy opened, but to the wrong content");
+                }
+                Ok(Err(StoreError::NotHere | StoreError::Damaged)) => {}
+                Ok(Err(error)) => return Err(Miss::Refused(unavailable(error))),
+                Err(error) => return Err(Miss::Elsewhere(unavailable(error))),
             }
-            sleep(backoff.next_pause()).await;
-        }
-    }
-
-    async fn ask_group(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
-        let view = self.member.view();
-        let group = view.groups.get(&chunk.group).ok_or_else(|| {
-            ReplicaError::Unavailable("this node has not heard of the placement group yet".into())
-        })?;
-        let order = read_order(
-            group,
-            chunk,
-            self.net.me(),
-            |node| self.looks_healthy(&view, node),
-            |node| self.net.latency(node),
-            |node| self.net.relief(node),
-        );
-        let ask = |node| self.ask_holder(node, tenant, chunk);
-        keyfall_net::hedge(order, self.reads.limit(), ask).await.map_err(|errors| {
-            let passing = errors.into_iter().find(|error| *error != ReplicaError::Missing);
-            passing.unwrap_or(ReplicaError::Missing)
+            lacking.lock().push(node);
+            Err(Miss::Elsewhere(ReplicaError::Missing))
+        };
+        self.net.ask(&READ, holders, ask).await.map_err(|cause| match cause {
+            Some(ReplicaError::Missing) if began.elapsed() >= GIVE_UP_AFTER => too_late(),
+            cause => cause.unwrap_or_else(too_late),
         })
-    }
-
-    async fn ask_holder(
-        &self,
-        node: NodeId,
-        tenant: TenantId,
-        chunk: &ChunkRef,
-    ) -> Result<Bytes, ReplicaError> {
-        match self.net.call(node, ReadChunk { tenant, chunk: *chunk }, CALL_TIMEOUT).await {
-            Ok(Ok(content)) if keyfall_crypto::digest(&content) == chunk.digest => Ok(content),
-            Ok(Ok(_)) => {
-                tracing::error!(%node, chunk = %chunk.id, "a copy opened, but to the wrong content");
-                Err(ReplicaError::Missing)
-            }
-            Ok(Err(StoreError::NotHere | StoreError::Damaged)) => Err(ReplicaError::Missing),
-            Ok(Err(error)) => Err(ReplicaError::Unavailable(error.to_string())),
-            Err(error) => Err(ReplicaError::Unavailable(error.to_string())),
-        }
     }
 }

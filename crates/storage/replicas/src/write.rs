@@ -1,24 +1,35 @@
 //! Seals a chunk, sends it to a group, and waits for a majority of witnesses to sync it.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::store::{PutCopy, StoreError};
 use keyfall_proto::view::{Group, MAJORITY};
 use keyfall_types::NodeId;
-use tokio::time::{Instant, sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::placement::choose_group;
-use crate::{BACKOFF, CALL_TIMEOUT, GIVE_UP_AFTER, Inner, ReplicaError, Replicas};
+use crate::{CALL_TIMEOUT, GIVE_UP_AFTER, Inner, ReplicaError, Replicas, too_late, unavailable};
 
 pub const MAX_TRAILING_BYTES: usize = 64 << 20;
 
-/// With two members of a group stalled, another group is quicker than waiting. The wait doubles
-/// with each try, so that a cluster that is slow all over still gets there.
-const FIRST_TRY_TIMEOUT: Duration = Duration::from_millis(750);
+/// With two members of a group stalled, another group is quicker than waiting.
+const WRITE: Ask = Ask {
+    name: "chunk write",
+    lane: Lane::Foreground,
+    soonest_hedge: Duration::from_millis(750),
+    resend_after: CALL_TIMEOUT,
+    retries: true,
+    limit: GIVE_UP_AFTER,
+};
+const GROUPS_PER_ROUND: usize = 3;
+const LONGEST_WAIT_FOR_LAST_COPY: Duration = Duration::from_millis(200);
 /// Disks in so many groups were full that others are unlikely to have room.
 const FULL_GROUPS_TO_GIVE_UP: u32 = 8;
 
@@ -26,59 +37,46 @@ impl Replicas {
     /// Each try uses a new chunk id and data key. What a failed try left behind is never referred
     /// to, and its range condemns it in time.
     pub async fn write(&self, owner: &Owner, content: Bytes) -> Result<ChunkRef, ReplicaError> {
-        let deadline = Instant::now() + GIVE_UP_AFTER;
-        let (mut shunned, mut try_timeout) = (Vec::new(), FIRST_TRY_TIMEOUT);
-        let (mut backoff, mut full_groups) = (BACKOFF, 0);
-        loop {
-            let attempt = self.0.try_write(owner, &content, &mut shunned);
-            let error = match timeout(try_timeout, attempt).await {
-                Ok(Ok(chunk)) => return Ok(chunk),
-                Ok(Err(error)) => error,
-                Err(_) => {
-                    try_timeout *= 2;
-                    ReplicaError::Unavailable("no answer in time".into())
-                }
-            };
-            full_groups += u32::from(error == ReplicaError::DiskFull);
-            if full_groups == FULL_GROUPS_TO_GIVE_UP || Instant::now() >= deadline {
-                return Err(error);
-            }
-            sleep(backoff.next_pause()).await;
-        }
+        let (tried, full_groups) = (Mutex::default(), AtomicU32::new(0));
+        let tries = || match full_groups.load(Relaxed) {
+            FULL_GROUPS_TO_GIVE_UP.. => Vec::new(),
+            _ => (0..GROUPS_PER_ROUND).collect(),
+        };
+        let attempt = async |_: usize, _| {
+            self.0.try_write(owner, &content, &tried).await.map_err(|error| {
+                full_groups.fetch_add((error == ReplicaError::DiskFull).into(), Relaxed);
+                Miss::Elsewhere(error)
+            })
+        };
+        self.0.net.ask(&WRITE, tries, attempt).await.map_err(|cause| cause.unwrap_or_else(too_late))
     }
 }
 
 impl Inner {
-    /// Adds to `shunned` the nodes that the next try should avoid if it can.
+    /// Avoids the nodes that were `tried` if it can, and adds its own.
     async fn try_write(
         &self,
         owner: &Owner,
         content: &[u8],
-        shunned: &mut Vec<NodeId>,
+        tried: &Mutex<Vec<NodeId>>,
     ) -> Result<ChunkRef, ReplicaError> {
-        let key = self.keys.take(owner.object.tenant).await;
-        let key = key.map_err(|error| ReplicaError::Unavailable(error.to_string()))?;
+        let key = self.keys.take(owner.object.tenant).await.map_err(unavailable)?;
         let view = self.member.view();
-        // A copy that stays here costs this node no more than one that it sends.
-        let lot = f64::from(key.chunk.0[2]) / 256.0;
-        let is_spared = |node| node != self.net.me() && lot < self.net.relief(node);
-        let is_healthy =
-            |node| !shunned.contains(&node) && !is_spared(node) && self.looks_healthy(&view, node);
+        let score = |node| match self.score(&view, node) {
+            score if tried.lock().contains(&node) => score.max(Score::Slow),
+            score => score,
+        };
         let preferred = self.locality.preferred_groups(&view, owner.object.tenant);
-        let (id, group) = choose_group(&view, &preferred, is_healthy, rand::random)
-            .ok_or_else(|| ReplicaError::Unavailable("no placement group is open".into()))?;
+        let (id, group) = choose_group(&view, &preferred, score, rand::random)
+            .ok_or_else(|| unavailable("no placement group is open"))?;
+        tried.lock().extend(group.nodes());
         let record = keyfall_crypto::seal(&key, id, owner.clone(), content);
         let chunk = record.header.chunk;
         let put = PutCopy { record, epoch: group.epoch, revision: view.revision };
-        self.replicate(group, &put, shunned).await.map(|()| chunk)
+        self.replicate(group, &put).await.map(|()| chunk)
     }
 
-    async fn replicate(
-        &self,
-        group: &Group,
-        put: &PutCopy,
-        shunned: &mut Vec<NodeId>,
-    ) -> Result<(), ReplicaError> {
+    async fn replicate(&self, group: &Group, put: &PutCopy) -> Result<(), ReplicaError> {
         let mut calls: FuturesUnordered<_> = group
             .members
             .iter()
@@ -99,13 +97,13 @@ impl Inner {
                 }
                 Ok(Err(error @ (StoreError::Fenced(newer) | StoreError::GroupChanged(newer)))) => {
                     self.member.catch_up(newer).await;
-                    return Err(ReplicaError::Unavailable(error.to_string()));
+                    return Err(unavailable(error));
                 }
                 Ok(Err(StoreError::DiskFull)) => ReplicaError::DiskFull,
-                Ok(Err(error)) => ReplicaError::Unavailable(error.to_string()),
-                Err(error) => ReplicaError::Unavailable(error.to_string()),
+                Ok(Err(error)) => unavailable(error),
+                Err(error) => unavailable(error),
             };
-            shunned.push(member.node);
+            self.net.note_refusal(member.node);
             spare = spare.checked_sub(1).ok_or(error)?;
         }
         if !calls.is_empty() {
@@ -127,8 +125,8 @@ impl Inner {
                 rest.await;
                 drop(permit);
             });
-        } else if !group.nodes().any(|node| self.net.is_suspect(node)) {
-            let _ = timeout(FIRST_TRY_TIMEOUT / 4, rest).await;
+        } else if !group.nodes().any(|node| self.net.is_silent(node)) {
+            let _ = timeout(LONGEST_WAIT_FOR_LAST_COPY, rest).await;
         }
     }
 }

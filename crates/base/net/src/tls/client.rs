@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::link::{Call, Link, Route};
+use super::resolve::Resolver;
 use crate::frame::Frame;
 use crate::net::Host;
 use crate::pki::Identity;
@@ -17,12 +18,14 @@ use crate::{Lane, RpcError};
 pub(crate) struct Client {
     host: Arc<Host>,
     identity: watch::Sender<Identity>,
+    resolver: Resolver,
     links: Mutex<HashMap<(NodeId, Lane), Arc<Link>>>,
 }
 
 impl Client {
     pub fn new(host: Arc<Host>, identity: Identity) -> Arc<Self> {
-        Arc::new(Self { host, identity: watch::Sender::new(identity), links: Mutex::default() })
+        let (resolver, links) = Default::default();
+        Arc::new(Self { host, identity: watch::Sender::new(identity), resolver, links })
     }
 
     pub fn watch_identity(&self) -> watch::Receiver<Identity> {
@@ -33,6 +36,14 @@ impl Client {
     pub fn reload(&self, identity: Identity) {
         self.identity.send_replace(identity);
         self.links.lock().clear();
+    }
+
+    pub fn has_link(&self, node: NodeId, lane: Lane) -> bool {
+        self.links.lock().get(&(node, lane)).is_some_and(|link| link.is_connected())
+    }
+
+    pub async fn open_link(&self, node: NodeId, lane: Lane) -> Result<(), RpcError> {
+        self.begin(node, lane)?.version().await.map(drop)
     }
 
     pub async fn exchange(
@@ -65,7 +76,8 @@ impl Client {
             return begun;
         }
         let identity = self.identity.borrow().clone();
-        let (link, call) = Link::open(&self.host, Route { node, lane, address }, identity);
+        let (link, call) =
+            Link::open(&self.host, self.resolver.clone(), Route { node, lane, address }, identity);
         links.insert((node, lane), link);
         Ok(call)
     }

@@ -15,13 +15,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use super::resolve::Resolver;
 use super::socket::{Pulse, Socket};
 use super::stream::{Outbox, Writer, read_frame};
 use super::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WRITE_BATCH_BYTES};
-use crate::frame::{self, Frame, STRAIN_ID};
+use crate::frame::{self, Frame};
 use crate::net::{Host, Ping};
 use crate::pki::{self, Identity};
-use crate::strain::Strain;
 use crate::{Lane, RpcError};
 
 /// Long enough for one repeated SYN. After that, starting again beats the kernel's back-off.
@@ -98,7 +98,12 @@ impl Drop for CloseOnDrop {
 
 impl Link {
     /// Starts connecting, with a first call waiting.
-    pub fn open(host: &Arc<Host>, route: Route, identity: Identity) -> (Arc<Self>, Call) {
+    pub fn open(
+        host: &Host,
+        resolver: Resolver,
+        route: Route,
+        identity: Identity,
+    ) -> (Arc<Self>, Call) {
         let (outbox, writer) = Outbox::new();
         let link = Arc::new(Self {
             route,
@@ -110,8 +115,8 @@ impl Link {
             used: Notify::new(),
         });
         let call = link.begin().and_then(Result::ok).expect("a new link is open and empty");
-        let (guard, links_host) = (CloseOnDrop(link.clone()), host.clone());
-        host.spawn(async move { guard.0.run(&links_host, writer, identity).await });
+        let guard = CloseOnDrop(link.clone());
+        host.spawn(async move { guard.0.run(&resolver, writer, identity).await });
         (link, call)
     }
 
@@ -133,6 +138,10 @@ impl Link {
                 Some(Ok(Call { link: self.clone(), id: *last_id, reply }))
             }
         }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.version.initialized() && matches!(&*self.state.lock(), State::Open { .. })
     }
 
     fn take_waiter(&self, id: u64) -> Option<oneshot::Sender<Reply>> {
@@ -163,9 +172,9 @@ impl Link {
         idle
     }
 
-    async fn run(&self, host: &Host, mut writer: Writer, identity: Identity) {
+    async fn run(&self, resolver: &Resolver, mut writer: Writer, identity: Identity) {
         let Route { node, address, .. } = &self.route;
-        let (mut incoming, mut outgoing) = match self.connect(identity).await {
+        let (mut incoming, mut outgoing) = match self.connect(resolver, identity).await {
             Ok(stream) => tokio::io::split(stream),
             Err(cause) => {
                 let error = RpcError::Unreachable(format!("node {node} at {address}: {cause}"));
@@ -176,7 +185,7 @@ impl Link {
         let ended = tokio::select! {
             biased;
             ended = writer.run(&mut outgoing, wanted) => ended,
-            ended = self.deliver_replies(host, &mut incoming) => ended,
+            ended = self.deliver_replies(&mut incoming) => ended,
             ended = self.watch() => ended,
         };
         if let Err(cause) = ended {
@@ -184,8 +193,13 @@ impl Link {
         }
     }
 
-    async fn connect(&self, identity: Identity) -> io::Result<TlsStream<Socket>> {
-        let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&*self.route.address)).await??;
+    async fn connect(
+        &self,
+        resolver: &Resolver,
+        identity: Identity,
+    ) -> io::Result<TlsStream<Socket>> {
+        let addresses = resolver.resolve(self.route.address.clone()).await?;
+        let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&addresses[..])).await??;
         let socket = Socket::new(tcp, self.pulse.clone())?;
         let handshake = async {
             let connector = TlsConnector::from(identity.client_config());
@@ -200,16 +214,10 @@ impl Link {
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
-    async fn deliver_replies(
-        &self,
-        host: &Host,
-        incoming: &mut (impl AsyncRead + Unpin),
-    ) -> io::Result<()> {
+    async fn deliver_replies(&self, incoming: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
         loop {
             let (id, payload) = read_frame(incoming).await?;
-            if let (STRAIN_ID, &[strain]) = (id, &payload[..]) {
-                host.strains.hear(self.route.node, Strain(strain));
-            } else if let Some(waiter) = self.take_waiter(id) {
+            if let Some(waiter) = self.take_waiter(id) {
                 let _ = waiter.send(Ok(payload));
             }
         }
@@ -231,7 +239,8 @@ impl Link {
     }
 
     async fn expect_pulse_after(&self, before: u64) -> io::Result<()> {
-        let ping = Frame::request(Ping).map_err(io::Error::other)?.with_id(PING_ID);
+        let ping = self.version.wait().await.coding(|| Frame::request(Ping, None));
+        let ping = ping.map_err(io::Error::other)?.with_id(PING_ID);
         let _ = timeout(WATCH_INTERVAL, self.outbox.send(ping)).await;
         // Counted in intervals, not by a deadline, so that a pause of this process is not blamed.
         for _ in 0..SILENT_INTERVALS {

@@ -5,6 +5,7 @@
 
 mod client;
 mod link;
+mod resolve;
 mod server;
 mod socket;
 mod stream;

@@ -10,7 +10,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,7 +23,7 @@ use super::{
 use crate::frame::{self, Frame, MAX_FRAME_BYTES};
 use crate::net::Host;
 use crate::pki::{self, Identity};
-use crate::strain::TELL_EVERY;
+use crate::shed::Transit;
 use crate::{Lane, Peer, Role, RpcError};
 
 /// The requests of one connection that may be in their handlers at once.
@@ -77,8 +77,6 @@ struct Connection {
     peer: Peer,
     lane: Lane,
     version: FormatVersion,
-    /// Only storage nodes are compared with each other.
-    tells_strain: bool,
     pulse: Pulse,
     in_flight: Arc<Semaphore>,
 }
@@ -104,11 +102,7 @@ impl Connection {
         let lane = Lane::ALL.get(usize::from(stream.read_u8().await?));
         let lane = *lane.ok_or_else(|| io::Error::other("unknown lane"))?;
         let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_BYTES));
-        let tells_strain = identity.peer().role == Role::Storage;
-        Ok((
-            Self { host, certificate, peer, lane, version, tells_strain, pulse, in_flight },
-            stream,
-        ))
+        Ok((Self { host, certificate, peer, lane, version, pulse, in_flight }, stream))
     }
 
     fn carries_load(&self) -> bool {
@@ -153,7 +147,7 @@ impl Connection {
         incoming: &mut (impl AsyncRead + Unpin),
         outbox: Outbox,
     ) -> io::Result<()> {
-        let mut tell_at = Instant::now();
+        let mut transit = Transit::default();
         loop {
             // A caller that does not read its replies is not read from.
             outbox.has_room().await;
@@ -164,21 +158,22 @@ impl Connection {
                 outbox.send(Frame::refusal(RpcError::Overloaded).with_id(id)).await;
                 continue;
             };
-            let tells = self.tells_strain && tell_at <= Instant::now();
-            if tells {
-                tell_at = Instant::now() + TELL_EVERY;
-            }
+            let (version, head) = (self.version, || frame::split_request(&payload).ok());
+            let deadline = version.coding(head).and_then(|(head, _)| head.deadline);
+            let timing = deadline.map(|deadline| (transit.due(deadline), deadline));
+            // A key node's call is part of work that was admitted already.
+            let lane = if self.carries_load() { self.lane } else { Lane::Consensus };
             let (host, peer, outbox) = (self.host.clone(), self.peer, outbox.clone());
-            let version = self.version;
             self.host.spawn(async move {
-                let reply = host.handlers.serve_encoded(peer, version, &payload);
+                let admit = |(due, deadline)| host.shedder.admit(lane, due, deadline);
+                let reply = timing.map_or(Ok(()), admit);
+                let reply = reply.map(|()| host.handlers.serve_encoded(peer, version, &payload));
                 drop(payload);
-                let reply = reply.await.with_id(id);
-                // Just before a reply, so that the two share a write.
-                if tells {
-                    outbox.send(Frame::strain(host.strains.measure_own(host.id))).await;
-                }
-                outbox.send(reply).await;
+                let reply = match reply {
+                    Ok(reply) => reply.await,
+                    Err(refusal) => Frame::refusal(refusal),
+                };
+                outbox.send(reply.with_id(id)).await;
                 drop(permit);
             });
         }

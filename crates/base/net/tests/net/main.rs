@@ -1,5 +1,6 @@
 //! The network's behaviour as its users see it, over TLS on loopback and in memory.
 
+mod ask;
 mod memory;
 mod pki;
 mod tls;

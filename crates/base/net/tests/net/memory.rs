@@ -1,5 +1,5 @@
 use keyfall_net::memory::Network;
-use keyfall_net::{Net, Role, RpcError, hedge};
+use keyfall_net::{Net, Role, RpcError, Score, hedge};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -65,14 +65,15 @@ async fn silence_makes_a_peer_suspect_but_a_long_poll_does_not() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn latency_follows_calls_and_fades() {
-    let network = Network::new(1);
-    let (a, _b) = (echoing(&network, A), echoing(&network, B));
+async fn a_peer_is_slow_only_beside_quicker_ones() {
+    let (network, slow) = (Network::new(1), NodeId(9));
+    let (a, _b, _slow) = (echoing(&network, A), echoing(&network, B), echoing(&network, slow));
     network.set_delay(ms(10), ms(10));
-    a.call(B, hello(), PATIENT).await.unwrap();
-    assert_eq!(a.latency(B), ms(20));
-    sleep(PATIENT).await;
-    assert!(a.latency(B) < ms(1));
+    network.delay_one_way(slow, A, ms(300));
+    for peer in [[B; 20].as_slice(), &[slow]].concat().repeat(20) {
+        a.call(peer, hello(), PATIENT).await.unwrap();
+    }
+    assert_eq!([a.score(B), a.score(slow)], [Score::Good, Score::Slow]);
 }
 
 #[tokio::test(start_paused = true)]

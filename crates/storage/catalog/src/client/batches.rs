@@ -5,9 +5,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keyfall_net::{Patience, Queue};
+use keyfall_net::{Ask, Queue};
 
 use super::directory::Route;
+use super::reach::{COMMIT, LOOKUP, SCAN};
 use super::{CatalogError, Client};
 use crate::wire::{Commit, Outcome, Read, Submission, Write};
 
@@ -42,12 +43,12 @@ impl Client {
         let only = |mut outcomes: Vec<Outcome>| Ok(outcomes.pop().unwrap_or(Outcome::Again));
         let queued = match item {
             Item::Listing(query) => {
-                return only(self.read(route, vec![query], &self.patience.scans).await);
+                return only(self.read(route, vec![query], &SCAN).await);
             }
             Item::Lookup(query) => {
                 let start = || _ = tokio::spawn(self.clone().send_lookups(route.clone()));
                 if let Some(_turn) = lookups.turn().filter(|_| !spread.reads) {
-                    return only(self.read(route, vec![query], &self.patience.lookups).await);
+                    return only(self.read(route, vec![query], &LOOKUP).await);
                 }
                 lookups.push(query, calls_under_way(spread.reads), start)
             }
@@ -74,7 +75,7 @@ impl Client {
                 });
                 waiters.push((slot, waiter));
             }
-            let outcomes = self.read(&route, queries, &self.patience.lookups).await;
+            let outcomes = self.read(&route, queries, &LOOKUP).await;
             for (slot, waiter) in waiters {
                 if let Some(outcome) = outcomes.get(slot) {
                     let _ = waiter.send(outcome.clone());
@@ -92,14 +93,9 @@ impl Client {
         }
     }
 
-    async fn read(
-        self: &Arc<Self>,
-        route: &Route,
-        queries: Vec<Bytes>,
-        patience: &Patience,
-    ) -> Vec<Outcome> {
+    async fn read(self: &Arc<Self>, route: &Route, queries: Vec<Bytes>, ask: &Ask) -> Vec<Outcome> {
         let request = Read { target: route.target(), queries, spread: route.spread().reads };
-        self.reach(route, request, patience).await.unwrap_or_default()
+        self.reach(route, request, ask).await.unwrap_or_default()
     }
 
     async fn write(self: &Arc<Self>, route: &Route, commits: Vec<Commit>) -> Vec<Outcome> {
@@ -112,6 +108,6 @@ impl Client {
         route.note_write();
         let may_relay = route.spread().writes;
         let request = Write { target: route.target(), submissions, may_relay };
-        self.reach(route, request, &self.patience.commits).await.unwrap_or_default()
+        self.reach(route, request, &COMMIT).await.unwrap_or_default()
     }
 }

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use self::batches::Item;
 use self::directory::Directory;
-use self::reach::Patiences;
+use self::reach::JUDGEMENT;
 use self::tickets::Sequences;
 pub use self::tickets::WriteTicket;
 use crate::wire::{AskProgress, Commit, Judge, Outcome, encode};
@@ -57,7 +57,6 @@ struct Client {
     member: Member,
     directory: Directory,
     sequences: Arc<Sequences>,
-    patience: Patiences,
 }
 
 impl Catalog {
@@ -66,7 +65,7 @@ impl Catalog {
         let asked = sequences.clone();
         net.handle(move |_, AskProgress| std::future::ready(asked.progress()));
         let directory = Directory::new(&member.view().first_ranges);
-        Self(Arc::new(Client { net, member, directory, sequences, patience: Patiences::default() }))
+        Self(Arc::new(Client { net, member, directory, sequences }))
     }
 
     /// Sees every write that finished before this call.
@@ -161,8 +160,7 @@ impl Client {
                 .map(|(_, (key, chunk))| (key.clone(), (*chunk).clone()))
                 .unzip();
             let request = Judge { target: route.target(), chunks };
-            let verdicts =
-                self.reach(&route, request, &self.patience.judgements).await.unwrap_or_default();
+            let verdicts = self.reach(&route, request, &JUDGEMENT).await.unwrap_or_default();
             let has_moved = !verdicts.is_empty();
             let judged: Vec<_> =
                 keys.into_iter().zip(verdicts).filter_map(|(key, v)| Some((key, v?))).collect();

@@ -3,47 +3,38 @@
 //! A slow replica is never waited out. The call stays open there while another replica is asked,
 //! which either answers, names a new leader, or starts to check on the old one.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use keyfall_net::{Patience, Request};
+use keyfall_net::{Ask, Lane, Miss, Request};
 use keyfall_types::NodeId;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::Client;
 use super::directory::Route;
-use crate::jittered;
 use crate::wire::{Declined, Judge, Outcome, RangeReply, Read, Write};
 
-/// After this long a call gives up, so that requests whose callers have left are dropped from it.
-const ROUND: Duration = Duration::from_secs(4);
-/// Patience stops growing here, so that a failover is still noticed soon.
-const LONGEST_PATIENCE: Duration = Duration::from_millis(250);
-const RESEND_AFTER: Duration = Duration::from_millis(700);
-/// When every replica has declined, as during an election or just after a split.
-const FIRST_RETRY: Duration = Duration::from_millis(2);
-const LONGEST_RETRY: Duration = Duration::from_millis(50);
+/// Another replica needs the leader too, so a hedge is only for finding a new one.
+pub const LOOKUP: Ask = Ask {
+    name: "catalog lookup",
+    lane: Lane::Foreground,
+    soonest_hedge: Duration::from_millis(60),
+    resend_after: Duration::from_millis(700),
+    retries: true,
+    // Requests whose callers have left by then are dropped from the call.
+    limit: Duration::from_secs(4),
+};
+pub const SCAN: Ask = Ask { name: "catalog scan", ..LOOKUP };
+pub const COMMIT: Ask = Ask { name: "catalog commit", ..LOOKUP };
+pub const JUDGEMENT: Ask = Ask {
+    name: "catalog judgement",
+    lane: Lane::Background,
+    soonest_hedge: Duration::from_millis(500),
+    resend_after: Duration::from_secs(2),
+    ..LOOKUP
+};
 /// After this long, the range may have moved to nodes that this client has not heard of.
-const ASK_CONTROL_AFTER: Duration = Duration::from_millis(100);
-
-/// For each kind of call, how long one replica has before the next is asked too.
-pub struct Patiences {
-    pub lookups: Patience,
-    pub scans: Patience,
-    pub commits: Patience,
-    pub judgements: Patience,
-}
-
-impl Default for Patiences {
-    fn default() -> Self {
-        let from = |ms| Patience::between(Duration::from_millis(ms), LONGEST_PATIENCE);
-        let judgements = Patience::between(LONGEST_PATIENCE * 2, LONGEST_PATIENCE * 4);
-        Self { lookups: from(40), scans: from(40), commits: from(60), judgements }
-    }
-}
+const ASK_CONTROL_AFTER: Duration = Duration::from_millis(250);
 
 pub enum Asked {
     Leader,
@@ -96,122 +87,59 @@ impl RangeCall for Judge {
     type Answer = Vec<Option<bool>>;
 }
 
-/// Which replica to ask next.
-struct Search<'a> {
-    client: &'a Client,
-    route: &'a Route,
-    /// The calls under way, and when each may be sent again in case it or its reply was lost.
-    asking: BTreeMap<NodeId, Instant>,
-    /// Those that declined or failed since the last pause.
-    declined: BTreeSet<NodeId>,
-    turn: usize,
-}
-
-impl Search<'_> {
-    fn is_free(&self, node: NodeId) -> bool {
-        !self.declined.contains(&node)
-            && self.asking.get(&node).is_none_or(|again| *again <= Instant::now())
-    }
-
-    fn leader(&self) -> Option<NodeId> {
-        self.route.likely_leader().filter(|leader| self.is_free(*leader))
-    }
-
-    fn any_voter(&mut self) -> Option<NodeId> {
-        let mut voters = self.route.voters();
-        voters.retain(|node| self.is_free(*node));
-        self.turn = self.turn.wrapping_add(1);
-        let turn = self.turn.checked_rem(voters.len())?;
-        voters.rotate_left(turn);
-        voters.into_iter().min_by_key(|node| self.client.net.is_suspect(*node))
-    }
-
-    /// The leader has work enough with what they pass on.
-    fn follower(&mut self) -> Option<NodeId> {
-        self.declined.extend(self.route.likely_leader());
-        let follower = self.any_voter().filter(|node| !self.client.net.is_suspect(*node));
-        self.declined.clear();
-        follower.or_else(|| self.best())
-    }
-
-    fn best(&mut self) -> Option<NodeId> {
-        let leader = self.leader().filter(|leader| !self.client.net.is_suspect(*leader));
-        leader.or_else(|| self.any_voter())
-    }
-}
-
 impl Client {
-    /// `None` if no replica answered within a round.
+    /// The replicas in the order to ask, from the `turn`-th voter on.
+    fn replicas(&self, route: &Route, request: &impl RangeCall, turn: usize) -> Vec<NodeId> {
+        let (mut voters, leader) = (route.voters(), route.likely_leader());
+        let turn = turn.checked_rem(voters.len()).unwrap_or(0);
+        voters.rotate_left(turn);
+        // The leader may have joined since the voters were learned.
+        voters.extend(leader.filter(|leader| !voters.contains(leader)));
+        let here = request.starts_here(route).then_some(self.net.me());
+        voters.sort_by_key(|node| {
+            let is_later = match request.first_asked() {
+                Asked::Leader => Some(*node) != leader,
+                Asked::AnyVoter => false,
+                Asked::Follower => Some(*node) == leader,
+            };
+            (Some(*node) != here, is_later)
+        });
+        voters
+    }
+
+    /// `None` if no replica answered within the question's limit.
     pub(super) async fn reach<R: RangeCall>(
         self: &Arc<Self>,
         route: &Route,
         request: R,
-        patience: &Patience,
+        ask: &Ask,
     ) -> Option<R::Answer> {
-        let began = Instant::now();
-        let (asking, declined, turn) = (BTreeMap::new(), BTreeSet::new(), rand::random::<u8>());
-        let mut search = Search { client: self, route, asking, declined, turn: turn.into() };
-        let me = self.net.me();
-        let mut next = match request.first_asked() {
-            _ if request.starts_here(route) && route.voters().contains(&me) => Some(me),
-            Asked::Leader => search.best(),
-            Asked::AnyVoter => search.any_voter(),
-            Asked::Follower => search.follower(),
+        let (began, turn) = (Instant::now(), rand::random::<u16>().into());
+        let replicas = || {
+            if began.elapsed() >= ASK_CONTROL_AFTER {
+                self.doubt(route, false);
+            }
+            self.replicas(route, &request, turn)
         };
-        let mut calls = FuturesUnordered::new();
-        let first_wait = patience.limit();
-        let (mut wait, mut wake, mut retry) = (first_wait, began + first_wait, FIRST_RETRY);
-        let mut has_left_a_node = false;
-        while began.elapsed() < ROUND {
-            if let Some(node) = next.take() {
-                let sent = Instant::now();
-                search.asking.insert(node, sent + jittered(RESEND_AFTER.max(first_wait * 3)));
-                let mut request = request.clone();
-                if route.likely_leader().is_some_and(|leader| self.net.is_suspect(leader)) {
-                    request.go_around_leader();
-                }
-                calls.push(async move { (node, sent, self.net.call(node, request, ROUND).await) });
-                wake = sent + wait;
+        let attempt = |node, left| {
+            let mut request = request.clone();
+            if route.likely_leader().is_some_and(|leader| self.net.is_silent(leader)) {
+                request.go_around_leader();
             }
-            let finished = tokio::select! {
-                biased;
-                Some(finished) = calls.next() => Some(finished),
-                () = sleep_until(wake) => None,
-            };
-            let Some((node, sent, reply)) = finished else {
-                if began.elapsed() >= ASK_CONTROL_AFTER.max(patience.usual() * 8) {
-                    self.doubt(route, has_left_a_node);
+            async move {
+                let missed = |cause: &dyn std::fmt::Display| {
+                    route.note_trouble(node, cause);
+                    Miss::Elsewhere(())
+                };
+                let reply = self.net.call(node, request, left).await;
+                let RangeReply { result, hint } = reply.map_err(|cause| missed(&cause))?;
+                self.directory.take_hint(route, hint);
+                if matches!(result, Err(Declined::NoReplica)) {
+                    self.doubt(route, true);
                 }
-                if !calls.is_empty() {
-                    wait = (wait * 2).min(LONGEST_PATIENCE).max(first_wait);
-                }
-                search.declined.clear();
-                (next, wake) = (search.best(), Instant::now() + wait);
-                continue;
-            };
-            match reply {
-                Ok(RangeReply { result, hint }) => {
-                    self.directory.take_hint(route, hint);
-                    match result {
-                        Ok(answer) => {
-                            patience.record(sent.elapsed());
-                            return Some(answer);
-                        }
-                        Err(cause) => {
-                            has_left_a_node |= matches!(cause, Declined::NoReplica);
-                            route.note_trouble(node, cause);
-                        }
-                    }
-                }
-                Err(cause) => route.note_trouble(node, cause),
+                result.map_err(|cause| missed(&cause))
             }
-            search.asking.remove(&node);
-            search.declined.insert(node);
-            next = search.leader().or_else(|| calls.is_empty().then(|| search.any_voter())?);
-            if next.is_none() && calls.is_empty() {
-                (wake, retry) = (Instant::now() + retry, (retry * 2).min(LONGEST_RETRY));
-            }
-        }
-        None
+        };
+        self.net.ask(ask, replicas, attempt).await.ok()
     }
 }

@@ -110,7 +110,9 @@ impl Download {
     async fn memory_for(&self, chunk: &ChunkRef) -> Option<Memory> {
         if let Ok(_held) = self.own_memory.clone().try_lock_owned() {
             Some(Memory::Own { _held })
-        } else if let Some(_held) = self.backend.buffers.take_spare(self.name.tenant, chunk.len.into()) {
+        } else if let Some(_held) =
+            self.backend.buffers.take_spare(self.name.tenant, chunk.len.into())
+        {
             Some(Memory::Spare { _held })
         } else if self.reading.is_empty() {
             Some(Memory::Own { _held: self.own_memory.clone().lock_owned().await })

@@ -14,8 +14,8 @@ use s3s::{S3Error, S3Result, s3_error};
 
 use super::body::{DocumentCheck, Exchange};
 use super::guards;
-use crate::api::{self, Caller};
 use crate::admission::Gate;
+use crate::api::{self, Caller};
 use crate::budget::Share;
 use crate::checksum::Claims;
 use crate::config::MAX_XML_BYTES;

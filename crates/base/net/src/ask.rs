@@ -1,0 +1,294 @@
+//! Getting an answer from any of several peers: the only place that hedges or retries a call.
+//!
+//! A *round* tries each candidate once. Moving on from one that has missed or gone silent is free in
+//! the first round, and so is following a redirect. Every other try is paid from one budget, which successes fill, so that trouble
+//! cannot multiply the calls. Without budget a hedge waits, and retries slow down.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use keyfall_types::{Backoff, NodeId, jittered};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Lane, Net, RpcError};
+
+const TRIES_EARNED_BY_A_SUCCESS: f32 = 0.1;
+/// Enough for a failover, during which little succeeds.
+const MOST_SAVED_TRIES: f32 = 100.0;
+/// A hedge waits until this share of its kind would have been answered.
+const HEDGE_QUANTILE: f32 = 0.96;
+const QUANTILE_STEP: f32 = 0.1;
+/// However slow its kind has become, so that a failover is noticed soon.
+const LATEST_HEDGE: Duration = Duration::from_millis(250);
+const BETWEEN_ROUNDS: Backoff =
+    Backoff::between(Duration::from_millis(2), Duration::from_millis(100));
+const BETWEEN_UNPAID_TRIES: Duration = Duration::from_millis(300);
+/// So that peers which name each other cannot keep a question running in circles.
+const FREE_REDIRECTS: u32 = 4;
+
+/// A kind of question.
+#[derive(Clone, Copy)]
+pub struct Ask {
+    /// Questions of one name are taken to need like times.
+    pub name: &'static str,
+    /// Of the calls that its tries make.
+    pub lane: Lane,
+    pub soonest_hedge: Duration,
+    /// A try that has taken this long may have been lost, so its peer may be asked again.
+    pub resend_after: Duration,
+    /// Off where the caller's caller retries, so that retries never nest.
+    pub retries: bool,
+    pub limit: Duration,
+}
+
+/// Why a try brought no answer. An outcome that no other peer would change is an answer.
+#[derive(Debug)]
+pub enum Miss<E> {
+    /// Counts against the peer's score.
+    Refused(E),
+    /// The peer is sound, but is not the one to ask, or its score knows already.
+    Elsewhere(E),
+}
+
+impl From<RpcError> for Miss<String> {
+    fn from(error: RpcError) -> Self {
+        Self::Elsewhere(error.to_string())
+    }
+}
+
+/// What a try is made with: mostly a peer.
+pub trait Candidate: Copy + PartialEq {
+    fn peer(self) -> Option<NodeId>;
+}
+
+impl Candidate for NodeId {
+    fn peer(self) -> Option<NodeId> {
+        Some(self)
+    }
+}
+
+/// A try that picks its own peers.
+impl Candidate for usize {
+    fn peer(self) -> Option<NodeId> {
+        None
+    }
+}
+
+/// What all of a node's questions share.
+pub(crate) struct Asking(Mutex<Account>);
+
+struct Account {
+    saved_tries: f32,
+    hedge_after: HashMap<&'static str, Duration>,
+}
+
+impl Default for Asking {
+    fn default() -> Self {
+        Self(Mutex::new(Account { saved_tries: MOST_SAVED_TRIES, hedge_after: HashMap::new() }))
+    }
+}
+
+impl Asking {
+    fn hedge_after(&self, ask: &Ask) -> Duration {
+        self.0.lock().hedge_after.get(ask.name).copied().unwrap_or(ask.soonest_hedge)
+    }
+
+    /// Steps up and down are so sized that they cancel at the quantile.
+    fn succeeded(&self, ask: &Ask, took: Duration) {
+        let Account { saved_tries, hedge_after } = &mut *self.0.lock();
+        *saved_tries = MOST_SAVED_TRIES.min(*saved_tries + TRIES_EARNED_BY_A_SUCCESS);
+        let after = hedge_after.entry(ask.name).or_insert(ask.soonest_hedge);
+        let share = if took > *after { HEDGE_QUANTILE } else { HEDGE_QUANTILE - 1.0 };
+        *after = ask.bounded(after.mul_f32(1.0 + QUANTILE_STEP * share));
+    }
+
+    fn try_pay(&self) -> bool {
+        let saved = &mut self.0.lock().saved_tries;
+        let can_pay = *saved >= 1.0;
+        *saved -= f32::from(can_pay);
+        can_pay
+    }
+}
+
+impl Ask {
+    fn bounded(&self, wait: Duration) -> Duration {
+        wait.clamp(self.soonest_hedge, LATEST_HEDGE.max(self.soonest_hedge * 4))
+    }
+}
+
+/// One question's tries.
+struct Tries<'a, C> {
+    net: &'a Net,
+    ask: &'a Ask,
+    running: Vec<(C, Instant)>,
+    /// Those that have missed in this round, or have answered.
+    done: Vec<C>,
+    answered: Vec<C>,
+    best: Option<C>,
+    redirects: u32,
+    backoff: Backoff,
+    hedge_after: Duration,
+    /// The latest try or pause began then, and the next try is due after the wait.
+    due: (Instant, Duration),
+}
+
+enum Step<C> {
+    Try(C),
+    WaitUntil(Instant),
+    GiveUp,
+}
+
+impl<C: Candidate> Tries<'_, C> {
+    fn is_silent(&self, candidate: C) -> bool {
+        candidate.peer().is_some_and(|peer| self.net.is_silent(peer))
+    }
+
+    fn is_free(&self, candidate: C, now: Instant) -> bool {
+        let is_recent = |since: Instant| now - since < self.ask.resend_after;
+        !self.done.contains(&candidate)
+            && !self.running.iter().any(|(asked, since)| *asked == candidate && is_recent(*since))
+    }
+
+    fn next(&mut self, candidates: &[C], wanted: usize, now: Instant) -> Step<C> {
+        if let Some(best) = self.redirect(candidates.first().copied(), now) {
+            return self.begin(best, now);
+        }
+        let live = self.running.iter().filter(|(asked, _)| !self.is_silent(*asked)).count();
+        let (is_hedge, is_retry) = (live >= wanted, !self.backoff.is_at_first());
+        let (since, wait) = self.due;
+        if (is_hedge || self.done.len() == self.answered.len() && is_retry) && now < since + wait {
+            return Step::WaitUntil(since + wait);
+        }
+        let mut free = candidates.iter().copied().filter(|free| self.is_free(*free, now));
+        let Some(next) = free.clone().find(|free| !self.is_silent(*free)).or_else(|| free.next())
+        else {
+            if !self.ask.retries || candidates.is_empty() {
+                return if is_hedge {
+                    Step::WaitUntil(now + self.hedge_after)
+                } else {
+                    Step::GiveUp
+                };
+            }
+            self.done.clone_from(&self.answered);
+            let pause = jittered(self.backoff.next_pause());
+            self.due = (now, if is_hedge { pause.max(self.hedge_after) } else { pause });
+            return Step::WaitUntil(now + self.due.1);
+        };
+        let unpaid_after =
+            if is_hedge { self.hedge_after.max(LATEST_HEDGE) * 4 } else { BETWEEN_UNPAID_TRIES };
+        if (is_hedge || is_retry) && now < since + unpaid_after {
+            // Opening a link costs more than a hedge could gain.
+            let is_cold = next.peer().is_some_and(|peer| !self.net.has_link(peer, self.ask.lane));
+            if (is_hedge && is_cold) || !self.net.host.asking.try_pay() {
+                return Step::WaitUntil(now + jittered(LATEST_HEDGE / 4));
+            }
+        }
+        if is_hedge {
+            self.hedge_after = self.ask.bounded(self.hedge_after * 2);
+        }
+        self.begin(next, now)
+    }
+
+    /// A candidate that has newly become the best is tried at once, even if it has missed before.
+    fn redirect(&mut self, best: Option<C>, now: Instant) -> Option<C> {
+        let before = std::mem::replace(&mut self.best, best)?;
+        let best = best.filter(|best| *best != before && self.redirects < FREE_REDIRECTS)?;
+        self.done.retain(|done| *done != best || self.answered.contains(done));
+        self.redirects += 1;
+        Some(best).filter(|best| self.is_free(*best, now) && !self.is_silent(*best))
+    }
+
+    fn begin(&mut self, next: C, now: Instant) -> Step<C> {
+        self.running.push((next, now));
+        self.due = (now, self.hedge_after);
+        Step::Try(next)
+    }
+}
+
+impl Net {
+    /// The first answer, as in [`Self::ask_several`].
+    pub async fn ask<C: Candidate, T, E, F>(
+        &self,
+        ask: &Ask,
+        candidates: impl FnMut() -> Vec<C>,
+        attempt: impl FnMut(C, Duration) -> F,
+    ) -> Result<T, Option<E>>
+    where
+        F: Future<Output = Result<T, Miss<E>>>,
+    {
+        Ok(self.ask_several(ask, 1, candidates, attempt).await?.swap_remove(0))
+    }
+
+    /// Answers from `needed` different candidates, or else the cause of the last miss, if there was one.
+    ///
+    /// `candidates` gives the best first, and is asked anew before each try. Silent ones go last. With
+    /// none, the question ends once no live peer is working on it. `attempt` gets the time left.
+    pub async fn ask_several<C: Candidate, T, E, F>(
+        &self,
+        ask: &Ask,
+        needed: usize,
+        mut candidates: impl FnMut() -> Vec<C>,
+        mut attempt: impl FnMut(C, Duration) -> F,
+    ) -> Result<Vec<T>, Option<E>>
+    where
+        F: Future<Output = Result<T, Miss<E>>>,
+    {
+        let began = Instant::now();
+        let deadline = began + ask.limit;
+        let mut tries = Tries {
+            net: self,
+            ask,
+            running: Vec::new(),
+            done: Vec::new(),
+            answered: Vec::new(),
+            best: None,
+            redirects: 0,
+            backoff: BETWEEN_ROUNDS,
+            hedge_after: self.host.asking.hedge_after(ask),
+            due: (began, Duration::ZERO),
+        };
+        let (mut calls, mut answers, mut cause) = (FuturesUnordered::new(), Vec::new(), None);
+        while answers.len() < needed {
+            let (now, wanted) = (Instant::now(), needed - answers.len());
+            let wake = match tries.next(&candidates(), wanted, now) {
+                _ if now >= deadline => return Err(cause),
+                Step::GiveUp => return Err(cause),
+                Step::WaitUntil(wake) => wake,
+                Step::Try(next) => {
+                    let call = attempt(next, deadline - now);
+                    calls.push(async move { (next, now, call.await) });
+                    if tries.running.len() < wanted {
+                        continue;
+                    }
+                    now + tries.hedge_after
+                }
+            };
+            let (from, since, outcome) = tokio::select! {
+                biased;
+                Some(finished) = calls.next() => finished,
+                () = sleep_until(wake.min(deadline)) => continue,
+            };
+            tries.running.retain(|running| *running != (from, since));
+            match outcome {
+                Ok(_) if tries.answered.contains(&from) => {}
+                Ok(answer) => {
+                    tries.answered.push(from);
+                    answers.push(answer);
+                }
+                Err(Miss::Elsewhere(miss)) => cause = Some(miss),
+                Err(Miss::Refused(miss)) => {
+                    from.peer().inspect(|peer| self.note_refusal(*peer));
+                    cause = Some(miss);
+                }
+            }
+            if !tries.done.contains(&from) {
+                tries.done.push(from);
+            }
+        }
+        self.host.asking.succeeded(ask, began.elapsed());
+        Ok(answers)
+    }
+}

@@ -1,0 +1,166 @@
+//! The one opinion on each peer, from recent calls. A hint for choosing among peers, never a safety input.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use keyfall_types::NodeId;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// After this long without any answer, a peer that owes one is probed.
+const PROBE_AFTER: Duration = Duration::from_millis(100);
+/// A probe that has waited this long makes its peer silent, and the next is sent no sooner.
+const PROBE_TIME: Duration = Duration::from_millis(200);
+/// In a large cluster probes are rarer, or all the callers of a crowded peer would keep it crowded.
+const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(4);
+/// A refusal counts for this long, and slowness halves in it, so that the peer is tried again.
+const MEMORY: Duration = Duration::from_secs(2);
+/// A peer is slow once its calls take this many times what the same calls take elsewhere.
+const SLOW: f32 = 2.5;
+/// One call alone does not make a peer slow.
+const WORST_SAMPLE: f32 = 8.0;
+
+/// How good a choice a peer is, the best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Score {
+    Good,
+    Slow,
+    /// It has just refused a call, or is behind in a job. Others should do the work if they can.
+    Spared,
+    /// It cannot be reached, or has left a probe unanswered.
+    Silent,
+}
+
+#[derive(Default)]
+struct Record {
+    failed: bool,
+    /// The first call made since the last answer.
+    silent_since: Option<Instant>,
+    last_probe: Option<Instant>,
+    probing: bool,
+    refused: Option<Instant>,
+    is_behind: bool,
+    slowness: Option<(f32, Instant)>,
+}
+
+fn is_older(at: Option<Instant>, age: Duration) -> bool {
+    at.is_some_and(|at| at.elapsed() >= age)
+}
+
+impl Record {
+    fn slowness(&self) -> f32 {
+        let fade = |at: Instant| 0.5f32.powf(at.elapsed().div_duration_f32(MEMORY));
+        self.slowness.map_or(1.0, |(slowness, at)| 1.0 + (slowness - 1.0) * fade(at))
+    }
+
+    /// Silence alone proves nothing, since the call may be a long poll: a probe decides.
+    fn score(&self) -> Score {
+        let is_unanswered = self.probing && is_older(self.last_probe, PROBE_TIME);
+        if self.failed || (is_unanswered && is_older(self.silent_since, PROBE_AFTER)) {
+            Score::Silent
+        } else if self.is_behind || self.refused.is_some_and(|at| at.elapsed() < MEMORY) {
+            Score::Spared
+        } else if self.slowness() > SLOW {
+            Score::Slow
+        } else {
+            Score::Good
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Peers(Mutex<HashMap<NodeId, Record>>);
+
+impl Peers {
+    fn with<T>(&self, node: NodeId, change: impl FnOnce(&mut Record) -> T) -> T {
+        change(self.0.lock().entry(node).or_default())
+    }
+
+    pub fn asked(&self, node: NodeId) {
+        self.with(node, |record| _ = record.silent_since.get_or_insert_with(Instant::now));
+    }
+
+    pub fn answered(&self, node: NodeId) {
+        self.with(node, |record| (record.failed, record.silent_since) = (false, None));
+    }
+
+    pub fn failed(&self, node: NodeId) {
+        self.with(node, |record| record.failed = true);
+    }
+
+    pub fn refused(&self, node: NodeId) {
+        self.with(node, |record| record.refused = Some(Instant::now()));
+    }
+
+    pub fn set_behind(&self, node: NodeId, is_behind: bool) {
+        self.with(node, |record| record.is_behind = is_behind);
+    }
+
+    pub fn probed(&self, node: NodeId) {
+        self.with(node, |record| record.probing = false);
+    }
+
+    /// A call took `times_usual` as long as its kind does. If unanswered, it took at least that.
+    pub fn sample(&self, node: NodeId, times_usual: f32, answered: bool) {
+        self.with(node, |record| {
+            let before = record.slowness();
+            if answered || times_usual > before {
+                let after = (before * 7.0 + times_usual.min(WORST_SAMPLE)) / 8.0;
+                record.slowness = Some((after, Instant::now()));
+            }
+        });
+    }
+
+    /// With whether the caller must now send a probe, and then call [`Self::probed`].
+    pub fn judge(&self, node: NodeId) -> (Score, bool) {
+        let mut records = self.0.lock();
+        let interval = PROBE_TIME.max(PROBE_INTERVAL_PER_PEER * records.len() as u32);
+        let record = records.entry(node).or_default();
+        let score = record.score();
+        let probe = (record.failed || is_older(record.silent_since, PROBE_AFTER))
+            && (record.last_probe.is_none() || is_older(record.last_probe, interval))
+            && !record.probing;
+        if probe {
+            (record.probing, record.last_probe) = (true, Some(Instant::now()));
+        }
+        (score, probe)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    const NODE: NodeId = NodeId(1);
+
+    async fn probes_in_ten_seconds(count: u32) -> u32 {
+        let (peers, mut probes) = (Peers::default(), 0);
+        (1..=count).for_each(|node| peers.failed(NodeId(node)));
+        for _ in 0..1000 {
+            probes += u32::from(peers.judge(NODE).1);
+            peers.probed(NODE);
+            advance(Duration::from_millis(10)).await;
+        }
+        probes
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_is_probed_less_often_the_more_nodes_probe_it() {
+        assert_eq!([probes_in_ten_seconds(8).await, probes_in_ten_seconds(1000).await], [50, 3]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slowness_and_refusals_count_and_are_forgotten() {
+        let peers = Peers::default();
+        peers.sample(NODE, 100.0, true);
+        assert_eq!(peers.judge(NODE).0, Score::Good);
+        (0..3).for_each(|_| peers.sample(NODE, 100.0, false));
+        assert_eq!(peers.judge(NODE).0, Score::Slow);
+        peers.refused(NODE);
+        assert_eq!(peers.judge(NODE).0, Score::Spared);
+        advance(MEMORY).await;
+        assert_eq!(peers.judge(NODE).0, Score::Good);
+    }
+}

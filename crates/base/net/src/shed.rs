@@ -1,0 +1,140 @@
+//! Which calls a server drops unstarted: those that have expired, and those in a standing queue.
+//!
+//! Most of a call's wait is in buffers that neither end can see. So each carries its sender's steady
+//! clock, and has waited as much longer than the quickest recent call on its connection. No safety
+//! rests on those clocks, and a call that is dropped here was not run.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{Lane, RpcError};
+
+/// The quickest call is forgotten after twice this, since clocks drift or stop.
+const QUICKEST_KEPT: Duration = Duration::from_secs(1);
+/// A queue stands once no call has been prompt for this long. A stall's backlog clears sooner.
+const STANDING_AFTER: Duration = Duration::from_millis(200);
+/// Of background calls in a standing queue, every so-manieth is served, so that a job still ends.
+const LEAST_BACKGROUND_SHARE: u32 = 4;
+
+fn prompt_within(lane: Lane) -> Duration {
+    match lane {
+        Lane::Consensus => Duration::MAX,
+        Lane::Foreground => Duration::from_millis(100),
+        Lane::Background => Duration::from_millis(25),
+    }
+}
+
+/// Travels with a request.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Deadline {
+    /// Since the sender started.
+    pub sent_ms: u64,
+    pub left_ms: u64,
+}
+
+/// One connection's measure of waits.
+pub(crate) struct Transit {
+    opened: Instant,
+    period_began: Instant,
+    /// The least of arrival less departure, in this period and the one before.
+    quickest_ms: [i64; 2],
+}
+
+impl Default for Transit {
+    fn default() -> Self {
+        Self { opened: Instant::now(), period_began: Instant::now(), quickest_ms: [i64::MAX; 2] }
+    }
+}
+
+impl Transit {
+    /// When a call that has just been read would have arrived if nothing had held it up.
+    pub fn due(&mut self, deadline: Deadline) -> Instant {
+        let now = Instant::now();
+        if now - self.period_began >= QUICKEST_KEPT {
+            (self.period_began, self.quickest_ms) = (now, [i64::MAX, self.quickest_ms[0]]);
+        }
+        let took =
+            ((now - self.opened).as_millis() as i64).saturating_sub_unsigned(deadline.sent_ms);
+        self.quickest_ms[0] = self.quickest_ms[0].min(took);
+        let waited = took.abs_diff(self.quickest_ms[0].min(self.quickest_ms[1]));
+        now.checked_sub(Duration::from_millis(waited)).unwrap_or(now)
+    }
+}
+
+#[derive(Default)]
+struct Backlog {
+    /// The first and the latest of a run of calls that were not prompt.
+    late: Option<(Instant, Instant)>,
+    standing: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Shedder(Mutex<[Backlog; Lane::ALL.len()]>);
+
+impl Shedder {
+    pub fn admit(&self, lane: Lane, due: Instant, deadline: Deadline) -> Result<(), RpcError> {
+        let now = Instant::now();
+        if now - due > Duration::from_millis(deadline.left_ms) {
+            return Err(RpcError::Overloaded);
+        }
+        let backlog = &mut self.0.lock()[lane as usize];
+        if now - due <= prompt_within(lane) {
+            backlog.late = None;
+            return Ok(());
+        }
+        let run = backlog.late.filter(|(_, latest)| now - *latest < STANDING_AFTER);
+        let first = run.map_or(now, |(first, _)| first);
+        backlog.late = Some((first, now));
+        if now - first < STANDING_AFTER {
+            return Ok(());
+        }
+        backlog.standing = (backlog.standing + 1) % LEAST_BACKGROUND_SHARE;
+        let is_share = lane == Lane::Background && backlog.standing == 0;
+        is_share.then_some(()).ok_or(RpcError::Overloaded)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    /// Calls arrive 10 ms apart, after these waits, and have a second. Says which are served.
+    async fn served(lane: Lane, waits_ms: impl IntoIterator<Item = u64>) -> Vec<bool> {
+        let (shedder, mut transit, mut served) = (Shedder::default(), Transit::default(), vec![]);
+        advance(Duration::from_secs(10)).await;
+        for (nth, wait_ms) in (0..).zip([0].into_iter().chain(waits_ms)) {
+            let deadline = Deadline { sent_ms: 70_000 + nth * 10 - wait_ms, left_ms: 1000 };
+            served.push(shedder.admit(lane, transit.due(deadline), deadline).is_ok());
+            advance(Duration::from_millis(10)).await;
+        }
+        served.split_off(1)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_expired_call_is_dropped_on_every_lane_and_a_burst_on_none() {
+        for lane in Lane::ALL {
+            assert_eq!(served(lane, [1500, 900, 300, 0]).await, [false, true, true, true]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_standing_queue_sheds_background_first_and_consensus_never() {
+        for (wait_ms, expected) in [(50, [100, 100, 40]), (150, [100, 20, 40])] {
+            for (lane, expected) in Lane::ALL.into_iter().zip(expected) {
+                let served = served(lane, [wait_ms; 100]).await;
+                assert_eq!(served.iter().filter(|served| **served).count(), expected, "{lane:?}");
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sender_whose_clock_had_stopped_is_soon_served_again() {
+        let served = served(Lane::Foreground, [5000; 300]).await;
+        assert!(served[200..].iter().all(|served| *served));
+    }
+}
