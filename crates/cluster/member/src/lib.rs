@@ -13,6 +13,7 @@ mod lease;
 mod mark_file;
 mod member;
 mod renew;
+mod steady;
 mod voters;
 
 pub use applicant::{Applicant, JoinError, MemberConfig};
@@ -21,3 +22,4 @@ pub use fences::FenceKeeper;
 pub use foreground::{ForegroundLatency, Percentiles};
 pub use mark_file::read_disk_mark;
 pub use member::Member;
+pub use steady::SteadyClock;

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::SteadyClock;
 use crate::leader::LeaderFinder;
 use crate::lease::Lease;
 use crate::mark_file::MarkFile;
@@ -46,6 +47,7 @@ pub(crate) struct Shared {
     pub acknowledge_now: Notify,
     pub load: Mutex<NodeLoad>,
     pub control_clock: Mutex<Option<(Timestamp, Instant)>>,
+    pub steady_clock: Mutex<SteadyClock>,
     pub foreground: ForegroundLatency,
     pub metrics: Mutex<Registry>,
     pub superseded: CancellationToken,
@@ -72,6 +74,7 @@ impl Shared {
             acknowledge_now: Notify::new(),
             load: Mutex::default(),
             control_clock: Mutex::default(),
+            steady_clock: Mutex::default(),
             foreground: ForegroundLatency::default(),
             metrics: Mutex::new(Registry::with_prefix("keyfall")),
             superseded: CancellationToken::new(),
@@ -219,6 +222,12 @@ impl Member {
     /// The lower of this node's wall clock and control's, so that one jump ends no retention.
     pub fn retention_clock(&self) -> Timestamp {
         Timestamp::now().min(self.control_clock().unwrap_or(Timestamp(u64::MAX)))
+    }
+
+    /// Control's count of the time that it has run, which no jump of any wall clock moves.
+    /// `None` without a lease, and before format 2.
+    pub fn steady_clock(&self) -> Option<Timestamp> {
+        self.shared.steady_clock.lock().now().filter(|_| self.has_lease())
     }
 
     /// The wall clock of control's leader, as of the last renewal plus the time since.

@@ -97,7 +97,8 @@ impl Shared {
             }
         };
         match timeout_at(asked + length, call).await?.map_err(io::Error::other)? {
-            Grant::Lease { revision, time } => {
+            Grant::Lease { revision, time, steady } => {
+                *self.steady_clock.lock() = steady.into();
                 self.want(revision);
                 *self.control_clock.lock() = Some((time, Instant::now()));
                 self.lease

@@ -95,7 +95,12 @@ pub struct RenewFor(pub NodeId, pub Renew);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
     /// Runs from when it was asked for. Usable once the fences of `revision` are stored.
-    Lease { revision: Revision, time: Timestamp },
+    Lease {
+        revision: Revision,
+        time: Timestamp,
+        #[serde(default, with = "keyfall_types::since_v2")]
+        steady: Option<Timestamp>,
+    },
     /// The node was evicted, has started again since, or is behind its own counter.
     Superseded,
 }

@@ -138,7 +138,11 @@ impl Service {
             for (index, reply) in replies.into_iter().enumerate() {
                 _ = reply.send(match &outcome {
                     Ok(Outcome::Renewed { revision, granted }) if granted[index] => {
-                        Ok(Grant::Lease { revision: *revision, time: Timestamp::now() })
+                        Ok(Grant::Lease {
+                            revision: *revision,
+                            time: Timestamp::now(),
+                            steady: self.replica.steady_clock(),
+                        })
                     }
                     Ok(_) => Ok(Grant::Superseded),
                     Err(error) => Err(error.clone()),

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::{Disk, Format, Queue};
+use keyfall_member::SteadyClock;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::view::{ClusterView, ViewUpdate};
 use keyfall_raft::{Applied, Entry, Machine, SnapshotStream};
@@ -31,6 +32,9 @@ pub(super) struct Logged(
     pub Timestamp,
     pub Command,
     #[serde(default, with = "keyfall_types::since_v2")] pub FormatVersion,
+    /// The proposer's steady clock.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub Option<Timestamp>,
 );
 
 impl Format for Logged {
@@ -42,6 +46,9 @@ impl Format for Logged {
 struct Checkpoint {
     applied: Applied,
     state: State,
+    /// The latest reading in the log.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    steady: Option<Timestamp>,
 }
 
 impl Format for Checkpoint {
@@ -68,6 +75,7 @@ impl Renewals {
 struct Inner {
     checkpoint: Checkpoint,
     renewals: Renewals,
+    steady: SteadyClock,
     /// The nodes that have asked to register since their last renewal.
     starting: BTreeSet<NodeId>,
     /// Oldest first, ending with the present one.
@@ -80,13 +88,27 @@ impl Inner {
     fn new(checkpoint: Checkpoint) -> Self {
         let renewals = Renewals { state_loaded: Instant::now(), applied: BTreeMap::new() };
         let views = [checkpoint.state.view.clone()].into();
-        Self { checkpoint, renewals, starting: BTreeSet::new(), views, updates: VecDeque::new() }
+        let steady = SteadyClock::from(checkpoint.steady);
+        Self {
+            checkpoint,
+            renewals,
+            steady,
+            starting: BTreeSet::new(),
+            views,
+            updates: VecDeque::new(),
+        }
     }
 
-    fn apply(&mut self, Logged(time, command, format): Logged) -> ControlResult<Outcome> {
+    fn apply(&mut self, Logged(time, command, format, steady): Logged) -> ControlResult<Outcome> {
         // It may have lost fields on its way into the log, so its sender must try again.
         if format < self.checkpoint.state.format() {
             return Err(ControlError::NotLeader(None));
+        }
+        if format >= FormatVersion::V2 {
+            // The wall clock is read once in the cluster's life.
+            let reading = steady.max(self.checkpoint.steady).unwrap_or(time);
+            self.checkpoint.steady = Some(reading);
+            self.steady.raise_to(reading);
         }
         self.note_senders(&command);
         let state = &mut self.checkpoint.state;
@@ -155,6 +177,11 @@ impl Replica {
         read(&self.inner.lock().checkpoint.state)
     }
 
+    /// Counts the time for which control has run, on no wall clock. `None` before format 2.
+    pub fn steady_clock(&self) -> Option<Timestamp> {
+        self.inner.lock().steady.now()
+    }
+
     pub fn state(&self) -> State {
         self.with(State::clone)
     }
@@ -196,7 +223,7 @@ impl Replica {
 
     /// Makes this the empty first state of a new group.
     pub async fn begin(&self, applied: Applied) -> io::Result<()> {
-        self.replace(Checkpoint { applied, state: State::default() }).await
+        self.replace(Checkpoint { applied, ..Checkpoint::default() }).await
     }
 
     async fn replace(&self, checkpoint: Checkpoint) -> io::Result<()> {
@@ -255,9 +282,8 @@ impl Machine for Replica {
 
     async fn install(&self, applied: Applied, pieces: SnapshotStream) -> io::Result<()> {
         let pieces: Vec<Bytes> = pieces.try_collect().await?;
-        let Checkpoint { state, .. } =
-            self.compute(move || Checkpoint::decode(&pieces.concat())).await?;
-        self.replace(Checkpoint { applied, state }).await
+        let checkpoint = self.compute(move || Checkpoint::decode(&pieces.concat())).await?;
+        self.replace(Checkpoint { applied, ..checkpoint }).await
     }
 
     async fn erase(&self) -> io::Result<()> {

@@ -166,8 +166,9 @@ impl Service {
 
     pub async fn propose(&self, command: Command) -> ControlResult<Outcome> {
         let format = self.replica.with(State::format);
-        let logged =
-            Logged(Timestamp::now(), command, format).encode_as(format).ok_or_else(|| {
+        let logged = Logged(Timestamp::now(), command, format, self.replica.steady_clock())
+            .encode_as(format)
+            .ok_or_else(|| {
                 ControlError::Unavailable(
                     "this needs every node on this release; upgrade the rest".into(),
                 )

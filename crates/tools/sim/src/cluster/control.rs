@@ -182,9 +182,11 @@ impl Cluster {
         self.answer(net, |cluster, node, Renew { renewal, fenced, .. }| async move {
             cluster.control.note_fences(node, renewal.start, fenced);
             Ok(match cluster.commit(Command::Renew(vec![(node, renewal)])).await? {
-                Outcome::Renewed { revision, granted } if granted[0] => {
-                    Grant::Lease { revision, time: cluster.trace.now() }
-                }
+                Outcome::Renewed { revision, granted } if granted[0] => Grant::Lease {
+                    revision,
+                    time: cluster.trace.now(),
+                    steady: Some(cluster.trace.now()),
+                },
                 _ => Grant::Superseded,
             })
         });
