@@ -80,6 +80,19 @@ impl KeyClient {
         Ok(key)
     }
 
+    /// For a key that has failed: asks past the cache for one that `fits`. `BadWrap` is then the
+    /// word of two key nodes.
+    pub async fn unwrap_fitting(
+        &self,
+        envelope: Envelope,
+        fits: impl FnMut(&DataKey) -> bool,
+    ) -> Result<DataKey, KeyError> {
+        check_routine(&self.member().view(), &envelope)?;
+        let key = unwrap_fitting(&self.0.router, envelope, UnwrapPath::Routine, fits).await?;
+        self.0.cache.insert(self.member(), envelope, key.clone())?;
+        Ok(key)
+    }
+
     /// For background work, and never cached. While only `avoid` can be reached, this waits for
     /// some seconds and then fails: a key node never checks its own work (rule 2).
     pub async fn unwrap_many(
@@ -162,6 +175,25 @@ impl KeyClient {
         }
         Ok(sound)
     }
+}
+
+/// Leaves out each key node in turn, so no single one has the last word.
+pub(crate) async fn unwrap_fitting(
+    router: &Router,
+    envelope: Envelope,
+    path: UnwrapPath,
+    mut fits: impl FnMut(&DataKey) -> bool,
+) -> Result<DataKey, KeyError> {
+    let key_nodes: Vec<_> = router.member.view().key_nodes().map(|(id, _)| Some(id)).collect();
+    for avoid in [None].into_iter().chain(key_nodes) {
+        let route = Route { avoid, ..Route::FOREGROUND };
+        match router.unwrap(&[envelope], path, route).await?.pop() {
+            Some(Ok(key)) if fits(&key) => return Ok(key),
+            Some(Err(error)) if error != KeyError::BadWrap => return Err(error),
+            _ => {}
+        }
+    }
+    Err(KeyError::BadWrap)
 }
 
 struct Keeper(Weak<Inner>);

@@ -5,6 +5,7 @@ use keyfall_net::Net;
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose, UnwrapPath};
 
 use crate::batcher::Batcher;
+use crate::client::unwrap_fitting;
 use crate::router::{Route, Router};
 
 #[derive(Clone)]
@@ -23,6 +24,16 @@ impl CustodianKeys {
 
     pub async fn unwrap_for_read(&self, envelope: Envelope) -> Result<DataKey, KeyError> {
         self.reads.unwrap(envelope).await
+    }
+
+    /// As [`crate::KeyClient::unwrap_fitting`].
+    pub async fn unwrap_fitting(
+        &self,
+        envelope: Envelope,
+        purpose: Purpose,
+        fits: impl FnMut(&DataKey) -> bool,
+    ) -> Result<DataKey, KeyError> {
+        unwrap_fitting(&self.router, envelope, UnwrapPath::Custodian(purpose), fits).await
     }
 
     pub async fn unwrap_many(

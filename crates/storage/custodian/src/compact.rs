@@ -28,8 +28,11 @@ pub async fn keep_compacting(rewriter: Rewriter) {
     loop {
         sleep(LOOK_EVERY).await;
         rewriter.buffers.shrink();
+        let member = &rewriter.opener.member;
+        member.wait_for_lease().await;
+        let view = member.view();
         let (mut segments, is_fenced) = (store.segment_infos(), store.fenced());
-        segments.retain(|segment| !is_fenced(segment.name.key));
+        segments.retain(|segment| !is_fenced(segment.name.key) && !segment.name.is_foreign(&view));
         let plan = plan::compaction(segments, store.segment_bytes());
         plan.seal.into_iter().for_each(|key| store.seal(key));
         let steps = stream::iter(plan.steps).map(|step| compact(&rewriter, step));

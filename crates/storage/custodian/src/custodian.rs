@@ -48,8 +48,8 @@ pub struct Custodian {
 
 impl Custodian {
     pub fn start(opener: Opener, rescuer: Arc<dyn Rescuer>) -> Self {
-        let Opener { store, keys, custodian_keys, member } = opener;
-        let rewriter = Rewriter { store: store.clone(), buffers: BufferPool::new() };
+        let Opener { store, keys, custodian_keys, member } = opener.clone();
+        let rewriter = Rewriter { store: store.clone(), opener, buffers: BufferPool::new() };
         let progress = Progress::default();
         let help = "Bytes that sweeps have rewritten on this node";
         member.metrics().lock().register("swept_bytes", help, progress.swept_bytes.clone());

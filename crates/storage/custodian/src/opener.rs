@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
+use keyfall_crypto::digest;
 use keyfall_disk::Queue;
 use keyfall_key_client::{CustodianKeys, KeyClient};
 use keyfall_member::Member;
@@ -65,25 +66,47 @@ impl Opener {
         if !self.member.has_lease() {
             return Err(StoreError::NoLease);
         }
+        let (record, _) = self.store.read_placed(chunk.group, chunk.id, Reader::Client).await?;
+        let envelope = envelope_of(&record.header);
+        if envelope.tenant != tenant {
+            return Err(StoreError::NotHere);
+        }
+        match self.unwrap(envelope).await.map(|key| open(&key, record)) {
+            Ok(Some(plaintext)) => Ok(plaintext),
+            Err(error @ KeyError::Unavailable(_)) => Err(StoreError::Key(error.to_string())),
+            _ => self.examine(chunk.group, chunk.id, Purpose::Read).await,
+        }
+    }
+
+    /// Reads and opens once more a copy that has failed to open. Only this calls one unopenable, as
+    /// the fault may have been a cached key's, a key node's or this node's memory's.
+    pub(crate) async fn examine(
+        &self,
+        group: GroupId,
+        chunk: ChunkId,
+        purpose: Purpose,
+    ) -> Result<Bytes, StoreError> {
+        let reader = if purpose == Purpose::Read { Reader::Client } else { Reader::Repair };
         loop {
-            let (record, place) =
-                self.store.read_placed(chunk.group, chunk.id, Reader::Client).await?;
-            let envelope = envelope_of(&record.header);
-            if envelope.tenant != tenant {
-                return Err(StoreError::NotHere);
+            let (record, place) = self.store.read_placed(group, chunk, reader).await?;
+            let (envelope, mut plaintext) = (envelope_of(&record.header), None);
+            let mut fits = |key: &DataKey| {
+                let opened = keyfall_crypto::open(key, &record).ok();
+                plaintext = opened.filter(|it| digest(it) == record.header.chunk.digest);
+                plaintext.is_some()
+            };
+            let mut unwrapped = self.keys.unwrap_fitting(envelope, &mut fits).await;
+            if matches!(unwrapped, Err(KeyError::Revoked)) {
+                unwrapped = self.custodian_keys.unwrap_fitting(envelope, purpose, fits).await;
             }
-            let plaintext = match self.unwrap(envelope).await {
-                Ok(key) => open(&key, record),
-                Err(KeyError::BadWrap) => None,
-                Err(error) if self.store.is_at(chunk.group, chunk.id, place) => {
+            match unwrapped {
+                Ok(_) => return Ok(plaintext.expect("the key fitted")),
+                Err(KeyError::BadWrap) => self.store.mark_unopenable(group, chunk, place),
+                Err(error) if self.store.is_at(group, chunk, place) => {
                     return Err(StoreError::Key(error.to_string()));
                 }
                 // The copy was rewritten and its key destroyed meanwhile: start again (rule 6).
-                Err(_) => continue,
-            };
-            match plaintext {
-                Some(plaintext) => return Ok(plaintext),
-                None => _ = self.store.mark_damaged(chunk.group, chunk.id, place),
+                Err(_) => {}
             }
         }
     }
@@ -113,7 +136,9 @@ impl Opener {
                 // The copy was rewritten, and its key perhaps destroyed: start again (rule 6).
                 *record = Box::pin(self.export(vec![(group, chunk)])).await.remove(0);
             } else if *record == Err(StoreError::Damaged) {
-                self.store.mark_damaged(group, chunk, place);
+                let examined = self.examine(group, chunk, Purpose::Repair).await;
+                let passing = || StoreError::Key("a key node gave a wrong key".into());
+                *record = Err(examined.err().unwrap_or_else(passing));
             }
         }
         exported

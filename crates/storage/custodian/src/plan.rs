@@ -110,7 +110,7 @@ mod tests {
     fn segment(id: u64, live_mib: u64, file_mib: u64, reads: u64) -> SegmentInfo {
         let key = SegmentKey { tenant: TenantId(1), version: KeyVersion(1) };
         SegmentInfo {
-            name: SegmentName { id: SegmentId(id), key },
+            name: SegmentName { id: SegmentId(id), key, fingerprint: None },
             phase: Phase::Sealed,
             file_bytes: file_mib * MIB,
             live_bytes: live_mib * MIB,

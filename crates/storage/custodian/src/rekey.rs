@@ -12,7 +12,7 @@ pub const CALLS_PER_FETCH: u64 = 3;
 /// Why a copy was not rewritten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// It does not open to its digest, so a peer must replace it (rule 3).
+    /// It was not read whole, or did not open to its digest. It must be examined by itself.
     OldRecord,
     /// The old record may be sound. Another try, with other keys, may work.
     NewRecord,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::{BLOCK_BYTES, Queue};
-use keyfall_proto::keys::KeyError;
+use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::store::StoreError;
 use keyfall_store::format::footer::Listed;
 use keyfall_store::format::record::{Head, head_len};
@@ -17,6 +17,7 @@ use keyfall_store::pace::Pacer;
 use keyfall_store::{Block, Claim, Listing, Output, Place, Rewritten, SegmentKey, Store};
 
 use crate::buffers::{BufferPool, Buffers, Loan};
+use crate::opener::Opener;
 use crate::rekey::{Flaw, Rekey};
 
 /// Where in its buffer a block is read to, so that no new record reaches an old one that has yet to move.
@@ -83,6 +84,7 @@ pub trait Overseer: Sync {
 #[derive(Clone)]
 pub struct Rewriter {
     pub store: Store,
+    pub opener: Opener,
     pub buffers: Arc<BufferPool>,
 }
 
@@ -99,7 +101,7 @@ struct Transfer {
 #[derive(Default)]
 struct Outcome {
     records: Vec<Rewritten>,
-    damaged: Vec<Listed>,
+    suspects: Vec<Listed>,
 }
 
 /// Each is sized as it is needed, as the pace may change several times over in one rewrite.
@@ -174,9 +176,9 @@ impl Rewriter {
         let loan = self.buffers.borrow().await;
         let queue = store.pacer().take(transfer.block.span.len()).await;
         let job = move || transfer.run(&store, &output, loan, queue);
-        let Outcome { records, damaged } = self.store.disk().run(Queue::Background, job).await?;
-        for copy in damaged {
-            self.store.mark_damaged(copy.group, copy.entry.chunk, copy.entry.place());
+        let Outcome { records, suspects } = self.store.disk().run(Queue::Background, job).await?;
+        for copy in suspects {
+            self.opener.examine(copy.group, copy.entry.chunk, Purpose::Sweep).await.ok();
         }
         overseer.after_block(amount);
         Ok(records)
@@ -239,7 +241,7 @@ impl Transfer {
             // A slot that failed may hold plaintext, or ciphertext under the old key.
             match written.inspect_err(|_| block[new].fill(0)) {
                 Ok(to) => outcome.records.push(Rewritten { from: copy.entry.place(), to }),
-                Err(Flaw::OldRecord) => outcome.damaged.push(*copy),
+                Err(Flaw::OldRecord) => outcome.suspects.push(*copy),
                 Err(Flaw::NewRecord) => {
                     tracing::error!(chunk = %copy.entry.chunk, "a rewritten copy failed its check");
                 }

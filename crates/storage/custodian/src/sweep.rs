@@ -173,7 +173,13 @@ impl Sweep {
         segment: SegmentInfo,
         stuck: &mut Vec<LackingChunk>,
     ) -> std::io::Result<()> {
-        if segment.phase == Phase::Unreadable {
+        if segment.name.is_foreign(&shop.member.view()) {
+            self.note_trouble(format_args!(
+                "{} is under another key than control has for that version; restore the newest backup",
+                segment.name.file_name()
+            ));
+            return Ok(());
+        } else if segment.phase == Phase::Unread {
             return shop.store.reload(segment.name.id).await;
         }
         let Some(claim) = shop.store.claim(segment.name.id) else { return Ok(()) };
@@ -196,7 +202,7 @@ impl Sweep {
             let left = self.amount_left(&shop.store);
             let is_small = left.bytes <= SMALL_JOB.bytes && left.copies <= SMALL_JOB.copies;
             let lane = if is_small { &shop.small_lane } else { &shop.large_lane };
-            let steps = self.claim_run(&shop.store);
+            let steps = self.claim_run(shop);
             if steps.is_empty() || self.orders.borrow().steering.paused {
                 return;
             }
@@ -214,9 +220,11 @@ impl Sweep {
         }
     }
 
-    fn claim_run(&self, store: &Store) -> Vec<Vec<Arc<Claim>>> {
+    fn claim_run(&self, shop: &Workshop) -> Vec<Vec<Arc<Claim>>> {
+        let (store, view) = (&shop.store, shop.member.view());
         let (mut segments, mut tried) = (self.segments_left(store), self.tried.lock());
         segments.retain(|s| s.phase == Phase::Sealed && !tried.contains(&s.name.id));
+        segments.retain(|s| !s.name.is_foreign(&view));
         let run = plan::next_run(segments, store.segment_bytes());
         tried.extend(run.iter().flatten().map(|segment| segment.name.id));
         let claim_all =

@@ -21,10 +21,13 @@ impl Repair {
     }
 
     pub(crate) async fn condition(&self, group: GroupId, chunk: ChunkId) -> Condition {
-        if self.store.has(group, chunk) {
+        let has_unread_segments = self.store.has_unread_segments();
+        // The index knows no damage that it has not met since this start.
+        if self.store.check(group, chunk).await.is_ok() {
             return Condition::Sound;
         }
         match self.store.header(group, chunk).await {
+            _ if has_unread_segments => Condition::Damaged,
             Err(StoreError::NotHere) => Condition::Absent,
             Err(StoreError::Damaged) => Condition::Headless,
             Ok(_) | Err(_) => Condition::Damaged,

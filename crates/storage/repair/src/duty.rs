@@ -79,8 +79,10 @@ pub fn awaits_unread_segments(me: NodeId, group: &Group) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     Absent,
+    /// It was read just now.
     Sound,
-    /// Its head can be read, or may be once the disk's errors have passed.
+    /// Its head can be read, or may be once the disk's errors have passed. Or the node has unread
+    /// segments, and so cannot say that it lacks the chunk.
     Damaged,
     /// Its head is lost for good, and its wrapped key with it.
     Headless,

@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_proto::control::{DiskErased, GroupFilled};
 use keyfall_proto::view::Group;
-use keyfall_types::{Backoff, GroupEpoch, GroupId, NodeId};
+use keyfall_store::format::footer::Entry;
+use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
@@ -117,7 +118,11 @@ impl Repair {
             let pulled = async {
                 let comparison = self.compare_with(peer, id, group.epoch).await?;
                 let chunks = self.pull(peer, id, &comparison.slices, Take::Everything).await?;
-                if !comparison.has_unread_segments {
+                // A source that has restarted may not have found all that it had before.
+                let after = self.compare_with(peer, id, group.epoch).await?;
+                if after.start != comparison.start {
+                    return Err(RepairError::Restarted(peer));
+                } else if !comparison.has_unread_segments && !after.has_unread_segments {
                     withheld.insert(peer, chunks);
                 } else if awaits_unread_segments(self.net.me(), group) {
                     return Err(RepairError::UnreadSegments(peer));
@@ -164,31 +169,52 @@ impl Repair {
         self.store.settle(id, group.epoch).await?;
         // Only these are dropped. What an unread segment adds meanwhile waits for the next offer.
         let copies: Vec<_> = self.store.all_entries(id).collect();
-        if copies.iter().any(|copy| !copy.is_damaged()) {
-            self.offer(id, group).await?;
-        }
-        let mut damaged = BTreeSet::from_iter(self.damaged_in(id));
-        damaged.extend(copies.iter().filter(|copy| copy.is_damaged()).map(|copy| copy.chunk));
-        // Read errors may pass, so a damaged copy is better than none. But a node is evicted only
-        // once all that is live has been found elsewhere.
-        let kept = if self.member.is_evicted() {
-            BTreeSet::new()
-        } else {
-            self.held_by_no_witness(id, group, Vec::from_iter(damaged)).await
+        let has_sound = copies.iter().any(|copy| !copy.is_damaged());
+        let takers = if has_sound { self.offer(id, group).await? } else { BTreeSet::new() };
+        // A node is evicted only once all that is live has been found elsewhere.
+        let kept = match self.member.is_evicted() {
+            true => BTreeSet::new(),
+            false => self.not_safe_elsewhere(id, group, &copies, takers).await,
         };
         let dropped = copies.into_iter().filter(|copy| !kept.contains(&copy.chunk));
         self.store.drop_copies(&dropped.map(|copy| (id, copy.chunk)).collect::<Vec<_>>()).await;
-        kept.first().map_or(Ok(()), |chunk| Err(RepairError::OnlyDamagedCopy(*chunk)))
+        kept.first().map_or(Ok(()), |chunk| Err(RepairError::NotTaken(*chunk)))
     }
 
-    async fn offer(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
+    /// Returns the members that have taken all that this node could supply.
+    async fn offer(&self, id: GroupId, group: &Group) -> Result<BTreeSet<NodeId>, RepairError> {
         let offer = |peer| async move {
             let offer = OfferCopies { group: id, epoch: group.epoch };
             (self.net.call(peer, offer, SLOW_CALL).await == Ok(true)).then_some(peer)
         };
         let takers = join_all(self.peers_among(group.nodes()).into_iter().map(offer)).await;
         let takers = takers.into_iter().flatten().collect();
-        if may_drop(group, &takers) { Ok(()) } else { Err(RepairError::TooFewWitnesses) }
+        if may_drop(group, &takers) { Ok(takers) } else { Err(RepairError::TooFewWitnesses) }
+    }
+
+    /// A copy is safe if most members list it. A damaged one cannot add to them for now, so it is
+    /// enough that a witness has just read its own.
+    async fn not_safe_elsewhere(
+        &self,
+        id: GroupId,
+        group: &Group,
+        copies: &[Entry],
+        takers: BTreeSet<NodeId>,
+    ) -> BTreeSet<ChunkId> {
+        let list = async |peer| (peer, self.list_sound(peer, id).await.unwrap_or_default());
+        let lists = join_all(takers.into_iter().map(list)).await;
+        let is_listed = |copy: &Entry| {
+            let holders = lists.iter().filter(|(_, sound)| sound.contains(&(*copy).into()));
+            may_drop(group, &holders.map(|(node, _)| *node).collect())
+        };
+        // Those that are gone by now were condemned.
+        let unlisted = copies.iter().filter(|copy| !is_listed(copy)).map(|copy| copy.chunk);
+        let (sound, damaged): (Vec<_>, Vec<_>) = unlisted
+            .filter(|chunk| self.store.entry(id, *chunk).is_some())
+            .partition(|chunk| self.store.has(id, *chunk));
+        let mut kept = self.held_by_no_witness(id, group, damaged).await;
+        kept.extend(sound);
+        kept
     }
 
     pub(crate) async fn take_offer(&self, from: NodeId, id: GroupId, epoch: GroupEpoch) -> bool {

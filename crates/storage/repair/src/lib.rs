@@ -3,7 +3,7 @@
 //! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
 //! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
 //! disks and anti-entropy. `mend` replaces single copies, `damage` decides about those that it
-//! cannot, `scrub` finds damage and garbage, and `unread` retries what a start could not load.
+//! cannot, and `scrub` finds damage and garbage.
 
 mod compare;
 mod copy;
@@ -13,7 +13,6 @@ mod groups;
 mod mend;
 mod scrub;
 mod serve;
-mod unread;
 mod wire;
 
 use std::sync::Arc;
@@ -54,8 +53,10 @@ enum RepairError {
     UnreadSegments(NodeId),
     #[error("two copies of chunk {0} differ, and its range cannot yet say which is forged")]
     Disputed(ChunkId),
-    #[error("no member has chunk {0}, so this node keeps its damaged copy")]
-    OnlyDamagedCopy(ChunkId),
+    #[error("node {0} restarted while it was copied from")]
+    Restarted(NodeId),
+    #[error("too few members have chunk {0}, so this node keeps its copy")]
+    NotTaken(ChunkId),
 }
 
 #[derive(Clone)]
@@ -79,12 +80,7 @@ impl Repair {
 
     /// Never returns; drop it to stop.
     pub async fn run(self) {
-        tokio::join!(
-            self.tend_groups(),
-            self.mend_damage(),
-            self.scrub(),
-            self.reload_unread_segments()
-        );
+        tokio::join!(self.tend_groups(), self.mend_damage(), self.scrub());
     }
 
     /// Those of `nodes` that are worth a call.

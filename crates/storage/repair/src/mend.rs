@@ -41,6 +41,10 @@ impl Repair {
         loop {
             let mut ownerless = Vec::new();
             for (group, chunks) in by_group(self.store.damaged()) {
+                for chunk in &chunks {
+                    // The failure may have passed.
+                    self.store.check(group, *chunk).await.ok();
+                }
                 let beyond_peers = self.replace(group, chunks).await;
                 let headers = self.store.headers(group, &beyond_peers).await;
                 let named: BTreeSet<_> = headers.iter().map(|header| header.chunk.id).collect();

@@ -64,7 +64,8 @@ impl Repair {
         };
         let mut slices: BTreeSet<_> = (0..=u8::MAX).filter(differs).collect();
         slices.extend(damaged.iter().map(|chunk| chunk.0[0]));
-        Ok(Comparison { slices: slices.into_iter().collect(), has_unread_segments })
+        let (slices, start) = (slices.into_iter().collect(), Some(self.member.start()));
+        Ok(Comparison { slices, has_unread_segments, start })
     }
 
     async fn export(

@@ -4,13 +4,13 @@ use keyfall_net::requests;
 use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::store::StoreError;
 use keyfall_store::format::footer::{Entry, ShortDigest};
-use keyfall_types::{ChunkId, GroupEpoch, GroupId};
+use keyfall_types::{ChunkId, GroupEpoch, GroupId, Start};
 use serde::{Deserialize, Serialize};
 
 use crate::duty::Condition;
 
 /// A chunk's id, and as much of a copy's digest as the index keeps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Content {
     pub chunk: ChunkId,
     digest: [u8; 16],
@@ -43,6 +43,9 @@ pub struct Comparison {
     pub slices: Vec<u8>,
     /// The peer may have copies that it cannot list.
     pub has_unread_segments: bool,
+    /// The peer's. That it has no unread segments holds only until it starts again.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub start: Option<Start>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,7 +86,8 @@ pub struct FetchCopies {
     pub chunks: Vec<ChunkId>,
 }
 
-/// From a former member: answered `true` once the peer holds all of the caller's live chunks.
+/// From a former member: answered `true` once the peer has taken all the live chunks that the
+/// caller could supply.
 #[derive(Serialize, Deserialize)]
 pub struct OfferCopies {
     pub group: GroupId,

@@ -1,9 +1,13 @@
 //! Appends admitted records to their key's open segment, with one sync for all that have queued up.
 //!
 //! Each key has a queue, and at most one disk job that works it. Keys sync in parallel.
+//!
+//! A start must scan the records that no footer lists. While there are too many of those, the
+//! segment that has waited longest gets a footer, and stays open for more.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, IoSlice};
+use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,18 +17,22 @@ use keyfall_proto::store::StoreError;
 use tokio::sync::oneshot;
 
 use crate::door::Pass;
-use crate::format::footer::{self, Listed};
+use crate::format::footer::{self, Footer, Listed, footer_len};
 use crate::format::record::{Head, head_len};
+use crate::format::window::Window;
 use crate::format::{Place, SegmentKey, SegmentName, frame};
 use crate::ledger::Phase;
 use crate::space::MAX_SEGMENT_COPIES;
 use crate::store::{Shared, store_error};
 
 const MAX_BATCH_BYTES: usize = 4 << 20;
-/// A start after a crash scans every open segment, so their total is bounded.
-const MAX_UNSEALED_BYTES: usize = 1 << 30;
-/// What a record counts for at least in that total, which then bounds the footers in memory too.
+/// What all unlisted records may weigh together, in full segments.
+const MAX_UNLISTED_SEGMENTS: usize = 8;
+/// What a record weighs at least, so that the limit bounds memory too.
 const MIN_RECORD_WEIGHT: usize = 4096;
+/// A footer that more records follow is dead space. So a segment is sealed instead, once the records
+/// that a footer adds weigh less than this many times its size.
+const MIN_WEIGHT_PER_FOOTER_BYTE: usize = 8;
 const KEPT_BUFFERS: usize = 4;
 const DIRECT_BYTES: usize = 32 << 10;
 /// A batch may pass its limit by one record.
@@ -44,7 +52,10 @@ pub struct Append {
 #[derive(Default)]
 pub struct Appenders {
     by_key: BTreeMap<SegmentKey, Appender>,
-    unsealed_bytes: usize,
+    /// The keys with unlisted records, by the number of the batch that brought the first.
+    unlisted: BTreeMap<u64, SegmentKey>,
+    unlisted_weight: usize,
+    batches: u64,
     spare_buffers: Vec<AlignedBuffer>,
     buffers_were_used: bool,
 }
@@ -55,26 +66,44 @@ struct Appender {
     /// Taken by the job while it writes.
     segment: Option<OpenSegment>,
     has_job: bool,
-    should_seal: bool,
-    /// Its share of `unsealed_bytes`.
-    weight: usize,
+    wanted: Option<Finish>,
+    /// Its entry in `unlisted`, and its share of the weight.
+    unlisted: Option<(u64, usize)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Finish {
+    Footer,
+    Seal,
 }
 
 struct OpenSegment {
     name: SegmentName,
-    /// All of this is synced.
+    /// All the records in this are synced.
     len: usize,
     zeroed_len: usize,
+    /// Where the last footer ends, or zero.
+    listed_len: usize,
+    listed_copies: usize,
+    /// Those after it.
     records: Vec<Listed>,
 }
 
 impl OpenSegment {
+    fn copies(&self) -> usize {
+        self.listed_copies + self.records.len()
+    }
+
+    fn unlisted_weight(&self) -> usize {
+        (self.len - self.listed_len).max(self.records.len() * MIN_RECORD_WEIGHT)
+    }
+
     /// A sync is cheaper if the file need not grow, so a busy segment of small writes is zeroed ahead.
     fn zeroes_to_follow(&mut self, written: Range<usize>) -> &'static [u8] {
         static ZEROES: [u8; 512 << 10] = [0; _];
         let is_busy = self.records.len() >= BUSY_SEGMENT_RECORDS;
         let is_small =
-            written.len() <= SMALL_BATCH_BYTES && self.len < self.records.len() * DIRECT_BYTES / 2;
+            written.len() <= SMALL_BATCH_BYTES && self.len < self.copies() * DIRECT_BYTES / 2;
         if !is_busy || !is_small || written.end <= self.zeroed_len {
             return &[];
         }
@@ -111,16 +140,24 @@ impl Appenders {
         self.spare_buffers.split_off(kept.min(self.spare_buffers.len()))
     }
 
-    fn set_weight(&mut self, key: SegmentKey, weight: usize) -> &mut Appender {
+    fn set_unlisted_weight(&mut self, key: SegmentKey, weight: usize) -> &mut Appender {
         let appender = self.by_key.get_mut(&key).expect("only its job removes an appender");
-        self.unsealed_bytes = self.unsealed_bytes - appender.weight + weight;
-        appender.weight = weight;
+        self.batches += 1;
+        let (batch, old_weight) = appender.unlisted.take().unwrap_or((self.batches, 0));
+        self.unlisted_weight = self.unlisted_weight - old_weight + weight;
+        self.unlisted.remove(&batch);
+        if weight > 0 {
+            appender.unlisted = Some((batch, weight));
+            self.unlisted.insert(batch, key);
+        }
         appender
     }
 
-    fn heaviest_if_too_many(&self) -> Option<SegmentKey> {
-        let appenders = (self.unsealed_bytes > MAX_UNSEALED_BYTES).then_some(&self.by_key)?;
-        appenders.iter().max_by_key(|(_, appender)| appender.weight).map(|(key, _)| *key)
+    /// The oldest, and not the largest: a busy key fills its segment before its turn comes.
+    fn take_oldest_if_over(&mut self, max_weight: usize) -> Option<SegmentKey> {
+        let key = *self.unlisted.values().next().filter(|_| self.unlisted_weight > max_weight)?;
+        self.set_unlisted_weight(key, 0);
+        Some(key)
     }
 }
 
@@ -137,7 +174,7 @@ impl Shared {
     }
 
     pub(crate) fn seal_soon(self: &Arc<Self>, key: SegmentKey) {
-        self.tell_appender(key, |appender| appender.should_seal = true);
+        self.tell_appender(key, |appender| appender.wanted = Some(Finish::Seal));
     }
 
     fn tell_appender(self: &Arc<Self>, key: SegmentKey, tell: impl FnOnce(&mut Appender)) {
@@ -169,11 +206,11 @@ impl Shared {
     /// Returns whether the job has more to do.
     fn work_batch(self: &Arc<Self>, key: SegmentKey) -> bool {
         let segment_bytes = self.space.segment_bytes() as usize;
-        let (batch, mut segment, should_seal) = {
+        let (batch, mut segment, mut wanted) = {
             let mut appenders = self.appenders.lock();
             let appender = appenders.by_key.get_mut(&key).expect("only its job removes it");
             let batch = appender.take_batch(MAX_BATCH_BYTES.min(segment_bytes / 16).max(1));
-            (batch, appender.segment.take(), std::mem::take(&mut appender.should_seal))
+            (batch, appender.segment.take(), appender.wanted.take())
         };
         if !batch.is_empty() {
             let outcome = self.commit(key, &mut segment, &batch).map_err(store_error);
@@ -182,30 +219,41 @@ impl Shared {
                 done.send(outcome.clone()).ok();
             }
         }
-        let is_full = |s: &OpenSegment| {
-            s.len >= segment_bytes
-                || s.records.len() + MAX_BATCH_BYTES / MIN_RECORD_WEIGHT > MAX_SEGMENT_COPIES
-        };
-        if let Some(ended) = segment.take_if(|s| should_seal || is_full(s)) {
-            self.seal(&ended);
+        if let Some(open) = &mut segment {
+            let is_full = open.len >= segment_bytes
+                || open.copies() + MAX_BATCH_BYTES / MIN_RECORD_WEIGHT > MAX_SEGMENT_COPIES;
+            let is_dear =
+                footer_len(open.copies()) * MIN_WEIGHT_PER_FOOTER_BYTE > open.unlisted_weight();
+            if is_full || (wanted.is_some() && is_dear && !open.records.is_empty()) {
+                wanted = Some(Finish::Seal);
+            }
+            if wanted == Some(Finish::Seal) || (wanted.is_some() && !self.add_footer(open)) {
+                self.seal(&mut segment);
+            }
         }
-        self.end_batch(key, segment)
+        self.end_batch(key, segment, segment_bytes)
     }
 
-    fn end_batch(self: &Arc<Self>, key: SegmentKey, segment: Option<OpenSegment>) -> bool {
-        let weight = segment.as_ref().map_or(0, |s| s.len.max(s.records.len() * MIN_RECORD_WEIGHT));
+    fn end_batch(
+        self: &Arc<Self>,
+        key: SegmentKey,
+        segment: Option<OpenSegment>,
+        segment_bytes: usize,
+    ) -> bool {
+        let weight = segment.as_ref().map_or(0, OpenSegment::unlisted_weight);
         let mut appenders = self.appenders.lock();
-        let appender = appenders.set_weight(key, weight);
+        let appender = appenders.set_unlisted_weight(key, weight);
         appender.segment = segment;
-        appender.has_job = appender.should_seal || !appender.queue.is_empty();
+        appender.has_job = appender.wanted.is_some() || !appender.queue.is_empty();
         let has_more = appender.has_job;
         if !has_more && appender.segment.is_none() {
             appenders.by_key.remove(&key);
         }
-        let heaviest = appenders.heaviest_if_too_many();
+        let max_weight = MAX_UNLISTED_SEGMENTS * segment_bytes;
+        let oldest: Vec<_> = iter::from_fn(|| appenders.take_oldest_if_over(max_weight)).collect();
         drop(appenders);
-        if let Some(heaviest) = heaviest {
-            self.seal_soon(heaviest);
+        for key in oldest {
+            self.tell_appender(key, |it| it.wanted = it.wanted.max(Some(Finish::Footer)));
         }
         has_more
     }
@@ -221,15 +269,15 @@ impl Shared {
         self.space.check_room_for_records(bytes as u64)?;
         let segment = open.get_or_insert_with(|| {
             let name = self.new_segment(key, Phase::Open);
-            OpenSegment { name, len: 0, zeroed_len: 0, records: Vec::new() }
+            let records = Vec::new();
+            OpenSegment { name, len: 0, zeroed_len: 0, listed_len: 0, listed_copies: 0, records }
         });
         let records = match self.write_batch(segment, batch, bytes) {
             Ok(records) => records,
             Err(error) => {
                 tracing::error!(file = segment.name.file_name(), %error, "cannot store records");
                 // Nothing says what the file's tail holds now, so later records get a new file.
-                self.seal(segment);
-                *open = None;
+                self.seal(open);
                 return Err(error);
             }
         };
@@ -298,18 +346,36 @@ impl Shared {
         Ok(file)
     }
 
-    /// A segment without its footer is only slower to load, so a failure here stops nothing.
-    fn seal(&self, segment: &OpenSegment) {
-        let written = self.cached_file(segment.name).and_then(|file| {
-            file.truncate(segment.len as u64)?;
-            append_footer(&*file, segment.name, &segment.records)
-        });
-        let mut ledger = self.ledger.lock();
-        match written {
-            Ok(size) => ledger.set_file_bytes(segment.name.id, size),
-            Err(error) => tracing::warn!(file = segment.name.file_name(), %error, "no footer"),
+    fn seal(&self, open: &mut Option<OpenSegment>) {
+        if let Some(mut segment) = open.take() {
+            self.add_footer(&mut segment);
+            self.ledger.lock().release(segment.name.id, Phase::Sealed);
         }
-        ledger.release(segment.name.id, Phase::Sealed);
+    }
+
+    /// Returns whether it worked. A segment without a footer is only slower to load.
+    fn add_footer(&self, segment: &mut OpenSegment) -> bool {
+        let name = segment.name;
+        let written = self.cached_file(name).and_then(|file| {
+            file.truncate(segment.len as u64)?;
+            if segment.records.is_empty() && segment.listed_len > 0 {
+                return Ok(segment.len as u64);
+            }
+            let mut window = Window::new(&*file, name.id)?;
+            let mut records = match segment.listed_len {
+                0 => Vec::new(),
+                end => Footer::ending_at(&mut window, end, Footer::listing)?
+                    .ok_or_else(|| io::Error::other("the footer before it is damaged"))?,
+            };
+            records.extend(&segment.records);
+            append_footer(&*file, name, &records)
+        });
+        let no_footer = |error: &_| tracing::warn!(file = name.file_name(), %error, "no footer");
+        let Ok(size) = written.inspect_err(no_footer) else { return false };
+        self.ledger.lock().set_file_bytes(name.id, size);
+        segment.listed_copies += std::mem::take(&mut segment.records).len();
+        (segment.len, segment.listed_len, segment.zeroed_len) = (size as usize, size as usize, 0);
+        true
     }
 }
 

@@ -9,9 +9,9 @@ use keyfall_proto::chunk::RecordHeader;
 
 use crate::format::footer::{Entry, Listed};
 use crate::format::record::{Head, MAX_RECORD_BYTES};
+use crate::format::window::{Window, is_about_the_bytes};
 use crate::format::{SegmentId, SegmentName, buffer_for, read_aligned, scan};
 use crate::ledger::Phase;
-use crate::read::is_damage;
 use crate::store::Store;
 
 /// The most that a block spans. Aligned both as it is read and as it is written, it fits two huge pages.
@@ -71,14 +71,15 @@ impl Listing {
 }
 
 impl Store {
-    /// Copies that the index places in the segment, but its file no longer shows, are marked damaged.
+    /// Copies that the index places in the segment, but its file does not show, are checked one by one.
     pub async fn listing(&self, name: SegmentName) -> io::Result<Listing> {
         let before = self.0.ledger.lock().segment(name.id);
         let listed = self.0.run(Queue::Background, move |shared| {
-            scan::listing(&*shared.disk.open(&name.file_name(), Access::Direct)?, name.id)
+            let file = shared.disk.open(&name.file_name(), Access::Direct)?;
+            scan::listing(&mut Window::new(&*file, name.id)?)
         });
         let listed = match listed.await {
-            Err(error) if is_damage(&error) => Vec::new(),
+            Err(error) if is_about_the_bytes(&error) => Vec::new(),
             other => other?,
         };
         let mut copies = Vec::with_capacity(listed.len());
@@ -92,7 +93,7 @@ impl Store {
             && before.live_copies.min(after.live_copies) > listing.copies.len() as u64
         {
             // What joined an open segment later is too new to have been listed.
-            self.mark_unlisted(&listing, before.file_bytes).await;
+            self.check_unlisted(&listing, before.file_bytes).await;
         }
         Ok(listing)
     }
@@ -104,7 +105,7 @@ impl Store {
         live.extend(listed.iter().filter(is_live));
     }
 
-    /// Returns how much of `buffer` it filled, which is nothing if the bytes are lost. Blocks.
+    /// Returns how much of `buffer` it filled, with zeroes for blocks that the disk refuses. Blocks.
     pub fn read_block(
         &self,
         name: SegmentName,
@@ -114,7 +115,12 @@ impl Store {
         let (file, start) =
             (self.0.disk.open(&name.file_name(), Access::Direct)?, block.span.start);
         match read_aligned(&*file, buffer, start as u64, block.span.len()) {
-            Err(error) if is_damage(&error) => Ok(0),
+            Err(error) if is_about_the_bytes(&error) => {
+                let mut file = Window::new(&*file, name.id)?;
+                let bytes = file.get(block.span.clone()).unwrap_or_default();
+                buffer[start % BLOCK_BYTES..][..bytes.len()].copy_from_slice(bytes);
+                Ok(start % BLOCK_BYTES + bytes.len())
+            }
             other => Ok(start % BLOCK_BYTES + other?.len()),
         }
     }
@@ -144,7 +150,12 @@ impl Store {
             });
             let found;
             (found, buffer) = job.await;
-            headers.extend(found?);
+            for (copy, header, is_sound) in found? {
+                headers.extend(header);
+                if !is_sound {
+                    self.check(copy.group, copy.entry.chunk).await.ok();
+                }
+            }
         }
         Ok(headers)
     }
@@ -154,23 +165,20 @@ impl Store {
         listing: &Listing,
         block: &Block,
         buffer: &mut [u8],
-    ) -> io::Result<Vec<RecordHeader>> {
-        let mut headers = Vec::new();
+    ) -> io::Result<Vec<(Listed, Option<RecordHeader>, bool)>> {
         let len = self.read_block(listing.name, block, buffer)?;
-        for (copy, found) in listing.find(block, &buffer[..len]) {
-            if found
-                .as_ref()
-                .is_none_or(|(head, at)| head.sound_body(&buffer[at.clone()]).is_none())
-            {
-                self.mark_damaged(copy.group, copy.entry.chunk, copy.entry.place());
+        let judge = |(copy, found): Fetched| match found {
+            Some((head, at)) => {
+                let is_sound = head.sound_body(&buffer[at]).is_some();
+                (*copy, Some(head.header), is_sound)
             }
-            headers.extend(found.map(|(head, _)| head.header));
-        }
-        Ok(headers)
+            None => (*copy, None, false),
+        };
+        Ok(listing.find(block, &buffer[..len]).into_iter().map(judge).collect())
     }
 
     /// Walks the whole index, but only after damage to both a footer and a head.
-    async fn mark_unlisted(&self, listing: &Listing, end: u64) {
+    async fn check_unlisted(&self, listing: &Listing, end: u64) {
         let is_unlisted = |entry: &&Entry| {
             entry.segment == listing.name.id
                 && entry.end() as u64 <= end
@@ -184,7 +192,7 @@ impl Store {
                     entries.iter().filter(is_unlisted).copied().collect()
                 };
                 for entry in lost {
-                    self.mark_damaged(group, entry.chunk, entry.place());
+                    self.check(group, entry.chunk).await.ok();
                 }
             }
             tokio::task::yield_now().await;

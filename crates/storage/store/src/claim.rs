@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use keyfall_disk::{Access, Queue};
+use keyfall_disk::{Access, Disk, Queue};
 use keyfall_types::{ChunkId, GroupId, TenantId};
 
+use crate::format::window::Window;
 use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::ledger::{Phase, SegmentInfo};
 use crate::store::{Shared, Store};
-use crate::{drops, fence, space};
+use crate::{drops, fence, fence_file, space};
 
 /// Sole ownership of a segment, until it is dropped.
 pub struct Claim {
@@ -52,23 +53,30 @@ impl Claim {
     }
 }
 
-impl Shared {
-    /// The key that a file is under, if it is or was a segment, whatever its name.
-    fn key_of_file(&self, file_name: &str) -> io::Result<Option<SegmentKey>> {
-        if let Some(name) = SegmentName::parse(file_name) {
-            return Ok(Some(name.key));
-        }
-        let stem = file_name.strip_suffix(".draft").unwrap_or(file_name);
-        if [fence::FILE_NAME, drops::FILE_NAME, space::BALLAST].contains(&stem) {
-            return Ok(None);
-        }
-        let header =
-            self.disk.open(file_name, Access::Cached).and_then(|f| SegmentHeader::read(&*f));
-        match header {
-            Err(error) if error.kind() == io::ErrorKind::IsADirectory => Ok(None),
-            header => Ok(header?.map(|header| header.name.key)),
-        }
+/// The key that a file is under, if it is or was a segment, whatever its name.
+fn key_of_file(folder: &dyn Disk, file_name: &str) -> io::Result<Option<SegmentKey>> {
+    if let Some(name) = SegmentName::parse(file_name) {
+        return Ok(Some(name.key));
     }
+    let stem = file_name.strip_suffix(".draft").unwrap_or(file_name);
+    if [fence::FILE_NAME, fence_file::RESERVE, drops::FILE_NAME, space::BALLAST].contains(&stem) {
+        return Ok(None);
+    }
+    let file = folder.open(file_name, Access::Cached)?;
+    let mut file = Window::new(&*file, SegmentId(0))?;
+    let header = SegmentHeader::read(&mut file)?;
+    file.check_nothing_is_unknown()?;
+    Ok(header.map(|header| header.name.key))
+}
+
+fn walk(folder: &dyn Disk, path: &str, found: &mut BTreeMap<SegmentKey, String>) -> io::Result<()> {
+    for name in folder.list()? {
+        found.extend(key_of_file(folder, &name)?.map(|key| (key, format!("{path}{name}"))));
+    }
+    for name in folder.list_folders()? {
+        walk(&*folder.folder(&name)?, &format!("{path}{name}/"), found)?;
+    }
+    folder.sync_dir()
 }
 
 impl Store {
@@ -85,7 +93,7 @@ impl Store {
         self.0.ledger.lock().segments_of(tenant).collect()
     }
 
-    /// `None` if the segment is gone, open, unreadable or has another owner.
+    /// `None` if the segment is gone, open, unread or has another owner.
     pub fn claim(&self, id: SegmentId) -> Option<Arc<Claim>> {
         let info = self.0.ledger.lock().claim(id, Phase::Sealed)?;
         Some(Arc::new(Claim { shared: self.0.clone(), info }))
@@ -97,15 +105,11 @@ impl Store {
     }
 
     /// The keys that any file is under, each with one such file: the ground for a clean report
-    /// (rule 4). It asks the directory and not the index, and what it does not find is durably gone.
+    /// (rule 4). It asks the folders and not the index, and what it does not find is durably gone.
     pub async fn walk(&self) -> io::Result<BTreeMap<SegmentKey, String>> {
         let job = self.0.run(Queue::Writes, |shared| {
             let mut found = BTreeMap::new();
-            for file_name in shared.disk.list()? {
-                found.extend(shared.key_of_file(&file_name)?.map(|key| (key, file_name)));
-            }
-            shared.disk.sync_dir()?;
-            Ok(found)
+            walk(&*shared.disk, "", &mut found).map(|()| found)
         });
         job.await
     }

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::bulk::ENTRIES_PER_LOCK;
 use crate::format::footer::ShortDigest;
-use crate::ledger::{Ledger, Phase};
+use crate::ledger::{Ledger, Phase, SegmentInfo};
 use crate::store::{Shared, Store};
 
 impl Store {
@@ -54,6 +54,16 @@ impl Store {
         Ok(())
     }
 
+    /// Unlinks every segment with no live copy. Returns whether no segment is left in any folder.
+    /// One that is still open is sealed, and goes at a later call.
+    pub async fn erase_dead(&self) -> io::Result<bool> {
+        let is_empty_and_open = |s: &SegmentInfo| s.phase == Phase::Open && s.live_copies == 0;
+        let open = self.segment_infos().into_iter().filter(is_empty_and_open);
+        open.for_each(|segment| self.seal(segment.name.key));
+        self.unlink_empty_segments().await?;
+        Ok(self.walk().await?.is_empty())
+    }
+
     /// Removes every segment for good. For an evicted node, which takes no more records.
     pub async fn erase_all(&self) -> io::Result<()> {
         const OWNERS_FINISH_IN: Duration = Duration::from_millis(20);
@@ -65,7 +75,7 @@ impl Store {
             for id in self.segments() {
                 {
                     let mut ledger = self.0.ledger.lock();
-                    if ledger.claim(id, Phase::Unreadable).is_some() {
+                    if ledger.claim(id, Phase::Unread).is_some() {
                         ledger.release(id, Phase::Sealed);
                     }
                 }

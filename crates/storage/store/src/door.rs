@@ -72,8 +72,15 @@ impl Door {
         if is_fenced(&inside.fences, &view, entrant.key) {
             return Err(StoreError::Fenced(view.revision));
         }
+        // Without a lease the view may lack a fence that the operator was told holds.
+        if !self.member.has_lease() {
+            return Err(StoreError::NoLease);
+        }
+        if view.key_state(entrant.key.tenant, entrant.key.version).is_none() {
+            return Err(StoreError::Invalid("its key version is unknown to this node".into()));
+        }
         if let Some((group, admission)) = entrant.from_outside {
-            self.check_outsider(&view, entrant.key, group, admission)?;
+            self.check_group(&view, group, admission)?;
             if inside.waiting_bytes + entrant.bytes > MAX_WAITING_BYTES {
                 return Err(StoreError::Busy);
             }
@@ -85,20 +92,12 @@ impl Door {
         Ok(Pass { door: self.clone(), serial })
     }
 
-    fn check_outsider(
+    fn check_group(
         &self,
         view: &ClusterView,
-        key: SegmentKey,
         group: GroupId,
         admission: Admission,
     ) -> Result<(), StoreError> {
-        if !self.member.has_lease() {
-            return Err(StoreError::NoLease);
-        }
-        if view.tenants.get(&key.tenant).and_then(|tenant| tenant.key_state(key.version)).is_none()
-        {
-            return Err(StoreError::Invalid("its key version is unknown to this node".into()));
-        }
         let me = self.member.me();
         let welcome = view.groups.get(&group).is_some_and(|group| match admission {
             Admission::Write { epoch } => {

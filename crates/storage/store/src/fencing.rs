@@ -4,22 +4,14 @@ use std::io;
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
-use keyfall_disk::{Disk, Format, FormatError, Queue};
+use keyfall_disk::Queue;
 use keyfall_member::FenceKeeper;
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::view::{ClusterView, KeyState};
 use tokio::sync::watch;
 
-use crate::fence::{self, Fences};
+use crate::fence::Fences;
 use crate::format::SegmentKey;
 use crate::store::{Shared, Store};
-
-pub fn read_fences(disk: &dyn Disk) -> io::Result<Fences> {
-    match disk.read_file(fence::FILE_NAME)?.map(|bytes| Fences::decode(&bytes)) {
-        // Control's view has every fence, and no record enters before a lease under that view.
-        None | Some(Err(FormatError::Damaged)) => Ok(Fences::default()),
-        Some(other) => Ok(other?),
-    }
-}
 
 impl Store {
     /// The latest view whose fences are stored: durable, with all earlier entrants gone.
@@ -35,35 +27,34 @@ impl Store {
 
 impl Shared {
     pub async fn store_fences(self: &Arc<Self>, view: &ClusterView) -> io::Result<()> {
-        let mut saved = self.saved_fences.lock().await;
+        let _one_at_a_time = self.growing_fences.lock().await;
         let mut fences = Fences::clone(&self.door.fences());
         fences.grow(&self.fenced_view.borrow(), view);
-        let fences = Arc::new(fences);
-        let saving = (fences != *saved).then(|| {
-            let bytes = fences.encode();
-            self.run(Queue::Writes, move |shared| shared.save_fences(&bytes))
-        });
+        let (fences, tenants) = (Arc::new(fences), view.tenants.len());
+        let to_save = fences.clone();
+        let saving = self.run(Queue::Writes, move |shared| shared.save_fences(&to_save, tenants));
         self.door.raise(fences.clone()).await;
-        self.seal_where(|key| fences.covers(key));
-        if let Some(saving) = saving
-            && let Err(error) = saving.await
-        {
+        // Only the active version gets further writes.
+        self.seal_where(|key| {
+            fences.covers(key) || view.key_state(key.tenant, key.version) > Some(KeyState::Active)
+        });
+        if let Err(error) = saving.await {
             // Room for the next try. The sweep would make it, but waits for these very fences.
             if error.kind() == io::ErrorKind::StorageFull {
                 Store(self.clone()).unlink_empty_segments().await?;
             }
             return Err(error);
         }
-        *saved = fences;
         self.fenced_view.send_replace(Arc::new(view.clone()));
         Ok(())
     }
 
-    fn save_fences(&self, bytes: &[u8]) -> io::Result<()> {
-        match self.disk.replace_file(fence::FILE_NAME, bytes) {
+    fn save_fences(&self, fences: &Fences, tenants: usize) -> io::Result<()> {
+        let mut file = self.fence_file.lock();
+        match file.store(&*self.disk, fences, tenants) {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 self.space.release_ballast()?;
-                self.disk.replace_file(fence::FILE_NAME, bytes)
+                file.store(&*self.disk, fences, tenants)
             }
             other => other,
         }

@@ -2,16 +2,25 @@
 //!
 //! Sorted vectors, 256 to a group, take 48 bytes a copy and stay short enough to insert into.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use keyfall_types::{ChunkId, GroupId};
 
 use crate::format::footer::Entry;
 
+/// Why a copy does not count. Neither kind lets it be dropped unless it is replaced or condemned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Damage {
+    /// The disk refused the last read, or gave bytes that failed their checksum. The next may work.
+    ReadFailed,
+    /// It is as it was written, but the keys of two key nodes did not open it to its digest.
+    DoesNotOpen,
+}
+
 #[derive(Default)]
 pub struct Index {
     groups: BTreeMap<GroupId, Group>,
-    damaged: BTreeSet<(GroupId, ChunkId)>,
+    damaged: BTreeMap<(GroupId, ChunkId), Damage>,
 }
 
 struct Group {
@@ -87,7 +96,7 @@ impl Index {
         };
         bucket.summary ^= summary_term(&entry) ^ old.as_ref().map_or(0, summary_term);
         if entry.is_damaged() {
-            self.damaged.insert((group_id, entry.chunk));
+            self.damaged.insert((group_id, entry.chunk), Damage::ReadFailed);
         } else {
             self.damaged.remove(&(group_id, entry.chunk));
         }
@@ -123,65 +132,62 @@ impl Index {
         self.bucket(group, first_byte).map_or(&[], |bucket| &bucket.entries)
     }
 
-    pub fn all(&self) -> impl Iterator<Item = (GroupId, &Entry)> {
-        self.groups.iter().flat_map(|(id, group)| {
-            group.buckets.iter().flat_map(|bucket| &bucket.entries).map(|entry| (*id, entry))
-        })
+    pub fn damaged(&self) -> impl Iterator<Item = (GroupId, ChunkId)> {
+        self.damaged.keys().copied()
     }
 
-    pub fn damaged(&self) -> impl Iterator<Item = (GroupId, ChunkId)> {
-        self.damaged.iter().copied()
+    pub fn damage(&self, group: GroupId, chunk: ChunkId) -> Option<Damage> {
+        self.damaged.get(&(group, chunk)).copied()
+    }
+
+    /// `entry` is the chunk's.
+    pub fn set_damage(&mut self, group: GroupId, entry: Entry, damage: Option<Damage>) {
+        self.insert(group, entry.with_damage(damage.is_some()));
+        self.damaged.extend(damage.map(|damage| ((group, entry.chunk), damage)));
     }
 }
 
 /// Takes millions of entries in any order, and sorts once.
-pub struct IndexBuilder(Index);
-
-/// How many entries each bucket will get.
 #[derive(Default)]
-pub struct Census(BTreeMap<GroupId, Vec<usize>>);
-
-impl Census {
-    pub fn count(&mut self, group: GroupId, chunk: ChunkId) {
-        self.0.entry(group).or_insert_with(|| vec![0; 256])[chunk.0[0] as usize] += 1;
-    }
-}
+pub struct IndexBuilder(BTreeMap<GroupId, Vec<Vec<Entry>>>);
 
 impl IndexBuilder {
-    pub fn sized_for(Census(counts): Census) -> Self {
-        let bucket = |count| Bucket { entries: Vec::with_capacity(count), summary: 0 };
-        let group =
-            |counts: Vec<_>| Group { buckets: counts.into_iter().map(bucket).collect(), copies: 0 };
-        let groups = counts.into_iter().map(|(id, counts)| (id, group(counts))).collect();
-        Self(Index { groups, damaged: BTreeSet::new() })
+    pub fn extend(&mut self, entries: Vec<(GroupId, Entry)>) {
+        // Pieces of one size are never moved, and the buckets take their memory over group by group.
+        const PIECE_ENTRIES: usize = 1024;
+        for (group, entry) in entries {
+            let pieces = self.0.entry(group).or_default();
+            if pieces.last().is_none_or(|piece| piece.len() == PIECE_ENTRIES) {
+                pieces.push(Vec::with_capacity(PIECE_ENTRIES));
+            }
+            pieces.last_mut().expect("there is one now").push(entry);
+        }
     }
 
-    pub fn push(&mut self, group: GroupId, entry: Entry) {
-        let bucket =
-            &mut self.0.groups.entry(group).or_default().buckets[entry.chunk.0[0] as usize];
-        bucket.make_room();
-        bucket.entries.push(entry);
-    }
-
-    /// The index has one entry for each chunk. The others come with it, for the caller to judge.
-    pub fn finish(self) -> (Index, Vec<(GroupId, Entry)>) {
-        let Self(mut index) = self;
-        let mut rivals = Vec::new();
-        for (id, group) in &mut index.groups {
+    /// The index has the earliest record of each chunk. The others come with it, to be judged.
+    pub fn finish(self) -> (Index, Vec<Entry>) {
+        let (mut index, mut rivals) = (Index::default(), Vec::new());
+        for (id, pieces) in self.0 {
+            let (mut group, mut counts) = (Group::default(), [0; 256]);
+            pieces.iter().flatten().for_each(|entry| counts[entry.chunk.0[0] as usize] += 1);
+            group.buckets.iter_mut().zip(counts).for_each(|(b, n)| b.entries.reserve_exact(n));
+            for entry in pieces.into_iter().flatten() {
+                group.buckets[entry.chunk.0[0] as usize].entries.push(entry);
+            }
             for Bucket { entries, summary } in &mut group.buckets {
-                entries.sort_unstable_by_key(|entry| order(entry.chunk));
+                entries.sort_unstable_by_key(|entry| (order(entry.chunk), entry.place()));
                 entries.dedup_by(|later, kept| {
                     let same = later.chunk == kept.chunk;
-                    rivals.extend(same.then_some((*id, *later)));
+                    rivals.extend(same.then_some(*later));
                     same
                 });
                 *summary = entries.iter().fold(0, |sum, entry| sum ^ summary_term(entry));
                 let damaged = entries.iter().filter(|entry| entry.is_damaged());
-                index.damaged.extend(damaged.map(|entry| (*id, entry.chunk)));
+                index.damaged.extend(damaged.map(|entry| ((id, entry.chunk), Damage::ReadFailed)));
                 group.copies += entries.len();
             }
+            index.groups.insert(id, group);
         }
-        index.groups.retain(|_, group| group.copies > 0);
         (index, rivals)
     }
 }

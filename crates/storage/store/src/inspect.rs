@@ -10,6 +10,7 @@ use keyfall_proto::chunk::Record;
 use keyfall_types::KeyVersion;
 use serde::Serialize;
 
+use crate::format::window::Window;
 use crate::format::{SegmentHeader, SegmentKey, SegmentName, scan};
 
 /// Where a storage node keeps its segments.
@@ -39,10 +40,12 @@ pub fn inspect(data_dir: &Path) -> io::Result<Vec<Holding>> {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             other => other?,
         };
-        names.extend(SegmentHeader::read(&*file)?.map(|h| (name.key.tenant, h.tenant_name)));
+        let mut file = Window::new(&*file, name.id)?;
+        names.extend(SegmentHeader::read(&mut file)?.map(|h| (name.key.tenant, h.tenant_name)));
         let (copies, bytes) = totals.entry(name.key).or_default();
-        *copies += scan::listing(&*file, name.id)?.len() as u64;
-        *bytes += file.size()?;
+        *copies += scan::listing(&mut file)?.len() as u64;
+        *bytes += file.file_bytes as u64;
+        file.check_nothing_is_unknown()?;
     }
     let holding = |(key, (copies, bytes)): (SegmentKey, _)| {
         let tenant = names.get(&key.tenant).cloned().unwrap_or_else(|| key.tenant.to_string());

@@ -9,7 +9,7 @@ use keyfall_types::{ChunkId, GroupId, TenantId};
 
 use crate::format::footer::Entry;
 use crate::format::{Place, SegmentId, SegmentName};
-use crate::index::Index;
+use crate::index::{Damage, Index};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -19,8 +19,8 @@ pub enum Phase {
     Sealed,
     /// Owned by a rewrite, as a source or as its output.
     Claimed,
-    /// The start could not read or sync it, so it must not be taken for empty.
-    Unreadable,
+    /// It may have records that the index does not know, so it must not be taken for empty.
+    Unread,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +38,7 @@ pub struct SegmentInfo {
 struct Segment {
     info: SegmentInfo,
     /// Records that a restart should not bring back.
-    dropped_offsets: Vec<u32>,
+    dropped_offsets: BTreeSet<u32>,
 }
 
 /// A copy that was written again, and checked.
@@ -54,7 +54,7 @@ pub struct Ledger {
     index: Index,
     segments: BTreeMap<SegmentId, Segment>,
     by_tenant: BTreeSet<(TenantId, SegmentId)>,
-    /// Unreadable, or claimed to be read again: their copies are not in the index.
+    /// Unread, or claimed to be read again.
     unread: BTreeSet<SegmentId>,
     /// No file, and no drop on disk, has this id or a later one.
     next_id: u64,
@@ -96,10 +96,10 @@ impl Ledger {
     pub fn add_segment(&mut self, name: SegmentName, phase: Phase) {
         let info =
             SegmentInfo { name, phase, file_bytes: 0, live_bytes: 0, live_copies: 0, reads: 0 };
-        let old = self.segments.insert(name.id, Segment { info, dropped_offsets: Vec::new() });
+        let old = self.segments.insert(name.id, Segment { info, dropped_offsets: BTreeSet::new() });
         assert!(old.is_none(), "two segments have one id");
         self.by_tenant.insert((name.key.tenant, name.id));
-        self.unread.extend((phase == Phase::Unreadable).then_some(name.id));
+        self.unread.extend((phase == Phase::Unread).then_some(name.id));
         self.never_reuse(name.id);
     }
 
@@ -128,7 +128,7 @@ impl Ledger {
         if let Some(segment) = self.segments.get_mut(&id) {
             segment.info.phase = to;
         }
-        if to != Phase::Unreadable {
+        if to != Phase::Unread {
             self.unread.remove(&id);
         }
     }
@@ -145,12 +145,31 @@ impl Ledger {
         self.by_tenant.remove(&(info.name.key.tenant, id));
         self.file_bytes -= info.file_bytes;
         self.dropped_count -= dropped_offsets.len();
+        // Most sources of a swap go before the log is next written.
+        self.unsaved_drops.retain(|place| place.segment != id);
     }
 
-    /// Takes the index that a start has built. Its segments have been added.
-    pub fn adopt(&mut self, index: Index) {
-        index.all().for_each(|(_, entry)| self.count_live(entry));
+    /// For a start: these records of the segment go into the index that `adopt` will get.
+    pub fn count_loaded<'a>(&mut self, id: SegmentId, entries: impl Iterator<Item = &'a Entry>) {
+        let info = &mut self.segment_mut(id).info;
+        for entry in entries {
+            info.live_bytes += entry.bytes() as u64;
+            info.live_copies += 1;
+        }
+    }
+
+    /// Takes the index that a start has built, and the records that it left out for another of the
+    /// same chunk. Returns their segments, which are now unread.
+    pub fn adopt(&mut self, index: Index, rivals: &[Entry]) -> Vec<SegmentId> {
         self.index = index;
+        let mut contested = BTreeSet::new();
+        for rival in rivals {
+            self.count_dead(rival);
+            self.segment_mut(rival.segment).info.phase = Phase::Unread;
+            contested.insert(rival.segment);
+        }
+        self.unread.extend(&contested);
+        contested.into_iter().collect()
     }
 
     fn count_live(&mut self, entry: &Entry) {
@@ -174,24 +193,15 @@ impl Ledger {
         }
     }
 
-    /// A record that turns up late replaces only a damaged copy, and only if it is sound itself.
-    pub fn install_unless_held(&mut self, group: GroupId, entry: Entry) {
-        match self.index.get(group, entry.chunk) {
-            Some(held) if !held.is_damaged() || entry.is_damaged() => self.bury(entry.place()),
-            _ => self.install(group, entry),
-        }
-    }
-
     /// Moves the index to a rewritten record, unless the copy was dropped or replaced meanwhile.
     pub fn swap(&mut self, Move { group, from, to }: Move) -> bool {
-        let Some(old) = self.entry_at(group, to.chunk, from) else {
+        let is_current = self.entry_at(group, to.chunk, from).is_some();
+        if is_current {
+            self.install(group, to);
+        } else {
             self.bury(to.place());
-            return false;
-        };
-        self.index.insert(group, to);
-        self.count_live(&to);
-        self.count_dead(&old);
-        true
+        }
+        is_current
     }
 
     pub fn drop_copy(&mut self, group: GroupId, chunk: ChunkId) {
@@ -206,10 +216,19 @@ impl Ledger {
         self.index.get(group, chunk).filter(|entry| entry.place() == place)
     }
 
-    /// False if the index has moved on from `place`.
-    pub fn mark_damaged(&mut self, group: GroupId, chunk: ChunkId, place: Place) -> bool {
-        let entry = self.entry_at(group, chunk, place);
-        entry.inspect(|entry| _ = self.index.insert(group, entry.damaged())).is_some()
+    /// Notes what a read of the record at `place` found. Returns whether that is news. A record that
+    /// does not open stays so, however well it reads.
+    pub fn mark(
+        &mut self,
+        group: GroupId,
+        chunk: ChunkId,
+        place: Place,
+        damage: Option<Damage>,
+    ) -> bool {
+        let known = self.index.damage(group, chunk);
+        let is_news = known != damage && known != Some(Damage::DoesNotOpen);
+        let entry = self.entry_at(group, chunk, place).filter(|_| is_news);
+        entry.inspect(|entry| self.index.set_damage(group, *entry, damage)).is_some()
     }
 
     pub fn count_read(&mut self, id: SegmentId) {
@@ -218,13 +237,14 @@ impl Ledger {
 
     /// Notes that the record at `place` should stay dead after a restart.
     pub fn bury(&mut self, place: Place) {
-        self.segment_mut(place.segment).dropped_offsets.push(place.offset);
-        self.dropped_count += 1;
-        self.unsaved_drops.push(place);
+        if self.segment_mut(place.segment).dropped_offsets.insert(place.offset) {
+            self.dropped_count += 1;
+            self.unsaved_drops.push(place);
+        }
     }
 
-    pub fn dropped_offsets(&self, id: SegmentId) -> BTreeSet<u32> {
-        self.segments[&id].dropped_offsets.iter().copied().collect()
+    pub fn is_buried(&self, place: Place) -> bool {
+        self.segments[&place.segment].dropped_offsets.contains(&place.offset)
     }
 
     pub fn dropped_count(&self) -> usize {

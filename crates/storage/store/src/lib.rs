@@ -4,7 +4,7 @@
 //! |---|---|
 //! | A write | `serve`, `admit`, `door`, `append`, `ledger` |
 //! | A read | `ledger`, `read`; or only `lookup` |
-//! | A revocation | `fencing`, `fence`, `door` |
+//! | A revocation | `fencing`, `fence`, `fence_file`, `door` |
 //! | A rewrite by the custodian | `claim`, `bulk`, `output`, `ledger`, as fast as `pace` allows |
 //! | A drop | `discard`, `ledger`, `drops` |
 //! | A start | `store`, `load`; and `reload` for what it could not read |
@@ -17,6 +17,7 @@ mod discard;
 mod door;
 mod drops;
 mod fence;
+mod fence_file;
 mod fencing;
 pub mod format;
 mod index;

@@ -1,6 +1,6 @@
 //! Builds the ledger from the files, at each start.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -12,12 +12,14 @@ use keyfall_types::GroupId;
 use crate::append::append_footer;
 use crate::drops;
 use crate::format::footer::{Entry, Footer, footer_len};
-use crate::format::{Place, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
-use crate::index::{Census, IndexBuilder};
+use crate::format::window::Window;
+use crate::format::{Place, SegmentHeader, SegmentId, SegmentName, scan};
+use crate::index::IndexBuilder;
 use crate::ledger::{Ledger, Phase};
 use crate::space::can_spare;
 
-const FILES_AT_ONCE: usize = 8;
+/// More than there are threads, so that one long scan leaves none of them idle.
+const FILES_AT_ONCE: usize = 256;
 
 #[derive(Default)]
 pub struct Loaded {
@@ -25,18 +27,19 @@ pub struct Loaded {
     pub entries: Vec<(GroupId, Entry)>,
 }
 
+/// Also returns the segments with a second record of some chunk. They are unread until a reload
+/// has judged those records.
 pub async fn load(
     disk: &Arc<dyn Disk>,
     view: Arc<ClusterView>,
-    is_fenced: impl Fn(SegmentKey) -> bool,
-) -> io::Result<Ledger> {
+) -> io::Result<(Ledger, Vec<SegmentId>)> {
     let job_disk = disk.clone();
     let (names, drops) = disk
         .run(Queue::Reads, move || {
             io::Result::Ok((list_live_segments(&*job_disk, &view)?, drops::read(&*job_disk)?))
         })
         .await?;
-    let mut ledger = Ledger::default();
+    let (mut ledger, mut builder) = (Ledger::default(), IndexBuilder::default());
     if let Some(last) = drops.last() {
         ledger.never_reuse(last.segment);
     }
@@ -44,39 +47,32 @@ pub async fn load(
         let job_disk = disk.clone();
         disk.run(Queue::Reads, move || (name, load_segment(&*job_disk, name)))
     };
-    // The footers are read twice, as growing thousands of vectors at once nearly doubles memory.
-    let mut census = Census::default();
-    let mut files = stream::iter(names.clone()).map(load_one).buffered(FILES_AT_ONCE);
-    while let Some((_, loaded)) = files.next().await {
-        let entries = loaded.into_iter().flat_map(|loaded| loaded.entries);
-        entries.for_each(|(group, entry)| census.count(group, entry.chunk));
-    }
-    let mut builder = IndexBuilder::sized_for(census);
     let mut files = stream::iter(names).map(load_one).buffered(FILES_AT_ONCE);
     while let Some((name, loaded)) = files.next().await {
+        ledger.add_segment(name, if loaded.is_ok() { Phase::Sealed } else { Phase::Unread });
+        // Of an unread segment too, as the log is written afresh from the ledger.
+        drops_in(name.id, &drops).iter().for_each(|place| ledger.bury(*place));
         match loaded {
-            Ok(loaded) => add(&mut ledger, &mut builder, name, loaded, &drops),
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
-            Err(error) => {
-                tracing::error!(file = name.file_name(), %error, "cannot read a segment");
-                ledger.add_segment(name, Phase::Unreadable);
-                // The log is written afresh from the ledger, and the segment may be read later.
-                drops_in(name.id, &drops).iter().for_each(|place| ledger.bury(*place));
+            Ok(Loaded { file_bytes, mut entries }) => {
+                entries.retain(|(_, entry)| !ledger.is_buried(entry.place()));
+                ledger.set_file_bytes(name.id, file_bytes);
+                ledger.count_loaded(name.id, entries.iter().map(|(_, entry)| entry));
+                builder.extend(entries);
             }
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+            Err(error) => tracing::error!(file = name.file_name(), %error, "cannot read a segment"),
         }
     }
     let (index, rivals) = builder.finish();
-    ledger.adopt(index);
-    choose_between(disk, &mut ledger, rivals, is_fenced).await;
-    Ok(ledger)
+    let contested = ledger.adopt(index, &rivals);
+    Ok((ledger, contested))
 }
 
 /// Deletes what an old disk holds under destroyed keys, and returns the other segments.
 fn list_live_segments(disk: &dyn Disk, view: &ClusterView) -> io::Result<Vec<SegmentName>> {
     let mut names: BTreeMap<SegmentId, SegmentName> = BTreeMap::new();
     for name in disk.list()?.iter().filter_map(|file_name| SegmentName::parse(file_name)) {
-        let state = view.tenants.get(&name.key.tenant).and_then(|t| t.key_state(name.key.version));
-        if state == Some(KeyState::Destroyed) {
+        if view.key_state(name.key.tenant, name.key.version) == Some(KeyState::Destroyed) {
             tracing::warn!(file = name.file_name(), "deleting a segment under a destroyed key");
             disk.remove(&name.file_name())?;
         } else if let Some(other) = names.insert(name.id, name) {
@@ -92,16 +88,16 @@ fn list_live_segments(disk: &dyn Disk, view: &ClusterView) -> io::Result<Vec<Seg
 
 pub fn load_segment(disk: &dyn Disk, name: SegmentName) -> io::Result<Loaded> {
     let file = disk.open(&name.file_name(), Access::Direct)?;
-    // Refuses a later format. A damaged header costs only the tenant's name.
-    SegmentHeader::read(&*file)?;
-    if let Some(footer) = Footer::find(&*file, name.id)?
-        && let Some(entries) = footer.entries()?
-    {
-        return Ok(Loaded { file_bytes: file.size()?, entries });
+    let mut window = Window::new(&*file, name.id)?;
+    if let Some(entries) = Footer::at_end(&mut window, Footer::entries)? {
+        return Ok(Loaded { file_bytes: window.file_bytes as u64, entries });
     }
+    // Refuses a later format. A damaged header costs only the tenant's name.
+    SegmentHeader::read(&mut window)?;
     // Likewise, the page cache may hold records that the disk does not.
     file.sync()?;
-    let records = scan::scan(&*file, name.id)?;
+    let records = scan::listing(&mut window)?;
+    window.check_nothing_is_unknown()?;
     // A footer only speeds up the next start, and each power cut may tear one and ask for another.
     if can_spare(disk, footer_len(records.len()) as u64)? {
         let cached = disk.open(&name.file_name(), Access::Cached)?;
@@ -113,74 +109,8 @@ pub fn load_segment(disk: &dyn Disk, name: SegmentName) -> io::Result<Loaded> {
     Ok(Loaded { file_bytes: file.size()?, entries })
 }
 
-fn add(
-    ledger: &mut Ledger,
-    builder: &mut IndexBuilder,
-    name: SegmentName,
-    loaded: Loaded,
-    drops: &[Place],
-) {
-    ledger.add_segment(name, Phase::Sealed);
-    ledger.set_file_bytes(name.id, loaded.file_bytes);
-    let drops = drops_in(name.id, drops);
-    for (group, entry) in loaded.entries {
-        if drops.binary_search(&entry.place()).is_ok() {
-            ledger.bury(entry.place());
-        } else {
-            builder.push(group, entry);
-        }
-    }
-}
-
 /// `drops` are in order of place.
 fn drops_in(segment: SegmentId, drops: &[Place]) -> &[Place] {
     let drops = &drops[drops.partition_point(|place| place.segment < segment)..];
     &drops[..drops.partition_point(|place| place.segment == segment)]
-}
-
-/// A crash between a swap and its unlink leaves two records of a chunk. Keeps a sound one, then an
-/// unfenced one, then the newer. The loser will be unlinked, so the footers' word is not enough.
-async fn choose_between(
-    disk: &Arc<dyn Disk>,
-    ledger: &mut Ledger,
-    rivals: Vec<(GroupId, Entry)>,
-    is_fenced: impl Fn(SegmentKey) -> bool,
-) {
-    let holder = |ledger: &Ledger, group, rival: &Entry| {
-        ledger.index().get(group, rival.chunk).expect("a rival has a holder")
-    };
-    let name = |ledger: &Ledger, id| ledger.segment(id).expect("it was added").name;
-    let contested: BTreeSet<SegmentId> = rivals
-        .iter()
-        .flat_map(|(group, rival)| [rival.segment, holder(ledger, *group, rival).segment])
-        .collect();
-    let names: Vec<_> = contested.into_iter().map(|id| name(ledger, id)).collect();
-    let check = |name| {
-        let job_disk = disk.clone();
-        disk.run(Queue::Reads, move || sound_places(&*job_disk, name).unwrap_or_default())
-    };
-    let mut sound: Vec<Place> =
-        stream::iter(names).map(check).buffered(FILES_AT_ONCE).concat().await;
-    sound.sort_unstable();
-    for (group, rival) in rivals {
-        let rank = |entry: &Entry| {
-            let is_sound = sound.binary_search(&entry.place()).is_ok();
-            (is_sound, !is_fenced(name(ledger, entry.segment).key), entry.place())
-        };
-        let (rival_rank, holder_rank) = (rank(&rival), rank(&holder(ledger, group, &rival)));
-        if rival_rank > holder_rank {
-            ledger.install(group, rival);
-        } else {
-            ledger.bury(rival.place());
-        }
-        if let (false, _, place) = rival_rank.max(holder_rank) {
-            ledger.mark_damaged(group, rival.chunk, place);
-        }
-    }
-}
-
-fn sound_places(disk: &dyn Disk, name: SegmentName) -> io::Result<Vec<Place>> {
-    let (file, mut places) = (disk.open(&name.file_name(), Access::Direct)?, Vec::new());
-    scan::for_each_record(&*file, name.id, |place, _, body| places.extend(body.map(|_| place)))?;
-    Ok(places)
 }

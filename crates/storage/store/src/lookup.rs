@@ -20,13 +20,14 @@ impl Store {
 
     /// For each chunk, whether a sound copy with its digest is here, under an acceptable key.
     pub fn confirm(&self, chunks: &[ChunkRef], accepts_revoked: bool) -> Vec<bool> {
-        let is_fenced = self.0.door.fenced();
+        let (is_fenced, view) = (self.0.door.fenced(), self.0.member.view());
         let ledger = self.0.ledger.lock();
         let is_good = |chunk: &ChunkRef| {
             let entry = ledger.index().get(chunk.group, chunk.id);
             let entry = entry.filter(|e| !e.is_damaged() && e.digest == chunk.digest.into());
             let segment = entry.and_then(|entry| ledger.segment(entry.segment));
-            segment.is_some_and(|segment| accepts_revoked || !is_fenced(segment.name.key))
+            let name = segment.map(|segment| segment.name).filter(|name| !name.is_foreign(&view));
+            name.is_some_and(|name| accepts_revoked || !is_fenced(name.key))
         };
         chunks.iter().map(is_good).collect()
     }

@@ -9,12 +9,13 @@ use keyfall_disk::{Access, BLOCK_BYTES, File, Queue};
 use keyfall_proto::chunk::{Record, RecordHeader};
 use keyfall_proto::store::StoreError;
 use keyfall_types::{ChunkId, GroupId};
-use rustix::io::Errno;
 use tokio::time::Instant;
 
 use crate::format::footer::Entry;
 use crate::format::record::{Head, MAX_HEAD_BYTES, head_len};
+use crate::format::window::{aligned_bytes, is_about_the_bytes};
 use crate::format::{Place, SegmentName, read_aligned};
+use crate::index::Damage;
 use crate::store::{Shared, Store, store_error};
 
 /// Who waits for a read.
@@ -23,15 +24,6 @@ pub enum Reader {
     Client,
     /// Paced, and past the page cache (rule 12).
     Repair,
-}
-
-/// Whether an error says that the bytes are lost, rather than that the node is short of something.
-pub fn is_damage(error: &io::Error) -> bool {
-    // Only the page cache turns every failure into `IO`. A direct read gives the drive's own: a bad
-    // sector or a failed integrity check. The last two are damage to the file system's records.
-    const LOST: [Errno; 5] = [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN];
-    error.kind() == io::ErrorKind::NotFound
-        || Errno::from_io_error(error).is_some_and(|errno| LOST.contains(&errno))
 }
 
 fn parse(mut bytes: BytesMut, entry: &Entry) -> Option<Record> {
@@ -61,13 +53,20 @@ impl Shared {
         group: GroupId,
         chunk: ChunkId,
         reader: Reader,
-    ) -> Option<(Entry, SegmentName)> {
+    ) -> Result<(Entry, SegmentName, Option<Damage>), StoreError> {
         let mut ledger = self.ledger.lock();
-        let entry = ledger.index().get(group, chunk)?;
+        let entry = ledger.index().get(group, chunk).ok_or(StoreError::NotHere)?;
         if reader == Reader::Client {
             ledger.count_read(entry.segment);
         }
-        Some((entry, ledger.segment(entry.segment)?.name))
+        let name = ledger.segment(entry.segment).expect("it is pointed at").name;
+        Ok((entry, name, ledger.index().damage(group, chunk)))
+    }
+
+    pub(crate) fn announce_any_damage(&self) {
+        if self.ledger.lock().index().damaged().next().is_some() {
+            self.damage.notify_one();
+        }
     }
 
     async fn read_cached(
@@ -99,9 +98,7 @@ impl Shared {
         self.pacer.take(len).await;
         self.run(Queue::Background, move |shared| {
             let file = shared.disk.open(&name.file_name(), Access::Direct)?;
-            // From the heap and not a fresh mapping, and aligned by hand, so that nothing is copied.
-            let mut bytes = BytesMut::zeroed(len + 3 * BLOCK_BYTES);
-            bytes.advance(bytes.as_ptr().addr().wrapping_neg() % BLOCK_BYTES);
+            let mut bytes = aligned_bytes(len + 2 * BLOCK_BYTES);
             let read = read_aligned(&*file, &mut bytes, offset.into(), len)?.len();
             bytes.advance(offset as usize % BLOCK_BYTES);
             bytes.truncate(read);
@@ -112,12 +109,12 @@ impl Shared {
 }
 
 impl Store {
-    /// The checksum is verified. A copy that fails it is marked damaged, and counts as absent.
+    /// The checksum is verified. A copy that fails it, or cannot be read, is marked damaged.
     pub async fn read(&self, group: GroupId, chunk: ChunkId) -> Result<Record, StoreError> {
         Ok(self.read_placed(group, chunk, Reader::Client).await?.0)
     }
 
-    /// Also says where the record was, for `mark_damaged`.
+    /// Also says where the record was, for `mark_unopenable`.
     pub async fn read_placed(
         &self,
         group: GroupId,
@@ -125,8 +122,10 @@ impl Store {
         reader: Reader,
     ) -> Result<(Record, Place), StoreError> {
         loop {
-            let (entry, name) = self.0.locate(group, chunk, reader).ok_or(StoreError::NotHere)?;
-            if entry.is_damaged() {
+            let (entry, name, damage) = self.0.locate(group, chunk, reader)?;
+            if name.is_foreign(&self.0.member.view()) {
+                return Err(StoreError::Key("control does not know the key of this copy".into()));
+            } else if damage == Some(Damage::DoesNotOpen) {
                 return Err(StoreError::Damaged);
             }
             let read = match reader {
@@ -134,12 +133,26 @@ impl Store {
                 Reader::Repair => self.0.read_direct(name, entry.offset, entry.bytes()).await,
             };
             match read.map(|bytes| parse(bytes, &entry)) {
-                Ok(Some(record)) => return Ok((record, entry.place())),
-                Err(error) if !is_damage(&error) => return Err(store_error(error)),
-                // If the index has moved on, the read only lost a race, and starts again (rule 6).
-                _ => _ = self.mark_damaged(group, chunk, entry.place()),
+                Ok(Some(record)) => {
+                    // The page cache may have what the disk has lost.
+                    if damage.is_some() && reader == Reader::Repair {
+                        self.0.ledger.lock().mark(group, chunk, entry.place(), None);
+                    }
+                    return Ok((record, entry.place()));
+                }
+                Err(error) if !is_about_the_bytes(&error) => return Err(store_error(error)),
+                _ => self.mark_damaged(group, chunk, entry.place(), Damage::ReadFailed),
+            }
+            // If the index has moved on, the read only lost a race, and starts again (rule 6).
+            if self.is_at(group, chunk, entry.place()) {
+                return Err(StoreError::Damaged);
             }
         }
+    }
+
+    /// Reads the copy from the disk, and marks or clears its damage.
+    pub async fn check(&self, group: GroupId, chunk: ChunkId) -> Result<(), StoreError> {
+        self.read_placed(group, chunk, Reader::Repair).await.map(drop)
     }
 
     /// Those that can be read, of damaged copies too.
@@ -156,8 +169,7 @@ impl Store {
     /// `Damaged` means that the head is lost for good, and `Io` that the disk would not show it.
     pub async fn header(&self, group: GroupId, chunk: ChunkId) -> Result<RecordHeader, StoreError> {
         loop {
-            let located = self.0.locate(group, chunk, Reader::Repair);
-            let (entry, name) = located.ok_or(StoreError::NotHere)?;
+            let (entry, name, _) = self.0.locate(group, chunk, Reader::Repair)?;
             let read = self.0.read_direct(name, entry.offset, entry.bytes().min(MAX_HEAD_BYTES));
             let error = match read.await.map(|bytes| Head::parse(&bytes, entry.place())) {
                 Ok(Some(head)) => return Ok(head.header),
@@ -175,13 +187,15 @@ impl Store {
         self.0.ledger.lock().entry_at(group, chunk, place).is_some()
     }
 
-    /// For a record that is unsound, or does not open. False if it is no longer the chunk's copy.
-    pub fn mark_damaged(&self, group: GroupId, chunk: ChunkId, place: Place) -> bool {
-        let marked = self.0.ledger.lock().mark_damaged(group, chunk, place);
-        if marked {
-            tracing::warn!(%chunk, %group, ?place, "a copy is damaged; asking peers for it");
+    /// For a record with a sound checksum that the keys of two key nodes did not open to its digest.
+    pub fn mark_unopenable(&self, group: GroupId, chunk: ChunkId, place: Place) {
+        self.mark_damaged(group, chunk, place, Damage::DoesNotOpen);
+    }
+
+    fn mark_damaged(&self, group: GroupId, chunk: ChunkId, place: Place, damage: Damage) {
+        if self.0.ledger.lock().mark(group, chunk, place, Some(damage)) {
+            tracing::warn!(%chunk, %group, ?place, ?damage, "a copy is damaged; asking peers for it");
             self.0.damage.notify_one();
         }
-        marked
     }
 }

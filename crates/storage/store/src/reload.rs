@@ -1,76 +1,135 @@
-//! Brings in, while the node serves, a segment that could not be read or synced at its start.
+//! Brings in an unread segment: one that a start could not read or sync, or that has a second
+//! record of some chunk, as after a crash between a swap and its unlink.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::Weak;
+use std::time::Duration;
 
-use keyfall_disk::Queue;
-use keyfall_proto::store::StoreError;
+use keyfall_disk::{Access, Queue};
+use keyfall_types::{Backoff, GroupId};
+use tokio::time::sleep;
 
 use crate::bulk::ENTRIES_PER_LOCK;
-use crate::format::SegmentId;
+use crate::format::footer::Entry;
+use crate::format::{Place, SegmentId, SegmentName, scan};
+use crate::index::Damage;
 use crate::ledger::Phase;
 use crate::load::{Loaded, load_segment};
-use crate::read::Reader;
 use crate::store::{Shared, Store};
 
+const RETRY: Backoff = Backoff::between(Duration::from_millis(250), Duration::from_secs(30));
+
+/// A record of a chunk that the index has elsewhere.
+struct Contest {
+    group: GroupId,
+    rival: Entry,
+    holder: Place,
+}
+
 impl Store {
-    /// Whether the disk may have copies that the index does not know.
+    /// Whether the disk may have copies that the index does not know. Once false, it stays so.
     pub fn has_unread_segments(&self) -> bool {
         self.0.ledger.lock().unread().next().is_some()
     }
 
-    /// Only a start adds to these.
     pub fn unread_segments(&self) -> Vec<SegmentId> {
         self.0.ledger.lock().unread().collect()
     }
 
-    /// Tries again to load an unread segment. Its dropped records stay dropped, and sound copies
-    /// that are here by now stand. Does nothing while another call is at work on the segment.
+    /// Tries again to load an unread segment. Does nothing while another call is at work on it.
     pub async fn reload(&self, id: SegmentId) -> io::Result<()> {
-        let loaded = self.0.run(Queue::Background, move |shared| shared.read_again(id));
-        let Some(loaded) = loaded.await? else { return Ok(()) };
-        // The loser of two records will be unlinked, so the index's word for the other is not enough.
-        for (group, entry) in &loaded.entries {
-            match self.read_placed(*group, entry.chunk, Reader::Repair).await {
-                Ok(_) | Err(StoreError::NotHere | StoreError::Damaged) => {}
-                Err(error) => return Err(io::Error::other(error)),
-            }
-        }
-        self.0.run(Queue::Background, move |shared| shared.take_in(id, loaded)).await;
-        Ok(())
+        // Claimed within the job, so a caller that gives up leaves it unowned.
+        let job = self.0.run(Queue::Reads, move |shared| {
+            let Some(info) = shared.ledger.lock().claim(id, Phase::Unread) else { return Ok(()) };
+            let outcome = shared.take_in(info.name);
+            let phase = if outcome.is_ok() { Phase::Sealed } else { Phase::Unread };
+            shared.ledger.lock().release(id, phase);
+            shared.announce_any_damage();
+            outcome
+        });
+        job.await
     }
 }
 
-// Each claims the segment within one disk job, so a caller that gives up leaves it unowned.
+/// Ends once none is left. Until then the node cannot vouch that it lacks a chunk.
+pub async fn keep_reloading(shared: Weak<Shared>) {
+    let mut retry = RETRY;
+    loop {
+        sleep(retry.next_pause()).await;
+        let store = shared.upgrade().map(Store);
+        let Some(store) = store.filter(Store::has_unread_segments) else { return };
+        let mut failures = Vec::new();
+        for segment in store.unread_segments() {
+            failures.extend(store.reload(segment).await.err());
+        }
+        if let Some(error) = failures.first().filter(|_| retry.is_at_longest()) {
+            let segments = failures.len();
+            tracing::warn!(segments, %error, "segments still cannot be read; check the disk");
+        }
+    }
+}
+
 impl Shared {
-    /// Leaves dropped records out. `None` if the segment is no longer unread, or has an owner.
-    fn read_again(&self, id: SegmentId) -> io::Result<Option<Loaded>> {
-        let Some(info) = self.ledger.lock().claim(id, Phase::Unreadable) else { return Ok(None) };
-        let loaded = load_segment(&*self.disk, info.name);
-        let mut ledger = self.ledger.lock();
-        ledger.release(id, Phase::Unreadable);
-        let mut loaded = match loaded {
+    fn take_in(&self, name: SegmentName) -> io::Result<()> {
+        let loaded = match load_segment(&*self.disk, name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Loaded::default(),
             other => other?,
         };
-        let dropped = ledger.dropped_offsets(id);
-        drop(ledger);
-        loaded.entries.retain(|(_, entry)| !dropped.contains(&entry.offset));
-        Ok(Some(loaded))
-    }
-
-    fn take_in(&self, id: SegmentId, loaded: Loaded) {
-        if self.ledger.lock().claim(id, Phase::Unreadable).is_none() {
-            return;
-        }
+        self.ledger.lock().set_file_bytes(name.id, loaded.file_bytes);
+        let mut contests = Vec::new();
         for slice in loaded.entries.chunks(ENTRIES_PER_LOCK) {
             let mut ledger = self.ledger.lock();
-            slice.iter().for_each(|(group, entry)| ledger.install_unless_held(*group, *entry));
+            for &(group, rival) in slice {
+                match ledger.index().get(group, rival.chunk).map(|held| held.place()) {
+                    _ if ledger.is_buried(rival.place()) => {}
+                    None => ledger.install(group, rival),
+                    Some(holder) if holder == rival.place() => {}
+                    Some(holder) => contests.push(Contest { group, rival, holder }),
+                }
+            }
         }
+        // The loser will be unlinked, so no footer's word is enough, and an error decides nothing.
+        let segments: BTreeSet<_> =
+            contests.iter().flat_map(|c| [c.rival.segment, c.holder.segment]).collect();
+        let mut sound = BTreeSet::new();
+        segments.into_iter().try_for_each(|id| self.add_sound_places(id, &mut sound))?;
+        contests.into_iter().try_for_each(|contest| self.decide(&contest, &sound))
+    }
+
+    fn add_sound_places(&self, id: SegmentId, sound: &mut BTreeSet<Place>) -> io::Result<()> {
+        let Some(info) = self.ledger.lock().segment(id) else { return Ok(()) };
+        let file = match self.disk.open(&info.name.file_name(), Access::Direct) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            other => other?,
+        };
+        scan::for_each_record(&*file, id, |place, _, body| sound.extend(body.map(|_| place)))
+    }
+
+    /// Keeps a sound record, then an unfenced one, then the newer.
+    fn decide(&self, contest: &Contest, sound: &BTreeSet<Place>) -> io::Result<()> {
+        let (&Contest { group, rival, holder }, is_fenced) = (contest, self.door.fenced());
         let mut ledger = self.ledger.lock();
-        ledger.set_file_bytes(id, loaded.file_bytes);
-        ledger.release(id, Phase::Sealed);
-        if loaded.entries.iter().any(|(_, entry)| entry.is_damaged()) {
-            self.damage.notify_one();
+        // An earlier contest may have put in another record of this segment, which was read too.
+        let was_read = |place: &Place| *place == holder || place.segment == rival.segment;
+        let holder = ledger.index().get(group, rival.chunk).map(|held| held.place());
+        let Some(holder) = holder.filter(was_read) else {
+            return Err(io::Error::other("a copy changed while its two records were compared"));
+        };
+        let opens = ledger.index().damage(group, rival.chunk) != Some(Damage::DoesNotOpen);
+        let rank = |place: Place, opens: bool| {
+            let key = ledger.segment(place.segment).expect("it is claimed or pointed at").name.key;
+            (opens && sound.contains(&place), !is_fenced(key), place)
+        };
+        let (is_sound, _, winner) = rank(rival.place(), true).max(rank(holder, opens));
+        if winner == holder {
+            ledger.bury(rival.place());
+        } else {
+            ledger.install(group, rival);
         }
+        if !is_sound {
+            ledger.mark(group, rival.chunk, winner, Some(Damage::ReadFailed));
+        }
+        Ok(())
     }
 }

@@ -4,10 +4,11 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use keyfall_disk::{Disk, File, Queue};
+use keyfall_disk::{Access, Disk, File, Queue};
 use keyfall_member::Member;
 use keyfall_proto::store::StoreError;
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::view::{ClusterView, Group};
+use keyfall_types::{FormatVersion, Start};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::sync::{Notify, watch};
@@ -16,12 +17,13 @@ use tokio::time::sleep;
 use crate::append::Appenders;
 use crate::door::Door;
 use crate::drops::DropLog;
-use crate::fence::Fences;
-use crate::fencing::{Keeper, read_fences};
+use crate::fence_file::{self, FenceFile};
+use crate::fencing::Keeper;
 use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::ledger::{Ledger, Phase};
 use crate::load::load;
 use crate::pace::Pacer;
+use crate::reload::keep_reloading;
 use crate::space::SpaceKeeper;
 
 const MAX_OPEN_FILES: usize = 256;
@@ -42,8 +44,8 @@ pub(crate) struct Shared {
     pub pacer: Pacer,
     pub damage: Notify,
     drop_log: DropLog,
-    /// The fences on the disk. Locked while they grow.
-    pub saved_fences: tokio::sync::Mutex<Arc<Fences>>,
+    pub fence_file: Mutex<FenceFile>,
+    pub growing_fences: tokio::sync::Mutex<()>,
     pub fenced_view: watch::Sender<Arc<ClusterView>>,
 }
 
@@ -54,18 +56,35 @@ pub(crate) fn store_error(error: io::Error) -> StoreError {
     }
 }
 
+/// Each start leaves a file for the fences. So a witness whose folder is empty at a later start has
+/// lost it, though the rest of its disk is there (rule 11).
+fn check_folder_is_kept(disk: &dyn Disk, member: &Member) -> io::Result<()> {
+    let is_witness = |group: &Group| group.witnesses().any(|node| node == member.me());
+    if member.start() == Start(1)
+        || !member.view().groups.values().any(is_witness)
+        || !disk.list()?.is_empty()
+    {
+        return Ok(());
+    }
+    member.distrust_disk();
+    // Or the next start might come to the same end.
+    disk.create(fence_file::RESERVE, Access::Cached)?;
+    let cause = format!("{} has lost all its files", disk.path().display());
+    Err(io::Error::new(io::ErrorKind::Interrupted, cause))
+}
+
 impl Store {
     /// Loads the segments in `disk`, and registers with `member` as a keeper of fences.
     pub async fn open(disk: Arc<dyn Disk>, member: Member) -> io::Result<Self> {
-        let job_disk = disk.clone();
-        let (fences, space) = disk
-            .run(Queue::Reads, || {
-                io::Result::Ok((read_fences(&*job_disk)?, SpaceKeeper::new(job_disk)?))
+        let (job_disk, job_member) = (disk.clone(), member.clone());
+        let (fence_file, space) = disk
+            .run(Queue::Reads, move || {
+                check_folder_is_kept(&*job_disk, &job_member)?;
+                io::Result::Ok((FenceFile::open(&*job_disk)?, SpaceKeeper::new(job_disk)?))
             })
             .await?;
-        let fences = Arc::new(fences);
-        let door = Door::new(member.clone(), fences.clone());
-        let ledger = load(&disk, member.view(), door.fenced()).await?;
+        let door = Door::new(member.clone(), Arc::new(fence_file.fences().clone()));
+        let (ledger, contested) = load(&disk, member.view()).await?;
         let shared = Arc::new(Shared {
             disk,
             door,
@@ -76,10 +95,16 @@ impl Store {
             pacer: Pacer::new(member.clone()),
             damage: Notify::new(),
             drop_log: DropLog::default(),
-            saved_fences: fences.into(),
+            fence_file: Mutex::new(fence_file),
+            growing_fences: tokio::sync::Mutex::default(),
             fenced_view: watch::Sender::default(),
             member: member.clone(),
         });
+        let store = Self(shared.clone());
+        for id in contested {
+            // What fails here stays unread, and is tried again.
+            store.reload(id).await.ok();
+        }
         shared.tend().await;
         match shared.store_fences(&member.view()).await {
             // The node gets no lease until they are stored, and keeps trying to make the room.
@@ -90,10 +115,8 @@ impl Store {
         }
         member.add_fence_keeper(Arc::new(Keeper(Arc::downgrade(&shared))));
         tokio::spawn(keep_tending(Arc::downgrade(&shared)));
-        let store = Self(shared);
-        if !store.damaged().is_empty() {
-            store.0.damage.notify_one();
-        }
+        tokio::spawn(keep_reloading(Arc::downgrade(&shared)));
+        shared.announce_any_damage();
         Ok(store)
     }
 
@@ -117,8 +140,11 @@ impl Shared {
     }
 
     pub fn new_segment(&self, key: SegmentKey, phase: Phase) -> SegmentName {
+        let view = self.member.view();
+        let live = view.tenants.get(&key.tenant).and_then(|t| t.live_keys.get(&key.version));
+        let fingerprint = live.filter(|_| view.format >= FormatVersion::V2).map(|k| k.fingerprint);
         let mut ledger = self.ledger.lock();
-        let name = SegmentName { id: ledger.next_id(), key };
+        let name = SegmentName { id: ledger.next_id(), key, fingerprint };
         ledger.add_segment(name, phase);
         name
     }

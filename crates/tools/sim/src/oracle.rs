@@ -106,12 +106,10 @@ fn is_in_unread_segment(node: &Node, store: &Store, view: &ClusterView, chunk: &
         scanned.is_ok() && is_there
     };
     let segments = view.tenants.keys().flat_map(|tenant| store.segments_of(*tenant));
-    segments.filter(|segment| segment.phase == Phase::Unreadable).any(
-        |SegmentInfo { name, .. }| {
-            view.key_state(name.key.tenant, name.key.version) != Some(KeyState::Destroyed)
-                && (0..POWER_CUTS).all(|cut| holds(&image().power_loss(cut), name))
-        },
-    )
+    segments.filter(|segment| segment.phase == Phase::Unread).any(|SegmentInfo { name, .. }| {
+        view.key_state(name.key.tenant, name.key.version) != Some(KeyState::Destroyed)
+            && (0..POWER_CUTS).all(|cut| holds(&image().power_loss(cut), name))
+    })
 }
 
 /// P1 and rule 10: an acknowledged chunk is on a majority of its group's present members. This asks

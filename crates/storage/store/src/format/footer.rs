@@ -1,25 +1,28 @@
-//! The list at the end of a sealed segment: `wrapped keys | entries | trailer`.
+//! The list of all the records before it in a segment: `wrapped keys | entries | trailer`.
 //!
 //! A start reads only the entries. A sweep reads the keys too, so that it can call the key service
 //! for thousands of copies before it reads any of them. A footer is written only after all that it
-//! lists is synced, and need not be synced itself: a file without one is scanned.
+//! lists is synced, and need not be synced itself: whatever follows the last one is scanned.
 
 use std::io;
 
 use bytes::{Buf, BufMut};
-use keyfall_disk::File;
 use keyfall_proto::chunk::RecordHeader;
 use keyfall_proto::keys::WrappedKey;
 use keyfall_types::{ChunkId, Digest, GroupId};
 
 use super::record::{get_array, get_wrapped, put_wrapped};
-use super::{Place, SegmentId, buffer_for, checksum, read_aligned};
+use super::window::Window;
+use super::{Place, SegmentId, checksum};
 
 const MAGIC: [u8; 4] = *b"\xFFKF1";
 const KEY_BYTES: usize = 48;
 const ENTRY_BYTES: usize = 44;
 const TRAILER_BYTES: usize = 16;
 const DAMAGED_BIT: u32 = 1 << 31;
+/// Read along with a trailer. It has the entries of most segments, so a start reads those once.
+const TAIL_BYTES: usize = 28 << 10;
+const SEARCH_BYTES: usize = 256 << 10;
 
 /// What the index knows of one record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,8 +63,9 @@ impl Entry {
     }
 
     #[must_use]
-    pub fn damaged(self) -> Self {
-        Self { len_and_damage: self.len_and_damage | DAMAGED_BIT, ..self }
+    pub fn with_damage(self, is_damaged: bool) -> Self {
+        let bit = if is_damaged { DAMAGED_BIT } else { 0 };
+        Self { len_and_damage: self.len_and_damage & !DAMAGED_BIT | bit, ..self }
     }
 }
 
@@ -113,39 +117,62 @@ fn section_crc(segment: SegmentId, section: &[u8]) -> u32 {
     checksum(&[&segment.0.to_le_bytes(), section])
 }
 
-/// A trailer that was found at the end of a file. Each reading gives `None` if it meets damage.
-pub struct Footer<'a> {
-    file: &'a dyn File,
-    segment: SegmentId,
-    start: u64,
+/// A trailer that was found in a file. Each reading gives `None` if it meets damage.
+pub struct Footer {
+    start: usize,
     records: usize,
     keys_crc: u32,
     entries_crc: u32,
 }
 
-impl<'a> Footer<'a> {
-    pub fn find(file: &'a dyn File, segment: SegmentId) -> io::Result<Option<Self>> {
-        let size = file.size()?;
-        let mut buffer = buffer_for(TRAILER_BYTES);
-        let offset = size.saturating_sub(TRAILER_BYTES as u64);
-        let mut trailer = read_aligned(file, &mut buffer, offset, TRAILER_BYTES)?;
+type Reading<T> = fn(&Footer, &mut Window) -> io::Result<Option<T>>;
+
+impl Footer {
+    pub fn at_end<T>(file: &mut Window, read: Reading<T>) -> io::Result<Option<T>> {
+        let end = file.file_bytes;
+        file.get(end.saturating_sub(TAIL_BYTES)..end)?;
+        Self::ending_at(file, end, read)
+    }
+
+    pub fn ending_at<T>(file: &mut Window, end: usize, read: Reading<T>) -> io::Result<Option<T>> {
+        let mut trailer = file.get(end.saturating_sub(TRAILER_BYTES)..end)?;
         if trailer.len() < TRAILER_BYTES || !trailer.ends_with(&MAGIC) {
             return Ok(None);
         }
         let records = trailer.get_u32_le() as usize;
         let (keys_crc, entries_crc) = (trailer.get_u32_le(), trailer.get_u32_le());
-        let start = size.checked_sub(footer_len(records) as u64);
-        Ok(start.map(|start| Self { file, segment, start, records, keys_crc, entries_crc }))
+        let Some(start) = end.checked_sub(footer_len(records)) else { return Ok(None) };
+        read(&Self { start, records, keys_crc, entries_crc }, file)
     }
 
-    pub fn entries(&self) -> io::Result<Option<Vec<(GroupId, Entry)>>> {
-        let start = self.start + (self.records * KEY_BYTES) as u64;
-        self.section(start, ENTRY_BYTES, self.entries_crc, |mut from| {
+    /// The last sound one, and where it ends.
+    pub fn last<T>(file: &mut Window, read: Reading<T>) -> io::Result<Option<(T, usize)>> {
+        let mut end = file.file_bytes;
+        if let Some(found) = Self::at_end(file, read)? {
+            return Ok(Some((found, end)));
+        }
+        while end >= TRAILER_BYTES {
+            let start = end.saturating_sub(SEARCH_BYTES);
+            let magics = memchr::memmem::find_iter(file.get(start..end)?, &MAGIC);
+            let ends: Vec<_> = magics.map(|at| start + at + MAGIC.len()).collect();
+            for end in ends.into_iter().rev() {
+                if let Some(found) = Self::ending_at(file, end, read)? {
+                    return Ok(Some((found, end)));
+                }
+            }
+            end = start + MAGIC.len() - 1;
+        }
+        Ok(None)
+    }
+
+    pub fn entries(&self, file: &mut Window) -> io::Result<Option<Vec<(GroupId, Entry)>>> {
+        let (start, segment) = (self.start + self.records * KEY_BYTES, file.segment);
+        self.section(file, start, ENTRY_BYTES, self.entries_crc, |mut from| {
             let group = GroupId(from.get_u32_le());
             let entry = Entry {
                 chunk: ChunkId(get_array(&mut from)),
                 digest: ShortDigest(get_array(&mut from)),
-                segment: self.segment,
+                segment,
                 offset: from.get_u32_le(),
                 len_and_damage: from.get_u32_le(),
             };
@@ -153,26 +180,25 @@ impl<'a> Footer<'a> {
         })
     }
 
-    pub fn listing(&self) -> io::Result<Option<Vec<Listed>>> {
-        let keys =
-            self.section(self.start, KEY_BYTES, self.keys_crc, |mut from| get_wrapped(&mut from))?;
-        Ok(self.entries()?.zip(keys).map(|(entries, keys)| {
-            let listed = |((group, entry), wrapped_key)| Listed { group, entry, wrapped_key };
-            entries.into_iter().zip(keys).map(listed).collect()
-        }))
+    pub fn listing(&self, file: &mut Window) -> io::Result<Option<Vec<Listed>>> {
+        let Some(entries) = self.entries(file)? else { return Ok(None) };
+        let wrapped_key = |mut from: &[u8]| get_wrapped(&mut from);
+        let keys = self.section(file, self.start, KEY_BYTES, self.keys_crc, wrapped_key)?;
+        let listed = |((group, entry), wrapped_key)| Listed { group, entry, wrapped_key };
+        Ok(keys.map(|keys| entries.into_iter().zip(keys).map(listed).collect()))
     }
 
     fn section<T>(
         &self,
-        start: u64,
+        file: &mut Window,
+        start: usize,
         item_bytes: usize,
         crc: u32,
         parse: impl Fn(&[u8]) -> T,
     ) -> io::Result<Option<Vec<T>>> {
-        let len = self.records * item_bytes;
-        let mut buffer = buffer_for(len);
-        let bytes = read_aligned(self.file, &mut buffer, start, len)?;
-        let sound = bytes.len() == len && section_crc(self.segment, bytes) == crc;
+        let (len, segment) = (self.records * item_bytes, file.segment);
+        let bytes = file.get(start..start + len)?;
+        let sound = bytes.len() == len && section_crc(segment, bytes) == crc;
         Ok(sound.then(|| bytes.chunks_exact(item_bytes).map(parse).collect()))
     }
 }

@@ -1,19 +1,22 @@
 //! The segment file: `header | records | footer`, with zeroes allowed between any two parts.
 //!
-//! A file holds one (tenant, key version), so a purge is an unlink. It is never changed once it is
-//! sealed, and never appended to after a restart. `docs/formats.md` has the bytes.
+//! A file holds one (tenant, key version), so a purge is an unlink. Records and a further footer may
+//! follow a footer, but not after a restart. `docs/formats.md` has the bytes.
 
 pub mod footer;
 pub mod record;
 pub mod scan;
+pub mod window;
 
 use std::io;
 
 use keyfall_disk::{AlignedBuffer, BLOCK_BYTES, File, Format, FormatError};
 pub use keyfall_disk::{frame, unframe};
 use keyfall_proto::chunk::RecordHeader;
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_proto::view::{ClusterView, KeyState};
+use keyfall_types::{Fingerprint, KeyVersion, TenantId};
 use serde::{Deserialize, Serialize};
+use window::Window;
 
 /// Numbers a node's segment files in order of creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,20 +47,36 @@ pub struct Place {
 pub struct SegmentName {
     pub id: SegmentId,
     pub key: SegmentKey,
+    /// Of the key that had this version's number when the file was made. `None` in format 1.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub fingerprint: Option<Fingerprint>,
 }
 
 impl SegmentName {
     pub fn file_name(&self) -> String {
-        format!("{:016x}-v{}-{:012}.seg", self.key.tenant.0, self.key.version, self.id.0)
+        let Self { id, key, fingerprint } = self;
+        let fingerprint = fingerprint.map(|it| format!("-{it}")).unwrap_or_default();
+        format!("{:016x}-v{}-{:012}{fingerprint}.seg", key.tenant.0, key.version, id.0)
     }
 
     pub fn parse(file_name: &str) -> Option<Self> {
-        let (tenant, rest) = file_name.strip_suffix(".seg")?.split_once("-v")?;
-        let (version, id) = rest.split_once('-')?;
-        let tenant = TenantId(u64::from_str_radix(tenant, 16).ok()?);
-        let key = SegmentKey { tenant, version: KeyVersion(version.parse().ok()?) };
-        Some(Self { id: SegmentId(id.parse().ok()?), key })
+        let mut parts = file_name.strip_suffix(".seg")?.split('-');
+        let tenant = TenantId(u64::from_str_radix(parts.next()?, 16).ok()?);
+        let version = KeyVersion(parts.next()?.strip_prefix('v')?.parse().ok()?);
+        let id = SegmentId(parts.next()?.parse().ok()?);
+        let fingerprint = parts.next().and_then(|text| text.parse().ok());
+        Some(Self { id, key: SegmentKey { tenant, version }, fingerprint })
             .filter(|name| name.file_name() == file_name)
+    }
+
+    /// Whether it is under a key that `view` does not know, as when control was restored from a
+    /// backup that is older than the key. Such a file is not read, vouched for or rewritten.
+    pub fn is_foreign(&self, view: &ClusterView) -> bool {
+        let SegmentKey { tenant, version } = self.key;
+        match view.tenants.get(&tenant).and_then(|tenant| tenant.live_keys.get(&version)) {
+            Some(live) => self.fingerprint.is_some_and(|mine| mine != live.fingerprint),
+            None => view.key_state(tenant, version) != Some(KeyState::Destroyed),
+        }
     }
 }
 
@@ -74,10 +93,8 @@ impl Format for SegmentHeader {
 
 impl SegmentHeader {
     /// `None` if it is damaged, or if the file is no segment.
-    pub fn read(file: &dyn File) -> io::Result<Option<Self>> {
-        let mut block = AlignedBuffer::new(BLOCK_BYTES);
-        let len = file.read_at(&mut block, 0)?;
-        match unframe(&mut &block[..len]) {
+    pub fn read(file: &mut Window) -> io::Result<Option<Self>> {
+        match unframe(&mut file.get(0..BLOCK_BYTES)?) {
             Ok(header) => Ok(Some(header)),
             Err(FormatError::Damaged) => Ok(None),
             Err(later) => Err(later.into()),

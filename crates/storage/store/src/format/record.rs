@@ -22,7 +22,7 @@ pub struct Head {
     pub header: RecordHeader,
     pub body_len: u32,
     pub body_crc: u32,
-    /// How much of the file was synced before this record was written. Tells damage from a tear.
+    /// How much of the file was synced before this record was written. Only release 0.1.0 reads it.
     pub synced_len: u32,
 }
 

@@ -1,4 +1,4 @@
-//! Finds a segment's records without its footer, whatever lies between them.
+//! Lists a segment's records: from its last sound footer, and by a scan of what follows that.
 
 use std::io;
 
@@ -6,7 +6,8 @@ use keyfall_disk::File;
 
 use super::footer::{Footer, Listed};
 use super::record::{Head, MAGIC, MAX_RECORD_BYTES};
-use super::{Place, SegmentId, buffer_for, read_aligned};
+use super::window::Window;
+use super::{Place, SegmentId};
 
 const WINDOW_BYTES: usize = 4 * MAX_RECORD_BYTES;
 
@@ -14,14 +15,22 @@ const WINDOW_BYTES: usize = 4 * MAX_RECORD_BYTES;
 pub fn for_each_record(
     file: &dyn File,
     segment: SegmentId,
+    found: impl FnMut(Place, Head, Option<&[u8]>),
+) -> io::Result<()> {
+    let mut file = Window::new(file, segment)?;
+    for_each_record_from(&mut file, 0, found)?;
+    file.check_nothing_is_unknown()
+}
+
+fn for_each_record_from(
+    file: &mut Window,
+    mut start: usize,
     mut found: impl FnMut(Place, Head, Option<&[u8]>),
 ) -> io::Result<()> {
-    let size = file.size()?.min(u32::MAX.into()) as usize;
-    let mut buffer = buffer_for(WINDOW_BYTES.min(size));
+    let (segment, file_bytes) = (file.segment, file.file_bytes);
     let magic = memchr::memmem::Finder::new(&MAGIC);
-    let mut start = 0;
-    while start < size {
-        let window = read_aligned(file, &mut buffer, start as u64, WINDOW_BYTES.min(size - start))?;
+    while start < file_bytes {
+        let window = file.get(start..start + WINDOW_BYTES)?;
         // A record that starts past `limit` may end outside the window, so it waits for the next.
         let is_last = window.len() < WINDOW_BYTES;
         let limit = if is_last { window.len() } else { WINDOW_BYTES - MAX_RECORD_BYTES };
@@ -39,31 +48,26 @@ pub fn for_each_record(
             next += head.record_len();
             found(place, head, body);
         }
-        start = if is_last { size } else { start + next.max(limit) };
+        start = if is_last { file_bytes } else { start + next.max(limit) };
     }
     Ok(())
 }
 
-/// What a footer would list. A bad record is damaged if a later one shows that it had been synced.
-/// Otherwise it is taken for a torn write, which nobody acknowledged, and left out.
-pub fn scan(file: &dyn File, segment: SegmentId) -> io::Result<Vec<Listed>> {
-    let (mut records, mut synced_len) = (Vec::new(), 0);
-    for_each_record(file, segment, |place, head, body| {
+/// What a footer would list from `start` on. Nothing tells a torn write from a synced record that
+/// was damaged later, so both count as damaged until a peer replaces them or their range condemns them.
+pub fn scan(file: &mut Window, start: usize) -> io::Result<Vec<Listed>> {
+    let mut records = Vec::new();
+    for_each_record_from(file, start, |place, head, body| {
         let mut listed = Listed::new(&head.header, place, head.record_len());
-        if body.is_none() {
-            listed.entry = listed.entry.damaged();
-        }
-        synced_len = head.synced_len.max(synced_len);
+        listed.entry = listed.entry.with_damage(body.is_none());
         records.push(listed);
     })?;
-    records.retain(|Listed { entry, .. }| !entry.is_damaged() || entry.offset < synced_len);
     Ok(records)
 }
 
-/// From the footer, or else from a scan.
-pub fn listing(file: &dyn File, segment: SegmentId) -> io::Result<Vec<Listed>> {
-    match Footer::find(file, segment)?.map(|footer| footer.listing()).transpose()?.flatten() {
-        Some(records) => Ok(records),
-        None => scan(file, segment),
-    }
+/// In file order.
+pub fn listing(file: &mut Window) -> io::Result<Vec<Listed>> {
+    let (mut records, end) = Footer::last(file, Footer::listing)?.unwrap_or_default();
+    records.extend(scan(file, end)?);
+    Ok(records)
 }

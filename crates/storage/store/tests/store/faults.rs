@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_disk::{Access, Disk, MemoryDisk};
+use keyfall_key_client::FakeKeyService;
 use keyfall_member::Member;
 use keyfall_proto::store::StoreError;
 use keyfall_store::{Admission, Phase, SegmentKey, Store};
-use keyfall_types::KeyVersion;
+use keyfall_types::{KeyVersion, Start};
 
 use crate::fixture::*;
 
 #[tokio::test(start_paused = true)]
-async fn acknowledged_records_outlast_power_cuts_and_a_torn_tail_is_no_damage() {
+async fn acknowledged_records_outlast_power_cuts_and_only_a_torn_write_is_doubted() {
     for seed in 0..150 {
         let (mut node, mut acknowledged) = (Node::new().await, Vec::new());
         for life in 0..3 {
@@ -26,7 +27,7 @@ async fn acknowledged_records_outlast_power_cuts_and_a_torn_tail_is_no_damage() 
             }
             node = Node::start(node.disk.power_loss(seed), view(1)).await;
             node.assert_holds(&acknowledged).await;
-            assert_eq!(node.store.damaged(), [], "seed {seed}");
+            assert!(node.store.damaged().len() <= life as usize + 1, "seed {seed}");
         }
     }
 }
@@ -168,6 +169,7 @@ async fn rule_2_the_reserves_grow_with_the_disk() {
 async fn a_store_opens_with_no_room_for_its_fences_but_does_not_call_them_stored() {
     let node = Node::new().await;
     let records = node.fill(1, 500).await;
+    node.disk.remove("fences.reserve").unwrap();
     node.disk.set_capacity(0);
     let node = Node::start(node.disk.crash(), view(2)).await;
     node.assert_holds(&records).await;
@@ -191,9 +193,9 @@ async fn rule_2_a_start_writes_no_footer_into_the_reserves() {
 #[tokio::test(start_paused = true)]
 async fn empty_segments_make_room_for_the_fences_that_their_sweep_waits_for() {
     let node = Node::new().await;
-    node.fill(10, 500).await;
+    node.fill(30, 500).await;
     node.store.drop_group(GROUP).await;
-    node.disk.remove("ballast").unwrap();
+    ["ballast", "fences.reserve"].iter().for_each(|name| node.disk.remove(name).unwrap());
     node.disk.set_capacity(DISK_BYTES - node.disk.space().unwrap().free_bytes);
     let node = Node::start(node.disk.crash(), view(2)).await;
     node.control.set_view(view(2)).await.unwrap();
@@ -243,7 +245,7 @@ async fn rule_4_a_walk_sees_unreadable_and_misnamed_files() {
     disk.fail_reads(true);
     let node = Node::start(disk, view(2)).await;
     let segment = node.store.segment_infos()[0];
-    assert_eq!(segment.phase, Phase::Unreadable);
+    assert_eq!(segment.phase, Phase::Unread);
     assert!(node.store.claim(segment.name.id).is_none());
     assert!(node.store.walk().await.unwrap().contains_key(&segment.name.key));
     node.disk.fail_reads(false);
@@ -276,4 +278,90 @@ async fn a_segment_of_a_later_format_stops_the_start() {
     disk.open(&name, Access::Cached).unwrap().write_at(&framed, 0).unwrap();
     let refusal = Store::open(Arc::new(disk), Member::fake(ME, view(1)).0).await.err().unwrap();
     assert!(refusal.to_string().contains("upgrade Keyfall"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn d32_a_flipped_bit_in_the_last_record_does_not_pass_for_a_torn_write() {
+    let node = Node::new().await;
+    let records = node.fill(3, 500).await;
+    node.damage(&records[2], 3);
+    let node = Node::start(node.disk.power_loss(0), view(1)).await;
+    assert_eq!(node.store.damaged(), [(GROUP, id(2))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn d34_a_copy_counts_again_once_the_disk_gives_it_again() {
+    let node = Node::new().await;
+    let records = node.fill(1, 500).await;
+    node.disk.fail_reads(true);
+    assert_eq!(node.get(&records[0]).await, Err(StoreError::Damaged));
+    node.disk.fail_reads(false);
+    node.assert_holds(&records).await;
+    assert!(!node.store.has(GROUP, id(0)), "that read may have come from the page cache");
+    node.store.check(GROUP, id(0)).await.unwrap();
+    assert!(node.store.has(GROUP, id(0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn d34_a_bad_block_costs_a_start_only_the_copies_on_it() {
+    for is_sealed in [false, true] {
+        let node = Node::new().await;
+        let records = node.fill(8, 20_000).await;
+        if is_sealed {
+            node.store.seal(SegmentKey::of(&records[0].header));
+        }
+        node.disk.spoil_block(&node.store.segment_infos()[0].name.file_name(), 0);
+        let node = Node::start(node.disk.power_loss(0), view(1)).await;
+        assert!(!node.store.has_unread_segments());
+        node.assert_holds(&records[1..]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a18_fences_are_stored_on_a_disk_that_stays_completely_full() {
+    let node = Node::new().await;
+    let records = node.fill(1, 500).await;
+    node.disk.set_capacity(0);
+    for active in 2..5 {
+        node.control.set_view(view(active)).await.unwrap();
+        let node = Node::start(node.disk.image().power_loss(active.into()), view(1)).await;
+        node.assert_holds(&records).await;
+        let key = |version| SegmentKey { tenant: TENANT, version: KeyVersion(version) };
+        assert!((1..active).all(|version| node.store.fenced()(key(version))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_1_a_fence_that_was_stored_outlasts_a_power_cut_at_any_step_of_the_next() {
+    for (steps, seed) in (0..4).flat_map(|steps| (0..16).map(move |seed| (steps, seed))) {
+        let node = Node::new().await;
+        node.control.set_view(view(2)).await.unwrap();
+        node.disk.stop_after(steps);
+        node.control.set_view(view(3)).await.ok();
+        // What this start finds in the page cache it takes for stored.
+        let node = Node::start(node.disk.crash(), view(3)).await;
+        let node = Node::start(node.disk.power_loss(seed), view(1)).await;
+        assert!(node.store.fenced()(SegmentKey { tenant: TENANT, version: KeyVersion(2) }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_4_a_walk_goes_through_subfolders() {
+    let node = Node::new().await;
+    node.fill(1, 500).await;
+    let name = node.store.segment_infos()[0].name;
+    node.disk.folder("old").unwrap().folder("older").unwrap();
+    node.disk.rename(&name.file_name(), "old/older/copy").unwrap();
+    assert_eq!(node.store.walk().await.unwrap()[&name.key], "old/older/copy");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_witness_that_has_lost_only_its_segments_does_not_start_as_one() {
+    let mut later = FakeKeyService::view(&[ME], TENANT, 1);
+    later.nodes[&ME].start = Start(2);
+    later.groups = view(1).groups;
+    let open = async |disk| Store::open(Arc::new(disk), Member::fake(ME, later.clone()).0).await;
+    assert!(open(Node::new().await.disk.power_loss(0)).await.is_ok(), "it had no copies");
+    let refusal = open(MemoryDisk::new(DISK_BYTES)).await.err().unwrap();
+    assert_eq!(refusal.kind(), std::io::ErrorKind::Interrupted);
 }

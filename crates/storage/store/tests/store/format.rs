@@ -4,8 +4,9 @@ use keyfall_disk::{Access, Disk, MemoryDisk};
 use keyfall_store::format::footer::{self, Footer, Listed};
 use keyfall_store::format::record::{Head, head_len};
 use keyfall_store::format::scan;
+use keyfall_store::format::window::Window;
 use keyfall_store::{Place, SegmentId, SegmentKey, SegmentName};
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_types::{Fingerprint, KeyVersion, TenantId};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -33,13 +34,28 @@ fn file_of(parts: &[(Vec<u8>, String, usize)]) -> (Vec<u8>, Vec<Listed>) {
     (bytes, listed)
 }
 
+/// Those that end by `from` or start at `to` or later, and as damaged one whose head is spared.
+fn after_harm(
+    listed: Vec<Listed>,
+    parts: &[(Vec<u8>, String, usize)],
+    from: usize,
+    to: usize,
+) -> Vec<Listed> {
+    let fate = |(mut record, (_, _, len)): (Listed, &(_, _, usize))| {
+        let is_hit = from < record.entry.end() && (record.entry.offset as usize) < to;
+        record.entry = record.entry.with_damage(is_hit);
+        (!is_hit || from >= record.entry.end() - len - 16).then_some(record)
+    };
+    listed.into_iter().zip(parts).filter_map(fate).collect()
+}
+
 /// What the footer lists, if it is sound, and what a scan finds.
 fn read(bytes: &[u8], segment: SegmentId) -> (Option<Vec<Listed>>, Vec<Listed>) {
     let disk = MemoryDisk::new(1 << 30);
     disk.create("f", Access::Cached).unwrap().write_at(bytes, 0).unwrap();
     let file = disk.open("f", Access::Direct).unwrap();
-    let footer = Footer::find(&*file, segment).unwrap().and_then(|f| f.listing().unwrap());
-    (footer, scan::scan(&*file, segment).unwrap())
+    let mut file = Window::new(&*file, segment).unwrap();
+    (Footer::at_end(&mut file, Footer::listing).unwrap(), scan::scan(&mut file, 0).unwrap())
 }
 
 fn parts() -> impl Strategy<Value = Vec<(Vec<u8>, String, usize)>> {
@@ -62,23 +78,21 @@ proptest! {
         let at = at.index(bytes.len());
         bytes[at] ^= 1u8 << bit;
         let footer = (at < listed.last().unwrap().entry.end()).then(|| listed.clone());
-        let mut sound = listed;
-        sound.retain(|record| !(record.entry.offset as usize..record.entry.end()).contains(&at));
-        prop_assert_eq!(read(&bytes, SEGMENT), (footer, sound));
+        prop_assert_eq!(read(&bytes, SEGMENT), (footer, after_harm(listed, &parts, at, at + 1)));
     }
 
     #[test]
     fn a_cut_file_keeps_its_whole_records(parts in parts(), at: Index) {
-        let (bytes, mut listed) = file_of(&parts);
+        let (bytes, listed) = file_of(&parts);
         let at = at.index(bytes.len());
-        listed.retain(|record| record.entry.end() <= at);
+        let listed = after_harm(listed, &parts, at, usize::MAX);
         prop_assert_eq!(read(&bytes[..at], SEGMENT), (None, listed));
     }
 
     #[test]
-    fn a_file_name_parses_back_and_nothing_else_does(id: u64, tenant: u64, version: u32, more in ".") {
+    fn a_file_name_parses_back_and_nothing_else_does(id: u64, tenant: u64, version: u32, key_bytes: Option<[u8; 16]>, more in ".") {
         let key = SegmentKey { tenant: TenantId(tenant), version: KeyVersion(version) };
-        let name = SegmentName { id: SegmentId(id), key };
+        let name = SegmentName { id: SegmentId(id), key, fingerprint: key_bytes.map(Fingerprint) };
         prop_assert_eq!(SegmentName::parse(&name.file_name()), Some(name));
         prop_assert_eq!(SegmentName::parse(&format!("{more}{}", name.file_name())), None);
     }

@@ -6,3 +6,4 @@ mod fixture;
 mod format;
 mod index;
 mod reload;
+mod segments;

@@ -78,3 +78,20 @@ async fn damage_in_a_reloaded_segment_is_announced() {
     let announced = futures::FutureExt::now_or_never(node.store.damage_found());
     assert_eq!(announced, Some(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reload_buries_no_record_under_one_that_it_has_not_read() {
+    let node = Node::new().await;
+    let old = node.fill(1, 500).await.remove(0);
+    node.store.seal(SegmentKey::of(&old.header));
+    node.damage(&old, 3);
+    let node = start_with_all_unread(node.disk.crash()).await;
+    let mut later = old.clone();
+    later.ciphertext = vec![9; 516].into();
+    node.store.admit(later.clone(), Admission::Repair).await.unwrap();
+    node.disk.fail_reads(true);
+    assert_eq!(node.get(&later).await, Err(StoreError::Damaged));
+    node.disk.fail_reads(false);
+    reload_all(&node).await;
+    node.assert_holds(&[later]).await;
+}
