@@ -57,6 +57,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under a tenth of its disk free"
           advice: Add storage nodes with `keyfall node add`.
+      - alert: KeyfallCaExpiring
+        expr: min(keyfall_ca_seconds_left) < 90 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster's CA expires within 90 days, and S3 clients will then refuse every node
+          advice: Replace it, beginning with `keyfall pki new-ca`.
+      - alert: KeyfallLogLinesDropped
+        expr: rate(keyfall_log_lines_dropped_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} drops lines of its log"
+          advice: Check whatever reads its standard error.
       - alert: KeyfallCertificateExpiring
         expr: keyfall_certificate_seconds_left < 30 * 86400
         labels: { severity: warning }

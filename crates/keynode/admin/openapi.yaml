@@ -4,8 +4,8 @@ info:
   version: "1"
   description: >
     Served over HTTPS by every key node. Any of them takes any request. An order may be repeated, on
-    another key node too: requests with the same Idempotency-Key header take effect once. Times are
-    RFC 3339. Later releases may add fields.
+    another key node too: requests with the same Idempotency-Key header take effect once, and one
+    with another body is refused. Times are RFC 3339. Later releases may add fields.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 security: [{ token: [] }]
 
@@ -273,6 +273,49 @@ paths:
         "200": { description: The state, content: { application/json: { schema: { type: object, properties: { control: { type: string, contentEncoding: base64 } } } } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/settings:
+    get:
+      summary: The cluster's settings
+      responses: { "200": { $ref: "#/components/responses/Settings" }, default: { $ref: "#/components/responses/Error" } }
+    post:
+      summary: Change the given settings. Only `lease` is fixed
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Settings" } } } }
+      responses: { "200": { $ref: "#/components/responses/Settings" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/admin-tokens:
+    get:
+      summary: The names that have a token
+      responses:
+        "200": { description: The names, content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Have every key node accept another token
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, sha256]
+              properties: { name: { type: string }, sha256: { type: string, description: "Of the token, in hexadecimal" } }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/admin-tokens/{name}:
+    parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+    delete:
+      summary: Withdraw a token. Returns once no key node accepts it
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/pki-steps:
+    post:
+      summary: Put a step of `keyfall pki` in the audit
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [step, trust]
+              properties: { step: { enum: [new-ca, renew, drop-old-ca] }, trust: { type: string, description: As in /healthz } }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+
 components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: The `token` in an admin.toml }
@@ -286,6 +329,7 @@ components:
     IdempotencyKey: { name: Idempotency-Key, in: header, description: Any text that is new for each order, schema: { type: string } }
 
   responses:
+    Settings: { description: The settings, content: { application/json: { schema: { $ref: "#/components/schemas/Settings" } } } }
     Done: { description: Done, content: { application/json: { schema: { type: object } } } }
     Error: { description: "400 invalid, 401 unauthorized, 404 not-found, 409 not-safe-yet, 503 unavailable", content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
     Keys: { description: All of the tenant's versions, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Key" } } } } }
@@ -323,6 +367,17 @@ components:
         code: { enum: [invalid, unauthorized, not-found, not-safe-yet, unavailable] }
         message: { type: string }
         blockers: { $ref: "#/components/schemas/Blockers" }
+    Settings:
+      type: object
+      description: Times are such as `90s`, `30m` or `7days`
+      properties:
+        lease: { type: string }
+        evict_after: { type: string }
+        job_deadline: { type: string }
+        delete_grace: { type: string }
+        compare_every: { type: string }
+        scrub_every: { type: string }
+        range_split_bytes: { type: integer }
     Health:
       type: object
       properties:
@@ -332,6 +387,7 @@ components:
         evicted: { type: boolean }
         certificate_expires: { $ref: "#/components/schemas/Time" }
         trust: { type: string, description: Names the bundle of CAs that the node trusts }
+        trouble: { type: [string, "null"], description: "Why it is not ready, and the next step" }
     ClusterStatus:
       type: object
       properties:

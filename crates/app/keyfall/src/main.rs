@@ -77,6 +77,9 @@ enum Command {
     /// List, add, drain and evict nodes
     #[command(subcommand)]
     Node(operate::node::Command),
+    /// Show and change the cluster's settings
+    #[command(subcommand)]
+    Settings(operate::settings::Command),
     /// Tell the whole story on a throwaway cluster, checking each step
     Demo(demo::Args),
     /// Run a cluster on this machine
@@ -129,15 +132,16 @@ fn run(command: Command, session: &Session) -> Result<()> {
         Command::Audit(command) => wait(operate::audit::run(command, session)),
         Command::Inspect { data_dir } => inspect::run(&data_dir, out),
         Command::Node(command) => wait(operate::node::run(command, session)),
+        Command::Settings(command) => wait(operate::settings::run(command, session)),
         Command::Demo(args) => wait_on_all_cores(demo::run(args, out)),
         Command::Dev(command) => wait(dev::run(command, out)),
         Command::Init(args) => setup::hosts::init(args, out),
         Command::Join(args) => setup::hosts::join(args, out),
         Command::Server(args) => server::run(session.config.clone(), &args),
-        Command::Pki(command) => wait(setup::pki::run(command, out)),
+        Command::Pki(command) => wait(setup::pki::run(command, session)),
         Command::RootKey(command) => wait(operate::root_key::run(command, session)),
         Command::Backup(command) => wait(operate::backup::run(command, session)),
-        Command::AdminToken(command) => setup::tokens::run(command, out),
+        Command::AdminToken(command) => wait(setup::tokens::run(command, session)),
         Command::Bench(args) => wait_on_all_cores(operate::bench::run(*args, session)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

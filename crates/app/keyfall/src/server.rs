@@ -11,11 +11,13 @@ use rustix::process::{
 };
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
 use crate::pid_file;
 
 const DEFAULT_LOG_FILTER: &str = "info,openraft=error,fjall=warn,lsm_tree=warn";
+const QUEUED_LOG_LINES: usize = 4096;
 const FILE_TABLE_ENTRIES: u64 = 32_768;
 
 #[derive(clap::Args)]
@@ -37,7 +39,7 @@ pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
     set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot forbid core dumps")?;
     let config = NodeConfig::load(&path)?;
     let _pid_file = args.pid_file.as_deref().map(pid_file::claim).transpose()?;
-    start_logging()?;
+    let log = start_logging()?;
 
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let Some(threads) = args.threads {
@@ -48,19 +50,26 @@ pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
     runtime.shutdown_background();
     match exit? {
         Exit::Stopped => Ok(()),
-        Exit::Restart => Err(restart()).context("cannot restart; start the node again"),
+        Exit::Restart => Err(restart(log)).context("cannot restart; start the node again"),
     }
 }
 
-fn start_logging() -> Result<()> {
+/// A thread of its own writes the lines, and those that it cannot take are dropped, so that a pipe
+/// that nobody reads stops no work. Dropping the guard writes the last ones.
+fn start_logging() -> Result<WorkerGuard> {
     let filter = std::env::var("KEYFALL_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
     // s3s logs every 404 as an error, and request signatures at `debug`.
     let filter = EnvFilter::try_new(filter + ",s3s=off")
         .context("KEYFALL_LOG is not a filter such as `debug`")?;
     let logger = tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter);
-    // A full disk must not turn a log line into a panic.
-    logger.log_internal_errors(false).with_writer(std::io::stderr).init();
-    Ok(())
+    let (writer, guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(QUEUED_LOG_LINES)
+        .finish(std::io::stderr());
+    let dropped = writer.error_counter();
+    keyfall_admin::LOG_LINES_DROPPED
+        .get_or_init(|| Box::new(move || dropped.dropped_lines() as u64));
+    logger.log_internal_errors(false).with_writer(writer).init();
+    Ok(guard)
 }
 
 /// A node has a few sockets for each peer, and a file for each open segment.
@@ -93,8 +102,9 @@ pub fn stop_signal() -> Result<CancellationToken> {
 }
 
 /// Starts afresh under the same pid, so that no supervisor is needed. Returns only on failure.
-fn restart() -> std::io::Error {
+fn restart(log: WorkerGuard) -> std::io::Error {
     tracing::info!("restarting");
+    drop(log);
     let mut arguments = std::env::args_os();
     // This names the running binary even after an upgrade has replaced its file.
     let mut command = std::process::Command::new("/proc/self/exe");

@@ -120,7 +120,7 @@ impl NodeConfig {
 /// which could hold a token.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        keyfall_disk::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
     toml::from_str(&text).map_err(|error| {
         let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
         let line = before.matches('\n').count() + 1;

@@ -5,6 +5,7 @@ mod disk;
 mod memory;
 mod real;
 mod small_file;
+mod text;
 mod threads;
 
 pub use buffer::AlignedBuffer;
@@ -12,4 +13,5 @@ pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, SET_ASIDE, Space};
 pub use memory::MemoryDisk;
 pub use real::{RealDisk, drop_cache};
 pub use small_file::{Format, FormatError, create_dir, frame, remove, replace, sync_dir, unframe};
+pub use text::{decode_text, read_text};
 pub use threads::Threads;

@@ -24,6 +24,7 @@ use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use api::bodies;
+pub use metrics::LOG_LINES_DROPPED;
 pub use probes::{Health, trust_fingerprint};
 pub use tokens::Admins;
 
@@ -52,7 +53,9 @@ impl Node {
 /// The admin listener. It closes when this is dropped.
 pub struct Admin {
     node: Arc<Node>,
+    tokens: Option<PathBuf>,
     _serving: AbortOnDropHandle<()>,
+    keeping_tokens: OnceLock<AbortOnDropHandle<()>>,
 }
 
 impl Admin {
@@ -66,17 +69,26 @@ impl Admin {
         let node =
             Arc::new(Node { name: name.to_owned(), net: net.clone(), member: OnceLock::new() });
         let mut router = probes::routes(node.clone());
-        if let Some(tokens) = tokens {
+        if let Some(tokens) = tokens.clone() {
             Admins::load(&tokens)?;
             router = router.nest("/v1", api::routes(node.clone(), tokens)).merge(page::routes());
         }
         let router = router.layer(axum::middleware::map_response(page::add_safety_headers));
         let serving = tokio::spawn(listener::serve(listener, net, router));
-        Ok(Self { node, _serving: AbortOnDropHandle::new(serving) })
+        Ok(Self {
+            node,
+            tokens,
+            _serving: AbortOnDropHandle::new(serving),
+            keeping_tokens: OnceLock::new(),
+        })
     }
 
     /// Says that every part of the node has started. It is then ready whenever it has a lease.
     pub fn attach(&self, member: Member) {
+        if let Some(path) = self.tokens.clone() {
+            let keeping = tokens::keep_file_current(path, member.clone());
+            self.keeping_tokens.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(keeping)));
+        }
         self.node.member.get_or_init(|| member);
     }
 }

@@ -1,18 +1,22 @@
 //! The node's own metrics, and some that are read off its network and its view at each scrape.
 
 use std::fmt;
+use std::sync::OnceLock;
 
 use keyfall_net::Lane;
 use keyfall_proto::control::NodeLoad;
 use keyfall_proto::view::{ClusterView, Membership};
 use keyfall_types::Timestamp;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::Node;
+
+/// Set by whoever starts the log, of which a process has only one.
+pub static LOG_LINES_DROPPED: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>> = OnceLock::new();
 
 pub(crate) fn encode(node: &Node) -> Result<String, fmt::Error> {
     let mut now = Registry::with_prefix("keyfall");
@@ -45,14 +49,14 @@ fn describe_node(registry: &mut Registry, node: &Node) {
         node.readiness().is_ok(),
     );
     if let Some(identity) = node.net.identity() {
-        let left = Timestamp::from(identity.expires()).since(Timestamp::now());
-        gauge(
-            registry,
-            "certificate_seconds_left",
-            "Until the certificate expires",
-            left.as_secs(),
-        );
+        let left = |expires| Timestamp::from(expires).since(Timestamp::now()).as_secs();
+        let help = "Until the certificate expires";
+        gauge(registry, "certificate_seconds_left", help, left(identity.expires()));
+        let help = "Until the first of the trusted CAs expires";
+        gauge(registry, "ca_seconds_left", help, left(identity.trust().expires()));
     }
+    let dropped = ConstCounter::new(LOG_LINES_DROPPED.get().map_or(0, |count| count()));
+    registry.register("log_lines_dropped", "Because nothing read the log", dropped);
     let sent = Family::<[(&str, &str); 1], Counter>::default();
     for lane in Lane::ALL {
         sent.get_or_create(&[("lane", lane.name())]).inc_by(node.net.bytes_sent(lane));

@@ -1,6 +1,7 @@
 //! Health, readiness and metrics. They need no token, and name no tenant.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -8,11 +9,13 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use keyfall_net::pki::Trust;
+use keyfall_proto::operator::{IsRecovering, quoted};
 use keyfall_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
 
+const OWN_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// The answer to `/healthz`.
@@ -25,6 +28,9 @@ pub struct Health {
     pub certificate_expires: Timestamp,
     /// Names the bundle of CAs that the node trusts now.
     pub trust: String,
+    /// Why it is not ready, and the next step.
+    #[serde(default)]
+    pub trouble: Option<String>,
 }
 
 pub fn trust_fingerprint(trust: &Trust) -> String {
@@ -41,6 +47,19 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
 }
 
 impl Node {
+    pub(crate) async fn trouble(&self) -> Option<String> {
+        let reason = self.readiness().err()?;
+        if !matches!(self.net.call(self.net.me(), IsRecovering, OWN_CALL_TIMEOUT).await, Ok(true)) {
+            return Some(reason.into());
+        }
+        Some(format!(
+            "it was restarted, and cannot vote until it hears from the other voting key nodes. Start \
+             them. If one is lost, and this node's disk is not an old copy, run `keyfall node \
+             skip-recovery {}`",
+            quoted(&self.name)
+        ))
+    }
+
     pub(crate) fn readiness(&self) -> Result<(), &'static str> {
         match self.member.get() {
             None => Err("starting: waiting for a majority of the key nodes"),
@@ -60,13 +79,14 @@ async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
         evicted: node.member.get().is_some_and(|member| member.is_evicted()),
         certificate_expires: identity.expires().into(),
         trust: trust_fingerprint(identity.trust()),
+        trouble: node.trouble().await,
     })
 }
 
 async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
-    match node.readiness() {
-        Ok(()) => (StatusCode::OK, "ready\n".into()),
-        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    match node.trouble().await {
+        None => (StatusCode::OK, "ready\n".into()),
+        Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }
 }
 

@@ -2,19 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use aws_lc_rs::digest::{SHA256, digest};
+use keyfall_member::Member;
+use keyfall_proto::view::ClusterView;
 use serde::{Deserialize, Serialize};
 
 /// The content of a key node's `admins.toml`: for each name, the SHA-256 of its token.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Admins(BTreeMap<String, String>);
 
 impl Admins {
     pub fn load(path: &Path) -> io::Result<Self> {
-        let text = std::fs::read_to_string(path);
+        let text = keyfall_disk::read_text(path);
         let admins = text.and_then(|text| toml::from_str(&text).map_err(io::Error::other));
         admins.map_err(|cause| io::Error::other(format!("{}: {cause}", path.display())))
     }
@@ -27,6 +29,21 @@ impl Admins {
         let token = format!("kfa_{}", hex::encode(rand::random::<[u8; 24]>()));
         self.0.insert(name.to_owned(), hash(&token));
         Some(token)
+    }
+
+    /// The file's admins, overruled by what the cluster has been told.
+    pub(crate) fn under(mut self, view: &ClusterView) -> Self {
+        for (name, hash) in &view.admins {
+            match hash {
+                Some(hash) => self.0.insert(name.clone(), hash.clone()),
+                None => self.0.remove(name),
+            };
+        }
+        self
+    }
+
+    pub fn hash_of(&self, name: &str) -> Option<&str> {
+        self.0.get(name).map(String::as_str)
     }
 
     pub fn remove(&mut self, name: &str) {
@@ -46,4 +63,25 @@ impl Admins {
 
 fn hash(token: &str) -> String {
     hex::encode(digest(&SHA256, token.as_bytes()))
+}
+
+/// Copies the cluster's admins to the file, which is all that a start without a leader can go by.
+pub(crate) async fn keep_file_current(path: PathBuf, member: Member) {
+    let mut views = member.watch();
+    loop {
+        let (view, path) = (views.borrow_and_update().clone(), path.clone());
+        let admins = view.admins.clone();
+        let saved = tokio::task::spawn_blocking(move || {
+            let old = Admins::load(&path)?;
+            let new = old.clone().under(&view);
+            let text = toml::to_string(&new).map_err(io::Error::other)?;
+            if new == old { Ok(()) } else { keyfall_disk::replace(&path, text.as_bytes()) }
+        });
+        if let Ok(Err(cause)) = saved.await {
+            tracing::warn!(%cause, "cannot update the file of admins; use `keyfall join` for that");
+        }
+        if views.wait_for(|view| view.admins != admins).await.is_err() {
+            return;
+        }
+    }
 }

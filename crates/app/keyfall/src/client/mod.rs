@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
+use futures::future::join_all;
 use http::{Method, Request, Response, header};
+use keyfall_admin::Health;
 use keyfall_admin::bodies::{ApiError, ErrorCode, IDEMPOTENCY_HEADER};
 use keyfall_net::pki::Trust;
 use parking_lot::Mutex;
@@ -45,7 +47,9 @@ pub struct Refused(pub ApiError);
 
 /// No key node could serve the request, which may or may not have taken effect.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}\nCheck that most of the key nodes are running, and that the admin config names them.")]
+#[error(
+    "{0}\nCheck that most of the key nodes are running, and that the admin config names them. `keyfall status` asks each."
+)]
 pub struct Unreachable(String);
 
 pub struct Api {
@@ -104,6 +108,15 @@ impl Api {
         found
             .map(|address| (*self.addresses.lock(), *self.idle.lock()) = (vec![address], None))
             .is_ok()
+    }
+
+    /// What each key node says of itself, by address. This needs no leader.
+    pub async fn survey(&self) -> Vec<(String, Option<Health>)> {
+        let addresses = self.addresses.lock().clone();
+        let healths = join_all(addresses.iter().map(|address| self.https.health(address))).await;
+        let mut nodes: Vec<_> = addresses.into_iter().zip(healths).collect();
+        nodes.sort_by(|a, b| a.0.cmp(&b.0));
+        nodes
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

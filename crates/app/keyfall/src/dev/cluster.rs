@@ -84,7 +84,10 @@ impl DevCluster {
         let cluster = Self::prepare(path, shape)?;
         let served = cluster.serve().await;
         served.map_err(|error| {
-            let advice = format!("`keyfall dev down --dir {}` stops the others", path.display());
+            let advice = format!(
+                "`keyfall dev down --dir {}` stops the others",
+                crate::output::quoted_path(path)
+            );
             anyhow::anyhow!("{error:#}\n{advice}")
         })?;
         Ok(cluster)

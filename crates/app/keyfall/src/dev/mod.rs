@@ -79,7 +79,7 @@ pub async fn run(command: Command, out: Output) -> Result<()> {
             let config = cluster.dir.client_config_path();
             eprintln!(
                 "\nNext: export KEYFALL_CONFIG={}\n      keyfall tenant create NAME",
-                config.display()
+                output::quoted_path(&config)
             );
             Ok(())
         }

@@ -91,9 +91,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
 
 fn verify(file: &Path, ca: &Path, out: Output) -> Result<()> {
     let json =
-        std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        keyfall_disk::read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
     let verified =
-        keyfall_audit::certificate::verify(json.trim_start_matches('\u{feff}'), &Trust::load(ca)?)
+        keyfall_audit::certificate::verify(&json, &Trust::load(ca)?)
             .map_err(|cause| anyhow!("{} is NOT a valid certificate: {cause}. Check --ca, and use the file just as `keyfall certificate show --json` printed it", file.display()))?;
     let text = text(&verified.contents)?;
     let signer = verified.signer.node;

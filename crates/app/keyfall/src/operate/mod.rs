@@ -11,6 +11,7 @@ pub mod node;
 mod progress;
 pub mod reprotect;
 pub mod root_key;
+pub mod settings;
 pub mod status;
 pub mod sweep;
 pub mod tenant;

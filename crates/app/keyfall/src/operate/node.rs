@@ -90,11 +90,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             api.pin_to(&name).await;
             let skipped: Skipped =
                 api.post(&format!("/nodes/{}/skip-recovery", escaped(&name)), &Done {}).await?;
-            out.report(&skipped, || {
-                format!(
-                    "{name} votes again. Raft replicas that were waiting: {}.",
-                    skipped.replicas
-                )
+            out.report(&skipped, || match skipped.replicas {
+                0 => format!("{name} was not waiting, so nothing was changed."),
+                count => format!("{name} votes again, in {count} Raft group(s)."),
             })
         }
     }

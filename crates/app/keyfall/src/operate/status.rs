@@ -2,17 +2,21 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
+use keyfall_admin::Health;
 use keyfall_proto::operator::{
     Blocker, ClusterStatus, NodeSweep, Phase, TenantStatus, TenantSummary, quoted,
 };
 use keyfall_types::Timestamp;
+use serde_json::json;
 
 use super::blockers::describe;
 use super::{Session, tenant, versions};
-use crate::client::{Api, tenant_path};
-use crate::output::{self, bytes, duration};
+use crate::client::{Api, Refused, tenant_path};
+use crate::output::{self, Output, bytes, duration};
 
+/// Longer than an election takes.
+const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 const SLOWEST_SHOWN: usize = 3;
 const BLOCKERS_SHOWN: usize = 10;
 const JOBS_SHOWN: usize = 20;
@@ -23,8 +27,50 @@ pub async fn of(api: &Api, tenant: &str) -> Result<TenantStatus> {
 
 pub async fn run(tenant: Option<&str>, session: &Session) -> Result<()> {
     let (api, out) = (session.api()?, session.out);
+    let result = tokio::select! {
+        result = report(&api, tenant, out) => result,
+        () = no_key_node_is_ready(&api) => Err(anyhow!("no key node has a lease")),
+    };
+    match result {
+        Err(error) if !error.is::<Refused>() => {
+            report_key_nodes(&api, out).await?;
+            Err(error)
+        }
+        result => result,
+    }
+}
+
+async fn no_key_node_is_ready(api: &Api) {
+    loop {
+        tokio::time::sleep(LEADER_PATIENCE).await;
+        if api.survey().await.iter().flat_map(|(_, health)| health).all(|health| !health.ready) {
+            return;
+        }
+    }
+}
+
+/// All that can be known without a leader.
+async fn report_key_nodes(api: &Api, out: Output) -> Result<()> {
+    let problem = |(address, health): (String, Option<Health>)| {
+        let (kind, node, advice) = match health {
+            Some(Health { name, trouble, ready, .. }) => {
+                ("no-leader", name, trouble.filter(|_| !ready)?)
+            }
+            None => ("node-down", address, "This key node does not answer. Start it.".into()),
+        };
+        Some(Blocker { kind: kind.into(), node: Some(node), object: None, advice })
+    };
+    let problems: Vec<_> = api.survey().await.into_iter().filter_map(problem).collect();
+    out.report(&json!({ "leader": null, "problems": problems }), || {
+        let effect =
+            "Without a majority of the voting key nodes, no node gets a lease or serves clients.";
+        format!("{effect}\n  {}", describe(&problems).join("\n  "))
+    })
+}
+
+async fn report(api: &Api, tenant: Option<&str>, out: Output) -> Result<()> {
     if let Some(tenant) = tenant {
-        let status = of(&api, tenant).await?;
+        let status = of(api, tenant).await?;
         return out.report(&status, || {
             format!("{}\n  {}", headline(&status), details(&status).join("\n  "))
         });
@@ -52,7 +98,9 @@ fn cluster(s: &ClusterStatus) -> String {
         format!("Tenants        {}, in {} catalog ranges", s.tenants, s.ranges),
         format!("Open jobs      {}, {} past their deadline", s.jobs_open, s.jobs_past_deadline),
         format!("Foreground p99 {} on the worst node", milliseconds(s.foreground_p99_us)),
+        format!("Format         {}", s.format),
     ];
+    lines.extend(describe(&s.problems).iter().map(|line| format!("PROBLEM        {line}")));
     if !all_up {
         lines.push("`keyfall node list` shows which nodes are down.".into());
     }

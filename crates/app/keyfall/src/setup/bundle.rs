@@ -1,7 +1,8 @@
 //! All that one host needs to be a node. It is installed in a folder, or travels as a join token.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder};
+use std::fs::DirBuilder;
+use std::net::{IpAddr, Ipv6Addr, ToSocketAddrs};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -98,7 +99,7 @@ impl Bundle {
             keyfall_keys::create_root_key(&dir.join(root_key))
                 .context("cannot write a root key")?;
         }
-        write_toml(&config_path, &self.config)
+        write_toml(&config_path, &reachable(self.config.clone()))
     }
 
     /// Appends to the file, so that the operator's edits and comments stay.
@@ -110,12 +111,26 @@ impl Bundle {
             return Ok(());
         }
         let tables = toml::to_string(&BTreeMap::from([("key_nodes", new)]))?;
-        let text = format!("{}\n{tables}", fs::read_to_string(config_path)?);
+        let text = format!("{}\n{tables}", keyfall_disk::read_text(config_path)?);
         toml::from_str::<NodeConfig>(&text).with_context(|| {
             format!("add these by hand to `key_nodes` in {}:\n{tables}", config_path.display())
         })?;
         Ok(keyfall_disk::replace(config_path, text.as_bytes())?)
     }
+}
+
+/// Has a node whose name has only IPv6 addresses listen on IPv6. Its own host knows that best.
+fn reachable(mut config: NodeConfig) -> NodeConfig {
+    let addresses: Vec<_> = config.advertise.to_socket_addrs().into_iter().flatten().collect();
+    if let Some(first) = addresses.first().filter(|_| addresses.iter().all(|one| one.is_ipv6())) {
+        let ip =
+            if first.ip().is_loopback() { first.ip() } else { IpAddr::V6(Ipv6Addr::UNSPECIFIED) };
+        let s3 = config.s3.as_mut().map(|s3| &mut s3.listen);
+        for listen in [&mut config.listen, &mut config.admin.listen].into_iter().chain(s3) {
+            listen.set_ip(ip);
+        }
+    }
+    config
 }
 
 pub fn roles(node: &NodeEntry) -> &'static [Role] {
@@ -161,4 +176,28 @@ pub fn create_private_dir(dir: &Path) -> Result<()> {
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     keyfall_disk::replace(path, toml::to_string(value)?.as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::setup::NewNode;
+
+    #[test]
+    fn e9_a_node_listens_on_the_family_that_its_name_has() {
+        let mut inventory = Inventory::new(Default::default(), true);
+        let (kind, host, placement) = (NodeKind::Storage, "s1.test".into(), Default::default());
+        let node =
+            inventory.add(NewNode { kind, host, name: None, zone: None, placement }).unwrap();
+        for (resolved, listen) in [("[2001:db8::1]:9001", "[::]"), ("192.0.2.1:9001", "0.0.0.0")] {
+            let advertise = resolved.into();
+            let config =
+                reachable(NodeConfig { advertise, ..node_config(&inventory, &node, false) });
+            let all = [config.s3.unwrap().listen, config.listen, config.admin.listen];
+            assert_eq!(
+                all.map(|one| one.to_string()),
+                [0, 1, 2].map(|n| format!("{listen}:900{n}"))
+            );
+        }
+    }
 }

@@ -8,7 +8,7 @@
 //! nodes/NAME/    one node's config, identity and root key
 //! ```
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -154,7 +154,8 @@ impl ClusterDir {
         let dir = self.node_dir(&node.name);
         let read = |role| {
             let path = dir.join(IDENTITY_DIR).join(identity_file(role));
-            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+            keyfall_disk::read_text(&path)
+                .with_context(|| format!("cannot read {}", path.display()))
         };
         let identities = bundle::roles(node).iter().copied().map(read).collect::<Result<_>>()?;
         let genesis = Some(dir.join(GENESIS_FILE)).filter(|path| path.exists());

@@ -1,6 +1,6 @@
 //! `keyfall init`, `node add`, `node token` and `join`: from a list of hosts to running nodes.
 
-use std::io;
+use std::io::{self, Read};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -188,9 +188,15 @@ pub struct Join {
     dir: PathBuf,
 }
 
+fn read_token() -> io::Result<String> {
+    let mut bytes = Vec::new();
+    io::stdin().read_to_end(&mut bytes)?;
+    keyfall_disk::decode_text(&bytes).map(String::from)
+}
+
 pub fn join(args: Join, out: Output) -> Result<()> {
-    let token = args.token.map_or_else(|| io::read_to_string(io::stdin()), Ok);
-    let bundle = Bundle::from_token(&token.context("cannot read the token")?)?;
+    let token = args.token.map_or_else(read_token, Ok).context("cannot read the token")?;
+    let bundle = Bundle::from_token(&token)?;
     let (config, name) = (args.dir.join(CONFIG_FILE), &bundle.config.name);
     let joined_before = config.exists();
     bundle.install(&args.dir)?;

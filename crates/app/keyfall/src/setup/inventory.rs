@@ -8,6 +8,7 @@ use keyfall_proto::settings::{Founder, Genesis, Settings};
 use keyfall_proto::view::{COPIES, NodeKind};
 use keyfall_types::NodeId;
 use rustls::pki_types::ServerName;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::exit::usage;
@@ -229,27 +230,24 @@ pub fn check_name(name: &str) -> Result<()> {
     )))
 }
 
-/// The default settings, with each `name=value` of `overrides` applied.
-pub fn settings_with(overrides: &[String]) -> Result<Settings> {
+/// Reads pairs such as `evict_after=30m`.
+pub fn parse_settings<T: DeserializeOwned>(pairs: &[String]) -> Result<T> {
     let mut table = toml::Table::new();
-    for pair in overrides {
-        let (name, value) = (pair.split_once('='))
-            .ok_or_else(|| usage(format!("--set {pair:?} should look like --set lease=2s")))?;
+    for pair in pairs {
+        let (name, value) = (pair.split_once('=')).ok_or_else(|| {
+            usage(format!("the setting {pair:?} should look like evict_after=30m"))
+        })?;
         let value = value.trim().parse().unwrap_or_else(|_| toml::Value::from(value.trim()));
         table.insert(name.trim().replace('-', "_"), value);
     }
-    let settings: Settings = table
+    table
         .try_into()
-        .map_err(|cause| usage(format!("--set: {}", cause.to_string().trim_end())))?;
-    // Settings can never be changed, and zero would mean "all the time" to one who meant "never".
-    let zeroes = [
-        ("evict_after", settings.evict_after.is_zero()),
-        ("compare_every", settings.compare_every.is_zero()),
-        ("scrub_every", settings.scrub_every.is_zero()),
-        ("range_split_bytes", settings.range_split_bytes == 0),
-    ];
-    match zeroes.into_iter().find(|(_, is_zero)| *is_zero) {
-        Some((name, _)) => Err(usage(format!("--set: 0 does not turn `{name}` off; give more"))),
-        None => Ok(settings),
-    }
+        .map_err(|cause| usage(format!("in the settings: {}", cause.to_string().trim_end())))
+}
+
+/// The default settings, with each `name=value` of `overrides` applied.
+pub fn settings_with(overrides: &[String]) -> Result<Settings> {
+    let settings: Settings = parse_settings(overrides)?;
+    settings.check().map_err(|why| usage(format!("--set: {why}")))?;
+    Ok(settings)
 }

@@ -9,4 +9,6 @@ pub mod tokens;
 
 pub use bundle::CONFIG_FILE;
 pub use cluster_dir::{ClusterDir, DirArg};
-pub use inventory::{Inventory, NewNode, NodeEntry, PORTS_PER_NODE, Placement, settings_with};
+pub use inventory::{
+    Inventory, NewNode, NodeEntry, PORTS_PER_NODE, Placement, parse_settings, settings_with,
+};

@@ -5,14 +5,16 @@
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
+use keyfall_admin::bodies::PkiStep;
 use keyfall_admin::trust_fingerprint;
-use keyfall_net::pki::{Authority, Trust};
+use keyfall_net::pki::{Authority, IDENTITY_LIFE, Trust};
 use keyfall_types::Timestamp;
 use serde::Serialize;
 
 use super::{ClusterDir, DirArg, NodeEntry};
 use crate::client::Https;
 use crate::exit;
+use crate::operate::Session;
 use crate::output::{self, Output};
 
 #[derive(clap::Subcommand)]
@@ -46,7 +48,13 @@ struct Standing {
     certificate_expires: Option<Timestamp>,
 }
 
-pub async fn run(command: Command, out: Output) -> Result<()> {
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    let out = session.out;
+    let step = match command {
+        Command::NewCa(_) => "new-ca",
+        Command::Renew(_) | Command::Status(_) => "renew",
+        Command::DropOldCa(_) => "drop-old-ca",
+    };
     let (cluster, done) = match command {
         Command::Status(at) => return status(&ClusterDir::open(&at.dir)?, out).await,
         Command::NewCa(at) => {
@@ -61,7 +69,16 @@ pub async fn run(command: Command, out: Output) -> Result<()> {
             "Dropped the old CA from the files. A node trusts it until it has been brought its files",
         ),
     };
-    out.report(&serde_json::json!({ "nodes": cluster.inventory.nodes.len() }), || done)?;
+    let trust = trust_fingerprint(&Trust::load(&cluster.trust_path())?);
+    let step = PkiStep { step: step.into(), trust };
+    if let Some(why) =
+        cluster.tell(session, async |api| api.post("/pki-steps", &step).await).await?
+    {
+        eprintln!("This step is NOT in the audit: {why}");
+    }
+    let ca_expires = warn_of_expiry(&cluster)?;
+    let nodes = cluster.inventory.nodes.len();
+    out.report(&serde_json::json!({ "nodes": nodes, "ca_expires": ca_expires }), || done)?;
     let dir = output::quoted_path(cluster.path());
     eprintln!(
         "Now bring each node its files:\n  keyfall node token NAME --dir {dir} | \
@@ -69,6 +86,18 @@ pub async fn run(command: Command, out: Output) -> Result<()> {
          For a dev cluster: keyfall dev reload --dir {dir}"
     );
     Ok(())
+}
+
+/// Returns when the CA that issues certificates expires.
+fn warn_of_expiry(cluster: &ClusterDir) -> Result<Timestamp> {
+    let expires = Timestamp::from(Authority::load(&cluster.authority_path())?.trust().expires());
+    if expires.since(Timestamp::now()) < IDENTITY_LIFE {
+        eprintln!(
+            "THE CA EXPIRES AT {expires}, before a new certificate would. S3 clients and browsers will \
+             then refuse every node. Replace it, beginning with `keyfall pki new-ca`."
+        );
+    }
+    Ok(expires)
 }
 
 fn new_ca(at: &DirArg) -> Result<ClusterDir> {
@@ -156,6 +185,7 @@ async fn survey(cluster: &ClusterDir) -> Result<Vec<Standing>> {
 
 async fn status(cluster: &ClusterDir, out: Output) -> Result<()> {
     let nodes = survey(cluster).await?;
+    warn_of_expiry(cluster)?;
     let row = |node: &Standing| {
         let say = |holds, yes, no| {
             String::from(if !node.up {

@@ -1,12 +1,16 @@
 //! `keyfall admin-token`: who may use the admin API. Two tokens can be valid at once, so one can be
 //! replaced without a gap.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use keyfall_admin::bodies::{Done, ErrorCode, NewAdmin};
+use keyfall_node::read_toml;
 use serde_json::json;
 
 use super::inventory::check_name;
 use super::{ClusterDir, DirArg};
-use crate::output::{self, Output};
+use crate::client::{Api, ClientConfig, Refused, escaped};
+use crate::operate::Session;
+use crate::output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -16,7 +20,7 @@ pub enum Command {
         #[command(flatten)]
         at: DirArg,
     },
-    /// Withdraw a token
+    /// Withdraw a token. Returns once no key node accepts it
     Remove {
         name: String,
         #[command(flatten)]
@@ -26,7 +30,8 @@ pub enum Command {
     List(DirArg),
 }
 
-pub fn run(command: Command, out: Output) -> Result<()> {
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    let out = session.out;
     match command {
         Command::Add { name, at } => {
             check_name(&name)?;
@@ -34,41 +39,117 @@ pub fn run(command: Command, out: Output) -> Result<()> {
             let token = (cluster.inventory.admins.add(&name)).with_context(|| {
                 format!("{name} has a token; choose another name, or remove it")
             })?;
+            let sha256 = cluster.inventory.admins.hash_of(&name).unwrap_or_default().into();
+            let admin = NewAdmin { name: name.clone(), sha256 };
+            let told = cluster.tell(session, async |api| api.post("/admin-tokens", &admin).await);
+            if let Some(why) = told.await? {
+                eprintln!(
+                    "The cluster was not told: {why}\nA key node accepts the token once it has its new \
+                     files, unless a token of this name was removed before:\n  {}",
+                    delivery(&cluster)
+                );
+            }
             let path = cluster.path().join(format!("admin-{name}.toml"));
             cluster.write_client_config(&path, token)?;
-            publish(&cluster)?;
+            save(&cluster)?;
             out.report(&json!({ "name": name, "config": path }), || {
                 format!("Wrote {}", path.display())
             })
         }
         Command::Remove { name, at } => {
             let mut cluster = ClusterDir::open_to_change(&at.dir)?;
-            let admins = &mut cluster.inventory.admins;
-            let known = output::list(admins.names());
-            ensure!(
-                admins.names().any(|n| n == name),
-                "no token is named {name:?}; there are: {known}"
-            );
-            ensure!(admins.names().count() > 1, "{name} has the only token; add another first");
-            admins.remove(&name);
-            publish(&cluster)?;
-            out.report(&json!({ "name": name }), || format!("Removed the token of {name}"))
+            let others =
+                output::list(cluster.inventory.admins.names().filter(|other| *other != name));
+            ensure!(!others.is_empty(), "{name} has the only token; add another first");
+            let path = format!("/admin-tokens/{}", escaped(&name));
+            let untold = cluster.tell(session, async |api| api.delete(&path).await).await?;
+            if cluster.inventory.admins.hash_of(&name).is_some() {
+                cluster.inventory.admins.remove(&name);
+                save(&cluster)?;
+            }
+            if let Some(why) = untold {
+                bail!(
+                    "the token of {name} is gone from the folder, but key nodes MAY STILL ACCEPT IT: {why}\n\
+                     Run this again once that has passed. Meanwhile, for each key node:\n  {}",
+                    delivery(&cluster)
+                );
+            }
+            out.report(&json!({ "name": name }), || {
+                format!("No key node accepts the token of {name}")
+            })
         }
         Command::List(at) => {
             let cluster = ClusterDir::open(&at.dir)?;
-            let names: Vec<_> = cluster.inventory.admins.names().collect();
+            let names = match cluster.api(session).await {
+                Ok((_, names)) => names,
+                Err(why) => {
+                    eprintln!(
+                        "These are only the folder's, since the cluster was not asked: {why:#}"
+                    );
+                    cluster.inventory.admins.names().map(String::from).collect()
+                }
+            };
             out.report(&names, || names.join("\n"))
         }
     }
 }
 
-fn publish(cluster: &ClusterDir) -> Result<()> {
+fn save(cluster: &ClusterDir) -> Result<()> {
     cluster.inventory.key_nodes().try_for_each(|node| cluster.refresh(node, None))?;
-    cluster.save()?;
-    eprintln!(
-        "A key node that runs from another folder learns this from:\n  \
-         keyfall node token NAME --dir {} | ssh HOST keyfall join --dir /etc/keyfall",
-        output::quoted_path(cluster.path())
-    );
-    Ok(())
+    cluster.save()
+}
+
+fn delivery(cluster: &ClusterDir) -> String {
+    let dir = output::quoted_path(cluster.path());
+    format!("keyfall node token NAME --dir {dir} | ssh HOST keyfall join --dir /etc/keyfall")
+}
+
+impl ClusterDir {
+    /// This cluster's API and its admins, under the caller's token or else one from the folder.
+    async fn api(&self, session: &Session) -> Result<(Api, Vec<String>)> {
+        let own = session.config.iter().filter(|path| {
+            // `KEYFALL_CONFIG` may be left over from another cluster.
+            read_toml::<ClientConfig>(path)
+                .is_ok_and(|c| self.inventory.admins.holder(&c.token).is_some())
+        });
+        let others = self.inventory.admins.names().map(|name| format!("admin-{name}.toml"));
+        let others = others.map(|file| self.path().join(file));
+        let configs = own.cloned().chain([self.client_config_path()]).chain(others);
+        for config in configs.filter(|path| path.exists()) {
+            let api = Api::open(Some(&config))?;
+            match api.get("/admin-tokens").await {
+                Err(error) if refusal(&error) == Some(ErrorCode::Unauthorized) => {}
+                admins => return Ok((api, admins?)),
+            }
+        }
+        bail!("it accepts no token in the folder; name an admin config with --config")
+    }
+
+    /// The folder can be changed while the cluster is down or older. Then this returns why it was not told.
+    pub(super) async fn tell(
+        &self,
+        session: &Session,
+        order: impl AsyncFnOnce(&Api) -> Result<Done>,
+    ) -> Result<Option<String>> {
+        let error = match self.api(session).await {
+            Ok((api, _)) => match order(&api).await {
+                Ok(Done {}) => return Ok(None),
+                Err(error)
+                    if matches!(
+                        refusal(&error),
+                        Some(ErrorCode::Invalid | ErrorCode::NotFound)
+                    ) =>
+                {
+                    return Err(error);
+                }
+                Err(error) => error,
+            },
+            Err(error) => error,
+        };
+        Ok(Some(format!("{error:#}")))
+    }
+}
+
+fn refusal(error: &anyhow::Error) -> Option<ErrorCode> {
+    error.downcast_ref().map(|Refused(error)| error.code)
 }

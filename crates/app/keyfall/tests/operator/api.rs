@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::common::Cluster;
 use crate::{assert_says, fill};
 
-struct Http {
+pub struct Http {
     tls: Arc<rustls::ClientConfig>,
     address: String,
     /// Whole header lines.
@@ -18,7 +18,7 @@ struct Http {
 }
 
 impl Http {
-    fn to(cluster: &Cluster, node: &str, with_token: bool) -> Self {
+    pub fn to(cluster: &Cluster, node: &str, with_token: bool) -> Self {
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let tls = rustls::ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
@@ -37,7 +37,7 @@ impl Http {
         }
     }
 
-    fn send(&self, method: &str, path: &str, body: &str) -> (u16, String) {
+    pub fn send(&self, method: &str, path: &str, body: &str) -> (u16, String) {
         let session =
             rustls::ClientConnection::new(self.tls.clone(), "127.0.0.1".try_into().unwrap());
         let mut stream =
@@ -52,6 +52,12 @@ impl Http {
         let _ = stream.read_to_end(&mut answer);
         let answer = String::from_utf8(answer).unwrap();
         (answer[9..12].parse().unwrap(), answer.split_once("\r\n\r\n").unwrap().1.into())
+    }
+
+    pub fn metric(&self, name: &str) -> f64 {
+        let text = self.send("GET", "/metrics", "").1;
+        let value = text.lines().find_map(|line| line.strip_prefix(&format!("keyfall_{name} ")));
+        value.unwrap_or_else(|| panic!("no {name} in:\n{text}")).parse().unwrap()
     }
 
     fn description(&self) -> Value {
@@ -106,7 +112,11 @@ fn operations(document: &Value) -> impl Iterator<Item = (String, &String)> {
 }
 
 fn path_for(route: &str) -> String {
-    route.replace("{tenant}", "acme").replace("{node}", "storage-1").replace("{access_key}", "NONE")
+    route
+        .replace("{tenant}", "acme")
+        .replace("{node}", "storage-1")
+        .replace("{access_key}", "NONE")
+        .replace("{name}", "dana")
 }
 
 #[tokio::test]
@@ -169,6 +179,10 @@ async fn answers_match_the_description() {
     check("POST", "/v1/revoke", json!({ "tenants": "acme" }), 422);
     check("POST", "/v1/revoke", json!({ "tenants": ["acne"] }), 404);
     check("DELETE", "/v1/tenants/{tenant}/access-keys/{access_key}", Value::Null, 404);
+    check("POST", "/v1/settings", json!({ "evict_after": "1h" }), 200);
+    check("POST", "/v1/admin-tokens", json!({ "name": "dana", "sha256": "0".repeat(64) }), 200);
+    check("DELETE", "/v1/admin-tokens/{name}", Value::Null, 200);
+    check("POST", "/v1/pki-steps", json!({ "step": "renew", "trust": "0".repeat(16) }), 200);
     check("POST", "/v1/rotate-root-keys", Value::Null, 200);
     check("POST", "/v1/backup", Value::Null, 200);
     for (method, route) in operations(&document).filter(|(method, _)| method == "GET") {
@@ -203,4 +217,38 @@ fn the_api_needs_a_token_and_a_repeated_order_applies_once() {
         assert_eq!(http.send("POST", "/v1/rotate", r#"{"tenants": ["acme"]}"#).0, 200);
     }
     assert_eq!(cluster.key_states("acme"), ["retired", "active"]);
+}
+
+#[test]
+fn a9_an_idempotency_key_is_refused_with_another_body() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    cluster.run("key rotate acme");
+    let [one, other] = ["key-1", "key-2"].map(|node| {
+        let mut http = Http::to(&cluster, node, true);
+        http.headers += "idempotency-key: incident\r\n";
+        http
+    });
+    for (path, first, respaced, second) in [
+        (
+            "/v1/revoke",
+            r#"{"tenants":["acme"],"versions":[1]}"#,
+            r#"{ "versions": [1], "tenants": ["acme"] }"#,
+            r#"{"tenants":["acme"],"versions":[2]}"#,
+        ),
+        (
+            "/v1/tenants/acme/access-keys",
+            r#"{"write":true,"release_locks":true}"#,
+            r#"{"release_locks": true, "write": true}"#,
+            r#"{"write":false,"release_locks":false}"#,
+        ),
+    ] {
+        let answer = one.send("POST", path, first);
+        assert_eq!(answer.0, 200, "{}", answer.1);
+        assert_eq!(other.send("POST", path, respaced), answer);
+        let (status, refusal) = other.send("POST", path, second);
+        assert!(status == 400 && refusal.contains("Idempotency-Key"), "{status}: {refusal}");
+    }
+    assert_eq!(cluster.key_states("acme"), ["revoked", "retired", "active"]);
+    assert_eq!(cluster.json("access-key list acme").as_array().unwrap().len(), 2);
 }

@@ -1,12 +1,14 @@
 //! Replacing certificates, tokens and access keys while the cluster serves.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use keyfall_s3_client::{Client, Credentials, Endpoint};
 use tokio_util::sync::CancellationToken;
 
+use crate::api::Http;
 use crate::common::{Cluster, eventually};
-use crate::{BUCKET, assert_filled, assert_says, body, fill};
+use crate::{BUCKET, assert_filled, assert_says, audited, body, fill};
 
 fn reload_until(cluster: &Cluster, field: &str) {
     cluster.dev("reload");
@@ -43,6 +45,9 @@ async fn the_ca_is_replaced_under_traffic_and_no_step_can_be_skipped() {
     fs::write(cluster.dir().join("c.json"), cluster.run("reprotect acme --yes --json")).unwrap();
     assert_says(cluster.try_run("certificate verify c.json --ca ca.pem"), 0, &["Valid"]);
     assert_says(cluster.try_run("certificate verify c.json --ca old.pem"), 1, &["CA"]);
+    for step in ["pki-new-ca", "pki-renew", "pki-drop-old-ca"] {
+        audited(&cluster, "admin", step);
+    }
     stop.cancel();
     traffic.await.unwrap();
     assert_eq!(pids(&cluster), pids_before);
@@ -68,4 +73,58 @@ async fn admin_tokens_and_access_keys_can_be_added_and_withdrawn() {
     assert_says(cluster.try_run("status"), 1, &["token is unknown", "admin-token add"]);
     let certificate = cluster.json("reprotect acme --yes --config admin-dana.toml");
     assert_eq!(certificate["versions"][0]["revoked_by"], "dana");
+}
+
+#[test]
+fn b7_b8_a_token_ends_on_every_key_node_at_once_and_handing_out_rights_is_audited() {
+    let cluster = Cluster::up(3);
+    let access_key = cluster.json("tenant create acme")["access_key"].clone();
+    // As on other hosts, these nodes' files are not the folder's.
+    cluster.dev("down");
+    for node in cluster.key_nodes() {
+        fs::copy(node.dir().join("admins.toml"), node.dir().join("own.toml")).unwrap();
+        let config = fs::read_to_string(node.config_path()).unwrap();
+        fs::write(node.config_path(), config.replace("admins.toml", "own.toml")).unwrap();
+    }
+    cluster.dev("up");
+    cluster.run("admin-token add dana --dir .");
+    cluster.run("tenant create acme --config admin-dana.toml");
+    assert_eq!(audited(&cluster, "admin", "add-admin-token"), "dana");
+    assert_eq!(audited(&cluster, "dana", "show-access-key"), access_key);
+
+    let old = ["key-1", "key-2", "key-3"].map(|node| Http::to(&cluster, node, true));
+    cluster.signal("key-3", rustix::process::Signal::STOP);
+    cluster.run("admin-token remove admin --dir . --config admin-dana.toml");
+    cluster.signal("key-3", rustix::process::Signal::CONT);
+    for http in old.iter().rev() {
+        assert_ne!(http.send("GET", "/v1/audit", "").0, 200);
+    }
+    fs::rename(cluster.dir().join("admin-dana.toml"), cluster.dir().join("admin.toml")).unwrap();
+    assert_eq!(audited(&cluster, "dana", "remove-admin-token"), "admin");
+    assert_says(cluster.try_run("admin-token remove dena --dir ."), 1, &["no token is named"]);
+
+    // Without a leader, a key node goes by its own file.
+    cluster.dev("down");
+    cluster.dev("start key-1 --no-wait");
+    eventually("key-1", || cluster.try_run("status").1.contains("key-1").then_some(()));
+    assert_eq!(old[0].send("POST", "/v1/nodes/key-1/skip-recovery", "").0, 401);
+}
+
+#[test]
+fn e10_a_ca_that_is_about_to_expire_is_told_of() {
+    let cluster = Cluster::up(3);
+    cluster.dev("down");
+    let (key, mut ca) = (
+        rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap(),
+        rcgen::CertificateParams::default(),
+    );
+    ca.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    ca.not_after = (SystemTime::now() + Duration::from_hours(72)).into();
+    let ca = ca.self_signed(&key).unwrap().pem();
+    fs::write(cluster.dir().join("ca.pem"), &ca).unwrap();
+    fs::write(cluster.dir().join("ca.key"), ca + &key.serialize_pem()).unwrap();
+    assert_says(cluster.try_run("pki renew --dir ."), 0, &["THE CA EXPIRES", "pki new-ca"]);
+    cluster.dev("up");
+    assert_says(cluster.try_run("status"), 0, &["ca-expiring", "pki new-ca"]);
+    assert!(Http::to(&cluster, "storage-1", false).metric("ca_seconds_left") <= 72.0 * 3600.0);
 }

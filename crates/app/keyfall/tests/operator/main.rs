@@ -8,6 +8,8 @@ mod commands;
 mod credentials;
 mod errors;
 mod machines;
+mod saved_files;
+mod troubles;
 
 use keyfall_s3_client::Client;
 
@@ -37,4 +39,13 @@ fn assert_says((code, text): (i32, String), expected_code: i32, phrases: &[&str]
     for phrase in phrases {
         assert!(text.contains(phrase), "{phrase:?} is not in:\n{text}");
     }
+}
+
+/// Waits for the entry, and returns its detail.
+fn audited(cluster: &common::Cluster, actor: &str, action: &str) -> String {
+    common::eventually(action, || {
+        let mut entries = cluster.json_lines("audit list").into_iter();
+        let entry = entries.rfind(|entry| entry["actor"] == actor && entry["action"] == action)?;
+        Some(entry["detail"].as_str()?.to_owned())
+    })
 }

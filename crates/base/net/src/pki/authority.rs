@@ -16,6 +16,7 @@ use crate::{Peer, Role};
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_DAYS: u32 = 20 * 365;
 const IDENTITY_DAYS: u32 = 5 * 365;
+pub const IDENTITY_LIFE: Duration = DAY.saturating_mul(IDENTITY_DAYS);
 /// Certificates start in the past, so that a node whose clock is behind still accepts them.
 const BACKDATE_DAYS: u32 = 365;
 

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use keyfall_types::NodeId;
 use rustls::pki_types::{CertificateDer, ServerName};
 
-pub use authority::Authority;
+pub use authority::{Authority, IDENTITY_LIFE};
 pub use identity::Identity;
 pub use trust::{Signature, Trust};
 

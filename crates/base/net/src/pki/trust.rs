@@ -3,10 +3,9 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rustls::RootCertStore;
-use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
 use webpki::aws_lc_rs::ECDSA_P256_SHA256;
@@ -37,9 +36,6 @@ pub struct Trust {
 
 impl Trust {
     pub(super) fn new(certificates: Vec<CertificateDer<'static>>) -> Result<Self, PkiError> {
-        if certificates.is_empty() {
-            return Err(invalid("expected at least one PEM certificate"));
-        }
         let mut roots = RootCertStore::empty();
         for certificate in &certificates {
             roots.add(certificate.clone()).map_err(invalid)?;
@@ -48,8 +44,7 @@ impl Trust {
     }
 
     pub fn from_pem(pem: &str) -> Result<Self, PkiError> {
-        let certificates: Result<_, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
-        Self::new(certificates.map_err(invalid)?)
+        Self::new(files::certificates(pem)?)
     }
 
     pub fn to_pem(&self) -> String {
@@ -62,6 +57,12 @@ impl Trust {
 
     pub fn save(&self, path: &Path) -> Result<(), PkiError> {
         files::save(path, &self.to_pem())
+    }
+
+    /// When the first of the CAs expires. Nodes do not mind, but S3 clients and browsers do.
+    pub fn expires(&self) -> SystemTime {
+        let ends = self.certificates.iter().filter_map(|ca| Some(*validity(ca).ok()?.end()));
+        SystemTime::UNIX_EPOCH + ends.min().unwrap_or_default()
     }
 
     pub fn roots(&self) -> Arc<RootCertStore> {

@@ -6,7 +6,7 @@ use keyfall_proto::operator::{Blocker, Tenants};
 use keyfall_types::{KeyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
-/// Requests with the same value in this header are one order, however often they are sent.
+/// Requests with the same value in this header are one order, and must have the same body.
 pub const IDEMPOTENCY_HEADER: &str = "idempotency-key";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,3 +186,19 @@ pub struct VerifyAudit {
 /// The answer to an order that has nothing to report.
 #[derive(Serialize, Deserialize)]
 pub struct Done {}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewAdmin {
+    pub name: String,
+    /// Of the token, which is never sent.
+    pub sha256: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PkiStep {
+    pub step: String,
+    /// Names the bundle of CAs after the step.
+    pub trust: String,
+}

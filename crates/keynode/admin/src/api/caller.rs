@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{self, FromRequestParts, State};
+use axum::body::Bytes;
+use axum::extract::{self, FromRequest, FromRequestParts, State};
 use axum::http::{HeaderMap, header, request::Parts};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use keyfall_member::Member;
 use keyfall_net::Request;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::keys::KeyError;
-use keyfall_proto::operator::Order;
+use keyfall_proto::operator::{Administer, Administration, Order};
+use keyfall_types::FormatVersion;
 
 use super::bodies::{ApiError, ErrorCode, IDEMPOTENCY_HEADER};
 use super::error::Answer;
@@ -24,31 +26,81 @@ use crate::{Admins, Node};
 pub(super) struct Caller {
     pub node: Arc<Node>,
     pub order: Order,
+    /// All whose tokens this node accepts.
+    pub admins: Arc<Admins>,
 }
+
+/// Outlasts an election.
+const LEASE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) async fn authenticate(
     State((node, tokens)): State<(Arc<Node>, Arc<PathBuf>)>,
     mut request: extract::Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let refuse = |why| ApiError::new(ErrorCode::Unauthorized, why);
-    let token = bearer_token(request.headers())
-        .ok_or_else(|| refuse("send an admin token as `Authorization: Bearer TOKEN`"))?;
+    let token = bearer_token(request.headers()).ok_or_else(|| {
+        let why = "send an admin token as `Authorization: Bearer TOKEN`";
+        ApiError::new(ErrorCode::Unauthorized, why)
+    })?;
     let admins = tokio::task::spawn_blocking(move || Admins::load(&tokens)).await;
     let admins = admins.map_err(std::io::Error::from).flatten().map_err(|cause| {
         tracing::error!(%cause, "cannot read the admins' tokens");
         ApiError::new(ErrorCode::Unavailable, "this key node cannot read its admins; see its log")
     })?;
-    let Some(actor) = admins.holder(token) else {
-        tracing::warn!(path = request.uri().path(), "refused an unknown admin token");
-        return Err(refuse("the admin token is unknown; get one with `keyfall admin-token add`"));
-    };
-    let mut order = Order::by(actor);
-    if let Some(key) = request.headers().get(IDEMPOTENCY_HEADER) {
-        order.id = order_id(&[actor.as_bytes(), request.uri().path().as_bytes(), key.as_bytes()]);
+    let path = request.uri().path().to_owned();
+    // Only under a lease does a node know of every withdrawal. This one order is for getting one.
+    let is_way_out = path.starts_with("/nodes/") && path.ends_with("/skip-recovery");
+    let admins =
+        if is_way_out { node.overruling(admins) } else { leased(&node, admins, token).await? };
+    let actor = admins.holder(token).ok_or_else(unknown_token)?.to_owned();
+    let mut caller = Caller { order: Order::by(&actor), admins: Arc::new(admins), node };
+    if !is_way_out {
+        caller.have_token_adopted().await?;
     }
-    request.extensions_mut().insert(Caller { node, order });
+    if let Some(key) = request.headers().get(IDEMPOTENCY_HEADER).cloned() {
+        let (head, body) = request.into_parts();
+        let body = Bytes::from_request(extract::Request::from_parts(head.clone(), body), &()).await;
+        let body = match body {
+            Ok(body) => body,
+            Err(rejection) => return Ok(rejection.into_response()),
+        };
+        // The same JSON may be spaced and ordered in another way.
+        let mut json = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
+        json.sort_all_objects();
+        let key = digest(&[actor.as_bytes(), path.as_bytes(), key.as_bytes()]);
+        caller.order.id = digest(&[&key.to_le_bytes(), json.to_string().as_bytes()]);
+        caller.order.key = Some(key);
+        request = extract::Request::from_parts(head, body.into());
+    }
+    request.extensions_mut().insert(caller);
     Ok(next.run(request).await)
+}
+
+async fn leased(node: &Node, admins: Admins, token: &str) -> Result<Admins, ApiError> {
+    let admins = node.overruling(admins);
+    admins.holder(token).ok_or_else(unknown_token)?;
+    if let Some(member) = node.member.get().filter(|member| !member.is_evicted())
+        && tokio::time::timeout(LEASE_PATIENCE, member.wait_for_lease()).await.is_ok()
+    {
+        return Ok(node.overruling(admins));
+    }
+    let why = node.trouble().await.unwrap_or_else(|| "it had no lease just now".into());
+    Err(ApiError::new(ErrorCode::Unavailable, format!("{}: {why}", node.name)))
+}
+
+fn unknown_token() -> ApiError {
+    tracing::warn!("refused an unknown admin token");
+    let why = "the admin token is unknown; get one with `keyfall admin-token add`";
+    ApiError::new(ErrorCode::Unauthorized, why)
+}
+
+impl Node {
+    fn overruling(&self, admins: Admins) -> Admins {
+        match self.member.get() {
+            Some(member) => admins.under(&member.view()),
+            None => admins,
+        }
+    }
 }
 
 fn bearer_token(headers: &HeaderMap) -> Option<&str> {
@@ -56,7 +108,7 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
-fn order_id(parts: &[&[u8]]) -> u64 {
+fn digest(parts: &[&[u8]]) -> u64 {
     let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &parts.join(&0));
     u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a hash has 32 bytes"))
 }
@@ -70,6 +122,18 @@ impl<S: Sync> FromRequestParts<S> for Caller {
 }
 
 impl Caller {
+    /// So that a token that was put into a key node's file is on the audit's record before it is used.
+    async fn have_token_adopted(&self) -> Result<(), ApiError> {
+        let (view, name) = (self.member()?.view(), self.order.actor.clone());
+        if view.format < FormatVersion::V2 || view.admins.contains_key(&name) {
+            return Ok(());
+        }
+        let token_hash = self.admins.hash_of(&name).unwrap_or_default().to_owned();
+        let order = Order::by(format!("key:{}", self.node.name));
+        let change = Administration::AdoptAdmin { name, token_hash };
+        self.control(Administer { order, change }).await.map(drop)
+    }
+
     pub fn order(&self) -> Order {
         self.order.clone()
     }

@@ -1,5 +1,6 @@
 //! The routes under `/v1`, and the token check in front of them.
 
+mod administration;
 pub mod bodies;
 mod caller;
 mod error;
@@ -49,6 +50,10 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/nodes/{node}/skip-recovery", post(nodes::skip_recovery))
         .route("/rotate-root-keys", post(key_nodes::rotate_root_keys))
         .route("/backup", post(key_nodes::back_up_control))
+        .route("/settings", get(administration::settings).post(administration::change_settings))
+        .route("/admin-tokens", get(administration::admins).post(administration::add_admin))
+        .route("/admin-tokens/{name}", delete(administration::remove_admin))
+        .route("/pki-steps", post(administration::record_pki_step))
         .fallback(error::no_such_route)
         .layer(middleware::from_fn_with_state((node, Arc::new(tokens)), caller::authenticate))
         .layer(middleware::map_response(error::rejections_as_json))

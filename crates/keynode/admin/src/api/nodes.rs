@@ -5,18 +5,44 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::Path;
 use keyfall_proto::operator::{
-    ChangeNode, ClusterStatus, GetClusterStatus, ListNodes, NodeChange, NodeInfo, OverrideRecovery,
-    SkipRecovery,
+    Blocker, ChangeNode, ClusterStatus, GetClusterStatus, ListNodes, NodeChange, NodeInfo,
+    OverrideRecovery, SkipRecovery,
 };
+use keyfall_types::Timestamp;
 
 use super::bodies::{self, NodeAction, Skipped};
 use super::caller::Caller;
 use super::error::Answer;
 
+const EXPIRY_WARNING: Duration = Duration::from_hours(30 * 24);
 const SKIP_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub async fn cluster_status(caller: Caller) -> Answer<ClusterStatus> {
-    caller.control(GetClusterStatus).await
+    let Json(mut status) = caller.control(GetClusterStatus).await?;
+    let identity = caller.node.identity();
+    let endings = [
+        (
+            "ca-expiring",
+            identity.trust().expires(),
+            "The CA",
+            "Replace it, beginning with `keyfall pki new-ca`",
+        ),
+        (
+            "certificate-expiring",
+            identity.expires(),
+            "This key node's certificate",
+            "Run `keyfall pki renew`",
+        ),
+    ];
+    for (kind, expires, what, step) in endings {
+        let expires = Timestamp::from(expires);
+        if expires.since(Timestamp::now()) < EXPIRY_WARNING {
+            let (node, advice) =
+                (Some(caller.node.name.clone()), format!("{what} expires at {expires}. {step}."));
+            status.problems.push(Blocker { kind: kind.into(), node, object: None, advice });
+        }
+    }
+    Ok(Json(status))
 }
 
 pub async fn list(caller: Caller) -> Answer<Vec<NodeInfo>> {

@@ -1,0 +1,32 @@
+//! `keyfall settings`: those on which the whole cluster agrees.
+
+use anyhow::Result;
+use keyfall_proto::settings::{Settings, SettingsChange};
+
+use super::Session;
+use crate::setup::parse_settings;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the cluster's settings
+    List,
+    /// Change settings while the cluster runs. Only `lease` is fixed
+    Set {
+        /// Such as evict_after=30m
+        #[arg(value_name = "NAME=VALUE", required = true)]
+        pairs: Vec<String>,
+    },
+}
+
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    let settings: Settings = match command {
+        Command::List => session.api()?.get("/settings").await?,
+        Command::Set { pairs } => {
+            let change: SettingsChange = parse_settings(&pairs)?;
+            let changed = session.api()?.post("/settings", &change).await;
+            session.naming_blockers("the change", changed)?
+        }
+    };
+    let text = toml::to_string(&settings)?;
+    session.out.report(&settings, || text.trim_end())
+}

@@ -1,0 +1,62 @@
+//! What `status` and the metrics say when something is wrong.
+
+use std::process::Stdio;
+
+use crate::api::Http;
+use crate::common::{Cluster, eventually};
+use crate::{assert_filled, assert_says, audited, fill};
+
+#[tokio::test]
+async fn a21_status_needs_no_leader_and_names_the_way_out() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(0);
+    fill(&client).await;
+    cluster.dev("stop key-1 --kill");
+    cluster.dev("stop key-2 --kill");
+    cluster.dev("start key-2");
+    let step = "keyfall node skip-recovery key-2";
+    assert_says(cluster.try_run("status"), 1, &["does not answer. Start it", step]);
+    assert_says(cluster.try_run("status acme --json"), 1, &["\"leader\":null", step]);
+    cluster.run("node skip-recovery key-2 --yes");
+    eventually("leases", || {
+        let up = cluster.try_run("status").1.contains("Storage nodes  3 of 3 up");
+        up.then_some(())
+    });
+    assert_filled(&client).await;
+}
+
+#[test]
+fn c13_settings_change_on_a_running_cluster() {
+    let cluster = Cluster::up_with("--nodes 4 --set lease=1s");
+    cluster.tenant("acme");
+    cluster.dev("stop storage-4 --kill");
+    cluster.run("reprotect acme --no-wait --yes");
+    assert_says(cluster.try_run("settings set lease=9s"), 2, &["lease", "evict_after"]);
+    assert_says(cluster.try_run("settings set evict_after=0s"), 1, &["does not turn"]);
+    cluster.run("settings set job_deadline=1ms");
+    assert_eq!(cluster.json("status")["jobs_past_deadline"], 1);
+    assert_eq!(cluster.json("settings set evict_after=2s")["evict_after"], "2s");
+    assert_eq!(audited(&cluster, "admin", "change-settings"), "evict_after=2s");
+    eventually("the eviction", || (cluster.json("status acme")["phase"] == "done").then_some(()));
+    cluster.dev("down");
+    cluster.dev("start key-1 --no-wait");
+    cluster.dev("start key-2 --no-wait");
+    cluster.dev("start key-3");
+    assert_eq!(cluster.json("settings list")["job_deadline"], "1ms");
+}
+
+#[test]
+fn e6_a_log_that_nobody_reads_stops_no_work() {
+    let cluster = Cluster::up(3);
+    cluster.dev("stop key-1");
+    let mut server = cluster
+        .command("server --config nodes/key-1/keyfall.toml --pid-file nodes/key-1/keyfall.pid");
+    let mut server = server.env("KEYFALL_LOG", "trace").stderr(Stdio::piped()).spawn().unwrap();
+    cluster.wait_until_settled();
+    let http = Http::to(&cluster, "key-1", true);
+    eventually("dropped lines", || (http.metric("log_lines_dropped_total") > 0.0).then_some(()));
+    cluster.dev("stop key-2 --kill");
+    cluster.run("tenant create acme");
+    server.kill().unwrap();
+    server.wait().unwrap();
+}

@@ -1,0 +1,97 @@
+//! The cluster's settings, its admins, and entries in the audit for what is done to its files.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::Path;
+use keyfall_proto::operator::{Administer, Administration, Blocker};
+use keyfall_proto::settings::{Settings, SettingsChange};
+use keyfall_types::FormatVersion;
+
+use super::bodies::{ApiError, Done, ErrorCode, NewAdmin, PkiStep};
+use super::caller::Caller;
+use super::error::Answer;
+
+const VIEW_WAIT: Duration = Duration::from_secs(2);
+
+impl Caller {
+    pub(super) async fn administer(&self, change: Administration) -> Answer<Done> {
+        if self.member()?.view().format < FormatVersion::V2 {
+            let advice =
+                "Some nodes run an older release. Upgrade them, or evict those that are gone.";
+            let blocker = Blocker {
+                kind: "upgrading".into(),
+                node: None,
+                object: None,
+                advice: advice.into(),
+            };
+            let refusal = ApiError::new(ErrorCode::NotSafeYet, "not possible during the upgrade");
+            return Err(ApiError { blockers: vec![blocker], ..refusal });
+        }
+        self.control(Administer { order: self.order(), change }).await.map(|_| Json(Done {}))
+    }
+}
+
+pub async fn settings(caller: Caller) -> Answer<Settings> {
+    Ok(Json(caller.member()?.view().settings.clone()))
+}
+
+pub async fn change_settings(
+    caller: Caller,
+    Json(change): Json<SettingsChange>,
+) -> Answer<Settings> {
+    let _done = caller.administer(Administration::Settings(change.clone())).await?;
+    let mut views = caller.member()?.watch();
+    let changed = views.wait_for(|view| view.settings == view.settings.with(&change));
+    // A repeated order is not obeyed again, so its values may never show.
+    drop(tokio::time::timeout(VIEW_WAIT, changed).await);
+    settings(caller).await
+}
+
+pub async fn admins(caller: Caller) -> Json<Vec<String>> {
+    Json(caller.admins.names().map(String::from).collect())
+}
+
+pub async fn add_admin(
+    caller: Caller,
+    Json(NewAdmin { name, sha256 }): Json<NewAdmin>,
+) -> Answer<Done> {
+    let sha256 = sha256.to_ascii_lowercase();
+    let why = if hex::decode_to_slice(&sha256, &mut [0; 32]).is_err() {
+        "`sha256` must be the token's SHA-256, in hexadecimal".into()
+    } else if caller.admins.hash_of(&name).is_some_and(|known| known != sha256) {
+        format!("{name} has a token; choose another name, or remove it")
+    } else {
+        return caller
+            .administer(Administration::SetAdmin { name, token_hash: Some(sha256) })
+            .await;
+    };
+    Err(ApiError::new(ErrorCode::Invalid, why))
+}
+
+pub async fn remove_admin(caller: Caller, Path(name): Path<String>) -> Answer<Done> {
+    // A typing error must not pass for a withdrawal.
+    if caller.admins.hash_of(&name).is_none() && !caller.member()?.view().admins.contains_key(&name)
+    {
+        return Err(ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}")));
+    }
+    if caller.admins.names().all(|other| other == name) {
+        let why = format!("{name} has the only token; add another first");
+        return Err(ApiError::new(ErrorCode::Invalid, why));
+    }
+    caller.administer(Administration::SetAdmin { name, token_hash: None }).await
+}
+
+pub async fn record_pki_step(
+    caller: Caller,
+    Json(PkiStep { step, trust }): Json<PkiStep>,
+) -> Answer<Done> {
+    if !["new-ca", "renew", "drop-old-ca"].contains(&&*step)
+        || hex::decode_to_slice(&trust, &mut [0; 8]).is_err()
+    {
+        let why = "give a `step` of `keyfall pki`, and `trust` as /healthz shows it";
+        return Err(ApiError::new(ErrorCode::Invalid, why));
+    }
+    let (action, detail) = (format!("pki-{step}"), format!("CA bundle {trust}"));
+    caller.administer(Administration::Note { action, detail }).await
+}
