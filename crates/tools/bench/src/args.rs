@@ -59,6 +59,9 @@ pub struct DataArgs {
     /// Each other tenant's objects
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=100_000))]
     pub small_objects: u64,
+    /// Age a Keyfall cluster of so many storage nodes: this changes its settings, and fills its small tenants
+    #[arg(long, value_name = "NODES", conflicts_with = "small_objects", value_parser = value_parser!(u64).range(1..=10_000))]
+    pub aged: Option<u64>,
     /// One size, such as 4KiB, or `mix`: heavy-tailed with a mean of 133 KB
     #[arg(long, default_value = "mix")]
     pub size: Sizes,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -20,6 +20,15 @@ pub trait Jobs: Sync {
 
     /// The progress of the tenant's latest job, which `start` joins if it is still open.
     async fn progress(&self, tenant: &str) -> Result<Progress>;
+
+    /// Sets `range_split_bytes` to this share of its default, and `delete_grace`.
+    async fn age(&self, _range_scale: f64, _delete_grace: Duration) -> Result<()> {
+        bail!("this store has no settings")
+    }
+
+    async fn ranges(&self) -> Result<u32> {
+        bail!("this store has no ranges")
+    }
 }
 
 /// Totals of one job so far, over all nodes.

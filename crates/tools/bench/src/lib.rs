@@ -18,10 +18,10 @@ pub use target::Tenant;
 
 use args::Command;
 
-/// Runs a `bench` subcommand. `jobs` is used only by `run --job`.
+/// Runs a `bench` subcommand. `jobs` is used only by `--job` and `--aged`.
 pub async fn run(args: Args, jobs: &dyn Jobs) -> anyhow::Result<()> {
     match args.command {
-        Command::Preload(args) => load::preload(&args).await,
+        Command::Preload(args) => load::preload(&args, jobs).await,
         Command::Run(args) => {
             let results = load::run(&args, jobs).await?;
             if let Some(path) = &args.out {

@@ -1,11 +1,13 @@
 //! Lets `keyfall bench` run a job in the middle of its load.
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use anyhow::Result;
 use keyfall_admin::bodies::Which;
 use keyfall_bench::Progress;
-use keyfall_proto::operator::Phase;
+use keyfall_proto::operator::{ClusterStatus, Phase};
+use keyfall_proto::settings::{Settings, SettingsChange};
 
 use super::{Session, reprotect, status};
 use crate::client::Api;
@@ -42,6 +44,20 @@ impl keyfall_bench::Jobs for Jobs<'_> {
             key_calls: Some(status.key_calls),
             node_bytes_per_s: status.nodes.iter().map(|node| node.bytes_per_s as f64).collect(),
         })
+    }
+
+    async fn age(&self, range_scale: f64, delete_grace: Duration) -> Result<()> {
+        let split_bytes = Settings::default().range_split_bytes as f64 * range_scale;
+        let change = SettingsChange {
+            range_split_bytes: Some(split_bytes as u64),
+            delete_grace: Some(delete_grace),
+            ..SettingsChange::default()
+        };
+        self.api()?.post::<Settings>("/settings", &change).await.map(drop)
+    }
+
+    async fn ranges(&self) -> Result<u32> {
+        Ok(self.api()?.get::<ClusterStatus>("/status").await?.ranges)
     }
 }
 

@@ -23,6 +23,13 @@ pub enum Sizes {
 }
 
 impl Sizes {
+    pub fn mean(self) -> u64 {
+        match self {
+            Self::Fixed(bytes) => bytes,
+            Self::Mix => MIX_MEAN_BYTES as u64,
+        }
+    }
+
     /// The size at a quantile in `0.0..1.0`.
     pub fn at(self, quantile: f64) -> u64 {
         match self {

@@ -6,7 +6,7 @@
 use anyhow::{Result, ensure};
 use rand::Rng;
 
-use super::Sizes;
+use super::{Sizes, aging};
 use crate::args::{DataArgs, Keys, WriteTo};
 
 pub const LARGE_TENANT: u64 = 0;
@@ -34,7 +34,8 @@ impl Dataset {
             "--machine counts from 0, so it must be under --machines"
         );
         ensure!(args.objects >= args.machines, "--objects must be at least --machines");
-        Ok(Self { args: args.clone(), small_tenants: tenants - 1 })
+        let small_objects = aging::small_objects(args, tenants - 1)?;
+        Ok(Self { args: DataArgs { small_objects, ..args.clone() }, small_tenants: tenants - 1 })
     }
 
     pub fn objects(&self) -> u64 {
@@ -58,8 +59,9 @@ impl Dataset {
 
     pub fn own_objects(&self) -> impl Iterator<Item = u64> {
         let large = (self.args.machine..self.args.objects).step_by(self.args.machines as usize);
-        let small = self.own_tenants().skip(1).map(|tenant| self.first_object(tenant));
-        large.chain(small.flat_map(|first| first..first + self.args.small_objects))
+        let by_turns =
+            move |nth| self.own_tenants().skip(1).map(move |tenant| self.first_object(tenant) + nth);
+        large.chain((0..self.args.small_objects).flat_map(by_turns))
     }
 
     pub fn draw_read(&self, rng: &mut impl Rng, keys: Keys, small: bool) -> u64 {

@@ -1,5 +1,6 @@
 //! A run: preload, load threads beside the jobs, and the final read-back.
 
+mod aging;
 mod bulk;
 mod choice;
 mod dataset;
@@ -49,9 +50,14 @@ impl Clock {
     }
 }
 
-pub async fn preload(args: &DataArgs) -> Result<()> {
+pub async fn preload(args: &DataArgs, api: &dyn Jobs) -> Result<()> {
     let target = Target::new(&args.target)?;
-    bulk::preload(&target, &Dataset::new(args, target.tenants())?, args.parallel as usize).await
+    let dataset = Dataset::new(args, target.tenants())?;
+    if let Some(nodes) = args.aged.filter(|_| args.machine == 0) {
+        let scale = aging::range_scale(dataset.objects(), nodes);
+        api.age(scale, aging::DELETE_GRACE).await.context("cannot change the cluster's settings")?;
+    }
+    bulk::preload(&target, &dataset, args.parallel as usize).await
 }
 
 pub async fn run(args: &RunArgs, api: &dyn Jobs) -> Result<Results> {
@@ -59,10 +65,11 @@ pub async fn run(args: &RunArgs, api: &dyn Jobs) -> Result<Results> {
         !args.preload || args.data.machines == 1,
         "with several machines, run `bench preload` on all of them first"
     );
+    let (args, warm_up) = &aging::with_warm_up(args)?;
     let target = Target::new(&args.data.target)?;
     let dataset = Dataset::new(&args.data, target.tenants())?;
     if args.preload {
-        bulk::preload(&target, &dataset, args.data.parallel as usize).await?;
+        preload(&args.data, api).await?;
     }
     if args.reads > 0.0 {
         bulk::confirm_preloaded(&target, &dataset).await?;
@@ -75,17 +82,24 @@ pub async fn run(args: &RunArgs, api: &dyn Jobs) -> Result<Results> {
     });
     let (parts, jobs) = tokio::join!(try_join_all(threads), jobs::drive(&args.job, api, clock));
 
+    let measured_share = 1.0 - warm_up.div_duration_f64(args.duration.max(Duration::from_secs(1)));
     let mut results = Results {
         workload: describe(args, target.tenants()),
         machines: [args.data.machine].into(),
         machines_expected: args.data.machines,
         start_s: clock.start_s,
         jobs,
-        cpu_s: cpu_time_s() - cpu_before,
+        cpu_s: (cpu_time_s() - cpu_before) * measured_share,
         ..Results::default()
     };
     for part in parts? {
         results.merge(part?);
+    }
+    results.seconds.drain(..results.seconds.len().min(warm_up.as_secs() as usize));
+    results.start_s += warm_up.as_secs();
+    if args.data.aged.is_some() && args.data.machine == 0 {
+        let ranges = api.ranges().await.map_or("uncounted".into(), |count| count.to_string());
+        results.workload += &format!("; aged, with {ranges} ranges");
     }
     results.checks.merge(bulk::read_back(&target, &plan).await);
     Ok(results)
