@@ -8,6 +8,7 @@ mod ask;
 mod frame;
 mod handlers;
 mod hedge;
+mod links;
 pub mod memory;
 mod net;
 mod patience;

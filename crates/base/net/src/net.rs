@@ -336,14 +336,6 @@ impl Net {
         }
     }
 
-    /// Connects ahead of need, or keeps an idle connection open for some more minutes.
-    pub async fn open_link(&self, node: NodeId, lane: Lane) -> Result<(), RpcError> {
-        match &self.transport {
-            Transport::Tls(client) if node != self.me() => client.open_link(node, lane).await,
-            _ => Ok(()),
-        }
-    }
-
     /// Calls that this node has made to others, by method.
     pub fn calls_sent(&self) -> BTreeMap<&'static str, u64> {
         self.host.methods.lock().iter().map(|(name, method)| (*name, method.sent)).collect()

@@ -71,7 +71,14 @@ struct Rota {
 
 impl Router {
     pub fn new(net: Net, member: Member) -> Self {
-        Self { net, member, rota: Arc::default() }
+        let router = Self { net, member, rota: Arc::default() };
+        let kept = router.clone();
+        router.net.keep_links(move || {
+            let near = kept.next_turn().into_iter().take(NEAR).filter(|(_, up)| *up);
+            near.flat_map(|(node, _)| [(node, Lane::Foreground), (node, Lane::Background)])
+                .collect()
+        });
+        router
     }
 
     /// All the keys come from one key node, under one version.

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
-use keyfall_net::{Net, Score};
+use keyfall_net::{Lane, Net, Score};
 use keyfall_proto::chunk::RecordHeader;
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::NodeId;
 use tokio::sync::Semaphore;
 
@@ -46,6 +46,8 @@ struct Inner {
 
 impl Replicas {
     pub fn new(net: Net, member: Member, keys: KeyClient) -> Self {
+        let watcher = member.clone();
+        net.keep_links(move || links_to_storage(&watcher.view(), watcher.me()));
         Self(Arc::new(Inner {
             locality: locality::Locality::new(net.me()),
             net,
@@ -71,6 +73,15 @@ impl Inner {
     fn score(&self, view: &ClusterView, node: NodeId) -> Score {
         if view.is_up(node) { self.net.score(node) } else { Score::Silent }
     }
+}
+
+/// Each node begins with its successor, so that no peer gets all the first handshakes.
+fn links_to_storage(view: &ClusterView, me: NodeId) -> Vec<(NodeId, Lane)> {
+    let in_turn = view.nodes.range(me..).chain(view.nodes.range(..me));
+    let peers = in_turn.filter(|(_, node)| node.up && node.kind == NodeKind::Storage);
+    let peers: Vec<_> = peers.map(|(id, _)| *id).collect();
+    let links = |lane| peers.iter().map(move |peer| (*peer, lane));
+    links(Lane::Foreground).chain(links(Lane::Background)).collect()
 }
 
 fn unavailable(cause: impl ToString) -> ReplicaError {

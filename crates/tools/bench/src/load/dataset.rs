@@ -59,8 +59,9 @@ impl Dataset {
 
     pub fn own_objects(&self) -> impl Iterator<Item = u64> {
         let large = (self.args.machine..self.args.objects).step_by(self.args.machines as usize);
-        let by_turns =
-            move |nth| self.own_tenants().skip(1).map(move |tenant| self.first_object(tenant) + nth);
+        let by_turns = move |nth| {
+            self.own_tenants().skip(1).map(move |tenant| self.first_object(tenant) + nth)
+        };
         large.chain((0..self.args.small_objects).flat_map(by_turns))
     }
 

@@ -55,7 +55,9 @@ pub async fn preload(args: &DataArgs, api: &dyn Jobs) -> Result<()> {
     let dataset = Dataset::new(args, target.tenants())?;
     if let Some(nodes) = args.aged.filter(|_| args.machine == 0) {
         let scale = aging::range_scale(dataset.objects(), nodes);
-        api.age(scale, aging::DELETE_GRACE).await.context("cannot change the cluster's settings")?;
+        api.age(scale, aging::DELETE_GRACE)
+            .await
+            .context("cannot change the cluster's settings")?;
     }
     bulk::preload(&target, &dataset, args.parallel as usize).await
 }
