@@ -5,36 +5,32 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use keyfall_audit::{Audit, Reserve};
 use keyfall_control::{Control, ControlConfig};
-use keyfall_disk::RealDisk;
-use keyfall_keys::{KeyRing, KeyService, RootKeyFile};
-use keyfall_member::Member;
+use keyfall_keys::{KeyRing, KeyService};
+use keyfall_member::{Member, MemberConfig};
+use keyfall_net::Net;
 use keyfall_proto::view::NodeKind;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::run::Parts;
-use crate::{Identities, NodeConfig};
+use crate::Host;
 
 pub struct KeyParts {
     /// Voters only.
-    control: Option<Control>,
-    member: Member,
+    pub(crate) control: Option<Control>,
+    pub(crate) member: Member,
     keys: KeyService,
     _reserve: Reserve,
 }
 
-impl Parts for KeyParts {
-    async fn start(config: &NodeConfig, identities: &Identities) -> Result<Self> {
-        let net = &identities.net;
-        let root_key = config.root_key.as_deref().context("a key node needs `root_key`")?;
-        let root_key = RootKeyFile::outside(root_key, &config.data_dir)?;
-        let data = Arc::new(RealDisk::new(&config.data_dir)?);
+impl KeyParts {
+    pub(crate) async fn start(config: MemberConfig, host: Host, net: Net) -> Result<Self> {
+        let (data, root_key) = (host.data, host.root_key.context("a key node needs `root_key`")?);
         let mut reserve = Reserve::start(data.clone()).await;
         let ring = KeyRing::open(net.clone(), data.clone(), root_key).await?;
         let (control, member) = if config.kind == NodeKind::KeyVoter {
             let gate = ring.clone();
             let control_config = ControlConfig {
-                member: config.into(),
-                genesis: config.load_genesis()?,
+                member: config,
+                genesis: host.genesis,
                 may_vote: Arc::new(move || gate.may_vote()),
             };
             let control = Control::start(net.clone(), control_config).await?;
@@ -42,7 +38,7 @@ impl Parts for KeyParts {
             let member = control.join().await?;
             (Some(control), member)
         } else {
-            (None, Member::join(net.clone(), config.into()).await?)
+            (None, Member::join(net.clone(), config).await?)
         };
         let audit = Audit::start(net.clone(), member.clone(), data).await?;
         let keys = KeyService::start(net.clone(), member.clone(), ring, audit);
@@ -51,21 +47,10 @@ impl Parts for KeyParts {
         Ok(Self { control, member, keys, _reserve: reserve })
     }
 
-    fn member(&self) -> &Member {
-        &self.member
-    }
-
-    async fn failed(&self) -> String {
-        match &self.control {
-            Some(control) => control.failed().await,
-            None => std::future::pending().await,
-        }
-    }
-
-    async fn stop(self) {
+    pub(crate) async fn stop(&self) {
         self.keys.stop().await;
         self.member.stop_cleanly().await;
-        if let Some(control) = self.control {
+        if let Some(control) = &self.control {
             control.stop().await;
         }
     }

@@ -4,6 +4,7 @@ mod config;
 mod data_dir;
 mod identities;
 mod key;
+mod node;
 mod run;
 mod storage;
 
@@ -11,4 +12,6 @@ pub use config::{KeyNode, NodeConfig, S3Config, read_toml};
 use identities::Identities;
 pub use identities::{TRUST_FILE, identity_file};
 pub use keyfall_gateway::abort_on_panics_outside_requests;
+pub use node::{Host, Node};
 pub use run::{Exit, run};
+pub use {key::KeyParts, storage::StorageParts};

@@ -1,17 +1,22 @@
-//! A node's life, from its first socket to its last.
+//! A node's life in the server, from its first socket to its last.
 
+use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use keyfall_admin::Admin;
+use keyfall_catalog::RowsIn;
 use keyfall_disk::RealDisk;
-use keyfall_member::MemberConfig;
-use keyfall_proto::view::NodeKind;
+use keyfall_gateway::TlsSource;
+use keyfall_keys::RootKeyFile;
+use keyfall_net::Net;
+use keyfall_store::segments_dir;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_util::sync::CancellationToken;
 
-use crate::key::KeyParts;
-use crate::storage::StorageParts;
-use crate::{Identities, NodeConfig, data_dir};
+use crate::{Host, Identities, Node, NodeConfig, S3Config, data_dir};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -20,76 +25,78 @@ pub enum Exit {
     Restart,
 }
 
-/// The parts of one kind of node.
-pub(crate) trait Parts: Sized {
-    async fn start(config: &NodeConfig, identities: &Identities) -> Result<Self>;
-    fn member(&self) -> &keyfall_member::Member;
-    /// Resolves, with the cause, if a part can acknowledge nothing more.
-    async fn failed(&self) -> String;
-    async fn stop(self);
-}
-
 /// Runs the node until `shutdown`, which makes it stop cleanly.
 pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit> {
-    match config.kind {
-        NodeKind::Storage => run_as::<StorageParts>(config, shutdown).await,
-        NodeKind::KeyVoter | NodeKind::KeyLearner => run_as::<KeyParts>(config, shutdown).await,
-    }
-}
-
-async fn run_as<P: Parts>(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit> {
     let identities = Identities::listen(&config).await?;
+    let net = &identities.net;
     let _data_dir = data_dir::claim(&config)?;
-    let admin = Admin::start(&config.name, config.admin.clone(), identities.net.clone()).await?;
+    let admin = Admin::start(&config.name, config.admin.clone(), net.clone()).await?;
+    let host = host(&config, &identities)?;
+    let tls = config.s3.as_ref().filter(|s3| s3.tls).map(|s3| tls_source(s3, net)).transpose()?;
     tracing::info!(node = config.name, "starting; this needs a majority of the key nodes");
-    let Some(parts) = shutdown.run_until_cancelled(P::start(&config, &identities)).await else {
-        return Ok(Exit::Stopped);
-    };
-    let parts = match parts {
+    let node = match shutdown.run_until_cancelled(Node::start(&config, host, net.clone())).await {
+        None => return Ok(Exit::Stopped),
         // A part found its files damaged, and has arranged for the next start to do without them.
-        Err(error) if error.downcast_ref().is_some_and(is_interrupted) => {
+        Some(Err(error)) if error.downcast_ref().is_some_and(is_interrupted) => {
             tracing::warn!(%error, "restarting as a new incarnation");
             return Ok(Exit::Restart);
         }
-        parts => parts?,
+        Some(node) => node?,
     };
-    let member = parts.member().clone();
+    let s3 = node.storage().zip(config.s3.as_ref());
+    let listener = s3.map(|(parts, s3)| parts.gateway.listen(s3.listen, tls)).transpose()?;
+    let member = node.member();
     admin.attach(member.clone());
     tracing::info!(node = config.name, incarnation = %member.incarnation(), "started");
     tokio::select! {
         () = shutdown.cancelled() => {}
-        Err(error) = data_dir::follow_format(&config, &member) => return Err(error),
-        () = member.superseded() => {
-            tracing::warn!("control no longer knows this start of the node; restarting");
-            return Ok(Exit::Restart);
-        }
-        cause = parts.failed() => {
-            tracing::error!(cause, "a part of the node failed; restarting");
+        Err(error) = data_dir::follow_format(&config, member) => return Err(error),
+        cause = node.must_restart() => {
+            tracing::warn!("{cause}; restarting");
             return Ok(Exit::Restart);
         }
     }
-    parts.stop().await;
+    if let Some(listener) = listener {
+        listener.stop().await;
+    }
+    node.stop().await;
     tracing::info!("stopped");
     Ok(Exit::Stopped)
+}
+
+fn host(config: &NodeConfig, identities: &Identities) -> Result<Host> {
+    let root_key = config.root_key.as_ref().map(|key| RootKeyFile::outside(key, &config.data_dir));
+    let segments = config.s3.is_some().then(|| RealDisk::new(&segments_dir(&config.data_dir)));
+    Ok(Host {
+        data: Arc::new(RealDisk::new(&config.data_dir)?),
+        rows: RowsIn::Fjall,
+        genesis: config.load_genesis()?,
+        root_key: root_key.transpose()?,
+        segments: segments.transpose()?.map(|disk| Arc::new(disk) as _),
+        custodian: identities.custodian.clone(),
+    })
 }
 
 fn is_interrupted(error: &std::io::Error) -> bool {
     error.kind() == std::io::ErrorKind::Interrupted
 }
 
-impl From<&NodeConfig> for MemberConfig {
-    fn from(config: &NodeConfig) -> Self {
-        Self {
-            disk: Arc::new(RealDisk::new(&config.data_dir).expect("the node has claimed it")),
-            name: config.name.clone(),
-            kind: config.kind,
-            address: config.advertise.clone(),
-            zone: config.zone.clone(),
-            key_nodes: config
-                .key_nodes
-                .iter()
-                .map(|node| (node.id, node.address.clone()))
-                .collect(),
-        }
+fn tls_source(s3: &S3Config, net: &Net) -> Result<TlsSource> {
+    if let Some(path) = &s3.certificate {
+        let fixed = load_certificate(path).with_context(|| {
+            format!("{} should hold a PEM certificate chain and its private key", path.display())
+        })?;
+        return Ok(Arc::new(move || fixed.clone()));
     }
+    let net = net.clone();
+    Ok(Arc::new(move || net.identity().expect("a listening node has an identity").https_config()))
+}
+
+fn load_certificate(path: &Path) -> Result<Arc<ServerConfig>> {
+    let chain = CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
+    let key = PrivateKeyDer::from_pem_file(path)?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder =
+        ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    Ok(Arc::new(builder.with_no_client_auth().with_single_cert(chain, key)?))
 }

@@ -1,7 +1,6 @@
 //! What an operator can set, and the limits that are fixed.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,9 +30,6 @@ pub type TlsSource = Arc<dyn Fn() -> Arc<rustls::ServerConfig> + Send + Sync>;
 
 #[derive(Clone)]
 pub struct GatewayConfig {
-    pub listen: SocketAddr,
-    /// `None` serves plain HTTP.
-    pub tls: Option<TlsSource>,
     /// With this set, `BUCKET.DOMAIN` names a bucket. Path-style requests always work.
     pub domain: Option<String>,
     /// Reported to clients. A request signed for any region is accepted.

@@ -19,10 +19,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use http::Request;
+use hyper::body::Body;
 use keyfall_catalog::Catalog;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
 use keyfall_replicas::Replicas;
+use s3s::HttpResponse;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -33,9 +37,14 @@ pub use panics::abort_on_panics_outside_requests;
 /// How long a stop waits for running requests.
 const DRAIN: Duration = Duration::from_secs(5);
 
-/// Serves until it is stopped or dropped.
+#[derive(Clone)]
 pub struct Gateway {
-    address: SocketAddr,
+    front: Arc<front::Front>,
+    most_connections: usize,
+}
+
+/// Serves connections until it is stopped or dropped.
+pub struct Listener {
     stopping: CancellationToken,
     server: AbortOnDropHandle<()>,
 }
@@ -50,7 +59,7 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 impl Gateway {
-    pub async fn start(
+    pub fn new(
         config: GatewayConfig,
         member: Member,
         keys: KeyClient,
@@ -58,12 +67,6 @@ impl Gateway {
         replicas: Replicas,
     ) -> io::Result<Self> {
         config.limits.check()?;
-        let listener = listen(config.listen).map_err(|error| {
-            let advice = "free that address, or change the S3 listener in the node's config";
-            let text = format!("cannot listen for S3 on {}: {error}; {advice}", config.listen);
-            io::Error::new(error.kind(), text)
-        })?;
-        let address = listener.local_addr()?;
         let backend = Arc::new(data::Backend {
             member: member.clone(),
             catalog,
@@ -72,15 +75,31 @@ impl Gateway {
             region: config.region.clone(),
         });
         let front = front::Front::new(&config, member, keys, backend);
-        let stopping = CancellationToken::new();
-        let server = tokio::spawn(front::serve(listener, config, front, stopping.clone()));
-        Ok(Self { address, stopping, server: AbortOnDropHandle::new(server) })
+        Ok(Self { front: Arc::new(front), most_connections: config.limits.connections })
     }
 
-    pub fn address(&self) -> SocketAddr {
-        self.address
+    /// Answers a request that came by no socket.
+    pub async fn handle<B>(&self, request: Request<B>) -> HttpResponse
+    where
+        B: Body<Data = Bytes, Error: std::error::Error + Send + Sync> + Send + 'static,
+    {
+        self.front.handle(request.map(s3s::Body::http_body_unsync)).await
     }
 
+    /// With no `tls` it serves plain HTTP.
+    pub fn listen(&self, address: SocketAddr, tls: Option<TlsSource>) -> io::Result<Listener> {
+        let listener = listen(address).map_err(|error| {
+            let advice = "free that address, or change the S3 listener in the node's config";
+            let text = format!("cannot listen for S3 on {address}: {error}; {advice}");
+            io::Error::new(error.kind(), text)
+        })?;
+        let (front, stopping) = (self.front.clone(), CancellationToken::new());
+        let server = front::serve(listener, tls, self.most_connections, front, stopping.clone());
+        Ok(Listener { stopping, server: AbortOnDropHandle::new(tokio::spawn(server)) })
+    }
+}
+
+impl Listener {
     /// Takes no new requests, and gives running ones a few seconds to finish.
     pub async fn stop(self) {
         self.stopping.cancel();

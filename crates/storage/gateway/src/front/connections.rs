@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Front;
 use super::slow_clients::Impatient;
-use crate::config::{GatewayConfig, TlsSource};
+use crate::config::TlsSource;
 use crate::panics::contain;
 
 /// hyper's buffer in each direction, for each connection.
@@ -34,7 +34,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const LINGER: Duration = Duration::from_secs(1);
 
 struct Server {
-    front: Front,
+    front: Arc<Front>,
     tls: Option<TlsSource>,
     stopping: CancellationToken,
     /// Wakes the oldest connection.
@@ -44,11 +44,12 @@ struct Server {
 /// Returns once `stopping` is cancelled and the last connection has closed.
 pub(crate) async fn serve(
     listener: TcpListener,
-    config: GatewayConfig,
-    front: Front,
+    tls: Option<TlsSource>,
+    most_connections: usize,
+    front: Arc<Front>,
     stopping: CancellationToken,
 ) {
-    let server = Arc::new(Server { front, tls: config.tls, stopping, make_room: Notify::new() });
+    let server = Arc::new(Server { front, tls, stopping, make_room: Notify::new() });
     let mut connections = JoinSet::new();
     let accept = async {
         loop {
@@ -61,7 +62,7 @@ pub(crate) async fn serve(
                 }
             };
             while connections.try_join_next().is_some() {}
-            while connections.len() >= config.limits.connections {
+            while connections.len() >= most_connections {
                 server.make_room.notify_one();
                 drop(timeout(ROOM_PATIENCE, connections.join_next()).await);
             }

@@ -1,0 +1,98 @@
+//! A node of either kind, on whatever its host gives it. It opens no file or socket by itself.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use keyfall_catalog::RowsIn;
+use keyfall_control::Control;
+use keyfall_disk::Disk;
+use keyfall_keys::RootKeyFile;
+use keyfall_member::{Member, MemberConfig};
+use keyfall_net::Net;
+use keyfall_proto::settings::Genesis;
+use keyfall_proto::view::NodeKind;
+
+use crate::NodeConfig;
+use crate::key::KeyParts;
+use crate::storage::StorageParts;
+
+/// What the paths in a config lead to: real files in the server, memory in the simulation.
+pub struct Host {
+    /// The data directory.
+    pub data: Arc<dyn Disk>,
+    pub rows: RowsIn,
+    /// Founding voters only.
+    pub genesis: Option<Genesis>,
+    /// Key nodes only.
+    pub root_key: Option<RootKeyFile>,
+    /// A storage node's folder of segments. It has threads of its own, so no log waits for it.
+    pub segments: Option<Arc<dyn Disk>>,
+    /// The second identity of a storage node.
+    pub custodian: Option<Net>,
+}
+
+pub enum Node {
+    Storage(StorageParts),
+    Key(KeyParts),
+}
+
+impl Node {
+    /// Waits for a majority of the key nodes, however long that takes.
+    pub async fn start(config: &NodeConfig, host: Host, net: Net) -> Result<Self> {
+        let member = MemberConfig {
+            disk: host.data.clone(),
+            name: config.name.clone(),
+            kind: config.kind,
+            address: config.advertise.clone(),
+            zone: config.zone.clone(),
+            key_nodes: config.key_nodes.iter().map(|at| (at.id, at.address.clone())).collect(),
+        };
+        Ok(match config.kind {
+            NodeKind::Storage => {
+                Self::Storage(StorageParts::start(config, member, host, net).await?)
+            }
+            NodeKind::KeyVoter | NodeKind::KeyLearner => {
+                Self::Key(KeyParts::start(member, host, net).await?)
+            }
+        })
+    }
+
+    pub fn member(&self) -> &Member {
+        match self {
+            Self::Storage(parts) => &parts.member,
+            Self::Key(parts) => &parts.member,
+        }
+    }
+
+    pub fn storage(&self) -> Option<&StorageParts> {
+        if let Self::Storage(parts) = self { Some(parts) } else { None }
+    }
+
+    /// Voters only.
+    pub fn control(&self) -> Option<&Control> {
+        if let Self::Key(parts) = self { parts.control.as_ref() } else { None }
+    }
+
+    /// Resolves, with the cause, once this process can acknowledge nothing more.
+    pub async fn must_restart(&self) -> String {
+        let failed = async {
+            match (self.storage(), self.control()) {
+                (Some(parts), _) => parts.ranges.failed().await,
+                (_, Some(control)) => control.failed().await,
+                _ => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            () = self.member().superseded() => "control no longer knows this start of the node".into(),
+            cause = failed => cause,
+        }
+    }
+
+    /// Syncs everything, and has control record the clean stop.
+    pub async fn stop(&self) {
+        match self {
+            Self::Storage(parts) => parts.stop().await,
+            Self::Key(parts) => parts.stop().await,
+        }
+    }
+}
