@@ -41,6 +41,13 @@ pub struct Space {
     pub free_bytes: u64,
 }
 
+impl Space {
+    /// New copies leave this much free, for sweeps, logs and metadata.
+    pub fn headroom_bytes(self) -> u64 {
+        (self.total_bytes / 16).min(256 << 20)
+    }
+}
+
 pub type Job = Box<dyn FnOnce() + Send>;
 
 /// Every method but `spawn` and `path` may block, so call them from a job.

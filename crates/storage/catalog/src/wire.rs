@@ -3,6 +3,7 @@
 //! Commands, queries and replies travel encoded, so that a retry, a hedge or a shared read copies
 //! nothing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,12 +11,15 @@ use keyfall_net::requests;
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_raft::{RaftError, ReplicaId};
-use keyfall_types::{NodeId, RangeId, Start, Timestamp};
+use keyfall_types::{NodeId, RangeId, Revision, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
+/// For values that begin with a varint, as all that the catalog encodes do.
 pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("catalog types always serialise").into()
+    keyfall_types::to_marked(value).into()
 }
+
+pub use keyfall_types::from_marked as decode;
 
 /// The range that a call is for, as the caller knows it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,21 +53,54 @@ pub struct Submission {
     pub progress: Progress,
     pub retention_now: Timestamp,
     pub commits: Vec<Commit>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub steady: Option<Timestamp>,
 }
 
 /// What one start of a gateway has finished with, in all ranges.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub start: Start,
     /// It will not retry any commit below this (rule 9).
     pub commit_floor: u64,
     /// It will not commit any write below this (rule 7).
     pub write_floor: u64,
+    /// So that one slow upload, which holds the floor down, keeps no other write's chunks.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub above_floor: Option<OpenWrites>,
+}
+
+/// Of the writes below `begun`, only those in `open` may still commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenWrites {
+    pub begun: u64,
+    pub open: BTreeSet<u64>,
 }
 
 impl Progress {
-    pub fn first_open_write(self, node: NodeId) -> WriteId {
-        WriteId { node, start: self.start, sequence: self.write_floor }
+    /// Whether `write`, which is this gateway's, can never commit.
+    pub fn has_closed(&self, write: WriteId) -> bool {
+        write.start < self.start || write.start == self.start && self.closes(write.sequence)
+    }
+
+    fn closes(&self, sequence: u64) -> bool {
+        let above = self.above_floor.as_ref();
+        sequence < self.write_floor
+            || above.is_some_and(|above| sequence < above.begun && !above.open.contains(&sequence))
+    }
+
+    /// Takes in another report of the same start. Nothing that either has closed opens again.
+    pub fn merge(&mut self, mut other: Self) {
+        let begun = |of: &Self| of.above_floor.as_ref().map(|above| above.begun);
+        if begun(&other) > begun(self) {
+            std::mem::swap(self, &mut other);
+        }
+        self.commit_floor = self.commit_floor.max(other.commit_floor);
+        self.write_floor = self.write_floor.max(other.write_floor);
+        self.above_floor.take_if(|above| above.begun <= self.write_floor);
+        if let Some(above) = &mut self.above_floor {
+            above.open.retain(|sequence| !other.closes(*sequence));
+        }
     }
 }
 
@@ -72,6 +109,9 @@ pub struct Commit {
     /// The same in every retry.
     pub sequence: u64,
     pub command: Bytes,
+    /// The command's chunks were stored, or found on a majority, in this view or a later one.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub stored_as_of: Revision,
 }
 
 /// What became of one query or commit.
@@ -85,6 +125,12 @@ pub enum Outcome {
     /// Below the sender's commit floor or write floor.
     Closed,
     Malformed,
+    /// A survey of this view has missed the write, so its sender must confirm its chunks (rule 4).
+    #[serde(with = "keyfall_types::only_v2")]
+    Unsurveyed(Revision),
+    /// It would add to a range whose disks are full.
+    #[serde(with = "keyfall_types::only_v2")]
+    Full(()),
 }
 
 /// For each chunk: is it garbage for good (rule 7)? `None` if it belongs to another range.
@@ -157,6 +203,21 @@ pub struct AskBurden;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskIfSuspect(pub NodeId);
 
+/// How much of its headroom a disk has left.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    #[default]
+    Enough,
+    /// Too little for new data.
+    Low,
+    /// Too little even for delete markers.
+    Critical,
+}
+
+/// From a follower to its leader. Answered with the ranges that have a majority without the sender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShortOfSpace(pub Room);
+
 /// What a node leads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Burden {
@@ -178,5 +239,6 @@ requests! {
     AskProgress => Progress, "catalog.progress", Foreground, [Storage];
     AskMembership => Option<bool>, "catalog.membership", Foreground, [Storage];
     AskIfSuspect => bool, "catalog.suspect", Foreground, [Storage];
+    ShortOfSpace => Vec<RangeId>, "catalog.short-of-space", Foreground, [Storage];
     AskBurden => Burden, "catalog.burden", Foreground, [Storage];
 }

@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use http::StatusCode;
 use keyfall_objects::Refusal;
+use keyfall_replicas::ReplicaError;
 use s3s::{S3Error, S3ErrorCode, s3_error};
 
 pub(crate) fn refused(refusal: Refusal) -> S3Error {
@@ -28,6 +29,18 @@ pub(crate) fn refused(refusal: Refusal) -> S3Error {
 pub(crate) fn unavailable(part: &'static str, cause: impl Display) -> S3Error {
     tracing::warn!(part, %cause, "an S3 request failed");
     s3_error!(ServiceUnavailable, "The {part} did not answer. Try again.")
+}
+
+pub(crate) fn not_stored(error: ReplicaError) -> S3Error {
+    if error == ReplicaError::DiskFull { full() } else { unavailable("store", error) }
+}
+
+pub(crate) fn full() -> S3Error {
+    s3_error!(ServiceUnavailable, "The storage is full. Delete objects, or have disks added.")
+}
+
+pub(crate) fn raced() -> S3Error {
+    s3_error!(OperationAborted, "Other requests keep changing the object. Try again.")
 }
 
 pub(crate) fn slow_down() -> S3Error {

@@ -102,7 +102,7 @@ pub(crate) fn install(
     }
     // A deleted bucket's copy stays, to refuse an earlier state that arrives late.
     store(rows, Table::Buckets, mine.start.0.to_vec(), state);
-    if state.phase == Phase::Gone && !uploads::abort_some(rows, &mine, clock.now) {
+    if state.phase == Phase::Gone && !uploads::abort_some(rows, &mine, clock.release_time()) {
         return Installed::ContinueAt(mine.start);
     }
     mine.end.filter(|end| whole.contains(end)).map_or(Installed::Everywhere, Installed::ContinueAt)

@@ -9,7 +9,7 @@ use keyfall_proto::control::SurveyCounts;
 use keyfall_types::{NodeId, Start, Timestamp};
 
 use crate::rows::{decode, load, name_of, scan_span, store};
-use crate::{Rows, RowsMut, Table, Version, Written};
+use crate::{Clock, Rows, RowsMut, Table, Version, Written};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Extent {
@@ -75,7 +75,7 @@ pub struct Census {
 }
 
 /// The chunks of the live writes in `span`, until there are `enough`, and the versions beside them.
-pub fn census(rows: &dyn Rows, span: &Span, now: Timestamp, enough: usize) -> Census {
+pub fn census(rows: &dyn Rows, span: &Span, clock: Clock, enough: usize) -> Census {
     let (mut chunks, mut extents) = (Vec::new(), scan_span(rows, Table::Extents, span));
     while chunks.len() < enough
         && let Some((_, value)) = extents.next()
@@ -91,7 +91,7 @@ pub fn census(rows: &dyn Rows, span: &Span, now: Timestamp, enough: usize) -> Ce
         scan_span(rows, Table::Current, span).chain(scan_span(rows, Table::History, span));
     for object in versions.filter_map(|(_, value)| decode::<Version>(&value).object) {
         counts.versions += 1;
-        if object.attributes.lock.protects(now, false) {
+        if object.attributes.lock.protects(clock, false) {
             counts.held_versions += 1;
             counts.held_bytes += object.size;
         }

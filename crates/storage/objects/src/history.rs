@@ -22,13 +22,26 @@ pub(crate) fn current(rows: &dyn Rows, at: &Position) -> Option<Version> {
     load(rows, Table::Current, &at.0)
 }
 
-fn newest_in_history(rows: &dyn Rows, at: &Position) -> Option<Version> {
-    let span = Span::starting_with(at.0.to_vec());
+/// Starts below the rows of deleted versions, which a database has to step over one by one.
+fn newest_in_history(rows: &dyn Rows, at: &Position, at_most: u64) -> Option<Version> {
+    let mut span = Span::starting_with(at.0.to_vec());
+    span.start = Position(history_key(at, at_most).into());
     scan_span(rows, Table::History, &span).next().map(|(_, value)| decode(&value))
 }
 
+/// No version is above this, while `Current` has none.
+fn top(rows: &dyn Rows, at: &Position) -> u64 {
+    load(rows, Table::Tops, &at.0).unwrap_or(u64::MAX)
+}
+
+fn forget_top(rows: &mut dyn RowsMut, at: &Position) {
+    if rows.get(Table::Tops, &at.0).is_some() {
+        rows.delete(Table::Tops, &at.0);
+    }
+}
+
 pub(crate) fn latest(rows: &dyn Rows, at: &Position) -> Option<Version> {
-    current(rows, at).or_else(|| newest_in_history(rows, at))
+    current(rows, at).or_else(|| newest_in_history(rows, at, top(rows, at)))
 }
 
 /// Known even for a version that is gone, unless it was the null version.
@@ -74,8 +87,11 @@ pub(crate) fn take_from_history(rows: &mut dyn RowsMut, at: &Position, version: 
 
 /// Makes `new` the latest. What is in `Current` is lost unless it is passed as `kept`.
 pub(crate) fn push(rows: &mut dyn RowsMut, at: &Position, kept: Option<&Version>, new: &Version) {
-    if let Some(kept) = kept {
-        put_in_history(rows, at, kept);
+    match kept {
+        Some(kept) => put_in_history(rows, at, kept),
+        // A first version has nothing before it.
+        None if new.sequence > 1 => forget_top(rows, at),
+        None => {}
     }
     if new.object.is_some() {
         store(rows, Table::Current, at.0.to_vec(), new);
@@ -95,16 +111,27 @@ pub(crate) fn update(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
 }
 
 /// Removes a version. If it was the latest, the one before it takes its place.
-pub(crate) fn remove(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
-    if is_current(rows, at, version) {
-        rows.delete(Table::Current, &at.0);
-    } else {
-        take_from_history(rows, at, version);
-    }
-    if rows.get(Table::Current, &at.0).is_none()
-        && let Some(heir) = newest_in_history(rows, at).filter(|heir| heir.object.is_some())
-    {
-        take_from_history(rows, at, &heir);
-        push(rows, at, None, &heir);
+pub(crate) fn remove(rows: &mut dyn RowsMut, at: &Position, version: &Version, notes_top: bool) {
+    let heir = match current(rows, at) {
+        Some(current) if current.sequence != version.sequence => {
+            return take_from_history(rows, at, version);
+        }
+        Some(_) => {
+            rows.delete(Table::Current, &at.0);
+            newest_in_history(rows, at, version.sequence)
+        }
+        None => {
+            take_from_history(rows, at, version);
+            newest_in_history(rows, at, top(rows, at))
+        }
+    };
+    forget_top(rows, at);
+    match heir {
+        Some(heir) if heir.object.is_some() => {
+            take_from_history(rows, at, &heir);
+            push(rows, at, None, &heir);
+        }
+        Some(marker) if notes_top => store(rows, Table::Tops, at.0.to_vec(), &marker.sequence),
+        _ => {}
     }
 }

@@ -3,11 +3,12 @@
 //! The catalog hosts it: each range [`apply`]s committed [`Command`]s and answers [`Query`]s
 //! within its bounds. Nothing here reads a clock, draws a random number or does I/O.
 //!
-//! Rows and commands outlive a release, so enums only gain variants at their end, and any other
-//! change to a stored type needs a new row format (see `rows`). `tests/model/formats.rs` pins both.
+//! Rows and commands outlive a release, so they change only as `keyfall_types::format` says.
+//! `tests/model/formats.rs` pins both.
 
 mod buckets;
 pub mod extents;
+mod growth;
 mod history;
 mod listing;
 mod model;
@@ -17,6 +18,7 @@ mod uploads;
 mod writes;
 
 pub use buckets::prepare_split;
+pub use growth::{Growth, growth};
 pub use model::*;
 pub use rows::{MemoryRows, Rows, RowsMut, Scan, Table, split_point};
 
@@ -34,7 +36,7 @@ pub fn apply(rows: &mut dyn RowsMut, bounds: &Span, clock: Clock, command: Comma
             writes::Writer::new(rows, clock, &config, &name).apply(change)
         }
         Command::Discard(name, written) => {
-            extents::discard(rows, &name.position(), written, clock.now);
+            extents::discard(rows, &name.position(), written, clock.release_time());
             Ok(().into())
         }
     }

@@ -132,13 +132,14 @@ fn versions<'a>(rows: &'a dyn Rows, span: &Span, after: Option<VersionId>) -> En
 }
 
 fn version_entry(name: String, row: &[u8], latest: bool) -> Entry {
-    let Version { id, modified, object, .. } = decode(row);
+    let Version { id, modified, object, sequence } = decode(row);
+    let marker = (id == VersionId::NULL).then(|| history::version_id(sequence, 0));
     let object = object.map(|object| Summary {
         size: object.size,
         etag: object.etag,
         checksum: object.checksum.map(|checksum| checksum.kind),
     });
-    Entry { name, item: Item::Version { id, latest, modified, object } }
+    Entry { name, item: Item::Version { id, latest, modified, object, marker } }
 }
 
 fn upload_entry((key, value): (Bytes, Bytes)) -> Entry {

@@ -8,10 +8,9 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
+use keyfall_types::FormatVersion;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-const ROW_FORMAT: u8 = 1;
 
 /// Each variant gives what follows the position in a key, then the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,10 +38,12 @@ pub enum Table {
     Extents,
     /// The write id; when a body was released, and its chunks.
     Garbage,
+    /// Nothing; the sequence number of a delete marker that became the latest version again.
+    Tops,
 }
 
 impl Table {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Homes,
         Self::FormerHomes,
         Self::Buckets,
@@ -54,6 +55,7 @@ impl Table {
         Self::Manifests,
         Self::Extents,
         Self::Garbage,
+        Self::Tops,
     ];
 }
 
@@ -89,9 +91,12 @@ pub(crate) fn load<T: DeserializeOwned>(rows: &dyn Rows, table: Table, key: &[u8
 }
 
 pub(crate) fn store(rows: &mut dyn RowsMut, table: Table, key: Vec<u8>, value: &impl Serialize) {
-    let mut bytes = Vec::with_capacity(128);
-    bytes.push(ROW_FORMAT);
-    rows.put(table, key, postcard::to_extend(value, bytes).expect("rows always serialise"));
+    let head = |version: FormatVersion| {
+        let mut bytes = Vec::with_capacity(128);
+        bytes.push(version.0 as u8);
+        bytes
+    };
+    rows.put(table, key, FormatVersion::V1.encode_whole(value, head));
 }
 
 pub(crate) fn scan_span<'a>(rows: &'a dyn Rows, table: Table, span: &Span) -> Scan<'a> {
@@ -104,7 +109,10 @@ pub(crate) fn scan_span<'a>(rows: &'a dyn Rows, table: Table, span: &Span) -> Sc
 /// Panics on a row that it cannot read: a replica that carried on would diverge from its peers.
 pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
     match value.split_first() {
-        Some((&ROW_FORMAT, body)) => postcard::from_bytes(body).expect("a catalog row is damaged"),
+        Some((&version, body)) if (1..=FormatVersion::NEWEST.0).contains(&version.into()) => {
+            let value = FormatVersion(version.into()).coding(|| postcard::from_bytes(body));
+            value.expect("a catalog row is damaged")
+        }
         _ => panic!("a catalog row has a format that this release cannot read; upgrade Keyfall"),
     }
 }

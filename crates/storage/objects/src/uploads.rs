@@ -5,7 +5,7 @@ use keyfall_proto::chunk::WriteId;
 use keyfall_types::{Timestamp, UploadId};
 
 use crate::rows::{decode, load, name_of, row_key, scan_span, store};
-use crate::{Body, Part, Refusal, Rows, RowsMut, Table, Upload, UploadPage, extents};
+use crate::{Body, Clock, Part, Refusal, Rows, RowsMut, Table, Upload, UploadPage, extents};
 
 /// A bucket's deletion starts on no further upload in one command once it has removed this many.
 const ROWS_PER_COMMAND: usize = 1000;
@@ -54,17 +54,23 @@ pub(crate) fn put_part(
     id: UploadId,
     number: u16,
     body: Body,
-    now: Timestamp,
+    clock: Clock,
 ) -> Result<(), Refusal> {
     find(rows, at, id)?;
     let key = part_key(at, id, number);
     if let Some(replaced) = load::<Part>(rows, Table::Parts, &key) {
-        extents::release(rows, at, replaced.write, now);
+        extents::release(rows, at, replaced.write, clock.release_time());
     }
     let Body { written, md5, checksum } = body;
     extents::adopt(rows, at, &written);
-    let part =
-        Part { number, write: written.write, size: written.size(), md5, checksum, modified: now };
+    let part = Part {
+        number,
+        write: written.write,
+        size: written.size(),
+        md5,
+        checksum,
+        modified: clock.now,
+    };
     store(rows, Table::Parts, key, &part);
     Ok(())
 }

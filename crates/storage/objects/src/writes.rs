@@ -44,7 +44,7 @@ impl<'a> Writer<'a> {
                 self.report(None)
             }
             ObjectChange::PutPart { upload, number, body } => {
-                uploads::put_part(self.rows, &self.at, upload, number, body, now)?;
+                uploads::put_part(self.rows, &self.at, upload, number, body, self.clock)?;
                 self.report(None)
             }
             ObjectChange::CompleteUpload { upload, assembly, commit } => {
@@ -52,7 +52,7 @@ impl<'a> Writer<'a> {
             }
             ObjectChange::AbortUpload(upload) => {
                 uploads::find(self.rows, &self.at, upload)?;
-                uploads::close(self.rows, &self.at, upload, &[], now);
+                uploads::close(self.rows, &self.at, upload, &[], self.clock.release_time());
                 self.report(None)
             }
         };
@@ -77,7 +77,7 @@ impl<'a> Writer<'a> {
         let upload = uploads::find(self.rows, &self.at, id)?;
         let parts = uploads::chosen_parts(self.rows, &self.at, id, &assembly.parts)?;
         let current = self.current_for_write(commit)?;
-        uploads::close(self.rows, &self.at, id, &parts, self.clock.now);
+        uploads::close(self.rows, &self.at, id, &parts, self.clock.release_time());
         let object = Object {
             size: parts.iter().map(|part| part.size).sum(),
             etag: Etag { md5: assembly.md5, parts: parts.len() as u16 },
@@ -112,11 +112,12 @@ impl<'a> Writer<'a> {
             return Ok(Changed { version: Some(id), ..self.report(None) });
         };
         // The only place where a version that may be locked is removed (rule 8).
-        if lock_of(&version).protects(self.clock.retention_now, bypass) {
+        if lock_of(&version).protects(self.clock, bypass) {
             return Err(Refusal::Locked);
         }
         check_conditions(&commit.conditions, &version)?;
-        history::remove(self.rows, &self.at, &version);
+        // The steady clock shows that every replica knows the row that spares the search.
+        history::remove(self.rows, &self.at, &version, self.clock.steady.is_some());
         self.release(&version);
         Ok(self.report(Some(&version)))
     }
@@ -132,10 +133,7 @@ impl<'a> Writer<'a> {
             Amendment::Tags(new) => *tags = new,
             Amendment::LegalHold(on) => lock.legal_hold = Some(on),
             Amendment::Retention { retention, bypass_governance } => {
-                if !lock.allows(retention, self.clock.retention_now, bypass_governance) {
-                    return Err(Refusal::Locked);
-                }
-                lock.retention = retention;
+                lock.retain(retention, self.clock, bypass_governance)?;
             }
         }
         history::update(self.rows, &self.at, &version);
@@ -180,7 +178,7 @@ impl<'a> Writer<'a> {
             VersionId::NULL
         };
         if let (Some(object), Some(default)) = (&mut object, self.bucket.default_retention) {
-            let start = self.clock.now.max(commit.sent);
+            let start = Clock { now: self.clock.now.max(commit.sent), ..self.clock };
             object.attributes.lock.retention.get_or_insert(default.starting(start));
         }
         let version = Version { sequence, id, modified: self.clock.now, object };
@@ -202,7 +200,7 @@ impl<'a> Writer<'a> {
     }
 
     fn release(&mut self, version: &Version) {
-        let now = self.clock.now;
+        let now = self.clock.release_time();
         match version.object.as_ref().map(|object| object.layout) {
             Some(Layout::Whole(write)) => extents::release(self.rows, &self.at, write, now),
             Some(Layout::Parts(id)) => uploads::release_manifest(self.rows, &self.at, id, now),

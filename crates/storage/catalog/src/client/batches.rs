@@ -104,6 +104,7 @@ impl Client {
             progress: self.sequences.progress(),
             retention_now: self.member.retention_clock(),
             commits,
+            steady: self.member.steady_clock(),
         }];
         route.note_write();
         let may_relay = route.spread().writes;

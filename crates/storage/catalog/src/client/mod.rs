@@ -6,18 +6,19 @@
 mod batches;
 mod directory;
 mod reach;
+mod recheck;
 mod tickets;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_objects::{Command, Query, Reply};
 use keyfall_proto::catalog::Position;
 use keyfall_proto::chunk::{ChunkRef, Owner};
+use keyfall_types::{FormatVersion, Revision};
 use tokio::time::{sleep, timeout};
 
 use self::batches::Item;
@@ -25,7 +26,7 @@ use self::directory::Directory;
 use self::reach::JUDGEMENT;
 use self::tickets::Sequences;
 pub use self::tickets::WriteTicket;
-use crate::wire::{AskProgress, Commit, Judge, Outcome, encode};
+use crate::wire::{AskProgress, Commit, Judge, Outcome, Progress, decode, encode};
 
 /// Long enough for any failover. Only a range without a majority takes longer.
 const DEADLINE: Duration = Duration::from_secs(10);
@@ -44,6 +45,10 @@ pub enum CatalogError {
     TooLarge,
     #[error("the upload was given up before it committed; send it again")]
     WriteClosed,
+    #[error("too few copies of the upload's chunks are left; send it again")]
+    CopiesLost,
+    #[error("the catalog's disks are full; delete objects, or add storage nodes")]
+    Full,
     #[error("the catalog's messages do not match ({0}); run the same release on every node")]
     Malformed(String),
 }
@@ -62,8 +67,12 @@ struct Client {
 impl Catalog {
     pub fn new(net: Net, member: Member) -> Self {
         let sequences = Arc::new(Sequences::new(member.me(), member.start()));
-        let asked = sequences.clone();
-        net.handle(move |_, AskProgress| std::future::ready(asked.progress()));
+        let (asked, views) = (sequences.clone(), member.watch());
+        net.handle(move |_, AskProgress| {
+            let above_floor =
+                (views.borrow().format >= FormatVersion::V2).then(|| asked.open_writes());
+            std::future::ready(Progress { above_floor, ..asked.progress() })
+        });
         let directory = Directory::new(&member.view().first_ranges);
         Self(Arc::new(Client { net, member, directory, sequences }))
     }
@@ -71,7 +80,7 @@ impl Catalog {
     /// Sees every write that finished before this call.
     pub async fn read(&self, query: Query) -> Result<Reply, CatalogError> {
         let item = if query.is_listing() { Item::Listing } else { Item::Lookup };
-        self.0.submit(&query.position(), item(encode(&query))).await
+        reply_in(self.0.submit(&query.position(), item(encode(&query))).await?)
     }
 
     /// Applies `command` at most once, however often it has to be sent (rule 9).
@@ -81,13 +90,24 @@ impl Catalog {
             return Err(CatalogError::TooLarge);
         }
         let open = self.0.sequences.begin_commit();
-        let commit = Commit { sequence: open.sequence(), command: encoded };
-        self.0.submit(&command.position(), Item::Commit(commit)).await
+        let (position, written) = (command.position(), command.written());
+        let began = written.map(|written| self.0.sequences.began_in(written.write));
+        let can_tell = self.0.member.view().format >= FormatVersion::V2;
+        let stored_as_of = began.filter(|_| can_tell).unwrap_or(Revision(0));
+        let mut commit = Commit { sequence: open.sequence(), command: encoded, stored_as_of };
+        loop {
+            match (self.0.submit(&position, Item::Commit(commit.clone())).await?, written) {
+                (Outcome::Unsurveyed(revision), Some(written)) => {
+                    commit.stored_as_of = self.0.recheck(&written.chunks, revision).await?;
+                }
+                (outcome, _) => return reply_in(outcome),
+            }
+        }
     }
 
     /// Keep the ticket until the write has committed or is given up.
     pub fn begin_write(&self) -> WriteTicket {
-        self.0.sequences.begin_write()
+        self.0.sequences.begin_write(self.0.member.view().revision)
     }
 
     /// For each chunk, whether its range has decided that nothing refers to it or ever can (rule 7).
@@ -111,6 +131,17 @@ impl Catalog {
     }
 }
 
+fn reply_in(outcome: Outcome) -> Result<Reply, CatalogError> {
+    match outcome {
+        Outcome::Done(reply) => {
+            decode(&reply).map_err(|error| CatalogError::Malformed(error.to_string()))
+        }
+        Outcome::Closed => Err(CatalogError::WriteClosed),
+        Outcome::Full(()) => Err(CatalogError::Full),
+        _ => Err(CatalogError::Malformed("the request".into())),
+    }
+}
+
 /// Chunks by position, then by their index in the caller's list.
 type Docket<'a> = BTreeMap<(Position, usize), &'a (ChunkRef, Owner)>;
 
@@ -123,26 +154,23 @@ impl Client {
         self: &Arc<Self>,
         position: &Position,
         item: Item,
-    ) -> Result<Reply, CatalogError> {
+    ) -> Result<Outcome, CatalogError> {
         let answered = timeout(DEADLINE, self.follow_redirects(position, item)).await;
-        let reply = answered.map_err(|_| self.unavailable(position))??;
-        postcard::from_bytes(&reply).map_err(|error| CatalogError::Malformed(error.to_string()))
+        answered.map_err(|_| self.unavailable(position))?
     }
 
     async fn follow_redirects(
         self: &Arc<Self>,
         position: &Position,
         item: Item,
-    ) -> Result<Bytes, CatalogError> {
+    ) -> Result<Outcome, CatalogError> {
         let mut attempts = 0;
         loop {
             let route = self.route(position).await;
             match self.send(&route, item.clone()).await? {
-                Outcome::Done(reply) => return Ok(reply),
-                Outcome::Closed => return Err(CatalogError::WriteClosed),
-                Outcome::Malformed => return Err(CatalogError::Malformed("the request".into())),
                 Outcome::Elsewhere if attempts > 0 => _ = self.look_up(&route, position.clone()),
                 Outcome::Elsewhere | Outcome::Again => {}
+                last => return Ok(last),
             }
             pause(&mut attempts).await;
         }

@@ -1,30 +1,31 @@
 //! Numbers for this start's writes and commits, and the floors below which all have finished.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keyfall_proto::chunk::WriteId;
-use keyfall_types::{NodeId, Start};
+use keyfall_types::{NodeId, Revision, Start};
 use parking_lot::Mutex;
 
-use crate::wire::Progress;
+use crate::wire::{OpenWrites, Progress};
 
 #[derive(Default)]
 struct Window {
     next: u64,
-    open: BTreeSet<u64>,
+    /// With the view in which each began.
+    open: BTreeMap<u64, Revision>,
 }
 
 impl Window {
-    fn begin(&mut self) -> u64 {
+    fn begin(&mut self, view: Revision) -> u64 {
         let sequence = self.next;
         self.next += 1;
-        self.open.insert(sequence);
+        self.open.insert(sequence, view);
         sequence
     }
 
     fn floor(&self) -> u64 {
-        self.open.first().copied().unwrap_or(self.next)
+        self.open.keys().next().copied().unwrap_or(self.next)
     }
 }
 
@@ -42,17 +43,35 @@ impl Sequences {
 
     pub fn progress(&self) -> Progress {
         let commit_floor = self.commits.lock().floor();
-        Progress { start: self.start, commit_floor, write_floor: self.writes.lock().floor() }
+        let write_floor = self.writes.lock().floor();
+        Progress { start: self.start, commit_floor, write_floor, above_floor: None }
     }
 
-    pub fn begin_write(self: &Arc<Self>) -> WriteTicket {
-        let sequence = self.writes.lock().begin();
+    pub fn open_writes(&self) -> OpenWrites {
+        let writes = self.writes.lock();
+        OpenWrites { begun: writes.next, open: writes.open.keys().copied().collect() }
+    }
+
+    /// The view in which `write` began, or the oldest of all if it is not open here.
+    pub fn began_in(&self, write: WriteId) -> Revision {
+        let is_mine = (write.node, write.start) == (self.node, self.start);
+        self.writes
+            .lock()
+            .open
+            .get(&write.sequence)
+            .copied()
+            .filter(|_| is_mine)
+            .unwrap_or_default()
+    }
+
+    pub fn begin_write(self: &Arc<Self>, view: Revision) -> WriteTicket {
+        let sequence = self.writes.lock().begin(view);
         let id = WriteId { node: self.node, start: self.start, sequence };
         WriteTicket { id, sequences: self.clone() }
     }
 
     pub fn begin_commit(&self) -> OpenCommit<'_> {
-        OpenCommit { sequence: self.commits.lock().begin(), sequences: self }
+        OpenCommit { sequence: self.commits.lock().begin(Revision::default()), sequences: self }
     }
 }
 

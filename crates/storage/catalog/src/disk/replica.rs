@@ -24,7 +24,7 @@ use super::rows::{Overlay, ShelfRows};
 use super::{Replicas, damage, snapshot};
 use crate::machine::ledger::{self, Ledger};
 use crate::machine::{Child, Order, Range, Shape};
-use crate::wire::{Progress, encode};
+use crate::wire::{Progress, decode, encode};
 
 /// Waking another thread and being woken by it costs more than applying this much.
 const INLINE_BYTES: u64 = 16 << 10;
@@ -154,7 +154,7 @@ impl Reader {
     pub fn progress_of(&self, node: NodeId) -> io::Result<Progress> {
         let row = self.view.get(&keys::ledger(self.header.id(), &ledger::progress_key(node)));
         let row = self.home.watch_over(row)?;
-        row.map_or(Ok(Progress::default()), |row| postcard::from_bytes(&row).map_err(damage))
+        row.map_or(Ok(Progress::default()), |row| decode(&row).map_err(damage))
     }
 
     pub fn applied(&self) -> &Applied {
@@ -224,6 +224,10 @@ impl Replica {
         let mut rows = ShelfRows::new(view, header.shelf, overlay);
         let (mut replies, mut children) = (Vec::with_capacity(orders.len()), Vec::new());
         let mut unwritten_bytes = state.unwritten_bytes + bytes.max(1);
+        // A change of members comes before the entries that are applied with it.
+        if applied.voters() != header.applied.voters() {
+            range.change_voters(applied.voters_since(), &applied.voters());
+        }
         for (index, order) in orders {
             let (outcomes, child) = range.apply(&mut rows, index, order);
             let bytes_put = rows.take_bytes_put();
@@ -231,9 +235,6 @@ impl Replica {
             unwritten_bytes += bytes_put;
             replies.push(encode(&outcomes));
             children.extend(child);
-        }
-        if applied.voters() != header.applied.voters() {
-            range.change_voters(applied.index(), &applied.voters());
         }
         let header = Header { shape: range.shape, applied, shelf: header.shelf, birth: None };
         let overlay = rows.into_overlay()?;

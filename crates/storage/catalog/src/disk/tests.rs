@@ -84,8 +84,12 @@ async fn try_install(replica: &Replica, bucket: BucketName, epoch: u64) -> io::R
     let order = Order::Commit {
         from: ME,
         progress: Progress { commit_floor: epoch, ..Progress::default() },
-        stamp: Stamp { now: Timestamp(1), retention_now: Timestamp(1) },
-        commits: vec![Commit { sequence: epoch, command: encode(&install) }],
+        stamp: Stamp { now: Timestamp(1), retention_now: Timestamp(1), steady: None },
+        commits: vec![Commit {
+            sequence: epoch,
+            command: encode(&install),
+            stored_as_of: Default::default(),
+        }],
     };
     let entry = Entry { index: epoch, term: 1, command: order.encode().into() };
     replica.apply(vec![entry], replica.applied()).await.map(drop)

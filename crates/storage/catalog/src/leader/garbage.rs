@@ -1,7 +1,7 @@
 //! Condemning chunks (rule 7): those of deleted versions once their grace has passed, and any that
 //! repair or the scrub asks about.
 //!
-//! A chunk is condemned when no row lists it and its write is below the range's committed floor.
+//! A chunk is condemned when no row lists it and the range has committed that its write is closed.
 //! Both only ever go one way, so the verdict is final.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +19,7 @@ use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::store::DropCopies;
 use keyfall_proto::view::Membership;
 use keyfall_raft::{Machine, RaftError};
-use keyfall_types::{ChunkId, GroupId, NodeId, Timestamp};
+use keyfall_types::{ChunkId, FormatVersion, GroupId, NodeId, Timestamp};
 use tokio::time::sleep;
 
 use crate::disk::Reader;
@@ -56,7 +56,10 @@ pub async fn collect(server: &Server, hosted: &Hosted) -> Infallible {
 
 /// False if the range held no released extents at all.
 async fn collect_once(server: &Server, hosted: &Hosted, grace: Duration) -> Result<bool, Declined> {
-    let now = server.member.retention_clock();
+    // The clock by which the rows were released.
+    let is_v1 = server.member.view().format < FormatVersion::V2;
+    let now = server.member.steady_clock().or(is_v1.then(|| server.member.retention_clock()));
+    let Some(now) = now else { return Ok(true) };
     let before = Timestamp(now.0.saturating_sub(grace.as_millis() as u64));
     let (mut from, mut found) = (Some(Position::default()), false);
     while let Some(start) = from {
@@ -188,31 +191,30 @@ fn open_writes(
     let mut writes: BTreeSet<WriteId> = writes.collect();
     let nodes: BTreeSet<NodeId> = writes.iter().map(|write| write.node).collect();
     for node in nodes {
-        let first_open = reader.progress_of(node)?.first_open_write(node);
-        writes.retain(|write| write.node != node || *write >= first_open);
+        let progress = reader.progress_of(node)?;
+        writes.retain(|write| write.node != node || !progress.has_closed(*write));
     }
     Ok(writes)
 }
 
 fn closes(floors: &BTreeMap<NodeId, Progress>, write: WriteId) -> bool {
-    floors.get(&write.node).is_some_and(|floor| write < floor.first_open_write(write.node))
+    floors.get(&write.node).is_some_and(|floor| floor.has_closed(write))
 }
 
-/// Floors that close some of `open`, and that no running upload is below.
+/// Floors that close some of `open`, and no running upload.
 pub async fn higher_floors(
     net: &Net,
     member: &Member,
     open: &BTreeSet<WriteId>,
 ) -> BTreeMap<NodeId, Progress> {
     let view = member.view();
-    let lowest: BTreeMap<NodeId, WriteId> = open.iter().rev().map(|w| (w.node, *w)).collect();
     let highest: BTreeMap<NodeId, WriteId> = open.iter().map(|w| (w.node, *w)).collect();
-    let floor_of = async |(id, write): (NodeId, WriteId)| {
+    let floor_of = async |(id, highest): (NodeId, WriteId)| {
         let node = view.nodes.get(&id)?;
         let restarted = Progress { start: node.start, ..Progress::default() };
         let floor = if !node.up && node.membership == Membership::Evicted {
             // No further than needed: it may have started again just now, and be about to rejoin.
-            let last = Some(highest[&id]).filter(|last| last.start == node.start);
+            let last = Some(highest).filter(|last| last.start == node.start);
             let write_floor = last.map_or(0, |last| last.sequence.saturating_add(1));
             Progress { write_floor, ..restarted }
         } else if node.up {
@@ -220,7 +222,7 @@ pub async fn higher_floors(
         } else {
             restarted
         };
-        (write < floor.first_open_write(id)).then_some((id, floor))
+        open.iter().any(|write| write.node == id && floor.has_closed(*write)).then_some((id, floor))
     };
-    join_all(lowest.into_iter().map(floor_of)).await.into_iter().flatten().collect()
+    join_all(highest.into_iter().map(floor_of)).await.into_iter().flatten().collect()
 }

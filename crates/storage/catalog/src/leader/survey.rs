@@ -2,7 +2,8 @@
 //! copies. Evictions use it too.
 //!
 //! A survey reads one snapshot, taken after the survey appeared in the view. What it finds lacking is
-//! checked again until it is mended or deleted.
+//! checked again until it is mended or deleted. A write that commits after the snapshot, with chunks
+//! from before the survey, is confirmed by its gateway (see `client::recheck`).
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -13,16 +14,18 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
+use keyfall_objects::Clock;
 use keyfall_objects::extents::{self, Census, Extent};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::view::{Survey, changes};
-use keyfall_types::{Backoff, SurveyId, Timestamp};
+use keyfall_types::{Backoff, FormatVersion, Revision, SurveyId, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::witnesses::{find_lacking, give_way};
 use crate::disk::Reader;
+use crate::machine::Order;
 use crate::server::{Hosted, Server};
 use crate::wire::Declined;
 
@@ -41,15 +44,24 @@ const BACKOFF: Backoff = Backoff::between(Duration::from_millis(50), Duration::f
 pub async fn answer_surveys(server: &Server, hosted: &Hosted) -> Infallible {
     let mut views = server.member.watch();
     let mut known = Default::default();
+    let announcing = tokio::sync::Mutex::new(());
     let mut running = FuturesUnordered::new();
     let mut handles: BTreeMap<SurveyId, AbortHandle> = BTreeMap::new();
     loop {
-        let surveys = views.borrow_and_update().surveys.clone();
+        let view = views.borrow_and_update().clone();
+        let (surveys, revision) = (view.surveys.clone(), view.revision);
         for (id, survey) in changes(&known, &surveys) {
             handles.remove(id).iter().for_each(AbortHandle::abort);
             // A range only shrinks, so a survey that misses it now always will.
             if let Some(survey) = survey.filter(|survey| overlap(hosted, survey).is_some()) {
-                let surveyor = Surveyor { server, hosted, id: *id, survey: Arc::clone(survey) };
+                let surveyor = Surveyor {
+                    server,
+                    hosted,
+                    id: *id,
+                    survey: Arc::clone(survey),
+                    revision,
+                    announcing: &announcing,
+                };
                 let (task, handle) = abortable(surveyor.run());
                 running.push(task);
                 handles.insert(*id, handle);
@@ -73,6 +85,10 @@ struct Surveyor<'a> {
     hosted: &'a Hosted,
     id: SurveyId,
     survey: Arc<Survey>,
+    /// A view that has the survey.
+    revision: Revision,
+    /// So that the surveys of one view share an entry.
+    announcing: &'a tokio::sync::Mutex<()>,
 }
 
 enum Answered {
@@ -135,7 +151,19 @@ impl Surveyor<'_> {
         Ok(Answered::Finally)
     }
 
+    async fn announce(&self) -> Result<(), Declined> {
+        let _turn = self.announcing.lock().await;
+        let is_known =
+            self.hosted.replica.header().is_some_and(|at| at.shape.surveyed >= self.revision);
+        let can_tell = self.server.member.view().format >= FormatVersion::V2;
+        if self.survey.copies_needed > 0 && can_tell && !is_known {
+            self.hosted.commit(&Order::Surveying(self.revision)).await?;
+        }
+        Ok(())
+    }
+
     async fn scan(&self) -> Result<Option<Scanned>, Declined> {
+        self.announce().await?;
         let reader = self.hosted.current().await?;
         let Some(span) = reader.span().intersect(&self.survey.span) else { return Ok(None) };
         let mut scanned = Scanned {
@@ -188,7 +216,9 @@ impl Surveyor<'_> {
         span: Span,
         enough: usize,
     ) -> Result<(), Declined> {
-        let read = reader.scan(move |rows| extents::census(rows, &span, Timestamp::now(), enough));
+        let (now, steady) = (Timestamp::now(), self.server.member.steady_clock());
+        let clock = Clock { now, retention_now: now, steady };
+        let read = reader.scan(move |rows| extents::census(rows, &span, clock, enough));
         let Census { chunks, counts, rest } = read.await?;
         let Survey { groups, copies_needed, .. } = &*self.survey;
         let is_asked = |chunk: &ChunkRef| {

@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use keyfall_proto::chunk::WriteId;
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, Start};
 
-use crate::wire::{Progress, encode};
+use crate::wire::{Progress, decode, encode};
 
 /// Rows to put, or to delete where the value is `None`.
 pub type Changes = BTreeMap<Vec<u8>, Option<Bytes>>;
@@ -56,7 +56,7 @@ impl Ledger {
             let (node, rest) = key.split_first_chunk()?;
             let account = ledger.accounts.entry(NodeId(u32::from_be_bytes(*node))).or_default();
             if rest.is_empty() {
-                account.progress = postcard::from_bytes(&value).ok()?;
+                account.progress = decode(&value).ok()?;
             } else {
                 account.replies.insert(u64::from_be_bytes(rest.try_into().ok()?), value);
             }
@@ -103,19 +103,18 @@ impl Ledger {
             std::cmp::Ordering::Less => {}
             std::cmp::Ordering::Greater => (*progress, *replies) = (told, BTreeMap::new()),
             std::cmp::Ordering::Equal => {
-                progress.commit_floor = told.commit_floor.max(progress.commit_floor);
-                progress.write_floor = told.write_floor.max(progress.write_floor);
+                progress.merge(told);
                 replies.extract_if(..progress.commit_floor, |_, _| true).for_each(drop);
             }
         }
     }
 
-    /// Call [`Self::advance`] with `sender` first.
-    pub fn seen(&self, node: NodeId, sender: Progress, sequence: u64) -> Seen {
+    /// Call [`Self::advance`] with the sender's progress first.
+    pub fn seen(&self, node: NodeId, start: Start, sequence: u64) -> Seen {
         let Some(Account { progress, replies }) = self.accounts.get(&node) else {
             return Seen::Never;
         };
-        if (sender.start, sequence) < (progress.start, progress.commit_floor) {
+        if (start, sequence) < (progress.start, progress.commit_floor) {
             return Seen::Forgotten;
         }
         replies.get(&sequence).cloned().map_or(Seen::Never, Seen::Replied)
@@ -125,8 +124,8 @@ impl Ledger {
         self.change(node).replies.insert(sequence, reply);
     }
 
-    pub fn is_below_floor(&self, write: WriteId) -> bool {
+    pub fn is_closed(&self, write: WriteId) -> bool {
         let account = self.accounts.get(&write.node);
-        account.is_some_and(|account| write < account.progress.first_open_write(write.node))
+        account.is_some_and(|account| account.progress.has_closed(write))
     }
 }

@@ -11,11 +11,11 @@ use keyfall_objects::{Clock, Command, RowsMut, extents};
 use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
 use keyfall_proto::chunk::Owner;
 use keyfall_raft::ReplicaId;
-use keyfall_types::{NodeId, RangeId, Timestamp};
+use keyfall_types::{NodeId, RangeId, Revision, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::ledger::{Ledger, Seen};
-use crate::wire::{Commit, Outcome, Progress, Submission, encode};
+use crate::wire::{Commit, Outcome, Progress, Submission, decode, encode};
 
 const NEIGHBOURS_KEPT: usize = 8;
 
@@ -45,6 +45,9 @@ pub enum Order {
         stamp: Stamp,
         submissions: Vec<Submission>,
     },
+    /// The surveys of this view are about to read the rows, and will not see later commits.
+    #[serde(with = "keyfall_types::only_v2")]
+    Surveying(Revision),
 }
 
 impl Order {
@@ -57,7 +60,8 @@ impl Order {
     }
 
     fn of_one(submission: Submission, mut stamp: Stamp) -> Self {
-        let Submission { from, progress, retention_now, commits } = submission;
+        let Submission { from, progress, retention_now, commits, steady } = submission;
+        stamp.steady = stamp.steady.max(steady);
         stamp.retention_now = stamp.retention_now.min(retention_now);
         Self::Commit { from, progress, stamp, commits }
     }
@@ -73,6 +77,9 @@ impl Format for Order {
 pub struct Stamp {
     pub now: Timestamp,
     pub retention_now: Timestamp,
+    /// It may lag on any node, and is never ahead.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub steady: Option<Timestamp>,
 }
 
 /// Gives everything from `at` onward to a new range.
@@ -101,6 +108,9 @@ pub struct Shape {
     pub scatter: bool,
     /// The generation is this plus the log index of the latest change, which all replicas agree on.
     first_generation: u64,
+    /// No chunks are adopted that were stored before this view and not confirmed since (rule 4).
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub surveyed: Revision,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -125,6 +135,7 @@ impl Range {
             bytes: 0,
             scatter: false,
             first_generation,
+            surveyed: Revision::default(),
         };
         Self { shape, ledger: Ledger::default() }
     }
@@ -141,8 +152,9 @@ impl Range {
     ) -> (Vec<Outcome>, Option<Child>) {
         let outcomes = match order {
             Order::Commit { from, progress, stamp, commits } => {
+                let start = progress.start;
                 self.ledger.advance(from, progress);
-                commits.iter().map(|one| self.commit(rows, from, progress, stamp, one)).collect()
+                commits.iter().map(|one| self.commit(rows, from, start, stamp, one)).collect()
             }
             Order::Relayed { stamp, submissions } => (submissions.into_iter())
                 .flat_map(|one| self.apply(rows, index, Order::of_one(one, stamp)).0)
@@ -156,19 +168,24 @@ impl Range {
                 self.shape.bytes = self.shape.bytes.saturating_sub(excess_bytes);
                 Vec::new()
             }
+            Order::Surveying(revision) => {
+                self.shape.surveyed = self.shape.surveyed.max(revision);
+                Vec::new()
+            }
         };
         (outcomes, None)
     }
 
     /// Notes that the voters, in order, changed at `index`.
     pub fn change_voters(&mut self, index: u64, voters: &[ReplicaId]) {
-        // While a node's new disk takes over from its old one, the node has two voters. Control takes
-        // the next generation to mean that this is over.
+        // While a node's new disk takes over from its old one, the node has two voters.
         if voters.windows(2).any(|pair| pair[0].node == pair[1].node) {
             return;
         }
         self.shape.descriptor.voters = voters.iter().map(|voter| voter.node).collect();
-        self.shape.descriptor.generation = self.shape.first_generation + index;
+        // Release 0.1.0 could count from a later entry than the change.
+        self.shape.descriptor.generation =
+            (self.shape.first_generation + index).max(self.shape.descriptor.generation);
         self.shape.scatter = false;
     }
 
@@ -176,25 +193,30 @@ impl Range {
         &mut self,
         rows: &mut dyn RowsMut,
         from: NodeId,
-        progress: Progress,
+        start: Start,
         stamp: Stamp,
         commit: &Commit,
     ) -> Outcome {
-        match self.ledger.seen(from, progress, commit.sequence) {
+        match self.ledger.seen(from, start, commit.sequence) {
             Seen::Replied(reply) => return Outcome::Done(reply),
             Seen::Forgotten => return Outcome::Closed,
             Seen::Never => {}
         }
-        let Ok(command) = postcard::from_bytes::<Command>(&commit.command) else {
+        let Ok(command) = decode::<Command>(&commit.command) else {
             return Outcome::Malformed;
         };
         if !self.span().contains(&command.position()) {
             return Outcome::Elsewhere;
         }
-        if command.write_id().is_some_and(|write| self.ledger.is_below_floor(write)) {
+        if command.write_id().is_some_and(|write| self.ledger.is_closed(write)) {
             return Outcome::Closed;
         }
-        let clock = Clock { now: stamp.now, retention_now: stamp.retention_now };
+        let has_chunks = command.written().is_some_and(|written| !written.chunks.is_empty());
+        if has_chunks && commit.stored_as_of < self.shape.surveyed {
+            return Outcome::Unsurveyed(self.shape.surveyed);
+        }
+        let Stamp { now, retention_now, steady } = stamp;
+        let clock = Clock { now, retention_now, steady };
         let reply = encode(&keyfall_objects::apply(rows, self.span(), clock, command));
         self.ledger.remember(from, commit.sequence, reply.clone());
         Outcome::Done(reply)
@@ -204,7 +226,7 @@ impl Range {
         if !self.span().contains(&owner.object.position()) {
             return Outcome::Elsewhere;
         }
-        if !self.ledger.is_below_floor(owner.write) {
+        if !self.ledger.is_closed(owner.write) {
             return Outcome::Again;
         }
         extents::forget(rows, owner);
@@ -232,6 +254,7 @@ impl Range {
         range.ledger = self.ledger.duplicate();
         range.shape.neighbours.clone_from(&shape.neighbours);
         range.shape.bytes = shape.bytes.saturating_sub(split.left_bytes);
+        range.shape.surveyed = shape.surveyed;
         range.shape.scatter = split.scatter;
         shape.bytes = shape.bytes.saturating_sub(split.right_bytes);
         let neighbours = [&range.shape.descriptor].into_iter().chain(&*shape.neighbours);

@@ -14,7 +14,7 @@ fn bucket() -> BucketName {
 }
 
 fn progress(start: u64, commit_floor: u64, write_floor: u64) -> Progress {
-    Progress { start: Start(start), commit_floor, write_floor }
+    Progress { start: Start(start), commit_floor, write_floor, above_floor: None }
 }
 
 fn owner(key: &str, sequence: u64) -> Owner {
@@ -56,8 +56,9 @@ impl Whole {
     }
 
     fn commit(&mut self, progress: Progress, sequence: u64, command: &Command) -> Outcome {
-        let stamp = Stamp { now: Timestamp(1), retention_now: Timestamp(1) };
-        let commits = vec![Commit { sequence, command: encode(command) }];
+        let stamp = Stamp { now: Timestamp(1), retention_now: Timestamp(1), steady: None };
+        let commits =
+            vec![Commit { sequence, command: encode(command), stored_as_of: Default::default() }];
         let order = Order::Commit { from: GATEWAY, progress, stamp, commits };
         self.0.apply(&mut self.1, 1, order).0.remove(0)
     }
@@ -180,10 +181,15 @@ fn rule_9_relayed_commits_apply_in_order_and_once() {
     let submission = |key, sequence| Submission {
         from: GATEWAY,
         progress: progress(1, 0, 0),
+        steady: None,
         retention_now: Timestamp(1),
-        commits: vec![Commit { sequence, command: encode(&put(owner(key, sequence))) }],
+        commits: vec![Commit {
+            sequence,
+            command: encode(&put(owner(key, sequence))),
+            stored_as_of: Default::default(),
+        }],
     };
-    let stamp = Stamp { now: Timestamp(1), retention_now: Timestamp(1) };
+    let stamp = Stamp { now: Timestamp(1), retention_now: Timestamp(1), steady: None };
     let order = Order::of(vec![submission("a", 0), submission("a", 1), submission("a", 0)], stamp);
     let outcomes = range.0.apply(&mut range.1, 1, order).0;
     assert!(outcomes[0] == outcomes[2] && outcomes[0] != outcomes[1]);

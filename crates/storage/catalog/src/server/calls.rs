@@ -1,5 +1,6 @@
 //! Answers calls for the ranges on this node.
 
+use std::future::ready;
 use std::sync::{Arc, Weak};
 
 use futures::future::try_join_all;
@@ -8,15 +9,15 @@ use keyfall_objects::{Command, Query, Rows};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::operator::SkipRecovery;
 use keyfall_raft::RaftError;
-use keyfall_types::Timestamp;
+use keyfall_types::{FormatVersion, Timestamp};
 
 use super::relay::relay;
-use super::{Hosted, Server};
+use super::{Hosted, Server, space};
 use crate::leader;
 use crate::machine::{Order, Stamp};
 use crate::wire::{
     AskBurden, AskIfSuspect, AskMembership, Declined, Hint, Judge, Outcome, RangeReply, Read,
-    Spread, Submission, Target, Write, encode,
+    ShortOfSpace, Spread, Submission, Target, Write, decode, encode,
 };
 
 /// Once a reply has grown to this, its other queries are asked again.
@@ -25,7 +26,7 @@ const FULL_REPLY_BYTES: usize = 1 << 20;
 pub fn serve(server: &Arc<Server>) {
     handle(server, |server, call: Read| async move {
         let moved = |outcomes: &Vec<_>| outcomes.contains(&Outcome::Elsewhere);
-        server.in_range(call.target, moved, async |hosted| read(hosted, call).await).await
+        server.in_range(call.target, moved, async |hosted| read(&server, hosted, call).await).await
     });
     handle(server, |server, call: Write| async move {
         let moved = |outcomes: &Vec<_>| outcomes.contains(&Outcome::Elsewhere);
@@ -52,6 +53,12 @@ pub fn serve(server: &Arc<Server>) {
         Some(includes() || committed.any(|replica| replica == call.replica))
     });
     handle(server, |server, AskIfSuspect(node)| async move { server.net.is_suspect(node) });
+    let weak = Arc::downgrade(server);
+    server.net.handle(move |peer, ShortOfSpace(room)| {
+        ready(
+            weak.upgrade().map(|server| space::spare(&server, peer.node, room)).unwrap_or_default(),
+        )
+    });
     handle(server, |server, AskBurden| async move { leader::burden(&server) });
     handle(
         server,
@@ -108,28 +115,36 @@ impl Server {
     }
 }
 
-async fn read(hosted: &Hosted, call: Read) -> Result<Vec<Outcome>, Declined> {
-    let queries: Vec<Option<Query>> =
-        call.queries.iter().map(|query| postcard::from_bytes(query).ok()).collect();
+async fn read(server: &Server, hosted: &Hosted, call: Read) -> Result<Vec<Outcome>, Declined> {
+    let queries: Vec<Option<Query>> = call.queries.iter().map(|query| decode(query).ok()).collect();
     let reader = hosted.current().await?;
     if let Some(Some(first)) = queries.first() {
         let share = if call.spread { reader.shape().descriptor.voters.len() } else { 1 };
         hosted.meter.note_reads(queries.len() * share, || Some(first.position()));
     }
     let lists = queries.iter().flatten().any(Query::is_listing);
-    let bounds = reader.span().clone();
-    let answer = move |rows: &dyn Rows| answer_all(rows, &bounds, queries);
+    let (bounds, format) = (reader.span().clone(), server.member.view().format);
+    let answer = move |rows: &dyn Rows| answer_all(rows, &bounds, format, queries);
     Ok(if lists { reader.scan(answer).await? } else { reader.look_up(answer).await? })
 }
 
-fn answer_all(rows: &dyn Rows, bounds: &Span, queries: Vec<Option<Query>>) -> Vec<Outcome> {
+fn answer_all(
+    rows: &dyn Rows,
+    bounds: &Span,
+    format: FormatVersion,
+    queries: Vec<Option<Query>>,
+) -> Vec<Outcome> {
     let mut bytes = 0;
     let answer = |query: Option<Query>| match query {
         None => Outcome::Malformed,
         Some(query) if !bounds.contains(&query.position()) => Outcome::Elsewhere,
         Some(_) if bytes >= FULL_REPLY_BYTES => Outcome::Again,
         Some(query) => {
-            let reply = encode(&keyfall_objects::query(rows, bounds, query));
+            let reply = keyfall_objects::query(rows, bounds, query);
+            // A gateway of format 1 can do without what later formats add to an answer.
+            let plain = (format == FormatVersion::V1)
+                .then(|| format.coding(|| postcard::to_stdvec(&reply)));
+            let reply = plain.and_then(Result::ok).map_or_else(|| encode(&reply), Into::into);
             bytes += reply.len();
             Outcome::Done(reply)
         }
@@ -140,17 +155,36 @@ fn answer_all(rows: &dyn Rows, bounds: &Span, queries: Vec<Option<Query>>) -> Ve
 async fn write(
     server: &Arc<Server>,
     hosted: &Arc<Hosted>,
-    call: Write,
+    mut call: Write,
 ) -> Result<Vec<Outcome>, Declined> {
     for Submission { commits, .. } in &call.submissions {
         hosted.meter.note_writes(commits.len(), || {
-            postcard::from_bytes::<Command>(&commits.first()?.command)
-                .ok()
-                .map(|one| one.position())
+            decode::<Command>(&commits.first()?.command).ok().map(|one| one.position())
         });
     }
-    let spare = call.may_relay.then(|| call.submissions.clone());
-    let stamp = Stamp { now: Timestamp::now(), retention_now: server.member.retention_clock() };
+    let Some(kept) = space::keep_what_fits(server, hosted, &mut call.submissions).await? else {
+        return commit(server, hosted, call).await;
+    };
+    let outcomes =
+        if kept.contains(&true) { commit(server, hosted, call).await? } else { Vec::new() };
+    let mut outcomes = outcomes.into_iter();
+    // A gateway of format 1 asks again until its time is up.
+    let is_v1 = server.member.view().format < FormatVersion::V2;
+    let full = if is_v1 { Outcome::Again } else { Outcome::Full(()) };
+    Ok(kept
+        .into_iter()
+        .filter_map(|kept| if kept { outcomes.next() } else { Some(full.clone()) })
+        .collect())
+}
+
+async fn commit(
+    server: &Arc<Server>,
+    hosted: &Arc<Hosted>,
+    call: Write,
+) -> Result<Vec<Outcome>, Declined> {
+    let (spare, member) = (call.may_relay.then(|| call.submissions.clone()), &server.member);
+    let (retention_now, steady) = (member.retention_clock(), member.steady_clock());
+    let stamp = Stamp { now: Timestamp::now(), retention_now, steady };
     // A follower tries too, which makes it check on its leader.
     match (hosted.commit(&Order::of(call.submissions, stamp)).await, spare) {
         (Err(Declined::Raft(RaftError::NotLeader { leader: Some(_) })), Some(submissions)) => {

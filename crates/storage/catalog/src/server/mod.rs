@@ -5,6 +5,7 @@ mod calls;
 mod earlier;
 pub mod load;
 mod relay;
+mod space;
 mod tending;
 
 use std::collections::BTreeMap;
@@ -31,7 +32,7 @@ use crate::disk::{self, Database, Reader, Replica, Replicas};
 use crate::leader::{self, Office};
 use crate::machine::Order;
 use crate::store::RowsIn;
-use crate::wire::{Declined, Outcome, Submission};
+use crate::wire::{Declined, Outcome, Submission, decode};
 
 /// In the data directory. It has a folder for each incarnation.
 const FOLDER: &str = "catalog";
@@ -49,6 +50,7 @@ pub struct Server {
     pub office: Office,
     data_dir: Arc<dyn Disk>,
     host: Host,
+    spaces: space::Spaces,
     hosted: RwLock<BTreeMap<RangeId, Arc<Hosted>>>,
     tasks: TaskTracker,
     stopping: CancellationToken,
@@ -93,8 +95,7 @@ impl Ranges {
         let (founder, disk, runtime) = (member.clone(), data_dir.clone(), Handle::current());
         let open = move || open_replicas(&founder, disk, rows_in, runtime);
         let (log, replicas, arrivals) = data_dir.run(DiskQueue::Writes, open).await?;
-        let mut config =
-            HostConfig::new(log.path().to_owned(), member.incarnation(), Role::Storage);
+        let mut config = HostConfig::on_disk(log, member.incarnation(), Role::Storage);
         config.clean_stop = member.stopped_cleanly();
         let factory = Arc::new(Opener(replicas.clone()));
         let host = match Host::open(net.clone(), config, factory).await {
@@ -113,6 +114,7 @@ impl Ranges {
             office: Office::default(),
             data_dir,
             host,
+            spaces: space::Spaces::default(),
             hosted: RwLock::default(),
             tasks: TaskTracker::new(),
             stopping: CancellationToken::new(),
@@ -120,6 +122,7 @@ impl Ranges {
         server.spawn(tending::tend_all(server.clone(), arrivals));
         server.spawn(leader::run_office(server.clone()));
         server.spawn(earlier::remove_once_safe(server.clone()));
+        server.spawn(space::watch(server.clone()));
         calls::serve(&server);
         Ok(Self { _stop_on_drop: server.stopping.clone().drop_guard(), server, replicas })
     }
@@ -229,6 +232,6 @@ impl Hosted {
 
     pub async fn commit(&self, order: &Order) -> Result<Vec<Outcome>, Declined> {
         let reply = self.group.propose(order.encode().into()).await?;
-        Ok(postcard::from_bytes(&reply).map_err(io::Error::other)?)
+        Ok(decode(&reply).map_err(io::Error::other)?)
     }
 }

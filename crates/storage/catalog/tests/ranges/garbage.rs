@@ -85,6 +85,28 @@ async fn a_floor_leaves_an_evicted_nodes_later_writes_open() {
     let write = |start, sequence| WriteId { node: evicted, start: Start(start), sequence };
     for (last, first_open) in [(write(4, 9), write(5, 0)), (write(5, 3), write(5, 4))] {
         let floors = higher_floors(&net, &member, &[write(4, 1), last].into()).await;
-        assert_eq!(floors[&evicted].first_open_write(evicted), first_open);
+        assert!(floors[&evicted].has_closed(last) && !floors[&evicted].has_closed(first_open));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn f2_an_open_write_holds_only_its_own_chunks() {
+    let cluster = Cluster::in_memory(
+        3,
+        3,
+        Settings { delete_grace: Duration::from_secs(2), ..Settings::default() },
+    )
+    .await;
+    let catalog = &cluster.catalog;
+    let (slow, chunk) = (catalog.begin_write(), ChunkId::random());
+    let given_up = Owner { object: bucket().object("given up"), write: catalog.begin_write().id() };
+    let deleted = put(catalog, "deleted").await;
+    delete(catalog, &deleted).await;
+    eventually("the drop", || cluster.world.lock().dropped.contains(&(NodeId(1), deleted.chunk)))
+        .await;
+    let open = Owner { object: bucket().object("slow"), write: slow.id() };
+    let asked = vec![(reference(chunk), open), (reference(ChunkId::random()), given_up)];
+    assert_eq!(catalog.condemned(asked).await.unwrap(), [false, true]);
+    catalog.write(put_command("slow", slow.id(), chunk)).await.unwrap().unwrap();
+    cluster.stop().await;
 }

@@ -1,13 +1,14 @@
 use std::sync::Arc;
 
+use keyfall_catalog::CatalogError;
 use keyfall_proto::catalog::Span;
 use keyfall_proto::control::SurveyFinding;
 use keyfall_proto::settings::Settings;
 use keyfall_proto::view::Survey;
-use keyfall_types::{GroupId, NodeId, SurveyId, TenantId};
+use keyfall_types::{ChunkId, GroupId, NodeId, SurveyId, TenantId};
 
 use crate::cluster::{Cluster, eventually};
-use crate::traffic::{TENANT, delete, put_many};
+use crate::traffic::{TENANT, delete, put_command, put_many};
 
 fn survey_of(tenant: TenantId) -> Arc<Survey> {
     let span = Span::of_tenant(tenant);
@@ -84,5 +85,34 @@ async fn thousands_of_surveys_are_answered_and_again_by_a_new_leader() {
     cluster.kill(leader).await;
     cluster.world.lock().findings.clear();
     eventually("all findings again", || cluster.world.lock().findings.len() == 3000).await;
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn d13_a_write_that_a_survey_missed_commits_only_with_a_majority_of_copies() {
+    let settings = Settings { range_split_bytes: 20_000, ..Settings::default() };
+    let mut cluster = Cluster::in_memory(3, 3, settings).await;
+    let catalog = cluster.catalog.clone();
+    let [lost, mendable] = [(); 2].map(|()| (catalog.begin_write(), ChunkId::random()));
+    {
+        let mut world = cluster.world.lock();
+        world.absent.extend(
+            [1, 2].into_iter().flat_map(|n| [lost.1, mendable.1].map(|chunk| (NodeId(n), chunk))),
+        );
+        world.unmendable.insert(lost.1);
+    }
+    cluster.change_view(|view| _ = view.surveys.insert(SurveyId(1), survey_of(TENANT)));
+    eventually("a clean finding", || lacking(&cluster) == Some(Vec::new())).await;
+    // The key is destroyed, and the range splits.
+    cluster.change_view(|view| view.surveys.clear());
+    put_many(&catalog, 300).await;
+    eventually("a split", || cluster.leaders().len() > 1).await;
+
+    let commit = async |(ticket, chunk): &(keyfall_catalog::WriteTicket, _)| {
+        catalog.write(put_command("slow", ticket.id(), *chunk)).await
+    };
+    assert_eq!(commit(&lost).await, Err(CatalogError::CopiesLost));
+    commit(&mendable).await.unwrap().unwrap();
+    assert!(!cluster.world.lock().absent.contains(&(NodeId(1), mendable.1)));
     cluster.stop().await;
 }

@@ -1,6 +1,7 @@
 //! What a new object's headers say about it, and how that is given back.
 
 use http::{HeaderMap, HeaderName, HeaderValue};
+use keyfall_member::Member;
 use keyfall_objects::{Attributes, Pairs};
 use s3s::{S3Result, s3_error};
 
@@ -20,13 +21,13 @@ const DESCRIPTIVE: [&str; 6] = [
 const ENCRYPTION: &str = "x-amz-server-side-encryption";
 const KMS_KEY_ID: &str = "x-amz-server-side-encryption-aws-kms-key-id";
 
-pub(super) fn from_headers(headers: &HeaderMap) -> S3Result<Attributes> {
+pub(super) fn from_headers(headers: &HeaderMap, member: &Member) -> S3Result<Attributes> {
     check_encryption(headers)?;
     if text_header(headers, "x-amz-storage-class").is_some_and(|class| class != "STANDARD") {
         return Err(s3_error!(InvalidStorageClass, "The only storage class is STANDARD."));
     }
     let tags = text_header(headers, "x-amz-tagging").map(tags::from_header).transpose()?;
-    let lock = lock::from_headers(headers)?;
+    let lock = lock::from_headers(headers, member)?;
     Ok(Attributes { headers: kept(headers)?, tags: tags.unwrap_or_default(), lock })
 }
 

@@ -15,7 +15,8 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
 
 impl Caller {
     pub(super) fn commit(&self, conditions: Vec<Condition>) -> Commit {
-        let sent = retention_start(Timestamp::now(), self.backend.member.control_clock());
+        let member = &self.backend.member;
+        let sent = retention_start(Timestamp::now(), member.control_clock(), member.steady_clock());
         Commit { nonce: rand::random(), sent, conditions }
     }
 
@@ -29,9 +30,14 @@ impl Caller {
 }
 
 /// This node may lead the range too, so control's clock gives the second opinion. It counts only
-/// within bounds, since nobody can shorten a retention that is too long.
-fn retention_start(own: Timestamp, control: Option<Timestamp>) -> Timestamp {
-    control.unwrap_or(own).clamp(own, own.plus(MAX_CLOCK_SKEW))
+/// within bounds or as far as the steady clock agrees, since nobody can shorten a retention that is
+/// too long.
+fn retention_start(
+    own: Timestamp,
+    control: Option<Timestamp>,
+    steady: Option<Timestamp>,
+) -> Timestamp {
+    control.unwrap_or(own).clamp(own, steady.unwrap_or(own).max(own).plus(MAX_CLOCK_SKEW))
 }
 
 fn etag_condition(headers: &HeaderMap, name: &str) -> Option<ETagCondition> {
@@ -89,8 +95,13 @@ mod tests {
     #[test]
     fn one_wrong_clock_starts_no_retention_early_nor_much_too_late() {
         let (now, minutes) = (Timestamp(1 << 40), |count: u64| count * 60_000);
-        assert_eq!(retention_start(Timestamp(now.0 - minutes(14)), Some(now)), now);
-        assert_eq!(retention_start(now, Some(Timestamp(0))), now);
-        assert_eq!(retention_start(now, Some(Timestamp(1 << 50))), now.plus(MAX_CLOCK_SKEW));
+        assert_eq!(retention_start(Timestamp(now.0 - minutes(14)), Some(now), None), now);
+        assert_eq!(retention_start(now, Some(Timestamp(0)), Some(now)), now);
+        assert_eq!(
+            retention_start(now, Some(Timestamp(1 << 50)), Some(now)),
+            now.plus(MAX_CLOCK_SKEW)
+        );
+        assert_eq!(retention_start(Timestamp(1), Some(now), Some(now)), now);
+        assert_eq!(retention_start(now, Some(now), Some(Timestamp(1 << 50))), now);
     }
 }

@@ -1,27 +1,31 @@
 //! `CopyObject` and `UploadPartCopy`. A chunk has one owner, so a copy copies bytes (rule 7).
 
 use http::HeaderMap;
-use keyfall_objects::{Algorithm, Object, ObjectChange, Refusal, Selected, Selection, Wanted};
+use keyfall_objects::{
+    Algorithm, Condition, Object, ObjectChange, Refusal, Selected, Selection, Wanted,
+};
 use keyfall_proto::catalog::ObjectName;
+use keyfall_types::Timestamp;
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
     UploadPartCopyInput, UploadPartCopyOutput,
 };
-use s3s::{S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::conditions::{ReadConditions, Verdict};
 use super::convert::{self, text_header, with_checksum};
 use super::put::check_body_size;
 use super::{Caller, Reply, attributes};
 use crate::checksum;
-use crate::data::{self, Staged};
-use crate::error::{lacking, refused};
+use crate::data::{self, RACE_RETRIES, Staged};
+use crate::error::{lacking, raced, refused};
 
 struct Source {
     name: ObjectName,
     named_version: bool,
     shown_version: Option<String>,
     object: Object,
+    modified: Timestamp,
     selected: Selected,
 }
 
@@ -41,9 +45,22 @@ impl Caller {
         self,
         request: S3Request<CopyObjectInput>,
     ) -> Reply<CopyObjectOutput> {
-        let S3Request { input, headers, .. } = request;
-        let mut attributes = attributes::from_headers(&headers)?;
-        let replaces_metadata = replaces(&headers, "x-amz-metadata-directive")?;
+        for _ in 0..RACE_RETRIES {
+            if let Some(reply) = self.try_copy(request.input.clone(), &request.headers).await? {
+                return Ok(reply);
+            }
+        }
+        Err(raced())
+    }
+
+    /// `None` if the object was to be copied onto itself, and has changed meanwhile.
+    async fn try_copy(
+        &self,
+        input: CopyObjectInput,
+        headers: &HeaderMap,
+    ) -> S3Result<Option<S3Response<CopyObjectOutput>>> {
+        let mut attributes = attributes::from_headers(headers, &self.backend.member)?;
+        let replaces_metadata = replaces(headers, "x-amz-metadata-directive")?;
         let name = self.object(&input.bucket, &input.key);
         let source = self.source(input.copy_source, source_conditions!(input), None).await?;
         let changes_something = replaces_metadata
@@ -60,7 +77,7 @@ impl Caller {
                 copied.headers.iter().filter(|(name, _)| !attributes::is_encryption(name));
             attributes.headers.extend(described.cloned());
         }
-        if !replaces(&headers, "x-amz-tagging-directive")? {
+        if !replaces(headers, "x-amz-tagging-directive")? {
             attributes.tags.clone_from(&copied.tags);
         }
         if source.name.bucket != name.bucket {
@@ -70,7 +87,15 @@ impl Caller {
             input.checksum_algorithm.map(|name| checksum::parse(name.as_str())).transpose()?;
         let algorithm = asked.or(source.object.checksum.as_ref().map(|sum| sum.kind.algorithm));
         let copy_source_version_id = source.shown_version.clone();
-        let staged = self.copy(source, name, algorithm).await?;
+        let mut commit = self.conditional_commit(headers);
+        let read = (source.object.etag, source.modified);
+        let onto_itself = source.name == name && !source.named_version;
+        if onto_itself {
+            commit
+                .conditions
+                .extend([Condition::Etag(read.0.to_string()), Condition::Modified(read.1)]);
+        }
+        let staged = self.copy(source, name.clone(), algorithm).await?;
 
         let answer = attributes::encryption_headers(&attributes);
         let result = CopyObjectResult {
@@ -79,8 +104,16 @@ impl Caller {
             ..Default::default()
         };
         let mut result = with_checksum!(result, Some(&staged.checksum), 0);
-        let commit = self.conditional_commit(&headers);
-        let changed = staged.commit(|body| ObjectChange::Put { body, attributes, commit }).await?;
+        let has_own_conditions = commit.conditions.len() > 2;
+        let changed =
+            match staged.commit(|body| ObjectChange::Put { body, attributes, commit }).await {
+                Err(error) if onto_itself && *error.code() == S3ErrorCode::PreconditionFailed => {
+                    let (object, found) = self.find(name, None, Wanted::Nothing).await?;
+                    let is_unchanged = (object.etag, found.version.modified) == read;
+                    return if is_unchanged && has_own_conditions { Err(error) } else { Ok(None) };
+                }
+                changed => changed?,
+            };
         result.last_modified = convert::date(changed.modified);
         let output = CopyObjectOutput {
             copy_object_result: Some(result),
@@ -88,7 +121,7 @@ impl Caller {
             version_id: changed.version.map(convert::version_text),
             ..Default::default()
         };
-        Ok(S3Response::with_headers(output, answer))
+        Ok(Some(S3Response::with_headers(output, answer)))
     }
 
     pub(super) async fn upload_part_copy(
@@ -135,11 +168,18 @@ impl Caller {
         if conditions.judge(object.etag, found.version.modified) != Verdict::Proceed {
             return Err(refused(Refusal::PreconditionFailed));
         }
-        let shown_version = convert::shown_version(&found);
+        let (shown_version, modified) = (convert::shown_version(&found), found.version.modified);
         let selected =
             (found.selected.filter(|_| range.is_none_or(|(_, last)| last < object.size)))
                 .ok_or_else(|| s3_error!(InvalidRange, "The range lies outside the source."))?;
-        Ok(Source { name, named_version: version_id.is_some(), shown_version, object, selected })
+        Ok(Source {
+            name,
+            named_version: version_id.is_some(),
+            shown_version,
+            object,
+            modified,
+            selected,
+        })
     }
 
     async fn copy(

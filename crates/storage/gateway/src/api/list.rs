@@ -95,7 +95,7 @@ impl Page {
 
     fn id_marker(&self) -> Option<String> {
         match self.marker()?.item {
-            Item::Version { id, .. } => Some(convert::version_text(id)),
+            Item::Version { id, marker, .. } => Some(convert::version_text(marker.unwrap_or(id))),
             Item::Upload { id, .. } => Some(id.to_string()),
             Item::CommonPrefix | Item::Bucket(_) => None,
         }
@@ -224,7 +224,7 @@ impl Caller {
     fn versions(&self, ask: &Ask<'_>, page: &Page) -> S3Result<Elements> {
         let mut elements = Elements::default();
         for entry in &page.entries {
-            let Item::Version { id, latest, modified, object } = entry.item else { continue };
+            let Item::Version { id, latest, modified, object, .. } = entry.item else { continue };
             let (key, version_id) = (ask.encode(&entry.name), Some(convert::version_text(id)));
             let (is_latest, last_modified, owner) =
                 (Some(latest), convert::date(modified), self.owner());

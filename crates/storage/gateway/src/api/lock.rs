@@ -1,8 +1,9 @@
 //! Object Lock: bucket defaults, retention and legal holds.
 
 use http::{HeaderMap, StatusCode};
+use keyfall_member::Member;
 use keyfall_objects::{
-    Amendment, Changed, DefaultRetention, HomeChange, Lock, ObjectChange, Period, Refusal,
+    Amendment, Changed, Clock, DefaultRetention, HomeChange, Lock, ObjectChange, Period, Refusal,
     Retention, RetentionMode, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
@@ -74,7 +75,7 @@ impl Caller {
     ) -> Reply<GetObjectRetentionOutput> {
         let input = request.input;
         let lock = self.lock_of(self.object(&input.bucket, &input.key), input.version_id).await?;
-        let Retention { mode, until } = lock.retention.ok_or_else(never_set)?;
+        let Retention { mode, until, .. } = lock.retention.ok_or_else(never_set)?;
         let retention = dto::ObjectLockRetention {
             mode: mode_element(mode),
             retain_until_date: convert::date(until),
@@ -93,7 +94,7 @@ impl Caller {
             (None, None) => None,
             (Some(mode), Some(until)) => {
                 let mode = parse_mode(mode.as_str()).ok_or_else(malformed)?;
-                Some(retention_until(mode, convert::timestamp(until))?)
+                Some(retention_until(mode, convert::timestamp(until), &self.backend.member)?)
             }
             _ => return Err(malformed()),
         };
@@ -149,7 +150,7 @@ impl Caller {
     }
 }
 
-pub(super) fn from_headers(headers: &HeaderMap) -> S3Result<Lock> {
+pub(super) fn from_headers(headers: &HeaderMap, member: &Member) -> S3Result<Lock> {
     let legal_hold = text_header(headers, LEGAL_HOLD).map(|status| {
         parse_hold(status)
             .ok_or_else(|| s3_error!(InvalidArgument, "{LEGAL_HOLD} must be ON or OFF."))
@@ -161,7 +162,7 @@ pub(super) fn from_headers(headers: &HeaderMap) -> S3Result<Lock> {
         (Some(mode), Some(until)) => {
             let (mode, until) =
                 parse_mode(mode).zip(convert::parse_iso_date(until)).ok_or_else(invalid)?;
-            Some(retention_until(mode, until)?)
+            Some(retention_until(mode, until, member)?)
         }
         _ => return Err(invalid()),
     };
@@ -172,15 +173,18 @@ pub(super) fn add_headers(headers: &mut HeaderMap, lock: Lock) {
     if let Some(on) = lock.legal_hold {
         set(headers, LEGAL_HOLD, hold_name(on));
     }
-    if let Some(Retention { mode, until }) = lock.retention {
+    if let Some(Retention { mode, until, .. }) = lock.retention {
         set(headers, MODE, mode_name(mode));
         set(headers, UNTIL, convert::iso_date(until));
     }
 }
 
-fn retention_until(mode: RetentionMode, until: Timestamp) -> S3Result<Retention> {
+/// The request's signature has just shown that the client agrees with this node's clock.
+fn retention_until(mode: RetentionMode, until: Timestamp, member: &Member) -> S3Result<Retention> {
     let past = || s3_error!(InvalidArgument, "The date to retain until must be in the future.");
-    (until > Timestamp::now()).then_some(Retention { mode, until }).ok_or_else(past)
+    let now = Timestamp::now();
+    let clock = Clock { now, retention_now: now, steady: member.steady_clock() };
+    (until > now).then(|| Retention::new(mode, until, clock)).ok_or_else(past)
 }
 
 fn parse_default(asked: dto::DefaultRetention) -> S3Result<DefaultRetention> {

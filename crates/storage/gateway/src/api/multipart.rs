@@ -19,7 +19,8 @@ use super::convert::{self, checksum_field, number_header, text_header, with_chec
 use super::{Caller, Reply, attributes};
 use crate::checksum::{self, Claims};
 use crate::config::{MAX_OBJECT_BYTES, MAX_PARTS, MIN_PART_BYTES};
-use crate::error::{lacking, refused};
+use crate::data::{Failure, RACE_RETRIES};
+use crate::error::{lacking, raced, refused};
 
 /// What the answer to a completion says.
 struct Completed {
@@ -35,7 +36,7 @@ impl Caller {
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
         let S3Request { input, headers, .. } = request;
-        let attributes = attributes::from_headers(&headers)?;
+        let attributes = attributes::from_headers(&headers, &self.backend.member)?;
         let checksum = checksum_kind(&headers)?;
         let answer = attributes::encryption_headers(&attributes);
         // Starts with the time, so that a key's uploads are listed in the order they began.
@@ -94,19 +95,28 @@ impl Caller {
         listed: Vec<CompletedPart>,
         headers: &HeaderMap,
     ) -> S3Result<Completed> {
-        let UploadPage { upload, parts } = self.read_upload(name, id, 0, MAX_PARTS).await?;
-        let chosen = choose(&parts, listed)?;
-        check_sizes(&chosen, number_header(headers, "x-amz-mp-object-size"))?;
-        let etag = etag_of_parts(chosen.iter().map(|part| part.md5).collect());
-        let checksum = object_checksum(upload.checksum, &chosen, headers)?;
-        let parts = chosen.iter().map(|part| (part.number, part.write)).collect();
-        let assembly = Assembly { parts, md5: etag.md5, checksum: checksum.clone() };
-        let commit = self.conditional_commit(headers);
-        let change = ObjectChange::CompleteUpload { upload: id, assembly, commit };
-        let version_id =
-            self.backend.change(name.clone(), change).await?.version.map(convert::version_text);
-        let headers = attributes::encryption_headers(&upload.attributes);
-        Ok(Completed { etag, checksum, version_id, headers })
+        let mut retries = 0..RACE_RETRIES;
+        loop {
+            let UploadPage { upload, parts } = self.read_upload(name, id, 0, MAX_PARTS).await?;
+            let chosen = choose(&parts, listed.clone())?;
+            check_sizes(&chosen, number_header(headers, "x-amz-mp-object-size"))?;
+            let etag = etag_of_parts(chosen.iter().map(|part| part.md5).collect());
+            let checksum = object_checksum(upload.checksum, &chosen, headers)?;
+            let parts = chosen.iter().map(|part| (part.number, part.write)).collect();
+            let assembly = Assembly { parts, md5: etag.md5, checksum: checksum.clone() };
+            let commit = self.conditional_commit(headers);
+            let change = ObjectChange::CompleteUpload { upload: id, assembly, commit };
+            let version_id = match self.backend.change(name.clone(), change).await {
+                // A part was sent again meanwhile, perhaps with the same bytes.
+                Err(Failure::Refused(Refusal::InvalidPart)) => {
+                    retries.next().ok_or_else(raced)?;
+                    continue;
+                }
+                changed => changed?.version.map(convert::version_text),
+            };
+            let headers = attributes::encryption_headers(&upload.attributes);
+            return Ok(Completed { etag, checksum, version_id, headers });
+        }
     }
 
     /// A client that missed the first answer gets it again, while the object is the latest.

@@ -62,7 +62,7 @@ impl Caller {
     ) -> Reply<PutObjectOutput> {
         let S3Request { input, headers, trailing_headers, .. } = request;
         let offered = Offered::new(&headers, input.body, trailing_headers)?;
-        let attributes = attributes::from_headers(&headers)?;
+        let attributes = attributes::from_headers(&headers, &self.backend.member)?;
         if offered.size > MAX_CHUNK_BYTES as u64 {
             // Worth a call, to spare the client a long upload to no bucket.
             self.backend.home(&self.bucket(&input.bucket)).await?;

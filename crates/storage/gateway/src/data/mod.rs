@@ -20,11 +20,13 @@ pub(crate) use self::download::download;
 pub(crate) use self::upload::{Staged, stage};
 
 use crate::budget::Budget;
-use crate::error::{refused, slow_down, unavailable};
+use crate::error::{full, refused, slow_down, unavailable};
 use crate::panics::uncontained;
 
 /// Chunks of one body that are being written or read at once, at most.
 const CHUNKS_IN_FLIGHT: usize = 3;
+/// How often a request starts again because another changed what it had read.
+pub(crate) const RACE_RETRIES: usize = 4;
 /// How often a request helps another's change of its bucket along, before it gives up.
 const BUCKET_RETRIES: usize = 20;
 
@@ -62,6 +64,7 @@ impl From<Failure> for S3Error {
 
 fn answer_of<T: TryFrom<Answer>>(reply: Result<Reply, CatalogError>) -> Result<T, Failure> {
     let reply = reply.map_err(|error| match error {
+        CatalogError::Full => Failure::Unknown(full()),
         CatalogError::Overloaded => Failure::Unknown(slow_down()),
         error => Failure::Unknown(unavailable("catalog", error)),
     })?;

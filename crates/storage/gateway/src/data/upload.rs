@@ -5,17 +5,18 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use futures::future::join_all;
 use futures::{Stream, TryStreamExt};
 use keyfall_catalog::WriteTicket;
 use keyfall_objects::{Algorithm, Body, Changed, Checksum, Command, ObjectChange, Written};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES, Owner};
 use s3s::{S3Result, s3_error};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::task::JoinHandle;
 
-use super::{Backend, Failure};
+use super::Backend;
 use crate::checksum::Digests;
-use crate::error::unavailable;
+use crate::error::{not_stored, unavailable};
 
 /// MD5 takes about 100 us for this much, which is as long as other requests should have to wait.
 const HASH_STEP_BYTES: usize = 64 << 10;
@@ -27,12 +28,13 @@ pub(crate) struct Staged {
     chunks: Chunks,
 }
 
-/// If dropped while it still lists chunks, it tells the catalog that they are garbage.
+/// If dropped while it still lists chunks, it tells the catalog that they are garbage. That is safe
+/// even with a commit under way, since a write that commits after all stays live.
 struct Chunks {
     backend: Arc<Backend>,
     owner: Arc<Owner>,
     stored: Vec<ChunkRef>,
-    storing: VecDeque<AbortOnDropHandle<S3Result<ChunkRef>>>,
+    storing: VecDeque<JoinHandle<S3Result<ChunkRef>>>,
     /// Keeps the floor below this write, so that its chunks cannot be condemned (rule 7).
     _ticket: WriteTicket,
 }
@@ -54,10 +56,8 @@ pub(crate) async fn stage(
         _ticket: ticket,
     };
     let mut digests = Digests::new(algorithm);
-    let received = chunks.receive(size, body, &mut digests).await;
-    // Also after a failure, so that every stored chunk can be discarded.
-    let stored = chunks.wait_until_storing(0).await;
-    received.and(stored)?;
+    chunks.receive(size, body, &mut digests).await?;
+    chunks.wait_until_storing(0).await?;
     let (md5, checksum) = digests.finish();
     Ok(Staged { md5, checksum, chunks })
 }
@@ -65,15 +65,11 @@ pub(crate) async fn stage(
 impl Staged {
     pub async fn commit(mut self, change: impl FnOnce(Body) -> ObjectChange) -> S3Result<Changed> {
         let Chunks { backend, owner, stored, .. } = &mut self.chunks;
-        // Once the command is sent, only a refusal shows that the chunks are garbage.
-        let chunks = std::mem::take(stored);
-        let written = Written { write: owner.write, chunks: chunks.clone() };
+        let written = Written { write: owner.write, chunks: stored.clone() };
         let body = Body { written, md5: self.md5, checksum: Some(self.checksum) };
-        let outcome = backend.change(owner.object.clone(), change(body)).await;
-        if let Err(Failure::Refused(_)) = outcome {
-            *stored = chunks;
-        }
-        Ok(outcome?)
+        let changed = backend.change(owner.object.clone(), change(body)).await?;
+        stored.clear();
+        Ok(changed)
     }
 }
 
@@ -116,9 +112,9 @@ impl Chunks {
             self.wait_until_storing(self.storing.len() - 1).await?;
         }
         let (backend, owner, plain) = (self.backend.clone(), self.owner.clone(), chunk.clone());
-        self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-            backend.replicas.write(&owner, plain).await.map_err(|error| unavailable("store", error))
-        })));
+        self.storing.push_back(tokio::spawn(async move {
+            backend.replicas.write(&owner, plain).await.map_err(not_stored)
+        }));
         for step in chunk.chunks(HASH_STEP_BYTES) {
             if step.len() == HASH_STEP_BYTES {
                 tokio::task::yield_now().await;
@@ -130,9 +126,11 @@ impl Chunks {
 
     async fn wait_until_storing(&mut self, at_most: usize) -> S3Result {
         while self.storing.len() > at_most
-            && let Some(oldest) = self.storing.pop_front()
+            && let Some(oldest) = self.storing.front_mut()
         {
-            self.stored.push(oldest.await.map_err(|error| unavailable("store", error))??);
+            let stored = oldest.await;
+            self.storing.pop_front();
+            self.stored.push(stored.map_err(|error| unavailable("store", error))??);
         }
         Ok(())
     }
@@ -140,13 +138,19 @@ impl Chunks {
 
 impl Drop for Chunks {
     fn drop(&mut self) {
-        if self.stored.is_empty() {
+        if self.stored.is_empty() && self.storing.is_empty() {
             return;
         }
-        let written = Written { write: self.owner.write, chunks: std::mem::take(&mut self.stored) };
-        let discard = Command::Discard(self.owner.object.clone(), written);
-        let backend = self.backend.clone();
-        // If this is lost, the next scrub finds the chunks.
-        tokio::spawn(async move { backend.catalog.write(discard).await.is_ok() });
+        let (backend, owner) = (self.backend.clone(), self.owner.clone());
+        let (mut chunks, storing) =
+            (std::mem::take(&mut self.stored), std::mem::take(&mut self.storing));
+        tokio::spawn(async move {
+            chunks.extend(join_all(storing).await.into_iter().flatten().flatten());
+            if !chunks.is_empty() {
+                let written = Written { write: owner.write, chunks };
+                // If this is lost, the next scrub finds the chunks.
+                _ = backend.catalog.write(Command::Discard(owner.object.clone(), written)).await;
+            }
+        });
     }
 }

@@ -15,6 +15,16 @@ pub struct Clock {
     pub now: Timestamp,
     /// The lower of two nodes' clocks, so that one that jumps cannot end retention early.
     pub retention_now: Timestamp,
+    /// The cluster's steady clock, which counts the time that control has run and so cannot leap.
+    /// It is known only in a cluster of format 2.
+    pub steady: Option<Timestamp>,
+}
+
+impl Clock {
+    /// When a deleted version's `delete_grace` begins.
+    pub(crate) fn release_time(self) -> Timestamp {
+        self.steady.unwrap_or(self.now)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,11 +139,16 @@ impl Command {
 
     /// The write whose chunks this command adopts. It must not be below the floor (rule 7).
     pub fn write_id(&self) -> Option<WriteId> {
+        self.written().map(|written| written.write)
+    }
+
+    /// The chunks that this command adopts.
+    pub fn written(&self) -> Option<&Written> {
         match self {
             Self::Object(
                 _,
                 ObjectChange::Put { body, .. } | ObjectChange::PutPart { body, .. },
-            ) => Some(body.written.write),
+            ) => Some(&body.written),
             _ => None,
         }
     }

@@ -156,8 +156,20 @@ pub struct Entry {
 pub enum Item {
     CommonPrefix,
     Bucket(Home),
-    Version { id: VersionId, latest: bool, modified: Timestamp, object: Option<Summary> },
-    Upload { id: UploadId, started: Timestamp, checksum: Option<ChecksumKind> },
+    Version {
+        id: VersionId,
+        latest: bool,
+        modified: Timestamp,
+        object: Option<Summary>,
+        /// For the null version, whose id may come to mean another: one that keeps its place.
+        #[serde(default, with = "keyfall_types::since_v2")]
+        marker: Option<VersionId>,
+    },
+    Upload {
+        id: UploadId,
+        started: Timestamp,
+        checksum: Option<ChecksumKind>,
+    },
 }
 
 /// What a listing says about an object.

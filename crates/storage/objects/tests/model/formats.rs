@@ -6,8 +6,11 @@ use keyfall_proto::catalog::Span;
 use keyfall_types::Timestamp;
 
 const FORMAT_1: &str = include_str!("format-1.txt");
-const CLOCK: Clock =
-    Clock { now: Timestamp(1_800_000_000_000), retention_now: Timestamp(1_800_000_000_000) };
+const CLOCK: Clock = Clock {
+    now: Timestamp(1_800_000_000_000),
+    retention_now: Timestamp(1_800_000_000_000),
+    steady: None,
+};
 
 fn dump(rows: &MemoryRows) -> Vec<String> {
     let lines = |table: Table| {
@@ -28,5 +31,9 @@ fn the_commands_of_format_1_still_lead_to_its_rows() {
         apply(&mut rows, &Span::everything(), CLOCK, command).unwrap();
     }
     assert_eq!(dump(&rows), expected.lines().collect::<Vec<_>>());
-    assert!(Table::ALL.iter().all(|table| rows.scan(*table, &[], None).next().is_some()));
+    assert!(
+        Table::ALL[..Table::Tops as usize]
+            .iter()
+            .all(|table| rows.scan(*table, &[], None).next().is_some())
+    );
 }

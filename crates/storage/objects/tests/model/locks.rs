@@ -9,7 +9,10 @@ use crate::ranges::Ranges;
 const DAY_MS: u64 = 86_400_000;
 
 fn retained(mode: RetentionMode, until_ms: u64) -> Lock {
-    Lock { legal_hold: None, retention: Some(Retention { mode, until: Timestamp(until_ms) }) }
+    Lock {
+        legal_hold: None,
+        retention: Some(Retention { mode, until: Timestamp(until_ms), steady_until: None }),
+    }
 }
 
 #[test]
@@ -24,7 +27,7 @@ fn rule_8_a_held_version_is_refused_where_the_delete_is_applied() {
     assert_eq!(ranges.change_bucket(suspend), Err(Refusal::LockNeedsVersioning));
     assert_eq!(ranges.change_bucket(HomeChange::Delete).unwrap().state.phase, Phase::Open);
     let (span, rows) = &ranges.all[0];
-    let counts = extents::census(rows, span, Timestamp(0), usize::MAX).counts;
+    let counts = extents::census(rows, span, Clock::default(), usize::MAX).counts;
     assert_eq!((counts.versions, counts.held_versions, counts.held_bytes), (2, 1, 10));
 
     ranges
@@ -78,7 +81,8 @@ fn a_jump_of_the_leaders_clock_does_not_end_retention_early() {
     let version =
         ranges.change("a", ObjectChange::Put { body, attributes, commit }).unwrap().version;
     // Then that it is day 100.
-    ranges.clock = Clock { now: Timestamp(100 * DAY_MS), retention_now: Timestamp(50 * DAY_MS) };
+    ranges.clock =
+        Clock { now: Timestamp(100 * DAY_MS), retention_now: Timestamp(50 * DAY_MS), steady: None };
     assert_eq!(ranges.delete("a", version, true), Err(Refusal::Locked));
     ranges.set_time(51 * DAY_MS);
     ranges.delete("a", version, false).unwrap();
@@ -91,4 +95,62 @@ fn a_bucket_without_object_lock_promises_no_protection() {
     ranges.put("a", Lock::default()).unwrap();
     let hold = ObjectChange::Amend { version: None, amendment: Amendment::LegalHold(true) };
     assert_eq!(ranges.change("a", hold), Err(Refusal::LockNotEnabled));
+}
+
+fn at(wall_days: u64, steady_days: u64) -> Clock {
+    let now = Timestamp(wall_days * DAY_MS);
+    Clock { now, retention_now: now, steady: Some(Timestamp(steady_days * DAY_MS)) }
+}
+
+fn retention_of(days: u64, clock: Clock) -> Option<Retention> {
+    Some(Retention::new(Compliance, Timestamp(clock.now.0 + days * DAY_MS), clock))
+}
+
+#[test]
+fn a7_retention_outlasts_a_jump_of_every_clock_and_ends_on_time_after_an_outage() {
+    let mut ranges = Ranges::with_bucket(true);
+    // Control was down for 30 of the first 100 days.
+    ranges.clock = at(100, 70);
+    let lock = Lock { legal_hold: None, retention: retention_of(365, ranges.clock) };
+    let version = ranges.put("a", lock).unwrap().version;
+    let of_format_1 = ranges.put("b", retained(Compliance, 465 * DAY_MS)).unwrap().version;
+
+    ranges.clock = at(500, 70);
+    assert_eq!(ranges.delete("a", version, true), Err(Refusal::Locked));
+    assert_eq!(ranges.delete("b", of_format_1, true), Err(Refusal::Locked));
+    // On the wrong clocks one more day looks like an extension.
+    let retention = retention_of(1, ranges.clock);
+    let amendment = Amendment::Retention { retention, bypass_governance: false };
+    ranges.change("b", ObjectChange::Amend { version: None, amendment }).unwrap();
+    ranges.clock = at(502, 72);
+    assert_eq!(ranges.delete("b", of_format_1, true), Err(Refusal::Locked));
+    ranges.clock.steady = None;
+    assert_eq!(ranges.delete("a", version, true), Err(Refusal::Locked));
+
+    ranges.clock = at(465, 435);
+    ranges.delete("a", version, false).unwrap();
+}
+
+#[test]
+fn d20_default_retention_lasts_its_period_though_it_began_on_a_clock_that_was_behind() {
+    let mut ranges = Ranges::with_bucket(true);
+    let default = DefaultRetention { mode: Compliance, period: Period::Days(30) };
+    ranges.change_bucket(HomeChange::SetObjectLock(Some(default))).unwrap();
+    ranges.clock = at(69, 100);
+    let version = ranges.put("a", Lock::default()).unwrap().version;
+    ranges.clock = at(129, 129);
+    assert_eq!(ranges.delete("a", version, true), Err(Refusal::Locked));
+    ranges.clock = at(130, 130);
+    ranges.delete("a", version, false).unwrap();
+}
+
+#[test]
+fn a_leader_whose_clock_is_behind_does_not_shorten_the_grace_of_deleted_chunks() {
+    let mut ranges = Ranges::with_bucket(false);
+    ranges.put("a", Lock::default()).unwrap();
+    ranges.clock = at(69, 100);
+    ranges.delete("a", None, false).unwrap();
+    let (span, rows) = &ranges.all[0];
+    let expired = |day| extents::expired(rows, span, Timestamp(day * DAY_MS), 9).extents.len();
+    assert_eq!((expired(100), expired(101)), (0, 1));
 }

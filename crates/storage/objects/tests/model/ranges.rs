@@ -36,7 +36,8 @@ impl Ranges {
     }
 
     pub fn set_time(&mut self, ms: u64) {
-        self.clock = Clock { now: Timestamp(ms), retention_now: Timestamp(ms) };
+        self.clock =
+            Clock { now: Timestamp(ms), retention_now: Timestamp(ms), steady: Some(Timestamp(ms)) };
     }
 
     fn index(&self, at: &Position) -> usize {
@@ -167,7 +168,9 @@ impl Ranges {
             }
             let Some(last) = page.entries.last() else { return entries };
             let id = match last.item {
-                Item::Version { id, .. } if of == Listed::Versions => Some(id.0),
+                Item::Version { id, marker, .. } if of == Listed::Versions => {
+                    Some(marker.unwrap_or(id).0)
+                }
                 Item::Upload { id, .. } => Some(id.0),
                 _ => None,
             };

@@ -198,3 +198,77 @@ fn a_page_reads_no_more_rows_in_a_large_bucket_than_in_a_small_one() {
     };
     assert_eq!(rows_read(10), rows_read(200));
 }
+
+#[test]
+fn d23_a_page_that_ends_at_a_null_version_goes_on_from_there_though_that_is_overwritten() {
+    let mut ranges = Ranges::with_bucket(false);
+    for enabled in [true, false, true, true] {
+        ranges.change_bucket(HomeChange::SetVersioning { enabled }).unwrap();
+        ranges.put("a", Lock::default()).unwrap();
+    }
+    let all = ranges.list(Listed::Versions, "", "", 9);
+    let Item::Version { id: VersionId::NULL, marker, .. } = all[2].item else { panic!("{all:?}") };
+    ranges.change_bucket(HomeChange::SetVersioning { enabled: false }).unwrap();
+    ranges.put("a", Lock::default()).unwrap();
+    let mut rest = crate::ranges::listing(Listed::Versions, "", "", 9);
+    rest.skip_past("a", marker.map(|id| id.0));
+    let page: Page = crate::ranges::answer(ranges.read(Query::List(rest))).unwrap();
+    assert_eq!(page.entries, all[3..]);
+}
+
+/// Counts the deleted rows that scans step over, as a database has to.
+#[derive(Default)]
+struct Tombstones {
+    rows: MemoryRows,
+    deleted: MemoryRows,
+    stepped_over: std::cell::Cell<usize>,
+}
+
+impl Rows for Tombstones {
+    fn get(&self, table: Table, key: &[u8]) -> Option<bytes::Bytes> {
+        self.rows.get(table, key)
+    }
+
+    fn scan(&self, table: Table, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        let first = self.rows.scan(table, from, to).next().map(|(key, _)| key);
+        let passed = self.deleted.scan(table, from, first.as_deref().or(to)).count();
+        self.stepped_over.set(self.stepped_over.get() + passed);
+        self.rows.scan(table, from, to)
+    }
+}
+
+impl RowsMut for Tombstones {
+    fn put(&mut self, table: Table, key: Vec<u8>, value: Vec<u8>) {
+        self.deleted.delete(table, &key);
+        self.rows.put(table, key, value);
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) {
+        self.deleted.put(table, key.to_vec(), Vec::new());
+        self.rows.delete(table, key);
+    }
+}
+
+#[test]
+fn c8_deleting_versions_and_markers_newest_first_takes_linear_work() {
+    let mut ranges = Ranges::with_bucket(true);
+    ranges.set_time(1);
+    let mut add = |n| match n % 3 {
+        0 => ranges.put("a", Lock::default()),
+        _ => ranges.delete("a", None, false),
+    };
+    let versions: Vec<_> = (0..600).map(|n| add(n).unwrap().version).collect();
+    let (span, rows) = ranges.all.remove(0);
+    let mut rows = Tombstones { rows, ..Tombstones::default() };
+    for version in versions.into_iter().rev() {
+        let (name, bytes) = (crate::ranges::name("a"), Wanted::Nothing);
+        let latest =
+            query(&rows, &span, Query::Version { name: name.clone(), version: None, bytes });
+        assert_eq!(Some(crate::ranges::answer::<Found>(latest).unwrap().version.id), version);
+        let commit = Commit::default();
+        let delete = ObjectChange::Delete { version, bypass_governance: false, commit };
+        apply(&mut rows, &span, ranges.clock, Command::Object(name, delete)).unwrap();
+    }
+    assert!(rows.stepped_over.get() <= 600, "{} steps", rows.stepped_over.get());
+    assert_eq!(rows.rows.scan(Table::Tops, &[], None).count(), 0);
+}

@@ -70,7 +70,7 @@ impl Ranges {
     pub fn is_condemned(&self, chunk: &ChunkRef, owner: &Owner) -> bool {
         let Inner { range, rows, .. } = &*self.0.lock();
         let listed = extents::find(rows, owner).unwrap_or_default();
-        range.ledger.is_below_floor(owner.write)
+        range.ledger.is_closed(owner.write)
             && listed.iter().all(|other| (other.id, other.digest) != (chunk.id, chunk.digest))
     }
 
@@ -90,8 +90,9 @@ impl Ranges {
         };
         // One at a time, so that the history has every step.
         let apply = |commit: keyfall_catalog::wire::Commit| {
-            let command = postcard::from_bytes(&commit.command);
-            let order = Order::Commit { from, progress, stamp, commits: vec![commit] };
+            let command = keyfall_types::from_marked(&commit.command);
+            let order =
+                Order::Commit { from, progress: progress.clone(), stamp, commits: vec![commit] };
             let outcomes = inner.range.apply(&mut inner.rows, 0, order).0;
             if let Ok(Command::Object(name, _)) = command {
                 inner.note_newest(name);
@@ -166,8 +167,12 @@ impl Leader {
         });
         self.cluster.answer(&self.net, |cluster, _, call: Write| async move {
             let mut outcomes = Vec::new();
-            for Submission { from, progress, retention_now, commits } in call.submissions {
-                let stamp = Stamp { now: cluster.trace.now(), retention_now };
+            for Submission { from, progress, retention_now, commits, .. } in call.submissions {
+                let stamp = Stamp {
+                    now: cluster.trace.now(),
+                    retention_now,
+                    steady: Some(cluster.trace.now()),
+                };
                 outcomes.extend(
                     cluster.ranges.commit(Order::Commit { from, progress, stamp, commits }).await,
                 );
@@ -182,7 +187,7 @@ impl Leader {
     async fn condemn(&self, owners: &[&Owner], released: Vec<Owner>) -> Vec<Outcome> {
         let ranges = &self.cluster.ranges;
         let writes = owners.iter().map(|owner| owner.write);
-        let open = writes.filter(|w| !ranges.0.lock().range.ledger.is_below_floor(*w)).collect();
+        let open = writes.filter(|w| !ranges.0.lock().range.ledger.is_closed(*w)).collect();
         let floors = higher_floors(&self.net, &self.member, &open).await.into_iter().collect();
         ranges.commit(Order::Condemn { floors, released }).await
     }

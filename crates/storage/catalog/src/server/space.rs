@@ -1,0 +1,140 @@
+//! Keeps metadata from filling the disks. A range takes no new data while most of its voters are short
+//! of space, and a voter that is short alone falls behind until it has room again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keyfall_disk::{Queue, Space};
+use keyfall_objects::{Command, Growth, growth};
+use keyfall_types::{NodeId, RangeId};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{Hosted, Server};
+use crate::wire::{Declined, Room, ShortOfSpace, Submission, decode};
+
+const MEASURE_EVERY: Duration = Duration::from_millis(250);
+const TELL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A node that has stopped complaining for this long has room again.
+const BELIEVED_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Spaces {
+    /// The nodes that are short of space, this one too, and when each last said so.
+    short: Mutex<BTreeMap<NodeId, (Room, Instant)>>,
+    /// The ranges whose entries this node refuses.
+    pub paused: Arc<Mutex<BTreeSet<RangeId>>>,
+}
+
+/// New copies stop at the headroom. Metadata may take a quarter of it, and a sweep needs the rest.
+fn room_in(space: Space) -> Room {
+    match space.free_bytes {
+        free if free < space.headroom_bytes() / 2 => Room::Critical,
+        free if free < space.headroom_bytes() / 4 * 3 => Room::Low,
+        _ => Room::Enough,
+    }
+}
+
+impl Spaces {
+    fn of(&self, node: NodeId) -> Room {
+        let told = self.short.lock().get(&node).copied();
+        told.filter(|(_, at)| at.elapsed() < BELIEVED_FOR).map_or(Room::Enough, |(room, _)| room)
+    }
+
+    fn note(&self, node: NodeId, room: Room) {
+        let mut short = self.short.lock();
+        short.retain(|id, (_, at)| *id != node && at.elapsed() < BELIEVED_FOR);
+        short.extend((room != Room::Enough).then(|| (node, (room, Instant::now()))));
+    }
+}
+
+/// What the roomiest majority of a range's voters has. One that is down is of no use.
+fn room_of(server: &Server, hosted: &Hosted) -> Room {
+    if server.spaces.short.lock().is_empty() {
+        return Room::Enough;
+    }
+    let (view, voters) = (server.member.view(), hosted.group.status().voters);
+    let up = voters.iter().map(|voter| voter.node).filter(|node| view.is_up(*node));
+    let mut rooms: Vec<_> = up.map(|node| server.spaces.of(node)).collect();
+    rooms.sort();
+    rooms.get(voters.len() / 2).or(rooms.last()).copied().unwrap_or_default()
+}
+
+/// Takes out the commits for which there is no room. For each commit, says whether it was kept.
+pub async fn keep_what_fits(
+    server: &Server,
+    hosted: &Hosted,
+    submissions: &mut [Submission],
+) -> Result<Option<Vec<bool>>, Declined> {
+    let room = room_of(server, hosted);
+    if room == Room::Enough || !hosted.group.is_leader() {
+        return Ok(None);
+    }
+    let reader = hosted.replica.reader().ok_or(Declined::NoReplica)?;
+    let commits = submissions.iter().flat_map(|one| &one.commits);
+    let commands: Vec<Option<Command>> = commits.map(|one| decode(&one.command).ok()).collect();
+    let bounds = reader.span().clone();
+    let judged = reader.scan(move |rows| {
+        let fits = |command: &Command| match growth(rows, &bounds, command) {
+            Growth::None => true,
+            Growth::DeleteMarker => room < Room::Critical,
+            Growth::Data => !bounds.contains(&command.position()),
+        };
+        commands.iter().map(|command| command.as_ref().is_none_or(fits)).collect::<Vec<_>>()
+    });
+    let kept = judged.await?;
+    let mut verdicts = kept.iter();
+    submissions.iter_mut().for_each(|one| one.commits.retain(|_| verdicts.next() == Some(&true)));
+    Ok(Some(kept))
+}
+
+/// Notes that `node` is short of space, and returns the ranges led here that can do without it.
+pub fn spare(server: &Server, node: NodeId, room: Room) -> Vec<RangeId> {
+    server.spaces.note(node, room);
+    let led = server.all_hosted().into_iter().filter(|hosted| hosted.group.is_leader());
+    let can_spare = |hosted: &Arc<Hosted>| {
+        let voters = hosted.group.status().voters;
+        let roomy = voters.iter().filter(|voter| can_take_entries(server, voter.node));
+        room == Room::Critical && roomy.count() > voters.len() / 2
+    };
+    led.filter(can_spare).map(|hosted| hosted.replica.id()).collect()
+}
+
+pub fn can_take_entries(server: &Server, node: NodeId) -> bool {
+    server.spaces.of(node) < Room::Critical
+        && server.member.view().is_up(node)
+        && !server.net.is_suspect(node)
+}
+
+pub async fn watch(server: Arc<Server>) {
+    loop {
+        let disk = server.data_dir.clone();
+        let space = server.data_dir.run(Queue::Reads, move || disk.space()).await;
+        let room = space.map_or(Room::Enough, room_in);
+        let led_here = spare(&server, server.net.me(), room);
+        let paused =
+            if room == Room::Enough { BTreeSet::new() } else { tell_leaders(&server, room).await };
+        *server.spaces.paused.lock() = paused;
+        join_all(led_here.into_iter().map(|range| hand_over(&server, range))).await;
+        sleep(MEASURE_EVERY).await;
+    }
+}
+
+async fn tell_leaders(server: &Server, room: Room) -> BTreeSet<RangeId> {
+    let hosted = server.all_hosted().into_iter();
+    let mut leaders: BTreeSet<_> =
+        hosted.filter_map(|one| Some(one.group.status().leader?.node)).collect();
+    leaders.remove(&server.net.me());
+    let told =
+        leaders.into_iter().map(|node| server.net.call(node, ShortOfSpace(room), TELL_TIMEOUT));
+    join_all(told).await.into_iter().flatten().flatten().collect()
+}
+
+async fn hand_over(server: &Server, range: RangeId) -> Option<()> {
+    let hosted = server.hosted(range)?;
+    let voters = hosted.group.status().voters.into_iter();
+    let heir = voters.map(|voter| voter.node).find(|node| can_take_entries(server, *node))?;
+    hosted.group.transfer_leadership(heir).await.ok()
+}

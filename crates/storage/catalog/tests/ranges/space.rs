@@ -1,0 +1,61 @@
+//! Disks that fill up.
+
+use std::time::Duration;
+
+use keyfall_catalog::CatalogError;
+use keyfall_disk::{Access, Disk};
+use keyfall_objects::{Command, Commit, ObjectChange};
+use keyfall_proto::settings::Settings;
+use keyfall_types::{ChunkId, NodeId};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, DISK_BYTES, nodes};
+use crate::traffic::{bucket, delete, newest, put, put_command};
+
+const HEADROOM_BYTES: u64 = DISK_BYTES / 16;
+
+async fn leave_free(cluster: &Cluster, node: NodeId, bytes: u64) {
+    let disk = &cluster.memory_disks[&node];
+    disk.remove("filler").unwrap();
+    let filler = disk.space().unwrap().free_bytes.saturating_sub(bytes);
+    disk.create("filler", Access::Cached).unwrap().allocate(filler).unwrap();
+    sleep(Duration::from_secs(3)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a17_full_disks_stop_new_objects_and_neither_reads_nor_deletes() {
+    let cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let catalog = &cluster.catalog;
+    let (kept, doomed) = (put(catalog, "kept").await, put(catalog, "doomed").await);
+    for node in nodes(1..=3) {
+        leave_free(&cluster, node, HEADROOM_BYTES).await;
+    }
+    let long_name = "x".repeat(1000);
+    let mut accepted = 0;
+    let refusal = loop {
+        let (ticket, key) = (catalog.begin_write(), format!("{accepted}{long_name}"));
+        match catalog.write(put_command(&key, ticket.id(), ChunkId::random())).await {
+            Ok(_) => accepted += 1,
+            Err(refusal) => break refusal,
+        }
+    };
+    assert_eq!(refusal, CatalogError::Full, "after {accepted} objects");
+    assert!(accepted > 100);
+    let commit = Commit { nonce: 1, ..Commit::default() };
+    let marker = ObjectChange::Delete { version: None, bypass_governance: false, commit };
+    let marker = Command::Object(bucket().object("doomed"), marker);
+    catalog.write(marker.clone()).await.unwrap().unwrap();
+
+    for node in nodes(1..=3) {
+        leave_free(&cluster, node, HEADROOM_BYTES / 4).await;
+    }
+    assert_eq!(catalog.write(marker).await, Err(CatalogError::Full));
+    delete(catalog, &doomed).await;
+    assert_eq!(newest(catalog, "kept").await, kept.version);
+
+    for node in nodes(1..=2) {
+        leave_free(&cluster, node, DISK_BYTES).await;
+    }
+    put(catalog, "again").await;
+    cluster.stop().await;
+}

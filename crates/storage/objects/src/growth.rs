@@ -1,0 +1,38 @@
+//! Which commands make the catalog larger for good, and so must wait while its disks are full.
+
+use keyfall_proto::catalog::Span;
+
+use crate::{Amendment, Command, HomeChange, ObjectChange, Rows, Versioning, buckets};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Growth {
+    /// It removes rows, changes them in place, or finishes what was begun.
+    None,
+    DeleteMarker,
+    Data,
+}
+
+pub fn growth(rows: &dyn Rows, bounds: &Span, command: &Command) -> Growth {
+    match command {
+        Command::Home(_, HomeChange::SetTags(tags))
+        | Command::Object(_, ObjectChange::Amend { amendment: Amendment::Tags(tags), .. })
+            if !tags.is_empty() =>
+        {
+            Growth::Data
+        }
+        Command::Home(_, HomeChange::Create { .. })
+        | Command::Object(
+            _,
+            ObjectChange::Put { .. }
+            | ObjectChange::PutPart { .. }
+            | ObjectChange::StartUpload { .. },
+        ) => Growth::Data,
+        Command::Object(name, ObjectChange::Delete { version: None, .. })
+            if buckets::config_for_read(rows, bounds, name)
+                .is_ok_and(|config| config.versioning != Versioning::Never) =>
+        {
+            Growth::DeleteMarker
+        }
+        _ => Growth::None,
+    }
+}
