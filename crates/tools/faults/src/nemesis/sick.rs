@@ -23,8 +23,9 @@ use crate::report::Problem;
 
 const TIME_TO_NAME: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOKS_TO_NOTICE: u32 = 10;
 /// These name a node that is working, too.
-const BLOCKERS_OF_PROGRESS: [&str; 2] = ["sweeping", "surveying"];
+const BLOCKERS_OF_PROGRESS: [&str; 3] = ["sweeping", "surveying", "paused"];
 
 #[derive(Debug, Deserialize)]
 struct Status {
@@ -164,29 +165,27 @@ async fn endure(
 
 /// Returns once a job has begun and ended. One that takes too long ends the round by itself.
 async fn await_job(context: &Context<'_>, sick: &[Node]) {
-    let jobs = || context.report.lock().jobs;
-    let (goal, mut seen, mut deadline) = (jobs() + 2, jobs(), Some(Instant::now() + TIME_TO_NAME));
-    while seen < goal && context.winding_down.run_until_cancelled(sleep(LOOK_EVERY)).await.is_some()
-    {
-        if jobs() > seen {
-            (seen, deadline) = (jobs(), Some(Instant::now() + TIME_TO_NAME));
-            continue;
-        }
-        let Some(due) = deadline else { continue };
+    let (jobs, name) = (|| context.report.lock().jobs, &sick[0].name);
+    let (goal, mut seen) = (jobs() + 2, jobs());
+    // When a job last finished, or named the node; and for how many looks in a row it has.
+    let (mut explained_at, mut looks_named) = (Instant::now(), 0);
+    while seen < goal && context.winding_down.run_until_cancelled(sleep(LOOK_EVERY)).await.is_some() {
         let blockers = blockers(context).await;
-        if let Some(Blocker { kind, advice, .. }) = blockers.iter().find(|it| it.names_any(sick)) {
-            context.note(format!("a job names the sick node: {kind}: {advice}"));
-            context.tally("sick nodes named", 1);
-        } else if Instant::now() > due {
-            let name = &sick[0].name;
+        let naming = blockers.iter().find(|it| it.names_any(sick));
+        looks_named = if naming.is_some() { looks_named + 1 } else { 0 };
+        if naming.is_some() || jobs() > seen {
+            (seen, explained_at) = (jobs(), Instant::now());
+        } else if explained_at.elapsed() > TIME_TO_NAME {
             context.find(Problem::Unnamed, format!("{name} is sick, and jobs say {blockers:?}"));
-        } else {
-            continue;
+            explained_at = Instant::now();
         }
-        if sick.iter().all(|node| node.role != Role::Storage) {
-            return;
+        if let Some(Blocker { kind, advice, .. }) = naming.filter(|_| looks_named == LOOKS_TO_NOTICE) {
+            context.note(format!("jobs name the sick node: {kind}: {advice}"));
+            context.tally("sick nodes named", 1);
+            if sick.iter().all(|node| node.role != Role::Storage) {
+                return;
+            }
         }
-        deadline = None;
     }
     context.tally("jobs that finished beside a sick node", (seen >= goal).into());
 }
