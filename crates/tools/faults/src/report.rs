@@ -18,6 +18,8 @@ pub enum Problem {
     NotLinearizable,
     /// P1: still an error with every node healthy.
     Unreadable,
+    /// P1: repair has left chunks without their third copy.
+    TooFewCopies,
     /// P3.
     WrittenAfterRevoke,
     /// P4.

@@ -250,6 +250,7 @@ impl Round {
             destroyed.check_key_files(context).await;
             destroyed.check_audit(context).await;
             overwritten.check_disks(context).await;
+            watch::copies::count(context).await;
             let ranges =
                 context.eventually("`status`", async || context.cluster.range_count().await);
             context.tally("splits", ranges.await?.saturating_sub(ranges_at_first));

@@ -81,6 +81,7 @@ impl<'a> Job<'a> {
         ));
         match in_steps {
             true => job.in_steps(rng).await?,
+            false if rng.random_bool(0.3) => job.unattended().await?,
             false => Self::reprotect(context, tenant, std::slice::from_ref(&job)).await?,
         }
         Self::check_and_count(context, vec![job], started.elapsed()).await
@@ -215,6 +216,19 @@ impl<'a> Job<'a> {
             job.confirm_destroyed().await?;
         }
         Ok(())
+    }
+
+    /// The job belongs to the cluster, and needs no further command.
+    async fn unattended(&self) -> Result<()> {
+        // Not repeated once it has acted, which would start a second job.
+        let order = async || {
+            if self.any_version_is_before(KeyState::Revoked).await? {
+                self.context.cluster.cli.run(&format!("reprotect {} --again --no-wait --yes", self.tenant)).await?;
+            }
+            Ok(())
+        };
+        self.context.eventually("`reprotect`", order).await?;
+        self.context.eventually("a job that nobody follows", async || self.confirm_destroyed().await).await
     }
 
     async fn in_steps(&mut self, rng: &mut SmallRng) -> Result<()> {

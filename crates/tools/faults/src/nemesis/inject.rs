@@ -53,6 +53,8 @@ pub async fn inject(
             network::heal(&node.number.to_string()).await?;
         }
         Kind::StalePair => strand(context, victims, rng).await?,
+        Kind::KillPair => kill_pair(context, victims).await?,
+        Kind::HastyEviction => slips::evict_hastily(context, victims, rng).await?,
         Kind::FullDisk => {
             disk::fill(&node.data_dir, rng.random_range(0..200_000)).await?;
             sleep(outage + Duration::from_secs(2)).await;
@@ -61,6 +63,10 @@ pub async fn inject(
         Kind::ClockJump | Kind::AllClocks => jump_clocks(context, victims, rng).await?,
         Kind::Drain => {
             change_membership(context, node, "drain", "drained").await?;
+            let left = cluster.cli.inspect(&node.data_dir).await.unwrap_or_default();
+            if !left.is_empty() {
+                context.find(Problem::FalseSuccess, format!("the drained {} has {left:?}", node.name));
+            }
             resume(context, node).await?;
         }
         Kind::Evict => evict(context, node, rng).await?,
@@ -145,6 +151,15 @@ async fn strand(context: &Context<'_>, pair: &[Node], rng: &mut SmallRng) -> Res
     signal(Signal::CONT).await?;
     sleep(Duration::from_millis(rng.random_range(500..2000))).await;
     network::heal("pair").await
+}
+
+/// A listing reads every range of its bucket, and no chunk.
+async fn kill_pair(context: &Context<'_>, pair: &[Node]) -> Result<()> {
+    // A node that has just restarted may not vote yet.
+    super::await_every_node(context).await?;
+    try_join_all(pair.iter().map(|node| context.cluster.kill(node))).await?;
+    let list = async || context.recorder.list_every_bucket().await;
+    context.eventually("every range to serve", list).await
 }
 
 /// The image is taken now, of a crashed or a cleanly stopped node, or was taken for an earlier rollback.

@@ -20,6 +20,8 @@ pub enum Kind {
     OneWay,
     /// Two storage nodes reach only each other, and sleep through the others' elections
     StalePair,
+    /// Two storage nodes are killed, and every range must serve without them
+    KillPair,
     /// It comes back with nothing in its data directory
     EmptyDisk,
     /// It comes back with an earlier copy of its data directory
@@ -52,6 +54,8 @@ pub enum Kind {
     WrongBinary,
     /// An old backup is restored on one voter
     OldBackup,
+    /// Three storage nodes are down, and each is evicted unless that is refused
+    HastyEviction,
     /// Commands are repeated, interrupted and given out of order
     Commands,
     /// Every storage node's disk is full, or every key node's
@@ -98,6 +102,7 @@ impl Kind {
             | Self::WrongDisk
             | Self::WrongBinary
             | Self::OldBackup
+            | Self::HastyEviction
             | Self::Commands
             | Self::FullDisks
             | Self::AllClocks => Family::Slips,
@@ -143,7 +148,7 @@ impl Kind {
             | Self::StalePair
             | Self::RestartAll
             | Self::MissingMounts
-            | Self::Commands
+            | Self::Commands | Self::KillPair | Self::HastyEviction
             | Self::AllClocks => role == Role::Storage,
             Self::Replace => role != Role::Storage,
             Self::OldBackup => role == Role::Key,
@@ -157,7 +162,7 @@ impl Kind {
         self.family() == Family::Sickness
             || matches!(
                 self,
-                Self::RestartAll
+                Self::RestartAll | Self::KillPair | Self::HastyEviction
                     | Self::StalePair
                     | Self::MissingMounts
                     | Self::FullDisks
@@ -171,7 +176,7 @@ impl Kind {
 
     /// Whether a storage node may be evicted for it.
     pub fn may_evict(self) -> bool {
-        self.family() == Family::Sickness || matches!(self, Self::Evict | Self::Silence)
+        self.family() == Family::Sickness || matches!(self, Self::Evict | Self::Silence | Self::HastyEviction)
     }
 
     /// Whether the operator puts other files in the node's data directory.

@@ -143,7 +143,8 @@ impl Lane<'_> {
             Kind::RestartAll | Kind::AllClocks => return context.cluster.nodes(),
             Kind::FullDisks => free.len(),
             Kind::MissingMounts => rng.random_range(free.len() / 2 + 1..=free.len()),
-            Kind::StalePair => 2,
+            Kind::StalePair | Kind::KillPair => 2,
+            Kind::HastyEviction => 3,
             _ => 1,
         });
         if kind == Kind::CutLink {

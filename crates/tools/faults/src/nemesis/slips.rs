@@ -52,6 +52,26 @@ async fn take_disk(context: &Context<'_>, node: &Node) -> Result<PathBuf> {
     Ok(place)
 }
 
+/// A node that is evicted erases its disk when it returns, so an eviction that is wrongly allowed loses data.
+pub async fn evict_hastily(context: &Context<'_>, nodes: &[Node], rng: &mut SmallRng) -> Result<()> {
+    let cluster = context.cluster;
+    for node in nodes {
+        cluster.kill(node).await?;
+        sleep(draw_outage(rng) / 2).await;
+        let outcome = cluster.cli.run(&format!("node evict {} --yes", node.name)).await;
+        context.note(format!("evicting {}: {:?}", node.name, outcome.map(drop).map_err(|it| it.to_string())));
+    }
+    sleep(draw_outage(rng)).await;
+    for node in nodes {
+        cluster.start(node).await?;
+    }
+    sleep(draw_outage(rng)).await;
+    for node in nodes {
+        context.order(&format!("node resume {}", node.name)).await?;
+    }
+    Ok(())
+}
+
 /// One voter gets a backup that is some jobs old, while the others are sound. Any of this may be refused.
 pub async fn restore_old_backup(
     context: &Context<'_>,

@@ -152,6 +152,17 @@ impl Recorder {
         probe.await.is_ok()
     }
 
+    /// Through any one endpoint, and not recorded.
+    pub async fn list_every_bucket(&self) -> Result<()> {
+        let endpoint = rand::random_range(0..self.endpoints.len()) as u16;
+        for tenant in 0..self.tenants.len() as u16 {
+            for versioned in [false, true] {
+                self.client(endpoint, tenant).list(&self.bucket(tenant, versioned), "").await?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn finish(&self) -> Result<()> {
         let closed = Err(anyhow::anyhow!("the history is closed"));
         std::mem::replace(&mut *self.history.lock(), closed)

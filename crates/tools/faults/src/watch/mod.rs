@@ -2,6 +2,7 @@
 
 mod access;
 mod buckets;
+pub mod copies;
 mod garbage;
 mod key_states;
 mod large;
