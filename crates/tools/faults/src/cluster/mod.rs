@@ -172,6 +172,12 @@ impl Cluster {
             .context("`node list` lacks it")
     }
 
+    /// Of control, if it has one.
+    pub async fn leader(&self) -> Option<Node> {
+        let status: serde_json::Value = self.cli.json("status").await.ok()?;
+        self.nodes().into_iter().find(|node| status["leader"] == node.name.as_str())
+    }
+
     pub async fn range_count(&self) -> Result<u64> {
         let status: serde_json::Value = self.cli.json("status").await?;
         status["ranges"].as_u64().context("`status` lacks the number of ranges")

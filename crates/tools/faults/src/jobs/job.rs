@@ -223,12 +223,18 @@ impl<'a> Job<'a> {
         // Not repeated once it has acted, which would start a second job.
         let order = async || {
             if self.any_version_is_before(KeyState::Revoked).await? {
-                self.context.cluster.cli.run(&format!("reprotect {} --again --no-wait --yes", self.tenant)).await?;
+                self.context
+                    .cluster
+                    .cli
+                    .run(&format!("reprotect {} --again --no-wait --yes", self.tenant))
+                    .await?;
             }
             Ok(())
         };
         self.context.eventually("`reprotect`", order).await?;
-        self.context.eventually("a job that nobody follows", async || self.confirm_destroyed().await).await
+        self.context
+            .eventually("a job that nobody follows", async || self.confirm_destroyed().await)
+            .await
     }
 
     async fn in_steps(&mut self, rng: &mut SmallRng) -> Result<()> {

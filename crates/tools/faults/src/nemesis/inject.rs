@@ -65,7 +65,8 @@ pub async fn inject(
             change_membership(context, node, "drain", "drained").await?;
             let left = cluster.cli.inspect(&node.data_dir).await.unwrap_or_default();
             if !left.is_empty() {
-                context.find(Problem::FalseSuccess, format!("the drained {} has {left:?}", node.name));
+                context
+                    .find(Problem::FalseSuccess, format!("the drained {} has {left:?}", node.name));
             }
             resume(context, node).await?;
         }

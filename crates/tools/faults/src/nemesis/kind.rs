@@ -148,7 +148,9 @@ impl Kind {
             | Self::StalePair
             | Self::RestartAll
             | Self::MissingMounts
-            | Self::Commands | Self::KillPair | Self::HastyEviction
+            | Self::Commands
+            | Self::KillPair
+            | Self::HastyEviction
             | Self::AllClocks => role == Role::Storage,
             Self::Replace => role != Role::Storage,
             Self::OldBackup => role == Role::Key,
@@ -162,7 +164,9 @@ impl Kind {
         self.family() == Family::Sickness
             || matches!(
                 self,
-                Self::RestartAll | Self::KillPair | Self::HastyEviction
+                Self::RestartAll
+                    | Self::KillPair
+                    | Self::HastyEviction
                     | Self::StalePair
                     | Self::MissingMounts
                     | Self::FullDisks
@@ -176,7 +180,8 @@ impl Kind {
 
     /// Whether a storage node may be evicted for it.
     pub fn may_evict(self) -> bool {
-        self.family() == Family::Sickness || matches!(self, Self::Evict | Self::Silence | Self::HastyEviction)
+        self.family() == Family::Sickness
+            || matches!(self, Self::Evict | Self::Silence | Self::HastyEviction)
     }
 
     /// Whether the operator puts other files in the node's data directory.

@@ -157,7 +157,16 @@ impl Lane<'_> {
     }
 
     async fn cause(&mut self, kind: Kind, role: Role) -> Result<()> {
-        let (context, victims) = (self.context, self.draw_victims(kind, role));
+        let (context, mut victims) = (self.context, self.draw_victims(kind, role));
+        // Most depends on control's leader, and chance alone would seldom pick it.
+        if (kind == Kind::CutLink || kind.family() == Family::Sickness && role == Role::Key)
+            && self.rng.random_bool(0.4)
+            && let Some(leader) = context.cluster.leader().await
+            && victims.iter().all(|node| node.name != leader.name)
+        {
+            victims.pop();
+            victims.push(leader);
+        }
         if victims.is_empty() {
             // Another lane has the only learner.
             return Ok(());

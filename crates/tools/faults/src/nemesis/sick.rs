@@ -169,7 +169,8 @@ async fn await_job(context: &Context<'_>, sick: &[Node]) {
     let (goal, mut seen) = (jobs() + 2, jobs());
     // When a job last finished, or named the node; and for how many looks in a row it has.
     let (mut explained_at, mut looks_named) = (Instant::now(), 0);
-    while seen < goal && context.winding_down.run_until_cancelled(sleep(LOOK_EVERY)).await.is_some() {
+    while seen < goal && context.winding_down.run_until_cancelled(sleep(LOOK_EVERY)).await.is_some()
+    {
         let blockers = blockers(context).await;
         let naming = blockers.iter().find(|it| it.names_any(sick));
         looks_named = if naming.is_some() { looks_named + 1 } else { 0 };
@@ -179,7 +180,9 @@ async fn await_job(context: &Context<'_>, sick: &[Node]) {
             context.find(Problem::Unnamed, format!("{name} is sick, and jobs say {blockers:?}"));
             explained_at = Instant::now();
         }
-        if let Some(Blocker { kind, advice, .. }) = naming.filter(|_| looks_named == LOOKS_TO_NOTICE) {
+        if let Some(Blocker { kind, advice, .. }) =
+            naming.filter(|_| looks_named == LOOKS_TO_NOTICE)
+        {
             context.note(format!("jobs name the sick node: {kind}: {advice}"));
             context.tally("sick nodes named", 1);
             if sick.iter().all(|node| node.role != Role::Storage) {

@@ -53,13 +53,21 @@ async fn take_disk(context: &Context<'_>, node: &Node) -> Result<PathBuf> {
 }
 
 /// A node that is evicted erases its disk when it returns, so an eviction that is wrongly allowed loses data.
-pub async fn evict_hastily(context: &Context<'_>, nodes: &[Node], rng: &mut SmallRng) -> Result<()> {
+pub async fn evict_hastily(
+    context: &Context<'_>,
+    nodes: &[Node],
+    rng: &mut SmallRng,
+) -> Result<()> {
     let cluster = context.cluster;
     for node in nodes {
         cluster.kill(node).await?;
         sleep(draw_outage(rng) / 2).await;
         let outcome = cluster.cli.run(&format!("node evict {} --yes", node.name)).await;
-        context.note(format!("evicting {}: {:?}", node.name, outcome.map(drop).map_err(|it| it.to_string())));
+        context.note(format!(
+            "evicting {}: {:?}",
+            node.name,
+            outcome.map(drop).map_err(|it| it.to_string())
+        ));
     }
     sleep(draw_outage(rng)).await;
     for node in nodes {

@@ -20,7 +20,8 @@ pub async fn count(context: &Context<'_>) {
         let mut copies = 0;
         for node in context.cluster.nodes_of(Role::Storage) {
             let holdings = context.cluster.cli.inspect(&node.data_dir).await?.into_iter();
-            copies += holdings.filter(|it| it.tenant == QUIET_TENANT).map(|it| it.copies).sum::<u64>();
+            copies +=
+                holdings.filter(|it| it.tenant == QUIET_TENANT).map(|it| it.copies).sum::<u64>();
         }
         ensure!(copies >= objects * COPIES, "{objects} chunks have {copies} copies");
         Ok(copies)
