@@ -621,7 +621,9 @@ components:
         zone: { type: string }
         state: { enum: [member, draining, drained, evicting, evicted] }
         up: { type: boolean }
-        settled: { type: boolean, description: "Up, with nothing left to refill or move" }
+        settled: { type: boolean, description: "Up, and shown to have its share of the copies, ranges, keys and audit" }
+        troubles: { type: object, additionalProperties: { type: string }, description: "What it cannot do, and why" }
+        copies_missing: { type: integer }
         silent_s: { type: integer }
         incarnation: { type: integer }
         groups: { type: integer }

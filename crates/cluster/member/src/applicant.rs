@@ -6,16 +6,17 @@ use std::sync::Arc;
 use keyfall_disk::{Disk, Queue};
 use keyfall_net::Net;
 use keyfall_proto::control::ControlError;
-use keyfall_proto::lease::{DiskMark, Register, Registered};
-use keyfall_proto::view::NodeKind;
-use keyfall_types::{FormatVersion, Incarnation, NodeId};
+use keyfall_proto::lease::{DiskMark, Register, Registered, WhichProcess};
+use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_types::{FormatVersion, Incarnation, NodeId, Start};
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::leader::LeaderFinder;
 use crate::mark_file::{MarkFile, read_disk_mark};
 use crate::member::{CALL_PATIENCE, Member, Shared};
-use crate::voters::{KnownVoters, keep_asking_for_voters};
+use crate::voters::{Addresses, KnownVoters};
 
 #[derive(Clone)]
 pub struct MemberConfig {
@@ -42,22 +43,64 @@ pub enum JoinError {
 pub struct Applicant {
     config: MemberConfig,
     mark: Option<DiskMark>,
-    voters: KnownVoters,
+    /// Tells this process from any other with the same identity.
+    nonce: u64,
+    /// What the next start would know without a view.
+    known: KnownVoters,
     finder: Arc<LeaderFinder>,
+    addresses: Arc<Addresses>,
+    stopped: CancellationToken,
+    superseded: CancellationToken,
+    stop_on_drop: Arc<DropGuard>,
 }
 
 impl Applicant {
     /// Reads what the disk remembers. Waits for no other node.
     pub async fn new(net: Net, config: MemberConfig) -> Result<Self, JoinError> {
-        let (disk, configured) = (config.disk.clone(), config.key_nodes.clone());
-        let read = move || (read_disk_mark(&*disk), KnownVoters::recall(&*disk, &configured));
-        let (mark, voters) = config.disk.run(Queue::Reads, read).await;
-        if voters.0.is_empty() {
+        if config.key_nodes.is_empty() {
             return Err(JoinError::Refused("the configuration lists no key node".into()));
         }
-        voters.0.iter().for_each(|(id, address)| net.set_address(*id, address));
-        let finder = Arc::new(LeaderFinder::new(net, voters.0.keys().copied().collect()));
-        Ok(Self { config, mark: mark?, voters, finder })
+        let disk = config.disk.clone();
+        let read = move || (read_disk_mark(&*disk), KnownVoters::recall(&*disk));
+        let (mark, remembered) = config.disk.run(Queue::Reads, read).await;
+        let configured = config.key_nodes.iter().cloned();
+        let known = KnownVoters(configured.chain(remembered.0.clone()).collect());
+        let finder = Arc::new(LeaderFinder::new(net.clone(), known.0.keys().copied().collect()));
+        let addresses = Arc::new(Addresses::new(finder.clone()));
+        for (id, address) in remembered.0.into_iter().chain(config.key_nodes.clone()) {
+            addresses.learn(id, &address);
+        }
+        let (nonce, stopped) = (rand::random(), CancellationToken::new());
+        let (superseded, trying) = (CancellationToken::new(), addresses.clone());
+        tokio::spawn(
+            stopped.clone().run_until_cancelled_owned(async move { trying.keep_trying().await }),
+        );
+        let ends = [stopped.clone(), superseded.clone()];
+        net.handle(move |_, WhichProcess| {
+            std::future::ready((!ends.iter().any(CancellationToken::is_cancelled)).then_some(nonce))
+        });
+        let (mark, stop_on_drop) = (mark?, Arc::new(stopped.clone().drop_guard()));
+        Ok(Self {
+            config,
+            mark,
+            nonce,
+            known,
+            finder,
+            addresses,
+            stopped,
+            superseded,
+            stop_on_drop,
+        })
+    }
+
+    /// The voters that the config and the disk name.
+    pub fn voters(&self) -> Vec<NodeId> {
+        self.finder.voters()
+    }
+
+    /// For a voter whose own replica has a view before it has registered.
+    pub fn learn_addresses(&self, view: &ClusterView) {
+        view.voter_addresses().for_each(|(id, address)| self.addresses.learn(id, &address));
     }
 
     /// `None` unless this disk has been part of a running cluster.
@@ -80,33 +123,40 @@ impl Applicant {
         let registered = tokio::select! {
             biased;
             registered = self.register() => registered?,
-            never = keep_asking_for_voters(&self.finder) => never,
+            never = self.addresses.keep_asking_for_voters() => never,
         };
         let (disk, incarnation) = (self.config.disk.clone(), registered.disk.incarnation);
         if incarnation != self.mark.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
             tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");
         }
-        let member = Member::from_shared(Shared {
+        let shared = Arc::new(Shared {
+            stopped: self.stopped.clone(),
+            superseded: self.superseded.clone(),
+            cluster: registered.disk.cluster,
             stopped_cleanly: registered.stopped_cleanly,
             finder: Some(self.finder.clone()),
             control_clock: Mutex::new(Some((registered.time, Instant::now()))),
             mark: Some(MarkFile::open(&disk, self.mark, registered.disk).await?),
             ..Shared::new(self.finder.net().me(), incarnation, registered.start)
         });
-        member.spawn(|shared| async move { shared.follow_view(registered.revision).await });
+        let member = Member { shared, _stop_on_drop: self.stop_on_drop.clone() };
+        let (addresses, revision) = (self.addresses.clone(), registered.revision);
+        member.spawn(|shared| async move { shared.follow_view(revision, &addresses).await });
         member.shared.want(registered.revision);
         _ = member.watch().wait_for(|view| view.revision >= registered.revision).await;
-        member.spawn(|shared| self.voters.clone().remember(disk, shared.views.subscribe()));
+        member.spawn(|shared| self.known.clone().remember(disk, shared.views.subscribe()));
         Ok(member)
     }
 
     async fn register(&self) -> Result<Registered, JoinError> {
         let MemberConfig { name, kind, address, zone, .. } = self.config.clone();
-        let (nonce, reads) = (rand::random(), FormatVersion::NEWEST);
-        let request = Register { nonce, name, kind, address, zone, disk: self.mark, reads };
+        let (nonce, disk, reads) = (self.nonce, self.mark, FormatVersion::NEWEST);
+        let follows = Some(Start(0));
+        let mut request = Register { nonce, name, kind, address, zone, disk, reads, follows };
         loop {
             match self.finder.call(request.clone(), CALL_PATIENCE).await {
                 Ok(registered) => return Ok(registered),
+                Err(ControlError::StartedSince(start)) => request.follows = Some(start),
                 Err(ControlError::Unavailable(why)) => {
                     tracing::warn!(why, "waiting for the key nodes");
                 }

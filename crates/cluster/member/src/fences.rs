@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::join_all;
 use keyfall_proto::lease::Acknowledge;
+use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, changes};
 
 use crate::member::Shared;
@@ -36,11 +37,15 @@ impl Shared {
             if stored.as_ref().is_none_or(|old| keys_changed(old, &view))
                 && let Err(error) = self.call_keepers(&view).await
             {
-                tracing::error!(%error, "cannot store the fences; this node will lose its lease");
+                self.report_trouble(
+                    Work::Fences,
+                    Some(format!("cannot store the fences: {error}")),
+                );
                 tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
                 continue;
             }
             self.lease.send_modify(|lease| lease.store_fences(view.revision));
+            self.report_trouble(Work::Fences, None);
             // Operators wait for these changes alone, so others cost no message.
             if stored.is_none_or(|old| view.has_orders_since(&old)) {
                 self.acknowledge_now.notify_one();

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::lease::WatchView;
-use keyfall_proto::view::{ClusterView, changes};
+use keyfall_proto::view::{ClusterView, Condition, NodeKind, changes};
 use keyfall_types::Revision;
 use tokio::time::sleep;
 
 use crate::member::Shared;
+use crate::voters::Addresses;
 
 /// Longer than a key node holds a poll.
 const POLL_TIMEOUT: Duration = Duration::from_mins(1);
@@ -20,7 +21,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 impl Shared {
     /// A view from before `registered` is never taken: it comes from a replica with an old disk,
     /// and may name only voters that are gone.
-    pub async fn follow_view(&self, registered: Revision) {
+    pub async fn follow_view(&self, registered: Revision, addresses: &Addresses) {
         // Storage nodes spread over the voters. A voter starts with itself.
         let own_place = self.finder().voters().iter().position(|voter| *voter == self.me);
         let mut turn = own_place.unwrap_or(self.me.0 as usize);
@@ -39,7 +40,7 @@ impl Shared {
                 Some(None) => failures = 0,
                 Some(Some(view)) if view.revision >= registered => {
                     failures = 0;
-                    self.publish(view);
+                    self.publish(view, addresses);
                 }
                 _ => {
                     turn += 1;
@@ -63,17 +64,24 @@ impl Shared {
         });
     }
 
-    fn publish(&self, view: ClusterView) {
+    fn publish(&self, view: ClusterView, addresses: &Addresses) {
         let old = self.view.load_full();
         if !old.nodes.ptr_eq(&view.nodes) {
             for (id, node) in changes(&old.nodes, &view.nodes) {
                 if let Some(node) = node {
-                    self.finder().net().set_address(*id, &node.address);
+                    match node.kind {
+                        NodeKind::KeyVoter => addresses.learn(*id, &node.address),
+                        _ => self.finder().net().set_address(*id, &node.address),
+                    }
                     self.finder().net().set_evicted(*id, view.is_evicted(*id));
                 }
             }
             self.finder().net().add_joined(changes(&old.nodes, &view.nodes).map(|(id, _)| *id));
             self.finder().set_voters(view.key_voters().collect());
+        }
+        for (id, _) in changes(&old.conditions, &view.conditions) {
+            let Condition { sick, behind, .. } = view.condition(*id);
+            self.finder().net().set_behind(*id, *sick || *behind);
         }
         self.show(Arc::new(view));
     }

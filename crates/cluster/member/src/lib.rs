@@ -13,6 +13,7 @@ mod lease;
 mod mark_file;
 mod member;
 mod renew;
+mod standing;
 mod steady;
 mod voters;
 

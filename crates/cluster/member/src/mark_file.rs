@@ -64,11 +64,15 @@ impl MarkFile {
     pub async fn open(
         disk: &Arc<dyn Disk>,
         found: Option<DiskMark>,
-        mark: DiskMark,
+        mut mark: DiskMark,
     ) -> io::Result<Self> {
+        // A new counter alone waits for the first advance, which works on a full disk too.
+        let kept = found.filter(|found| mark == DiskMark { counter: mark.counter, ..*found });
+        // That advance must spare the slot with the counter that was found.
+        mark.counter.0 += kept.map_or(0, |found| (found.counter.0 ^ mark.counter.0) % 2);
         let folder = disk.clone();
         let open = move || {
-            if found != Some(mark) {
+            if kept.is_none() {
                 folder.replace_file(FILE_NAME, &encode_slot(mark).repeat(2))?;
             }
             folder.open(FILE_NAME, Access::Cached)

@@ -8,7 +8,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use keyfall_net::{Net, Request};
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
-use keyfall_proto::lease::{CleanReport, StopCleanly};
+use keyfall_proto::lease::{CleanReport, ClusterId, StopCleanly};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ use crate::leader::LeaderFinder;
 use crate::lease::Lease;
 use crate::mark_file::MarkFile;
 use crate::renew::Outbox;
+use crate::standing::Reports;
 use crate::{Applicant, FenceKeeper, ForegroundLatency, JoinError, MemberConfig};
 
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(1);
@@ -32,6 +33,7 @@ pub(crate) struct Shared {
     pub me: NodeId,
     pub incarnation: Incarnation,
     pub start: Start,
+    pub cluster: ClusterId,
     pub stopped_cleanly: bool,
     pub finder: Option<Arc<LeaderFinder>>,
     pub mark: Option<MarkFile>,
@@ -43,6 +45,8 @@ pub(crate) struct Shared {
     pub lease: watch::Sender<Lease>,
     pub keepers: Mutex<Vec<Arc<dyn FenceKeeper>>>,
     pub outbox: Mutex<Outbox>,
+    pub reports: Mutex<Reports>,
+    pub attends_since: watch::Sender<Option<Instant>>,
     pub renew_now: Notify,
     pub acknowledge_now: Notify,
     pub load: Mutex<NodeLoad>,
@@ -61,6 +65,7 @@ impl Shared {
             me,
             incarnation,
             start,
+            cluster: ClusterId::default(),
             stopped_cleanly: false,
             finder: None,
             mark: None,
@@ -70,6 +75,8 @@ impl Shared {
             lease: watch::Sender::default(),
             keepers: Mutex::default(),
             outbox: Mutex::default(),
+            reports: Mutex::default(),
+            attends_since: watch::Sender::default(),
             renew_now: Notify::new(),
             acknowledge_now: Notify::new(),
             load: Mutex::default(),
@@ -91,7 +98,7 @@ impl Shared {
 #[derive(Clone)]
 pub struct Member {
     pub(crate) shared: Arc<Shared>,
-    _stop_on_drop: Arc<DropGuard>,
+    pub(crate) _stop_on_drop: Arc<DropGuard>,
 }
 
 impl Member {
@@ -123,6 +130,10 @@ impl Member {
 
     pub fn incarnation(&self) -> Incarnation {
         self.shared.incarnation
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.shared.cluster
     }
 
     pub fn start(&self) -> Start {
@@ -159,6 +170,10 @@ impl Member {
     /// Other nodes then refuse it nearly every call, so it must not take clients.
     pub fn is_evicted(&self) -> bool {
         self.shared.view.load().is_evicted(self.shared.me)
+    }
+
+    pub fn is_denied_keys(&self) -> bool {
+        self.shared.view.load().is_denied_keys(self.shared.me)
     }
 
     pub async fn wait_for_lease(&self) {

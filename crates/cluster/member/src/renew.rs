@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keyfall_proto::control::{KeyReport, NodeLoad};
 use keyfall_proto::lease::{CleanReport, Grant, RelayRenewal, Renew, Renewal};
+use keyfall_proto::standing::Work;
 use keyfall_types::{DiskCounter, FormatVersion, NodeId, Revision, TenantId, Timestamp};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -84,8 +85,9 @@ impl Shared {
             let outbox = self.outbox.lock();
             (outbox.ready(fenced).take(limit).cloned().collect(), outbox.keys.clone())
         };
+        let standing = Some(self.standing());
         let counter = self.advance_counter().await?;
-        let renewal = Renewal { start: self.start, counter, clean, keys };
+        let renewal = Renewal { start: self.start, counter, clean, keys, standing };
         let (load, reads) = (self.current_load(), FormatVersion::NEWEST);
         let request = Renew { renewal: renewal.clone(), fenced, load, reads };
         let (asked, length) = (Instant::now(), self.view.load().settings.lease);
@@ -101,8 +103,10 @@ impl Shared {
                 *self.steady_clock.lock() = steady.into();
                 self.want(revision);
                 *self.control_clock.lock() = Some((time, Instant::now()));
+                self.note_attendance();
                 self.lease
                     .send_modify(|lease| lease.grant(revision, asked + length, Instant::now()));
+                self.note_attendance();
                 let mut outbox = self.outbox.lock();
                 outbox.forget(&renewal);
                 if outbox.ready(fenced).next().is_some() {
@@ -124,7 +128,7 @@ impl Shared {
         loop {
             sleep(period / 2).await;
             let (silent, others): (Vec<_>, Vec<_>) =
-                self.finder().voters().into_iter().partition(|voter| net.is_suspect(*voter));
+                self.finder().voters().into_iter().partition(|voter| net.is_silent(*voter));
             for voter in others.into_iter().filter(|_| !silent.is_empty()) {
                 if let Ok(Ok(grant)) = net.call(voter, RelayRenewal(request.clone()), period).await
                 {
@@ -135,7 +139,11 @@ impl Shared {
     }
 
     pub async fn advance_counter(&self) -> io::Result<DiskCounter> {
-        self.mark.as_ref().expect("only a fake member has no disk").advance().await
+        let mark = self.mark.as_ref().expect("only a fake member has no disk");
+        let counter = mark.advance().await;
+        let cause = counter.as_ref().err().map(|e| format!("cannot sync the file `member`: {e}"));
+        self.report_trouble(Work::Lease, cause);
+        counter
     }
 
     fn current_load(&self) -> NodeLoad {

@@ -1,7 +1,8 @@
-//! Finding voters that joined after a node's config was written.
+//! Finding the voters, though some joined or moved after a node's config was written.
 //!
 //! The view names them, but a node gets a view only after it has reached the leader. So a node
 //! remembers the voters of its last view, and while it waits it asks those it knows for the rest.
+//! Where the config and the view disagree on an address, either may be the outdated one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,9 +10,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_disk::{Disk, Format, Queue};
+use keyfall_net::RpcError;
 use keyfall_proto::lease::ListVoters;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::NodeId;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -20,9 +23,11 @@ use crate::leader::LeaderFinder;
 
 const FILE_NAME: &str = "voters";
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// Long enough for a new connection, so that the right address is not given up.
+const ADDRESS_TRIAL: Duration = Duration::from_secs(2);
 
 /// Each voter's address.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KnownVoters(pub BTreeMap<NodeId, String>);
 
 impl Format for KnownVoters {
@@ -31,14 +36,12 @@ impl Format for KnownVoters {
 }
 
 impl KnownVoters {
-    /// The file is only a hint: one that cannot be read is passed over, and the config's word wins.
-    pub fn recall(disk: &dyn Disk, configured: &[(NodeId, String)]) -> Self {
-        let remembered = disk.load::<Self>(FILE_NAME).ok().flatten();
-        let remembered = remembered.into_iter().flat_map(|voters| voters.0);
-        Self(remembered.chain(configured.iter().cloned()).collect())
+    /// The file is only a hint: one that cannot be read is passed over.
+    pub fn recall(disk: &dyn Disk) -> Self {
+        disk.load(FILE_NAME).ok().flatten().unwrap_or_default()
     }
 
-    /// Saves the voters whenever a view names one that the next start would not know.
+    /// Saves the voters whenever a view says something of them that the next start would not know.
     pub async fn remember(
         mut self,
         disk: Arc<dyn Disk>,
@@ -47,7 +50,7 @@ impl KnownVoters {
         loop {
             let view = views.borrow_and_update().clone();
             let voters = Self(view.voter_addresses().collect());
-            if voters.0.keys().any(|id| !self.0.contains_key(id)) {
+            if voters.0.iter().any(|(id, address)| self.0.get(id) != Some(address)) {
                 let (folder, saved) = (disk.clone(), voters.clone());
                 match disk.run(Queue::Writes, move || folder.save(FILE_NAME, &saved)).await {
                     Err(error) => tracing::warn!(%error, "cannot save the list of voters"),
@@ -61,18 +64,65 @@ impl KnownVoters {
     }
 }
 
-/// A start that finds the leader at once never gets as far as asking.
-pub(crate) async fn keep_asking_for_voters<Never>(finder: &LeaderFinder) -> Never {
-    loop {
-        sleep(ASK_EVERY).await;
-        let mut voters = finder.voters();
-        let asks = voters.iter().map(|id| finder.net().call(*id, ListVoters, ASK_EVERY));
-        for (id, address) in join_all(asks).await.into_iter().flatten().flatten() {
-            if !voters.contains(&id) {
-                finder.net().set_address(id, address);
-                voters.push(id);
-            }
-        }
-        finder.set_voters(voters);
+/// Every address that the config, the disk or a view has given for each voter. The first is in use.
+pub(crate) struct Addresses {
+    finder: Arc<LeaderFinder>,
+    candidates: Mutex<BTreeMap<NodeId, Vec<String>>>,
+}
+
+impl Addresses {
+    pub fn new(finder: Arc<LeaderFinder>) -> Self {
+        Self { finder, candidates: Mutex::default() }
     }
+
+    /// An address that is new is tried first.
+    pub fn learn(&self, voter: NodeId, address: &str) {
+        let mut candidates = self.candidates.lock();
+        let known = candidates.entry(voter).or_default();
+        if known.iter().all(|known| known != address) {
+            known.insert(0, address.into());
+            self.finder.net().set_address(voter, address);
+        }
+    }
+
+    /// Moves on to a voter's next address while it does not answer.
+    pub async fn keep_trying(&self) {
+        let net = self.finder.net();
+        loop {
+            sleep(ASK_EVERY).await;
+            let mut in_doubt = self.candidates.lock().clone();
+            in_doubt.retain(|id, known| known.len() > 1 && *id != net.me() && net.is_silent(*id));
+            let trials = in_doubt.into_iter().map(|(id, tried)| async move {
+                if net.call(id, ListVoters, ADDRESS_TRIAL).await.is_err_and(is_absent)
+                    && let Some(known) = self.candidates.lock().get_mut(&id)
+                    && *known == tried
+                {
+                    known.rotate_left(1);
+                    net.set_address(id, &known[0]);
+                }
+            });
+            join_all(trials).await;
+        }
+    }
+
+    /// A start that finds the leader at once never gets as far as asking.
+    pub async fn keep_asking_for_voters<Never>(&self) -> Never {
+        loop {
+            sleep(ASK_EVERY).await;
+            let mut voters = self.finder.voters();
+            let asks = voters.iter().map(|id| self.finder.net().call(*id, ListVoters, ASK_EVERY));
+            for (id, address) in join_all(asks).await.into_iter().flatten().flatten() {
+                self.learn(id, &address);
+                if !voters.contains(&id) {
+                    voters.push(id);
+                }
+            }
+            self.finder.set_voters(voters);
+        }
+    }
+}
+
+/// A voter that is still starting serves no call, but is at that address.
+fn is_absent(error: RpcError) -> bool {
+    error != RpcError::NotServed
 }

@@ -24,6 +24,10 @@ pub enum ControlError {
     /// Refused because it is not safe yet.
     #[error("not safe yet")]
     Blocked(Vec<crate::operator::Blocker>),
+    /// A registration follows an earlier start than this one, which is the node's latest.
+    #[error("the node has started since")]
+    #[serde(with = "keyfall_types::only_v2")]
+    StartedSince(keyfall_types::Start),
 }
 
 pub type ControlResult<T> = Result<T, ControlError>;

@@ -11,6 +11,7 @@ use keyfall_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::control::{ControlResult, KeyReport, NodeLoad, SweepTotals};
+use crate::standing::Standing;
 use crate::view::{NodeKind, ViewUpdate};
 
 /// Drawn when control is founded, so that no disk is ever taken into another cluster.
@@ -41,7 +42,15 @@ pub struct Register {
     /// The latest format that the node's release reads.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub reads: FormatVersion,
+    /// The node's latest start, as control has named it to this process. So the call of a process
+    /// that has died cannot unseat a later one.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub follows: Option<Start>,
 }
+
+/// The nonce of the process that answers, unless that is about to end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WhichProcess;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registered {
@@ -71,6 +80,8 @@ pub struct Renewal {
     pub counter: DiskCounter,
     pub clean: Vec<CleanReport>,
     pub keys: Option<KeyReport>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub standing: Option<Standing>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,6 +141,7 @@ pub struct WatchView {
 pub struct ListVoters;
 
 requests! {
+    WhichProcess => Option<u64>, "member.which-process", Consensus, [Key], OPEN_TO_EVICTED;
     ListVoters => Vec<(NodeId, String)>, "control.voters", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Renew => ControlResult<Grant>, "control.renew", Consensus, [Storage, Key], OPEN_TO_EVICTED;

@@ -9,5 +9,6 @@ pub mod keys;
 pub mod lease;
 pub mod operator;
 pub mod settings;
+pub mod standing;
 pub mod store;
 pub mod view;

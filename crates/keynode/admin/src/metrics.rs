@@ -1,16 +1,18 @@
 //! The node's own metrics, and some that are read off its network and its view at each scrape.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::OnceLock;
 
 use keyfall_net::Lane;
 use keyfall_proto::control::NodeLoad;
+use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, Membership};
 use keyfall_types::Timestamp;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::Node;
@@ -30,6 +32,7 @@ pub(crate) fn encode(node: &Node) -> Result<String, fmt::Error> {
             now.register("foreground_p99_seconds", "Of recent requests", p99);
             member.update_load(|load| describe_load(&mut now, load));
         }
+        describe_troubles(&mut now, &member.troubles());
         encode_registry(&mut text, &member.metrics().lock())?;
     }
     encode_registry(&mut text, &now)?;
@@ -45,7 +48,7 @@ fn describe_node(registry: &mut Registry, node: &Node) {
     gauge(
         registry,
         "ready",
-        "Whether the node has started and has a lease",
+        "Whether the node has a lease and can do its work",
         node.readiness().is_ok(),
     );
     if let Some(identity) = node.net.identity() {
@@ -67,6 +70,14 @@ fn describe_node(registry: &mut Registry, node: &Node) {
         calls.get_or_create(&[("method", method)]).inc_by(count);
     }
     registry.register("peer_calls", "Made to other nodes", calls);
+}
+
+fn describe_troubles(registry: &mut Registry, troubles: &BTreeMap<Work, String>) {
+    let family = Family::<[(&str, &str); 1], Gauge>::default();
+    for work in Work::ALL {
+        family.get_or_create(&[("work", work.name())]).set(troubles.contains_key(&work).into());
+    }
+    registry.register("trouble", "Whether the node cannot do this work; /readyz says why", family);
 }
 
 fn describe_load(registry: &mut Registry, load: &NodeLoad) {
@@ -100,7 +111,12 @@ fn describe_cluster(registry: &mut Registry, view: &ClusterView) {
     gauge(registry, "cluster_nodes_down", "Members without a lease", down);
 
     let degraded = view.degraded_groups().count();
-    gauge(registry, "cluster_groups_degraded", "Groups with a copy down or unfilled", degraded);
+    gauge(
+        registry,
+        "cluster_groups_degraded",
+        "Groups with a member that is down, sick or short of copies",
+        degraded,
+    );
 
     let deadlines: Vec<_> =
         view.tenants.values().filter_map(|t| Some(t.job.as_ref()?.deadline)).collect();

@@ -50,7 +50,7 @@ impl Node {
     pub(crate) async fn trouble(&self) -> Option<String> {
         let reason = self.readiness().err()?;
         if !matches!(self.net.call(self.net.me(), IsRecovering, OWN_CALL_TIMEOUT).await, Ok(true)) {
-            return Some(reason.into());
+            return Some(reason);
         }
         Some(format!(
             "it was restarted, and cannot vote until it hears from the other voting key nodes. Start \
@@ -60,12 +60,20 @@ impl Node {
         ))
     }
 
-    pub(crate) fn readiness(&self) -> Result<(), &'static str> {
-        match self.member.get() {
-            None => Err("starting: waiting for a majority of the key nodes"),
-            Some(member) if !member.has_lease() => Err("no lease: control cannot be reached"),
-            Some(member) if member.is_evicted() => Err("evicted: see `keyfall node list`"),
-            Some(_) => Ok(()),
+    pub(crate) fn readiness(&self) -> Result<(), String> {
+        let member =
+            self.member.get().ok_or("starting: waiting for a majority of the key nodes")?;
+        let troubles = member.troubles().into_iter().filter(|(work, _)| work.turns_clients_away());
+        let causes: Vec<_> =
+            troubles.map(|(work, why)| format!("{}: {why}", work.name())).collect();
+        if !causes.is_empty() {
+            Err(causes.join("; "))
+        } else if !member.has_lease() {
+            Err("no lease: control cannot be reached".into())
+        } else if member.is_denied_keys() {
+            Err("evicted: see `keyfall node list`".into())
+        } else {
+            Ok(())
         }
     }
 }
@@ -85,7 +93,11 @@ async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
 
 async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
     match node.trouble().await {
-        None => (StatusCode::OK, "ready\n".into()),
+        None => {
+            let troubles = node.member.get().into_iter().flat_map(|member| member.troubles());
+            let lines = troubles.map(|(work, why)| format!("{}: {why}\n", work.name()));
+            (StatusCode::OK, format!("ready\n{}", lines.collect::<String>()))
+        }
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }
 }

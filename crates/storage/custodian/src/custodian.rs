@@ -99,14 +99,14 @@ async fn follow_jobs(shop: Arc<Workshop>) {
         let pairs = seen.iter().zip(&now);
         let changed = pairs.flat_map(|(old, new)| changes(&old.tenants, &new.tenants));
         let mut changed: BTreeSet<_> = changed.map(|(tenant, _)| *tenant).collect();
-        let is_evicted = now[1].is_evicted(shop.member.me());
-        if is_evicted != seen[1].is_evicted(shop.member.me()) {
+        let lacks_keys = now[1].is_denied_keys(shop.member.me());
+        if lacks_keys != seen[1].is_denied_keys(shop.member.me()) {
             changed.extend(sweeps.keys());
         }
         for tenant in changed {
             let mut orders = orders_for(tenant, &now[0], &now[1]);
             // An evicted node gets no keys. It erases its files instead, and reports all the same.
-            orders.iter_mut().for_each(|orders| orders.steering.paused |= is_evicted);
+            orders.iter_mut().for_each(|orders| orders.steering.paused |= lacks_keys);
             if let Some(((sweep, _), orders)) = sweeps.get(&tenant).zip(orders.as_ref())
                 && sweep.orders().job.id == orders.job.id
             {

@@ -55,9 +55,14 @@ impl Opener {
 
     pub fn serve(&self, net: &Net) {
         let opener = self.clone();
-        net.handle(move |_, ReadChunk { tenant, chunk }| {
+        net.handle(move |caller, ReadChunk { tenant, chunk }| {
             let opener = opener.clone();
-            async move { opener.read(tenant, &chunk).await }
+            async move {
+                if opener.member.view().is_denied_keys(caller.node) {
+                    return Err(StoreError::Key("the calling node is being evicted".into()));
+                }
+                opener.read(tenant, &chunk).await
+            }
         });
     }
 
@@ -126,7 +131,7 @@ impl Opener {
         let reads: Vec<_> = reads.buffered(EXPORT_READS_AT_ONCE).collect().await;
         let places: Vec<_> = reads.iter().map(|read| Some(read.as_ref().ok()?.1)).collect();
         let records = reads.into_iter().map(|read| read.map(|(record, _)| record)).collect();
-        if self.member.is_evicted() {
+        if self.member.is_denied_keys() {
             return records;
         }
         let mut exported = self.reseal_revoked(records).await;

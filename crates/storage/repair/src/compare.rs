@@ -87,14 +87,15 @@ impl Repair {
         }
     }
 
-    /// What `peer` has of the group, and believes to be sound.
+    /// What `peer` has in `slices`, and believes to be sound.
     pub(crate) async fn list_sound(
         &self,
         peer: NodeId,
         group: GroupId,
+        slices: &[u8],
     ) -> Result<BTreeSet<Content>, RepairError> {
         let mut sound = BTreeSet::new();
-        for slices in Vec::from_iter(0..=u8::MAX).chunks(SLICES_PER_LIST) {
+        for slices in slices.chunks(SLICES_PER_LIST) {
             let list = ListCopies { group, slices: slices.to_vec() };
             let listed = self.net.call(peer, list, SLOW_CALL).await?.into_iter();
             sound.extend(listed.filter(|copy| !copy.is_damaged).map(|copy| copy.content));

@@ -28,7 +28,7 @@ impl Repair {
             let _turn = self.fetches.acquire().await;
             let chunks = rest.iter().take(CHUNKS_PER_FETCH).map(|wanted| wanted.chunk).collect();
             let mut records = self.net.call(peer, FetchCopies { group, chunks }, SLOW_CALL).await?;
-            if self.member.view().is_evicted(peer) {
+            if self.member.view().is_denied_keys(peer) {
                 records = self.opener.reseal_revoked(records).await;
             }
             let answered = records.len().max(1);

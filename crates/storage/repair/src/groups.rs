@@ -5,21 +5,24 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_proto::control::{DiskErased, GroupFilled};
-use keyfall_proto::view::Group;
+use keyfall_proto::view::{Group, Membership};
 use keyfall_store::format::footer::Entry;
 use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId};
 use tokio::task::JoinSet;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{Instant, interval, sleep, timeout};
 
 use crate::compare::Take;
-use crate::duty::{Duty, Fill, Sources, awaits_unread_segments, duty, judge_fill, may_drop};
+use crate::duty::{
+    Duty, Fill, Sources, awaits_unread_segments, covers_every_write, duty, judge_fill, may_drop,
+};
 use crate::wire::OfferCopies;
 use crate::{Repair, RepairError, SLOW_CALL};
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_secs(3);
-/// A node that has just started may have missed writes, so its first comparison comes soon.
+/// A node that has just started, or had no lease or a failing disk, may have missed writes, so its first comparison comes soon.
 const FIRST_COMPARISON_WITHIN: Duration = Duration::from_secs(3);
+const ERASE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Most differences are writes that have not arrived yet.
 const TIME_TO_ARRIVE: Duration = Duration::from_millis(300);
 
@@ -46,7 +49,20 @@ impl Repair {
                 self.rejoin_empty().await;
                 has_rejoined = true;
             }
+            let me = view.nodes.get(&self.net.me());
+            let empties =
+                tasks.is_empty() && me.is_some_and(|me| me.membership == Membership::Leaving);
+            if empties {
+                match self.store.erase_dead().await {
+                    Ok(true) => self.member.report_empty(view.revision),
+                    Ok(false) => {}
+                    Err(error) => {
+                        tracing::warn!(%error, "this leaving node cannot erase its files")
+                    }
+                }
+            }
             tokio::select! {
+                () = sleep(ERASE_AGAIN_AFTER), if empties => {}
                 Ok(()) = views.changed() => {}
                 Some(Ok(id)) = tasks.join_next() => {
                     tended.remove(&id);
@@ -63,6 +79,7 @@ impl Repair {
     async fn tend(self, id: GroupId) -> GroupId {
         let mut retry = Backoff::between(FIRST_RETRY, SLOWEST_RETRY);
         let mut until_comparison = FIRST_COMPARISON_WITHIN;
+        let mut attendance = self.member.watch_attendance();
         loop {
             let view = self.member.view();
             let group = view.groups.get(&id);
@@ -73,16 +90,26 @@ impl Repair {
             };
             let duty = duty(self.net.me(), group);
             let outcome = match duty {
-                Duty::Fill => self.fill(id, group).await,
+                Duty::Fill => {
+                    let filled = self.fill(id, group).await;
+                    self.member
+                        .report_fill_failure(id, filled.as_ref().err().map(|e| e.to_string()));
+                    filled
+                }
                 Duty::HandOver => self.hand_over(id, group).await,
                 Duty::Keep => {
                     let every = view.settings.compare_every;
                     tokio::select! {
                         () = changed() => continue,
+                        Ok(()) = attendance.changed() => {
+                            until_comparison = FIRST_COMPARISON_WITHIN;
+                            continue;
+                        }
                         () = sleep(until_comparison.min(every).mul_f64(phase_of(id))) => {}
                     }
-                    until_comparison = every;
-                    self.catch_up(id, group).await
+                    self.catch_up(id, group).await.map(|is_level| {
+                        until_comparison = if is_level { every } else { FIRST_COMPARISON_WITHIN };
+                    })
                 }
             };
             match outcome {
@@ -108,7 +135,7 @@ impl Repair {
     async fn fill(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
         // Every member that answers is a source, since a witness's copy may be damaged. Only
         // witnesses count.
-        let mut peers = self.peers_among(group.nodes());
+        let (began, mut peers) = (Instant::now(), self.peers_among(group.nodes()));
         let spread = id.0 as usize % peers.len().max(1);
         peers.rotate_left(spread);
         let mut sources = Sources { asked: peers.iter().copied().collect(), ..Sources::default() };
@@ -140,6 +167,7 @@ impl Repair {
             Fill::Unfinished => return Err(failure),
             fill => fill == Fill::InDoubt,
         };
+        self.member.report_comparison(id, began, 0);
         let (epoch, incarnation) = (group.epoch, self.member.incarnation());
         Ok(self
             .member
@@ -147,22 +175,43 @@ impl Repair {
             .await?)
     }
 
-    async fn catch_up(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
-        let mut outcome = Ok(());
+    /// Returns whether this node is known to have every acknowledged write.
+    async fn catch_up(&self, id: GroupId, group: &Group) -> Result<bool, RepairError> {
+        let (began, mut outcome) = (Instant::now(), Ok(()));
+        let (mut heard, mut missing) = (BTreeSet::from([self.net.me()]), BTreeSet::new());
         for peer in self.peers_among(group.nodes()) {
-            let pulled = async {
+            let compared = async {
                 let first = self.compare_with(peer, id, group.epoch).await?.slices;
                 if first.is_empty() {
-                    return Ok(());
+                    return Ok(Vec::new());
                 }
                 sleep(TIME_TO_ARRIVE).await;
                 let mut lasting = self.compare_with(peer, id, group.epoch).await?.slices;
                 lasting.retain(|slice| first.contains(slice));
-                self.pull(peer, id, &lasting, Take::Uncondemned).await.map(drop)
+                match self.pull(peer, id, &lasting, Take::Uncondemned).await {
+                    Ok(withheld) => Ok(withheld),
+                    Err(error) => {
+                        outcome = Err(error);
+                        let theirs = self.list_sound(peer, id, &lasting).await?;
+                        Ok(theirs.into_iter().map(|copy| copy.chunk).collect())
+                    }
+                }
             };
-            outcome = outcome.and(pulled.await);
+            match compared.await {
+                Ok(chunks) => {
+                    heard.insert(peer);
+                    missing.extend(chunks);
+                }
+                Err(error) => outcome = outcome.and(Err(error)),
+            }
         }
-        outcome
+        missing.extend(self.damaged_in(id));
+        missing.retain(|chunk| !self.store.has(id, *chunk));
+        let is_known = covers_every_write(group, &heard);
+        if is_known {
+            self.member.report_comparison(id, began, missing.len() as u64);
+        }
+        outcome.map(|()| is_known && missing.is_empty())
     }
 
     async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
@@ -201,7 +250,8 @@ impl Repair {
         copies: &[Entry],
         takers: BTreeSet<NodeId>,
     ) -> BTreeSet<ChunkId> {
-        let list = async |peer| (peer, self.list_sound(peer, id).await.unwrap_or_default());
+        let all = Vec::from_iter(0..=u8::MAX);
+        let list = async |peer| (peer, self.list_sound(peer, id, &all).await.unwrap_or_default());
         let lists = join_all(takers.into_iter().map(list)).await;
         let is_listed = |copy: &Entry| {
             let holders = lists.iter().filter(|(_, sound)| sound.contains(&(*copy).into()));

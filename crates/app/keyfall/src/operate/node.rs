@@ -140,6 +140,10 @@ fn table(nodes: &[NodeInfo]) -> String {
         } else {
             String::new()
         };
+        let unfilled = match n.copies_missing {
+            0 => unfilled,
+            missing => format!("{unfilled} ({missing} copies missing)"),
+        };
         let of_storage = |cell| if n.kind == NodeKind::Storage { cell } else { String::new() };
         let settling = n.up && n.state == NodeState::Member && !n.settled;
         [
@@ -148,7 +152,11 @@ fn table(nodes: &[NodeInfo]) -> String {
             n.address.clone(),
             n.zone.clone(),
             output::word(&n.state) + if settling { " (settling)" } else { "" },
-            if n.up { "up".into() } else { format!("DOWN {silence}") },
+            match (n.up, n.troubles.keys().next()) {
+                (false, _) => format!("DOWN {silence}"),
+                (true, Some(work)) => format!("TROUBLE: {}", work.name()),
+                (true, None) => "up".into(),
+            },
             of_storage(format!("{}{unfilled}", n.groups)),
             of_storage(bytes(n.stored_bytes)),
             of_storage(bytes(n.free_bytes)),

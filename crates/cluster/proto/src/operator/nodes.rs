@@ -1,11 +1,14 @@
 //! The cluster's members, and their recovery.
 
+use std::collections::BTreeMap;
+
 use keyfall_net::requests;
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{Blocker, Order};
 use crate::control::ControlResult;
+use crate::standing::Work;
 use crate::view::NodeKind;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,7 +19,7 @@ pub struct ListNodes;
 pub enum NodeState {
     Member,
     Draining,
-    /// Holds nothing any more. It is evicted as soon as it stops.
+    /// Has erased all its copies. It is evicted as soon as it stops.
     Drained,
     Evicting,
     Evicted,
@@ -31,9 +34,8 @@ pub struct NodeInfo {
     pub zone: String,
     pub state: NodeState,
     pub up: bool,
-    /// Up, with nothing left to refill or move. When all are, the cluster can lose another disk.
+    /// Up, and shown to have its share of the copies, ranges, keys and audit. When all are, the cluster can lose another disk.
     pub settled: bool,
-    /// As far as the present leader knows.
     pub silent_s: u64,
     pub incarnation: u32,
     pub groups: u32,
@@ -43,8 +45,14 @@ pub struct NodeInfo {
     pub free_bytes: u64,
     pub foreground_p99_us: u32,
     pub sweep_bytes_per_s: u64,
-    /// What holds up its drain or eviction.
+    /// What holds up its drain or eviction, or keeps it from being settled.
     pub blockers: Vec<Blocker>,
+    /// What it cannot do, and why.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub troubles: BTreeMap<Work, String>,
+    /// That it knows of, and has not been able to fetch.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub copies_missing: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

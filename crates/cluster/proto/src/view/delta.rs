@@ -7,7 +7,7 @@ use imbl::ordmap::DiffItem;
 use keyfall_types::{Fingerprint, FormatVersion, GroupId, NodeId, Revision, SurveyId, TenantId};
 use serde::{Deserialize, Serialize};
 
-use super::{AccessKey, ClusterView, Group, Node, Survey, Tenant};
+use super::{AccessKey, ClusterView, Condition, Group, Node, Survey, Tenant};
 use crate::settings::Settings;
 
 /// What brings a view up to date.
@@ -36,6 +36,8 @@ pub struct ViewDelta {
     settings: Option<Settings>,
     #[serde(default, with = "keyfall_types::since_v2")]
     format: FormatVersion,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    conditions: Changes<NodeId, Condition>,
 }
 
 /// The entries of `new` that differ from `old`. Quick if one map was made from the other.
@@ -82,6 +84,7 @@ impl ClusterView {
             admins: collect_changes(&old.admins, &self.admins),
             settings: (self.settings != old.settings).then(|| self.settings.clone()),
             format: self.format,
+            conditions: collect_changes(&old.conditions, &self.conditions),
         }
     }
 
@@ -97,6 +100,7 @@ impl ClusterView {
                 apply_changes(&mut view.tenants, &delta.tenants);
                 apply_changes(&mut view.access_keys, &delta.access_keys);
                 apply_changes(&mut view.surveys, &delta.surveys);
+                apply_changes(&mut view.conditions, &delta.conditions);
                 apply_changes(&mut view.admins, &delta.admins);
                 view.settings = delta.settings.clone().unwrap_or(view.settings);
                 view

@@ -3,7 +3,7 @@
 mod delta;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 pub use delta::{ViewDelta, ViewUpdate, changes};
 use imbl::OrdMap;
@@ -42,6 +42,9 @@ pub struct ClusterView {
     /// By name, the hash of an admin's token, or `None` once it is withdrawn. Outranks key nodes' files.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub admins: OrdMap<String, Option<String>>,
+    /// Only of the nodes of which there is something to say.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub conditions: OrdMap<NodeId, Condition>,
 }
 
 impl ClusterView {
@@ -51,6 +54,7 @@ impl ClusterView {
             || !self.access_keys.ptr_eq(&old.access_keys)
             || self.admins != old.admins
             || self.settings != old.settings
+            || !self.barred().eq(old.barred())
     }
 
     pub fn is_evicted(&self, node: NodeId) -> bool {
@@ -61,13 +65,43 @@ impl ClusterView {
         self.nodes.get(&node).is_some_and(|node| node.up)
     }
 
+    pub fn condition(&self, node: NodeId) -> &Condition {
+        static SOUND: LazyLock<Condition> = LazyLock::new(Condition::default);
+        self.conditions.get(&node).unwrap_or(&SOUND)
+    }
+
+    /// Up, and able to do its work.
+    pub fn is_fit(&self, node: NodeId) -> bool {
+        self.is_up(node) && !self.condition(node).sick
+    }
+
+    /// Whether more groups or ranges may be put on it.
+    pub fn has_room(&self, node: NodeId) -> bool {
+        self.is_fit(node) && !self.condition(node).full
+    }
+
+    /// Whether key nodes refuse it: it is evicted, or an operator has ordered that.
+    pub fn is_denied_keys(&self, node: NodeId) -> bool {
+        self.is_evicted(node) || self.condition(node).barred
+    }
+
+    fn barred(&self) -> impl Iterator<Item = &NodeId> {
+        self.conditions.iter().filter(|(_, condition)| condition.barred).map(|(id, _)| id)
+    }
+
     pub fn witnesses_up(&self, group: &Group) -> impl Iterator<Item = NodeId> {
         group.witnesses().filter(|node| self.is_up(*node))
     }
 
-    /// Those with a member that is down or unfilled.
+    /// Those with a member that is down, sick or unfilled, or knows that it lacks copies.
     pub fn degraded_groups(&self) -> impl Iterator<Item = &Group> {
-        self.groups.values().filter(|group| self.witnesses_up(group).count() < COPIES)
+        let is_whole = |id: &GroupId, node| {
+            self.is_fit(node) && !self.condition(node).groups_short.contains(id)
+        };
+        let degraded = self.groups.iter().filter(move |(id, group)| {
+            group.witnesses().filter(|node| is_whole(id, *node)).count() < COPIES
+        });
+        degraded.map(|(_, group)| group)
     }
 
     /// These have held every key, and can never join again.
@@ -124,6 +158,20 @@ pub struct Node {
     pub membership: Membership,
     /// False once its lease has run out. A hint for routing, never a ground for safety.
     pub up: bool,
+}
+
+/// What sets a node apart from a sound member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// It reports work that it cannot do.
+    pub sick: bool,
+    pub full: bool,
+    /// It would finish its sweeps well after the others, so they take what they can of its clients' work.
+    pub behind: bool,
+    /// An operator has ordered its eviction. It gets no key while its data is rebuilt.
+    pub barred: bool,
+    /// Groups of which it lacks copies.
+    pub groups_short: BTreeSet<GroupId>,
 }
 
 /// The nodes that hold the copies of some chunks.

@@ -67,9 +67,9 @@ impl From<ControlError> for ApiError {
             ControlError::Blocked(blockers) => {
                 Self { code: ErrorCode::NotSafeYet, message, blockers }
             }
-            ControlError::NotLeader(_) | ControlError::Unavailable(_) => {
-                Self::new(ErrorCode::Unavailable, message)
-            }
+            ControlError::NotLeader(_)
+            | ControlError::Unavailable(_)
+            | ControlError::StartedSince(_) => Self::new(ErrorCode::Unavailable, message),
         }
     }
 }

@@ -12,7 +12,7 @@ use keyfall_proto::lease::ClusterId;
 use keyfall_proto::operator::Order;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{GroupEpoch, GroupId, NodeId, Timestamp};
+use keyfall_types::{FormatVersion, GroupEpoch, GroupId, NodeId, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,9 +20,10 @@ use super::replica::Renewals;
 use super::restore::Staged;
 use super::service::Service;
 use crate::planner::{self, Ages};
-use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, SurveyPurpose};
+use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, Step, SurveyPurpose, Without};
 
 const TICK: Duration = Duration::from_secs(1);
+const BEHIND_CHECK_EVERY: Duration = Duration::from_secs(3);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_ACTIONS_PER_CALL: usize = 4096;
@@ -46,6 +47,7 @@ async fn repeat<F: Future<Output = ControlResult<()>>>(name: &str, chore: impl F
 #[derive(Default)]
 struct Planning {
     view: ClusterView,
+    shares: BTreeMap<NodeId, u64>,
     moves: BTreeMap<GroupId, (GroupEpoch, Instant)>,
 }
 
@@ -107,6 +109,7 @@ impl Service {
             repeat("certificates", || self.issue_certificates()),
             repeat("schedules", || self.keep_schedules()),
             repeat("placement", || self.plan(&planning)),
+            repeat("finish line", || self.mark_nodes_behind()),
             repeat("voters", || self.adjust_voters()),
         );
     }
@@ -149,7 +152,7 @@ impl Service {
         let (state, now) = (self.replica.state(), Timestamp::now());
         let mut to_destroy = state.proven_jobs();
         to_destroy.retain(|id| {
-            !state.due_versions(*id, now).is_empty() && state.destruction_gaps(*id).is_empty()
+            !state.due_versions(*id, now).is_empty() && state.is_safe(Without::RevokedKeys(*id))
         });
         if !to_destroy.is_empty() {
             self.commit(Command::Advance(to_destroy)).await?;
@@ -170,6 +173,17 @@ impl Service {
         self.commit_key_change(&Order::by(CLUSTER_ACTOR), &to_rotate, &KeyOrder::Rotate).await
     }
 
+    async fn mark_nodes_behind(&self) -> ControlResult<()> {
+        sleep(BEHIND_CHECK_EVERY).await;
+        let (state, loads) = (self.replica.state(), self.loads.lock().clone());
+        let behind = planner::nodes_behind(&state, &loads);
+        let marked = state.view.conditions.iter().filter(|(_, condition)| condition.behind);
+        if state.format() < FormatVersion::V2 || marked.map(|(id, _)| id).eq(&behind) {
+            return Ok(());
+        }
+        self.commit(Command::Plan(vec![Step::SetBehind(behind)])).await
+    }
+
     async fn plan(&self, planning: &Mutex<Planning>) -> ControlResult<()> {
         let seen = planning.lock().view.clone();
         let changed = self.replica.wait_until(|state| {
@@ -178,8 +192,14 @@ impl Service {
         let unchanged = timeout(TICK, changed).await.is_err();
         let ((state, renewals), now) = (self.replica.state_and_renewals(), Instant::now());
         let earlier = planning.lock().moves.clone();
-        // Time alone matters only to moves and to nodes that are down.
-        if unchanged && earlier.is_empty() && state.staying_storage().all(|(_, node)| node.up) {
+        // Time alone matters only to moves, refills and nodes that are down or sick.
+        let shares = planner::shares(&state);
+        if unchanged
+            && earlier.is_empty()
+            && state.view.degraded_groups().next().is_none()
+            && state.staying_storage().all(|(id, _)| state.view.is_fit(id))
+            && (&shares, &state.view.conditions) == (&planning.lock().shares, &seen.conditions)
+        {
             return Ok(());
         }
         let moving = state.view.groups.iter().filter(|(_, group)| group.moving.is_some());
@@ -188,7 +208,7 @@ impl Service {
             (*id, running.copied().unwrap_or((group.epoch, now)))
         });
         let timings = Timings { renewals, moves: moves.collect(), now };
-        let planned = Planning { view: state.view.clone(), moves: timings.moves.clone() };
+        let planned = Planning { view: state.view.clone(), shares, moves: timings.moves.clone() };
         let steps = self.replica.compute(move || planner::plan(&state, &timings)).await;
         if !steps.is_empty() {
             self.commit(Command::Plan(steps)).await?;

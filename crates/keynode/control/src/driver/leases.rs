@@ -7,13 +7,14 @@ use keyfall_net::{Peer, Role};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::{
     Acknowledge, Grant, ListVoters, Register, Registered, RelayRenewal, Renew, RenewFor, Renewal,
-    StopCleanly, WatchView,
+    StopCleanly, WatchView, WhichProcess,
 };
 use keyfall_proto::view::{NodeKind, ViewUpdate};
 use keyfall_types::{NodeId, Revision, Start, Timestamp};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use super::relay::RELAY_TIMEOUT;
 use super::replica::Renewals;
 use super::service::Service;
 use crate::state::{Command, Outcome, State};
@@ -22,20 +23,24 @@ pub(super) const QUEUED_RENEWALS: usize = 8192;
 /// Keeps a batch well under Raft's limit for a command.
 const MAX_REPORTS_PER_BATCH: usize = 10_000;
 const LONGEST_POLL: Duration = Duration::from_secs(30);
-const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const EXPIRY_WAIT: Duration = Duration::from_millis(200);
 const EXPIRY_CHECKS_PER_LEASE: u32 = 20;
 
 pub(super) type QueuedRenewal = ((NodeId, Renewal), oneshot::Sender<ControlResult<Grant>>);
 
 /// With 2% to spare, for clocks that run at different rates.
+fn longest_lease(state: &State) -> Duration {
+    state.view.settings.lease * 51 / 50
+}
+
 fn lease_end(state: &State, renewals: &Renewals, node: NodeId) -> Instant {
-    renewals.last(node) + state.view.settings.lease * 51 / 50
+    renewals.last(node) + longest_lease(state)
 }
 
 impl Service {
     pub fn serve_leases(self: &Arc<Self>) {
-        self.handle(Self::register);
+        self.handle_relayed(Self::register);
         self.handle(|service, peer, request| service.renew(peer.node, request));
         self.handle(Self::relay_renewal);
         self.handle(Self::renew_for);
@@ -43,7 +48,7 @@ impl Service {
             service.note_fences(peer.node, start, fenced);
             service.check_leader().await
         });
-        self.handle(|service, peer, stop: StopCleanly| async move {
+        self.handle_relayed(|service, peer, stop: StopCleanly| async move {
             service.commit(Command::Stop(peer.node, stop)).await
         });
         self.handle(|service, _, ListVoters| async move {
@@ -73,6 +78,8 @@ impl Service {
         }
         let reads = request.reads;
         self.check_release(reads)?;
+        self.check_leader().await?;
+        self.refuse_twin(peer.node, &request).await?;
         match self.propose(Command::Register(peer.node, request)).await? {
             Outcome::Registered(registered) => {
                 self.note_release(peer.node, registered.start, reads);
@@ -80,6 +87,27 @@ impl Service {
             }
             other => unreachable!("a registration gave {other:?}"),
         }
+    }
+
+    /// A node and a copy of it would otherwise take the identity from each other for ever.
+    async fn refuse_twin(&self, id: NodeId, request: &Register) -> ControlResult<()> {
+        let state = self.replica.state();
+        let node = state.view.nodes.get(&id).filter(|node| {
+            node.start > Start(0)
+                && request.follows.is_none_or(|start| start == node.start)
+                && !state.is_registered(id, request.nonce)
+        });
+        if let Some(node) = node
+            && let Ok(Some(nonce)) = self.net.call(id, WhichProcess, PROBE_TIMEOUT).await
+            && state.is_registered(id, nonce)
+        {
+            return Err(ControlError::Invalid(format!(
+                "{} is running already, at {}; stop that process first, or give this one an \
+                 identity of its own with `keyfall node add`",
+                node.name, node.address
+            )));
+        }
+        Ok(())
     }
 
     fn note_fences(&self, node: NodeId, start: Start, fenced: Revision) {
@@ -116,9 +144,7 @@ impl Service {
     }
 
     async fn renew_for(self: Arc<Self>, peer: Peer, request: RenewFor) -> ControlResult<Grant> {
-        if !self.replica.state().view.key_voters().any(|voter| voter == peer.node) {
-            return Err(ControlError::Invalid("only a voter may renew for another node".into()));
-        }
+        self.check_voter(peer)?;
         self.renew(request.0, request.1).await
     }
 
@@ -179,6 +205,10 @@ impl Service {
             if timeout_at(lease_end(&state, &renewals, *id), acknowledged).await.is_err() {
                 outwaited.push((*id, state.nodes[id].renewals));
             }
+        }
+        // A process that was replaced may run on, cut off.
+        if let Some(asked) = renewals.last_of_earlier_starts {
+            sleep_until(asked + longest_lease(&state)).await;
         }
         if !outwaited.is_empty() {
             // So that the operator's next command already finds those nodes down.

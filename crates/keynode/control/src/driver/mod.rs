@@ -5,6 +5,7 @@
 //! afterwards. If the disk turns out to be old, the replica makes way for an empty one.
 
 mod chores;
+mod cluster_check;
 mod directories;
 mod format;
 #[cfg(feature = "inspect")]
@@ -14,6 +15,7 @@ mod node_calls;
 mod orders;
 mod placements;
 mod questions;
+mod relay;
 mod replica;
 mod restore;
 mod service;
@@ -33,6 +35,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::cluster_check::{check_cluster, tell_cluster};
 use self::directories::Directories;
 use self::restore::Staged;
 pub use self::restore::stage_restore;
@@ -58,6 +61,11 @@ pub enum StartError {
     Disk(#[from] io::Error),
     #[error("control's files are damaged, and no other key node has them ({0}); restore a backup")]
     Damaged(String),
+    #[error(
+        "this data directory belongs to another cluster than the other key nodes' do; mount this \
+         node's own disk, or an empty one"
+    )]
+    OtherCluster,
     #[error("the cluster cannot be founded: {0}")]
     Genesis(String),
     #[error(transparent)]
@@ -84,7 +92,7 @@ struct Shared {
 }
 
 impl Control {
-    /// Opens this node's replica and serves control's calls. Waits for no other node.
+    /// Opens this node's replica and serves control's calls. A disk that has run waits for one other voter.
     pub async fn start(net: Net, mut config: ControlConfig) -> Result<Self, StartError> {
         if let Some(genesis) = &config.genesis {
             check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
@@ -92,6 +100,7 @@ impl Control {
         let staged = Staged::load(&config.member.disk).await?.map(Arc::new);
         config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
         let mut applicant = Applicant::new(net.clone(), config.member.clone()).await?;
+        check_cluster(&net, &applicant).await?;
         let directories = Directories(config.member.disk.clone());
         let found = directories.find().await?;
         if found.is_none() {
@@ -115,6 +124,8 @@ impl Control {
             opened => opened,
         };
         let shared = Arc::new(shared);
+        let learning = shared.clone().learn_addresses();
+        tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(learning));
         let service = watch::Sender::new(opened?);
         Ok(Self { _stop_on_drop: shared.stopped.clone().drop_guard(), shared, service })
     }
@@ -134,6 +145,7 @@ impl Control {
             member = shared.applicant.join() => member?,
             never = warn_while_recovering(&service) => never,
         };
+        tell_cluster(&shared.net, Some(member.cluster()));
         if shared.staged.is_some() {
             Staged::discard(&shared.config.member.disk).await?;
         }
@@ -186,6 +198,18 @@ impl From<OpenError> for StartError {
 }
 
 impl Shared {
+    /// Raft must reach the other voters before this node can register and get a view.
+    async fn learn_addresses(self: Arc<Self>) {
+        let mut views = self.views.subscribe();
+        loop {
+            let view = views.borrow_and_update().clone();
+            self.applicant.learn_addresses(&view);
+            // For good, so even an old view may say so.
+            view.former_key_nodes().for_each(|id| self.net.set_evicted(id, true));
+            _ = views.wait_for(|next| !next.nodes.ptr_eq(&view.nodes)).await;
+        }
+    }
+
     async fn replace(&self, old: &Service, member: &Member) -> Result<Arc<Service>, StartError> {
         while old.group().is_ok()
             && member.call_control(IsVoter(old.incarnation)).await != Ok(false)

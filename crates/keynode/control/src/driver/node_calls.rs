@@ -13,18 +13,18 @@ const MAX_RANGES_PER_REPLY: usize = 4096;
 
 impl Service {
     pub fn serve_nodes(self: &Arc<Self>) {
-        self.handle(|service, peer, filled: GroupFilled| async move {
+        self.handle_relayed(|service, peer, filled: GroupFilled| async move {
             service.commit(Command::GroupFilled(peer.node, filled)).await
         });
-        self.handle(|service, peer, DiskErased { incarnation }| async move {
+        self.handle_relayed(|service, peer, DiskErased { incarnation }| async move {
             service.commit(Command::DiskErased(peer.node, incarnation)).await
         });
-        self.handle(|service, _, ReportRanges { mut ranges }| async move {
+        self.handle_relayed(|service, _, ReportRanges { mut ranges }| async move {
             service.check_leader().await?;
             service.replica.with(|state| ranges.retain(|range| state.directory.is_news(range)));
             if ranges.is_empty() { Ok(()) } else { service.commit(Command::Ranges(ranges)).await }
         });
-        self.handle(|service, _, ReportSurveys { findings }| async move {
+        self.handle_relayed(|service, _, ReportSurveys { findings }| async move {
             service.commit(Command::Findings(findings)).await
         });
         self.handle(|service, _, FindRanges { from, limit }| async move {
@@ -35,7 +35,7 @@ impl Service {
                 _ => Ok(directory.onward_from(&from).take(limit).cloned().collect()),
             }
         });
-        self.handle(|service, _, PlaceRange { range }| async move {
+        self.handle_relayed(|service, _, PlaceRange { range }| async move {
             let state = service.read().await?;
             let voters = service.placements.lock().place(&state, &range);
             let too_few = || ControlError::Unavailable("too few storage nodes are up".into());

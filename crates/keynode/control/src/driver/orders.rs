@@ -321,6 +321,10 @@ impl Service {
         }
         outcome?;
         self.await_vote_taken(node).await?;
+        if reporter.state.view.condition(node).barred {
+            // Until then, a key node that has not heard of it would still give the node keys.
+            self.fence().await;
+        }
         Ok(reporter
             .nodes()
             .into_iter()

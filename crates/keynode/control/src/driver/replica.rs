@@ -64,6 +64,8 @@ impl Format for Checkpoint {
 pub(super) struct Renewals {
     state_loaded: Instant,
     applied: BTreeMap<NodeId, Instant>,
+    /// The same for all starts together that were replaced without a clean stop.
+    pub last_of_earlier_starts: Option<Instant>,
 }
 
 impl Renewals {
@@ -86,7 +88,9 @@ struct Inner {
 
 impl Inner {
     fn new(checkpoint: Checkpoint) -> Self {
-        let renewals = Renewals { state_loaded: Instant::now(), applied: BTreeMap::new() };
+        let state_loaded = Instant::now();
+        let last_of_earlier_starts = checkpoint.state.cluster.map(|_| state_loaded);
+        let renewals = Renewals { state_loaded, applied: BTreeMap::new(), last_of_earlier_starts };
         let views = [checkpoint.state.view.clone()].into();
         let steady = SteadyClock::from(checkpoint.steady);
         Self {
@@ -109,8 +113,13 @@ impl Inner {
             let reading = steady.max(self.checkpoint.steady).unwrap_or(time);
             self.checkpoint.steady = Some(reading);
             self.steady.raise_to(reading);
+            self.checkpoint.state.run_until(reading);
         }
-        self.note_senders(&command);
+        let state = &self.checkpoint.state;
+        let starts = matches!(&command, Command::Register(node, request) if state.would_start(*node, request));
+        let replaced = self.replaced_by(&command).filter(|_| starts);
+        self.renewals.last_of_earlier_starts = self.renewals.last_of_earlier_starts.max(replaced);
+        self.note_senders(&command, starts);
         let state = &mut self.checkpoint.state;
         let before = state.view.revision;
         let outcome = state.apply(time, command);
@@ -122,9 +131,16 @@ impl Inner {
         outcome
     }
 
+    /// When the start that this command may replace last asked for a lease that it may still have.
+    fn replaced_by(&self, command: &Command) -> Option<Instant> {
+        let Command::Register(node, _) = command else { return None };
+        let may_have_lease = self.checkpoint.state.is_up(*node) && !self.starting.contains(node);
+        may_have_lease.then(|| self.renewals.last(*node))
+    }
+
     /// A registration grants no lease, but gives the node time to start. Only once between
     /// renewals, or a node that fails at every start would stay up for good.
-    fn note_senders(&mut self, command: &Command) {
+    fn note_senders(&mut self, command: &Command, is_new_start: bool) {
         match command {
             Command::Renew(renewals) => {
                 for (node, _) in renewals {
@@ -132,7 +148,7 @@ impl Inner {
                     self.renewals.applied.insert(*node, Instant::now());
                 }
             }
-            Command::Register(node, _) if self.starting.insert(*node) => {
+            Command::Register(node, _) if is_new_start && self.starting.insert(*node) => {
                 self.renewals.applied.insert(*node, Instant::now());
             }
             _ => {}

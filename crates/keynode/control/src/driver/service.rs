@@ -116,7 +116,6 @@ impl Service {
         service.serve_questions();
         service.serve_peers();
         service.spawn(service.clone().commit_renewals(queue));
-        service.spawn(service.clone().learn_addresses());
         service.spawn(service.clone().do_chores(config.genesis.clone(), shared.staged.clone()));
         Ok(service)
     }
@@ -129,8 +128,10 @@ impl Service {
         tokio::spawn(self.stopped.clone().run_until_cancelled_owned(task));
     }
 
-    pub fn handle<R, Fut>(self: &Arc<Self>, handler: fn(Arc<Self>, Peer, R) -> Fut)
-    where
+    pub fn handle<R, Fut>(
+        self: &Arc<Self>,
+        handler: impl Fn(Arc<Self>, Peer, R) -> Fut + Send + Sync + 'static,
+    ) where
         R: Request,
         Fut: Future<Output = R::Reply> + Send + 'static,
     {

@@ -92,17 +92,6 @@ impl Service {
         }
     }
 
-    /// Raft must reach the other voters before this node can register and get a view.
-    pub async fn learn_addresses(self: Arc<Self>) {
-        loop {
-            let view = self.replica.with(|state| state.view.clone());
-            view.voter_addresses().for_each(|(id, address)| self.net.set_address(id, address));
-            // For good, so even an old view may say so.
-            view.former_key_nodes().for_each(|id| self.net.set_evicted(id, true));
-            self.replica.wait_until(|state| !state.view.nodes.ptr_eq(&view.nodes)).await;
-        }
-    }
-
     /// Founds control, but only if every other founder says that it has never run. An empty disk
     /// alone proves nothing: it may have been wiped. Voters that came later, which `configured` may
     /// name, can say that it has run when the founders are gone.

@@ -1,4 +1,4 @@
-//! How many groups each node will hold once the running moves have finished.
+//! How many groups each node will hold once the running moves have finished, against its share.
 //!
 //! The groups of one cohort hold like shares of every tenant, and those of different cohorts do
 //! not. So each cohort is evened out by itself, and the totals only break ties.
@@ -8,24 +8,51 @@ use std::collections::BTreeMap;
 use keyfall_proto::view::{Group, Move};
 use keyfall_types::{GroupId, NodeId};
 
-use crate::state::State;
+use crate::state::{NodeRecord, State};
 
-/// Groups of one cohort on a node, then its groups of all cohorts.
-pub(super) type Weight = (u32, u32);
+/// The share of a node with the median capacity and speed.
+const USUAL_SHARE: u64 = 1000;
+/// Smaller differences in capacity or speed are not worth any moves.
+const TOLERANCE_PERCENT: u64 = 20;
+/// One job may have met a node at a bad time, so its speed alone cuts its share no further.
+const MOST_PERCENT_SLOWER: u64 = 75;
+
+/// How full a group makes a node, for its share: within the cohort, then in all.
+pub(super) type Weight = (u64, u64);
 
 #[derive(Default)]
 pub(super) struct Balance {
     in_cohort: BTreeMap<(usize, NodeId), u32>,
     total: BTreeMap<NodeId, u32>,
+    shares: BTreeMap<NodeId, u64>,
+}
+
+/// Follows the disk's capacity, and is less for a slow sweep, so that all nodes finish together.
+pub fn shares(state: &State) -> BTreeMap<NodeId, u64> {
+    let records = || state.staying_storage().map(|(id, _)| (id, &state.nodes[&id]));
+    let known = records().map(|(_, record)| record.capacity_bytes).filter(|bytes| *bytes > 0);
+    let mut capacities: Vec<_> = known.collect();
+    capacities.sort_unstable();
+    let median = capacities.get(capacities.len() / 2).copied().unwrap_or(1);
+    let share = |record: &NodeRecord| {
+        let (low, high) = (record.capacity_bytes.min(median), record.capacity_bytes.max(median));
+        let differs = low > 0 && high - low > high / 100 * TOLERANCE_PERCENT;
+        let ratio = if differs { record.capacity_bytes as f64 / median as f64 } else { 1.0 };
+        let slower = Some(u64::from(record.slower_by_percent)).filter(|p| *p > TOLERANCE_PERCENT);
+        let percent = 100 - slower.unwrap_or(0).min(MOST_PERCENT_SLOWER);
+        ((ratio * (USUAL_SHARE * percent / 100) as f64) as u64).max(1)
+    };
+    records().map(|(id, record)| (id, share(record))).collect()
+}
+
+/// What a node's group number `count` adds to the sum of `count * count / share` over all nodes.
+/// That sum is least when groups follow shares, and each move lowers it, so moves come to an end.
+pub(super) fn cost(count: u32, share: u64) -> u64 {
+    (u64::from(count) * 2).saturating_sub(1) * USUAL_SHARE * USUAL_SHARE / share
 }
 
 pub(super) fn cohort_of(state: &State, group: GroupId) -> usize {
     state.cohorts.partition_point(|first| *first <= group)
-}
-
-/// Whether a move leaves the two nodes more even than before, so that moves come to an end.
-pub(super) fn evens_out(from: Weight, to: Weight) -> bool {
-    from.0 > to.0 + 1 || (from.0 > to.0 && from.1 > to.1 + 1)
 }
 
 fn future_members(group: &Group) -> impl Iterator<Item = NodeId> {
@@ -36,7 +63,7 @@ fn future_members(group: &Group) -> impl Iterator<Item = NodeId> {
 
 impl Balance {
     pub fn of(state: &State) -> Self {
-        let mut balance = Self::default();
+        let mut balance = Self { shares: shares(state), ..Self::default() };
         for (id, group) in &state.view.groups {
             future_members(group).for_each(|node| balance.add(cohort_of(state, *id), node, 1));
         }
@@ -51,9 +78,26 @@ impl Balance {
         }
     }
 
-    pub fn weight(&self, cohort: usize, node: NodeId) -> Weight {
-        let in_cohort = self.in_cohort.get(&(cohort, node)).copied().unwrap_or(0);
-        (in_cohort, self.total.get(&node).copied().unwrap_or(0))
+    pub fn count(&self, cohort: usize, node: NodeId) -> u32 {
+        self.in_cohort.get(&(cohort, node)).copied().unwrap_or(0)
+    }
+
+    pub fn share(&self, node: NodeId) -> u64 {
+        self.shares.get(&node).copied().unwrap_or(USUAL_SHARE)
+    }
+
+    /// Of the node's last group. A move evens out if that outweighs the target's next.
+    pub fn last_weight(&self, cohort: usize, node: NodeId) -> Weight {
+        self.weight(cohort, node, 0)
+    }
+
+    pub fn next_weight(&self, cohort: usize, node: NodeId) -> Weight {
+        self.weight(cohort, node, 1)
+    }
+
+    fn weight(&self, cohort: usize, node: NodeId, more: u32) -> Weight {
+        let (total, share) = (self.total.get(&node).copied().unwrap_or(0), self.share(node));
+        (cost(self.count(cohort, node) + more, share), cost(total + more, share))
     }
 
     pub fn shift(&mut self, cohort: usize, step: Move) {

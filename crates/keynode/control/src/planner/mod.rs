@@ -1,25 +1,32 @@
 //! Where groups and ranges should be. Only proposes: the state machine checks every step again.
 
 mod balance;
+mod finish_line;
 mod moves;
 mod new_groups;
 mod ranges;
 mod zones;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keyfall_proto::view::MAJORITY;
-use keyfall_types::{GroupId, NodeId};
+use keyfall_types::{FormatVersion, GroupId, NodeId};
 
+pub use balance::shares;
+pub use finish_line::nodes_behind;
 pub use new_groups::more_groups;
 pub use ranges::place_range;
+pub use zones::crowds_zones_without;
 
-use crate::state::{State, Step};
+use crate::state::{State, Step, Without};
 
 /// A move that has lasted this many times `evict_after` is tried afresh.
 const STUCK_AFTER_EVICTIONS: u32 = 6;
+/// While a job waits for a node, its rebuild starts after this part of `evict_after`.
+const EARLY_REBUILD_DIVISOR: u32 = 10;
 
-/// What the leader has timed.
+/// What this key node has timed since it started.
 pub trait Ages {
     fn silence(&self, node: NodeId) -> Duration;
     fn move_age(&self, group: GroupId) -> Duration;
@@ -28,8 +35,8 @@ pub trait Ages {
 pub fn plan(state: &State, ages: &impl Ages) -> Vec<Step> {
     let mut steps = aborts(state, ages);
     steps.extend(evictions(state, ages));
-    steps.extend(more_groups(state, |node| state.is_up(node)));
-    if steps.is_empty() { moves::plan_moves(state) } else { steps }
+    steps.extend(more_groups(state, |node| state.view.has_room(node)));
+    if steps.is_empty() { moves::plan_moves(state, &awaited_by_jobs(state, ages)) } else { steps }
 }
 
 /// A group takes no writes while it moves, so a move that cannot finish must not linger.
@@ -37,7 +44,7 @@ fn aborts(state: &State, ages: &impl Ages) -> Vec<Step> {
     let stuck_after = state.view.settings.evict_after.saturating_mul(STUCK_AFTER_EVICTIONS);
     let hopeless = state.view.groups.iter().filter(|(id, group)| {
         group.moving.is_some_and(|step| {
-            !state.is_up(step.to)
+            !state.view.has_room(step.to)
                 || state.view.witnesses_up(group).count() < MAJORITY
                 || ages.move_age(**id) > stuck_after
         })
@@ -46,15 +53,29 @@ fn aborts(state: &State, ages: &impl Ages) -> Vec<Step> {
 }
 
 fn evictions(state: &State, ages: &impl Ages) -> Vec<Step> {
-    // When more than a third fall silent, the fault is more likely the network's than theirs.
-    let down = state.storage_members().filter(|(_, node)| !node.up).count();
-    if down * 3 > state.storage_members().count() {
-        return Vec::new();
-    }
-    let silent = state.staying_storage().filter(|(id, node)| {
-        !node.up
-            && ages.silence(*id) >= state.view.settings.evict_after
-            && state.departure_gaps(*id).is_empty()
-    });
-    silent.map(|(id, _)| Step::EvictSilent(id)).collect()
+    let unfit = unfit_for(state, ages, state.view.settings.evict_after);
+    unfit.filter(|id| state.is_safe(Without::Member(*id))).map(Step::EvictSilent).collect()
+}
+
+/// Their groups move now, so that their eviction need not wait for that. It comes no sooner.
+fn awaited_by_jobs(state: &State, ages: &impl Ages) -> BTreeSet<NodeId> {
+    let unfit = unfit_for(state, ages, state.view.settings.evict_after / EARLY_REBUILD_DIVISOR);
+    let is_awaited = |id: &NodeId| {
+        state.jobs.values().any(|job| !job.has_report(*id, state.view.nodes[id].incarnation))
+    };
+    // Version 1 would not survey the groups that moved before the eviction began.
+    unfit.filter(|id| state.format() >= FormatVersion::V2 && is_awaited(id)).collect()
+}
+
+/// The staying nodes that have been down or sick for at least `time`.
+fn unfit_for(state: &State, ages: &impl Ages, time: Duration) -> impl Iterator<Item = NodeId> {
+    // When more than a third fail, the fault is more likely the network's or a key node's than theirs.
+    let unfit = state.storage_members().filter(|(id, _)| !state.view.is_fit(*id)).count();
+    let is_their_fault = unfit * 3 <= state.storage_members().count();
+    let lasted = move |id: NodeId| match state.is_up(id) {
+        true => state.unfit_for(id),
+        false => state.unfit_for(id).max(ages.silence(id)),
+    };
+    let staying = state.staying_storage().map(|(id, _)| id);
+    staying.filter(move |id| is_their_fault && !state.view.is_fit(*id) && lasted(*id) >= time)
 }

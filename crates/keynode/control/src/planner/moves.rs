@@ -1,11 +1,12 @@
-//! Choosing moves: off leaving nodes first, then toward an even spread.
+//! Choosing moves: off leaving, awaited and emptied nodes first, then toward each node's share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use keyfall_proto::view::{COPIES, Group, MAJORITY, Membership, Move};
-use keyfall_types::{GroupId, NodeId};
+use keyfall_proto::view::{COPIES, Group, GroupMember, MAJORITY, Membership, Move};
+use keyfall_types::{FormatVersion, GroupId, NodeId};
 
-use super::balance::{Balance, cohort_of, evens_out};
+use super::balance::{Balance, cohort_of};
 use super::zones::{Zones, shuffle, without};
 use crate::state::{State, Step};
 
@@ -14,12 +15,16 @@ const MAX_REBUILDS_PER_NODE: u32 = 8;
 const MAX_BALANCING_PER_NODE: u32 = 4;
 /// At most one group in this many is closed for a move, so that writes always have somewhere to go.
 const GROUPS_PER_MOVE: usize = 3;
+/// A node refills at the speed of one disk. If that takes longer, other nodes take its groups.
+const REFILL_ALONE: Duration = Duration::from_secs(30);
+/// With fewer to take them, that gains too little for closing the groups and moving them back.
+const FEWEST_NODES_TO_SPREAD_OVER: usize = 5;
 
 struct Mover<'a> {
     state: &'a State,
     zones: Zones<'a>,
     balance: Balance,
-    /// Staying and up.
+    /// Staying, fit, filled and not full.
     ready: Vec<NodeId>,
     /// Moves from or to each node.
     busy: BTreeMap<NodeId, u32>,
@@ -27,9 +32,9 @@ struct Mover<'a> {
     planned: BTreeMap<GroupId, Move>,
 }
 
-pub(super) fn plan_moves(state: &State) -> Vec<Step> {
+pub(super) fn plan_moves(state: &State, awaited: &BTreeSet<NodeId>) -> Vec<Step> {
     let mut mover = Mover::new(state);
-    mover.empty_leaving_nodes();
+    mover.rebuild(awaited);
     for cohort in 1..=state.cohorts.len() {
         mover.even_out(cohort);
     }
@@ -39,11 +44,16 @@ pub(super) fn plan_moves(state: &State) -> Vec<Step> {
 
 impl<'a> Mover<'a> {
     fn new(state: &'a State) -> Self {
+        let members = state.view.groups.values().flat_map(|group| group.members);
+        let refilling: BTreeSet<_> = members.filter(|m| !m.filled).map(|m| m.node).collect();
+        let staying = state.staying_storage().map(|(id, _)| id);
         let mut mover = Self {
             state,
             zones: Zones::new(state, COPIES),
             balance: Balance::of(state),
-            ready: state.staying_storage().filter(|(_, node)| node.up).map(|(id, _)| id).collect(),
+            ready: staying
+                .filter(|id| state.view.has_room(*id) && !refilling.contains(id))
+                .collect(),
             busy: BTreeMap::new(),
             moves_allowed: state.view.groups.len() / GROUPS_PER_MOVE,
             planned: BTreeMap::new(),
@@ -79,12 +89,26 @@ impl<'a> Mover<'a> {
             && sources.count() >= sources_needed
     }
 
-    fn empty_leaving_nodes(&mut self) {
-        let nodes = &self.state.view.nodes;
-        for (id, group) in &self.state.view.groups {
-            // Of two that leave, the dead one goes first, while the other can still be copied from.
-            let leaving = group.nodes().filter(|node| nodes[node].membership != Membership::Member);
-            let Some(from) = leaving.min_by_key(|node| nodes[node].up) else { continue };
+    fn rebuild(&mut self, awaited: &BTreeSet<NodeId>) {
+        let (state, view) = (self.state, &self.state.view);
+        let spreads_refills =
+            state.format() >= FormatVersion::V2 && self.ready.len() >= FEWEST_NODES_TO_SPREAD_OVER;
+        let must_go = |GroupMember { node, filled }: &GroupMember| {
+            let refills_slowly =
+                || state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE;
+            view.nodes[node].membership != Membership::Member
+                || awaited.contains(node)
+                || (!filled && spreads_refills && refills_slowly())
+        };
+        let serves = |member: &GroupMember| member.filled && view.is_fit(member.node);
+        let going = view.groups.iter().filter_map(|(id, group)| {
+            // Of two that go, the one that can still be copied from goes last.
+            let from = group.members.into_iter().filter(must_go).min_by_key(serves)?;
+            Some((id, group, from.node))
+        });
+        let mut going: Vec<_> = going.collect();
+        going.sort_by_key(|(_, group, _)| group.members.into_iter().filter(serves).count());
+        for (id, group, from) in going {
             if !self.is_idle(*id, group, MAJORITY) {
                 continue;
             }
@@ -96,7 +120,7 @@ impl<'a> Mover<'a> {
             let can_keep_apart = self.ready.iter().any(|node| self.zones.fits(&staying, *node));
             let best = free
                 .filter(|node| !can_keep_apart || self.zones.fits(&staying, *node))
-                .min_by_key(|node| (self.balance.weight(cohort, *node), shuffle(*node, id.0)));
+                .min_by_key(|node| (self.balance.next_weight(cohort, *node), shuffle(*node, id.0)));
             if let Some(to) = best {
                 self.start(*id, Move { from, to });
             }
@@ -110,20 +134,21 @@ impl<'a> Mover<'a> {
             group.nodes().for_each(|node| groups_on.entry(node).or_default().push((*id, group)));
         }
         let mut nodes = self.ready.clone();
-        nodes.sort_by_key(|node| self.balance.weight(cohort, *node));
-        let sum: u32 = nodes.iter().map(|node| self.balance.weight(cohort, *node).0).sum();
-        let mean = sum / (nodes.len() as u32).max(1);
+        let count: u64 = nodes.iter().map(|id| u64::from(self.balance.count(cohort, *id))).sum();
+        let shares: u64 = nodes.iter().map(|id| self.balance.share(*id)).sum();
         for _ in 0..MAX_BALANCING_PER_NODE {
             let mut targets = nodes.clone();
             targets.retain(|node| self.has_room(*node, MAX_BALANCING_PER_NODE));
+            targets.sort_by_key(|node| self.balance.next_weight(cohort, *node));
+            nodes.sort_by_key(|node| self.balance.last_weight(cohort, *node));
             for from in nodes.iter().rev() {
                 let groups = groups_on.get(from).map_or(&[][..], Vec::as_slice);
-                if let Some((id, to)) = self.find_move(cohort, mean, *from, groups, &targets) {
+                let due = count * self.balance.share(*from) / shares;
+                if let Some((id, to)) = self.find_move(cohort, due, *from, groups, &targets) {
                     targets.retain(|node| *node != to);
                     self.start(id, Move { from: *from, to });
                 }
             }
-            nodes.sort_by_key(|node| self.balance.weight(cohort, *node));
         }
     }
 
@@ -131,7 +156,7 @@ impl<'a> Mover<'a> {
     fn find_move(
         &self,
         cohort: usize,
-        mean: u32,
+        due: u64,
         from: NodeId,
         groups: &[(GroupId, &Group)],
         targets: &[NodeId],
@@ -139,11 +164,12 @@ impl<'a> Mover<'a> {
         if !self.has_room(from, MAX_BALANCING_PER_NODE) {
             return None;
         }
-        let weight = self.balance.weight(cohort, from);
+        let weight = self.balance.last_weight(cohort, from);
         let lighter =
-            targets.iter().take_while(|to| evens_out(weight, self.balance.weight(cohort, **to)));
-        // A node below the mean would only get back what it gives, unless no other can give.
-        let lighter = if weight.0 > mean || self.busy.is_empty() { lighter.count() } else { 0 };
+            targets.iter().take_while(|to| self.balance.next_weight(cohort, **to) < weight);
+        // A node below its due would only get back what it gives, unless no other can give.
+        let has_spare = u64::from(self.balance.count(cohort, from)) > due;
+        let lighter = if has_spare || self.busy.is_empty() { lighter.count() } else { 0 };
         let mut idle = groups.iter().filter(|(id, group)| self.is_idle(*id, group, COPIES));
         idle.find_map(|(id, group)| {
             let staying = without(group.nodes(), from);

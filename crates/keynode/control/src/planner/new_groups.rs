@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use keyfall_proto::view::COPIES;
 use keyfall_types::NodeId;
 
+use super::balance::{cost, shares};
 use super::zones::{Zones, shuffle};
 use crate::state::{State, Step};
 
@@ -21,15 +22,17 @@ pub fn more_groups(state: &State, is_ready: impl Fn(NodeId) -> bool) -> Option<S
         return None;
     }
     let zones = Zones::new(state, COPIES);
-    let mut emptiest: BTreeSet<_> = nodes.iter().map(|id| (0, shuffle(*id, 0), *id)).collect();
+    let shares = shares(state);
+    let entry = |node, count| (cost(count + 1, shares[&node]), shuffle(node, count), node, count);
+    let mut emptiest: BTreeSet<_> = nodes.iter().map(|id| entry(*id, 0)).collect();
     let mut members = Vec::new();
     for _ in existing..GROUPS_PER_NODE * nodes.len() / COPIES {
         let mut chosen = Vec::new();
         for _ in 0..COPIES {
-            let entry = *emptiest.iter().find(|(_, _, node)| zones.fits(&chosen, *node))?;
-            let (count, _, node) = entry;
-            emptiest.remove(&entry);
-            emptiest.insert((count + 1, shuffle(node, count + 1), node));
+            let best = *emptiest.iter().find(|(_, _, node, _)| zones.fits(&chosen, *node))?;
+            let (_, _, node, count) = best;
+            emptiest.remove(&best);
+            emptiest.insert(entry(node, count + 1));
             chosen.push(node);
         }
         members.push(chosen.try_into().ok()?);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use keyfall_proto::view::COPIES;
 use keyfall_types::NodeId;
 
 use crate::state::State;
@@ -12,12 +13,33 @@ pub(super) struct Zones<'a> {
     most_in_one: usize,
 }
 
+fn most_in_one_zone(state: &State, replicas: usize, leaving: Option<NodeId>) -> usize {
+    let mut sizes = BTreeMap::<_, usize>::new();
+    let staying = state.staying_storage().filter(|(id, _)| Some(*id) != leaving);
+    staying.for_each(|(_, node)| *sizes.entry(&node.zone).or_default() += 1);
+    let room = |limit: usize| sizes.values().map(|size| limit.min(*size)).sum::<usize>();
+    (1..replicas).find(|limit| room(*limit) >= replicas).unwrap_or(replicas)
+}
+
+/// Whether one zone would have to hold more of a chunk's copies, or newly most of a range's voters.
+pub fn crowds_zones_without(state: &State, node: NodeId) -> bool {
+    let staying = state.staying_storage().count();
+    let outlasts_a_zone = |leaving: Option<NodeId>| {
+        let voters = voters_wanted(staying - usize::from(leaving.is_some()));
+        most_in_one_zone(state, voters, leaving) * 2 < voters
+    };
+    most_in_one_zone(state, COPIES, Some(node)) > most_in_one_zone(state, COPIES, None)
+        || (outlasts_a_zone(None) && !outlasts_a_zone(Some(node)))
+}
+
+/// For each range, in a cluster with this many staying storage nodes.
+pub(super) fn voters_wanted(staying: usize) -> usize {
+    if staying >= 5 { 5 } else { 3 }
+}
+
 impl<'a> Zones<'a> {
     pub fn new(state: &'a State, replicas: usize) -> Self {
-        let mut sizes = BTreeMap::<_, usize>::new();
-        state.staying_storage().for_each(|(_, node)| *sizes.entry(&node.zone).or_default() += 1);
-        let room = |limit: usize| sizes.values().map(|size| limit.min(*size)).sum::<usize>();
-        let most_in_one = (1..replicas).find(|limit| room(*limit) >= replicas).unwrap_or(replicas);
+        let most_in_one = most_in_one_zone(state, replicas, None);
         let zone_of = state.view.nodes.iter().map(|(id, node)| (*id, node.zone.as_str())).collect();
         Self { zone_of, most_in_one }
     }

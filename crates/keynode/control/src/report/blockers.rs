@@ -6,7 +6,7 @@ use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, SurveyId, TenantId};
 
 use super::Reporter;
-use crate::state::{DepartureStage, Gap};
+use crate::state::{Gap, Without};
 
 const MAX_BLOCKERS: usize = 200;
 
@@ -31,7 +31,8 @@ fn lacking(chunk: &LackingChunk) -> Blocker {
 
 /// Those that need the operator come before those that pass by themselves.
 fn sorted(mut blockers: Vec<Blocker>) -> Vec<Blocker> {
-    let passes = |b: &Blocker| matches!(&*b.kind, "key-not-spread" | "sweeping");
+    let passes =
+        |b: &Blocker| matches!(&*b.kind, "key-not-spread" | "sweeping" | "copying" | "comparing");
     let order = |b: &Blocker| (passes(b), b.kind.clone(), b.node.clone(), b.object.clone());
     blockers.sort_by_cached_key(order);
     blockers.dedup();
@@ -53,20 +54,30 @@ impl Reporter {
     pub(super) fn foreseen_blockers(&self, tenant: TenantId) -> Vec<Blocker> {
         let down = self.state.storage_members().filter(|(id, _)| self.seems_down(*id));
         let mut blockers: Vec<_> = down.map(|(id, _)| self.node_down(id)).collect();
+        blockers.extend(self.state.storage_members().filter_map(|(id, _)| self.trouble(id)));
         blockers.extend(self.paused(tenant));
         blockers.extend(self.lost_key(tenant).map(|advice| blocker("key-lost", advice)));
         sorted(blockers)
     }
 
     pub fn departure_blockers(&self, node: NodeId) -> Vec<Blocker> {
-        let gaps = match self.state.nodes[&node].departure.as_ref().map(|leaving| leaving.stage) {
-            Some(DepartureStage::Verifying(survey)) => vec![Gap::Unverified(survey)],
-            _ => self.state.departure_gaps(node),
-        };
-        sorted(gaps.into_iter().flat_map(|gap| self.explain(gap, None)).collect())
+        if self.state.nodes[&node].departure.is_none() {
+            return self.explain_gaps(&self.state.departure_gaps(node));
+        }
+        let mut blockers = self.explain_gaps(&self.state.gaps(Without::Disk(node)));
+        if self.state.is_safe(Without::Disk(node)) && !self.state.has_emptied_disk(node) {
+            let advice = "It is handing over its last copies, and erasing its files.";
+            blockers
+                .push(self.trouble(node).unwrap_or_else(|| self.on_node(node, "erasing", advice)));
+        }
+        blockers
     }
 
-    fn on_node(&self, node: NodeId, kind: &str, advice: impl Into<String>) -> Blocker {
+    pub(super) fn explain_gaps(&self, gaps: &[Gap]) -> Vec<Blocker> {
+        sorted(gaps.iter().flat_map(|gap| self.explain(*gap, None)).collect())
+    }
+
+    pub(super) fn on_node(&self, node: NodeId, kind: &str, advice: impl Into<String>) -> Blocker {
         Blocker { node: Some(self.name(node).into()), ..blocker(kind, advice) }
     }
 
@@ -75,7 +86,29 @@ impl Reporter {
             Gap::DiskUnreported(node) => {
                 return tenant.map(|tenant| self.unreported(node, tenant)).unwrap_or_default();
             }
-            Gap::Unverified(survey) => return self.unverified(survey),
+            Gap::Unverified(survey) | Gap::InDoubt(_, survey) => return self.unverified(survey),
+            Gap::GroupsToMove(node) => return self.group_waits(node),
+            Gap::RangesToMove(node) => return self.range_waits(node),
+            Gap::Down(node) => return vec![self.node_down(node)],
+            Gap::KeyNotHeld(node) | Gap::AuditBehind(node) | Gap::CopiesMissing(node)
+                if self.trouble(node).is_some() =>
+            {
+                return self.trouble(node).into_iter().collect();
+            }
+            Gap::AuditBehind(node) => {
+                (node, "audit-behind", "This key node is copying the audit from the other voters.")
+            }
+            Gap::CopiesMissing(node) => {
+                let advice =
+                    "It is comparing its copies with its peers', and fetching what it lacks.";
+                (node, "comparing", advice)
+            }
+            Gap::TooFewZones(node) => {
+                let advice = "Without this node, one zone would hold more of the same data. First \
+                              add a node in its zone or a new one: `keyfall node add`. To give up \
+                              the zone, stop the node and then evict it.";
+                (node, "too-few-zones", advice)
+            }
             Gap::KeyNotHeld(node) if self.seems_down(node) => (
                 node,
                 "key-not-spread",
@@ -106,7 +139,7 @@ impl Reporter {
         vec![self.on_node(node, kind, advice)]
     }
 
-    fn node_down(&self, node: NodeId) -> Blocker {
+    pub(super) fn node_down(&self, node: NodeId) -> Blocker {
         let advice = if self.state.nodes[&node].departure.is_some() {
             "The node is down, and its data is being rebuilt elsewhere. The job goes on once that \
              is verified; follow it with `keyfall node list`."
@@ -135,12 +168,13 @@ impl Reporter {
         let stuck =
             progress.stuck.into_iter().map(|chunk| LackingChunk { good_copies: 0, ..chunk });
         let mut blockers: Vec<_> = stuck.map(|chunk| lacking(&chunk)).collect();
-        blockers.push(match (progress.trouble, self.paused(tenant)) {
-            (Some(trouble), _) => {
-                let name = quoted(self.name(node));
-                let advice = format!("{trouble}. Mend that, or run `keyfall node evict {name}`.");
-                self.on_node(node, "node-trouble", advice)
-            }
+        let of_sweep = progress.trouble.map(|trouble| {
+            let name = quoted(self.name(node));
+            let advice = format!("{trouble}. Mend that, or run `keyfall node evict {name}`.");
+            self.on_node(node, "node-trouble", advice)
+        });
+        blockers.push(match (self.trouble(node).or(of_sweep), self.paused(tenant)) {
+            (Some(trouble), _) => trouble,
             (None, Some(paused)) => self.on_node(node, "paused", paused.advice),
             (None, None) => {
                 let name = quoted(&self.state.view.tenants[&tenant].name);
@@ -153,7 +187,8 @@ impl Reporter {
     }
 
     fn unverified(&self, survey: SurveyId) -> Vec<Blocker> {
-        let found: Vec<_> = self.state.surveys[&survey].lacking().map(lacking).collect();
+        let mut found: Vec<_> = self.state.surveys[&survey].lacking().map(lacking).collect();
+        found.extend(self.survey_waits(survey));
         let advice = "The catalog is confirming every chunk. If that lasts, start any node that \
                       is down (see `keyfall node list`).";
         if found.is_empty() { vec![blocker("surveying", advice)] } else { found }

@@ -39,6 +39,10 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     let former_disks = facts.disks_replaced.iter().map(|node| {
         format!("The disk that {} had before it came back with an empty one.", name(node))
     });
+    let former_disks =
+        former_disks.chain(facts.former_disks.iter().map(|node| {
+            format!("The disk that {} had before it came back with another.", name(node))
+        }));
     Some(Certificate {
         format: FORMAT,
         serial,
@@ -90,14 +94,18 @@ fn outstanding(state: &State, facts: &Destroyed, issued: &Issued) -> Vec<Outstan
         let node = &state.view.nodes[id];
         OutstandingDisk { node: node.name.clone(), kind: node.kind, reason: reason.into() }
     };
-    evicted.chain(silent).map(disk).collect()
+    let former =
+        facts.former_disks.iter().map(|id| (id, "ran on another disk, which has not come back"));
+    evicted.chain(silent).chain(former).map(disk).collect()
 }
 
 /// Newest first.
 pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<CertificateSummary> {
     let summary = |serial: &u64| {
         let facts = &state.destructions[serial];
-        let outstanding = facts.evicted.len() + facts.issued.as_ref()?.unconfirmed.len();
+        let outstanding = facts.evicted.len()
+            + facts.former_disks.len()
+            + facts.issued.as_ref()?.unconfirmed.len();
         Some(CertificateSummary {
             serial: *serial,
             tenant: state.view.tenants[&facts.tenant].name.clone(),

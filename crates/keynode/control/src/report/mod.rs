@@ -5,6 +5,7 @@ mod certificate;
 mod lost_keys;
 mod nodes;
 mod tenants;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

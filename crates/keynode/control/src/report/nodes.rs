@@ -1,19 +1,19 @@
 //! The nodes, and the cluster as a whole.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use keyfall_proto::operator::{ClusterStatus, NodeInfo, NodeState};
 use keyfall_proto::view::{Membership, NodeKind};
-use keyfall_types::NodeId;
+use keyfall_types::{FormatVersion, NodeId};
 
 use super::{Reporter, count};
-use crate::state::{DepartureStage, Reason};
+use crate::state::{Gap, Reason, Without};
 
 #[derive(Clone, Copy, Default)]
 struct GroupCounts {
     all: u32,
     unfilled: u32,
-    moving: u32,
 }
 
 impl Reporter {
@@ -25,27 +25,39 @@ impl Reporter {
                 counts.all += 1;
                 counts.unfilled += u32::from(!member.filled);
             }
-            for node in group.moving.iter().flat_map(|step| [step.from, step.to]) {
-                counts.entry(node).or_default().moving += 1;
-            }
+        }
+        let mut gaps = BTreeMap::<_, Vec<_>>::new();
+        for gap in self.state.gaps(Without::AnyDisk) {
+            gaps.entry(gap.node()).or_default().push(gap);
         }
         let ids = self.state.view.nodes.keys();
-        ids.map(|id| self.node(*id, counts.get(id).copied().unwrap_or_default())).collect()
+        let gaps = |id: &NodeId| gaps.get(&Some(*id)).map_or(&[][..], Vec::as_slice);
+        ids.map(|id| self.node(*id, counts.get(id).copied().unwrap_or_default(), gaps(id)))
+            .collect()
     }
 
-    fn node(&self, id: NodeId, groups: GroupCounts) -> NodeInfo {
+    fn node(&self, id: NodeId, groups: GroupCounts, gaps: &[Gap]) -> NodeInfo {
         let (node, state) = (self.state.view.nodes[&id].clone(), self.node_state(id));
         let load = self.loads.get(&id).cloned().unwrap_or_default();
         let is_leaving = matches!(state, NodeState::Draining | NodeState::Evicting);
         let votes =
             node.kind != NodeKind::KeyVoter || self.voters.contains(&(id, node.incarnation));
-        let is_whole = groups.unfilled + groups.moving == 0 && !self.state.has_ranges_to_mend(id);
+        let standing = self.state.nodes[&id].standing.clone().unwrap_or_default();
+        let mut blockers = match node.up {
+            _ if is_leaving => self.departure_blockers(id),
+            true => self.explain_gaps(gaps),
+            false => Vec::new(),
+        };
+        blockers.extend(self.trouble(id).filter(|trouble| !blockers.contains(trouble)));
         NodeInfo {
             id,
             state,
             up: node.up,
-            settled: !self.seems_down(id) && votes && is_whole && !is_leaving,
-            silent_s: self.silence(id).as_secs(),
+            settled: !self.seems_down(id) && votes && gaps.is_empty() && !is_leaving,
+            silent_s: self
+                .silence(id)
+                .max(if node.up { Duration::ZERO } else { self.state.unfit_for(id) })
+                .as_secs(),
             incarnation: node.incarnation.0,
             groups: groups.all,
             groups_unfilled: groups.unfilled,
@@ -54,7 +66,9 @@ impl Reporter {
             free_bytes: load.free_bytes,
             foreground_p99_us: load.foreground_p99_us,
             sweep_bytes_per_s: load.sweep_bytes_per_s,
-            blockers: if is_leaving { self.departure_blockers(id) } else { Vec::new() },
+            blockers,
+            copies_missing: standing.copies_missing.values().sum(),
+            troubles: standing.troubles,
             name: node.name,
             kind: node.kind,
             address: node.address,
@@ -63,14 +77,14 @@ impl Reporter {
     }
 
     fn node_state(&self, id: NodeId) -> NodeState {
-        let is_empty = self.state.directory.ranges_on(id) == 0;
-        match self.state.nodes[&id]
-            .departure
-            .as_ref()
-            .map(|leaving| (leaving.reason, leaving.stage))
-        {
-            Some((Reason::Drain, DepartureStage::Verified)) if is_empty => NodeState::Drained,
-            Some((Reason::Drain, _)) => NodeState::Draining,
+        let is_drained = || {
+            // A node of version 1 cannot say that its disk is empty.
+            self.state.is_safe(Without::Disk(id))
+                && (self.state.has_emptied_disk(id) || self.state.format() < FormatVersion::V2)
+        };
+        match self.state.nodes[&id].departure.as_ref().map(|leaving| leaving.reason) {
+            Some(Reason::Drain) if is_drained() => NodeState::Drained,
+            Some(Reason::Drain) => NodeState::Draining,
             Some(_) => NodeState::Evicting,
             None if self.state.view.nodes[&id].membership == Membership::Evicted => {
                 NodeState::Evicted

@@ -13,7 +13,7 @@ use keyfall_types::{JobId, NodeId, SurveyId, TenantId, Timestamp};
 
 use super::certificate::sum_totals;
 use super::{Reporter, count};
-use crate::state::{Destroyed, DiskReport, Stage, State};
+use crate::state::{Destroyed, DiskReport, Stage, State, Without};
 
 /// For an estimate before any job has been timed.
 const ASSUMED_NODE_BYTES_PER_S: u64 = 200_000_000;
@@ -81,7 +81,7 @@ fn newest_certificate(state: &State, id: TenantId) -> Option<u64> {
 fn phase(state: &State, id: TenantId) -> Phase {
     match (state.jobs.get(&id).map(|job| job.stage), last_destruction(state, id)) {
         (Some(Stage::Sweeping), _) => Phase::Sweeping,
-        (Some(Stage::Proven(_)), _) if state.destruction_gaps(id).is_empty() => Phase::Proven,
+        (Some(Stage::Proven(_)), _) if state.is_safe(Without::RevokedKeys(id)) => Phase::Proven,
         (Some(_), _) => Phase::Verifying,
         (None, Some(facts)) if facts.issued.is_some() => Phase::Done,
         (None, Some(_)) => Phase::Erasing,

@@ -152,10 +152,16 @@ pub enum KeyOrder {
 /// What the planner proposes. A step that no longer fits the state is skipped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
-    AddGroups { first: GroupId, members: Vec<[NodeId; COPIES]> },
+    AddGroups {
+        first: GroupId,
+        members: Vec<[NodeId; COPIES]>,
+    },
     StartMove(GroupId, GroupEpoch, Move),
     AbortMove(GroupId, GroupEpoch),
     EvictSilent(NodeId),
+    /// The nodes that would finish their sweeps well after the others.
+    #[serde(with = "keyfall_types::only_v2")]
+    SetBehind(std::collections::BTreeSet<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,21 +2,21 @@
 
 use std::collections::BTreeSet;
 
-use keyfall_proto::catalog::{RangeDescriptor, Span};
+use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{NodeChange, Order};
-use keyfall_proto::view::{COPIES, MAJORITY, Membership, NodeKind, Survey};
-use keyfall_types::{GroupId, Incarnation, NodeId, SurveyId};
+use keyfall_proto::view::{Membership, NodeKind};
+use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, Revision, SurveyId};
 use serde::{Deserialize, Serialize};
 
-use super::{About, CLUSTER_ACTOR, Gap, State, SurveyPurpose, invalid};
+use super::{About, CLUSTER_ACTOR, State, SurveyPurpose, Without, invalid};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
     /// Stays a member, holding nothing, until it stops.
     Drain,
     Evict,
-    /// Ends if the node comes back in time.
+    /// It was down or sick for too long. Ends if it is fit again in time.
     Silent,
 }
 
@@ -32,7 +32,11 @@ pub struct Departure {
     pub reason: Reason,
     pub stage: DepartureStage,
     actor: String,
+    /// Version 1 surveys only the groups that the node has left since.
     former_groups: BTreeSet<GroupId>,
+    /// From this revision on, it was given no group.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    since: Revision,
 }
 
 impl State {
@@ -56,7 +60,7 @@ impl State {
             }
             return Ok(());
         }
-        if node.membership == Membership::Member && !self.departure_gaps(id).is_empty() {
+        if node.membership == Membership::Member && !self.is_safe(Without::Member(id)) {
             self.audit(&order.actor, &format!("{action}-refused"), About::Cluster, node.name);
             return Err(ControlError::Blocked(Vec::new()));
         }
@@ -70,49 +74,16 @@ impl State {
         Ok(())
     }
 
-    /// Why the node cannot leave without risk to data or keys.
-    pub fn departure_gaps(&self, id: NodeId) -> Vec<Gap> {
-        match self.view.nodes[&id].kind {
-            NodeKind::KeyLearner => Vec::new(),
-            NodeKind::KeyVoter => self.voter_departure_gaps(id),
-            NodeKind::Storage
-                if self.staying_storage().filter(|(n, _)| *n != id).count() < COPIES =>
-            {
-                vec![Gap::TooFewNodes(id)]
-            }
-            NodeKind::Storage => {
-                let mut missing = BTreeSet::new();
-                for (_, group) in self.groups_kept_on(id).filter(|(_, group)| group.has_member(id))
-                {
-                    let ready: Vec<_> = self.view.witnesses_up(group).collect();
-                    if ready.len() < MAJORITY {
-                        missing.extend(group.nodes().filter(|n| *n != id && !ready.contains(n)));
-                    }
-                }
-                missing.into_iter().map(Gap::NeededAsSource).collect()
-            }
-        }
-    }
-
-    /// Most of the remaining voters must be up, and hold every key (rule 5).
-    fn voter_departure_gaps(&self, id: NodeId) -> Vec<Gap> {
-        let remaining: Vec<_> = self.view.key_voters().filter(|voter| *voter != id).collect();
-        let newest_key = self.newest_key_revision();
-        let is_ready =
-            |voter: &NodeId| self.is_up(*voter) && self.nodes[voter].keys.held >= newest_key;
-        let lagging: Vec<_> = remaining.iter().copied().filter(|voter| !is_ready(voter)).collect();
-        if remaining.len() < 2 {
-            vec![Gap::TooFewNodes(id)]
-        } else if lagging.len() * 2 >= remaining.len() {
-            lagging.into_iter().map(Gap::KeyNotHeld).collect()
-        } else {
-            Vec::new()
-        }
+    /// Whether a leaving node has shown that its disk holds no ciphertext.
+    pub fn has_emptied_disk(&self, id: NodeId) -> bool {
+        let record = &self.nodes[&id];
+        let empty_at = record.standing.as_ref().and_then(|standing| standing.empty_at);
+        record.departure.as_ref().is_some_and(|leaving| empty_at >= Some(leaving.since))
     }
 
     pub(super) fn evict_silent(&mut self, id: NodeId) {
-        let silent = self.staying_storage().any(|(other, node)| other == id && !node.up);
-        if silent && self.departure_gaps(id).is_empty() {
+        let silent = self.staying_storage().any(|(other, _)| other == id) && !self.view.is_fit(id);
+        if silent && self.is_safe(Without::Member(id)) {
             let name = self.view.nodes[&id].name.clone();
             self.audit(CLUSTER_ACTOR, "evict", About::Cluster, name);
             self.begin_departure(CLUSTER_ACTOR, id, Reason::Silent);
@@ -120,12 +91,15 @@ impl State {
     }
 
     fn begin_departure(&mut self, actor: &str, id: NodeId, reason: Reason) {
-        let (stage, former_groups) = (self.nodes[&id].departure.take())
-            .map_or((DepartureStage::Moving, BTreeSet::new()), |old| {
-                (old.stage, old.former_groups)
-            });
-        self.nodes[&id].departure =
-            Some(Departure { reason, stage, actor: actor.into(), former_groups });
+        let since =
+            if self.format() < FormatVersion::V2 { Revision(0) } else { self.next_revision() };
+        let (stage, actor, former_groups) = (DepartureStage::Moving, actor.into(), BTreeSet::new());
+        let record = &mut self.nodes[&id];
+        record.departure = Some(match record.departure.take() {
+            Some(earlier) => Departure { reason, actor, ..earlier },
+            None => Departure { reason, stage, actor, former_groups, since },
+        });
+        self.note_rights(id);
         self.view.nodes[&id].membership = Membership::Leaving;
         self.abort_moves_to(id);
         self.advance_departure(id);
@@ -144,6 +118,7 @@ impl State {
         {
             self.end_survey(survey);
         }
+        self.note_rights(id);
         if self.nodes[&id].unerased_since.is_none() {
             self.view.nodes[&id].membership = Membership::Member;
         }
@@ -183,7 +158,6 @@ impl State {
         records.filter_map(|(id, record)| Some((*id, record.departure.as_ref()?.stage))).collect()
     }
 
-    /// A witness has lost its disk, so what it confirmed may be gone.
     pub(super) fn void_departure_surveys(&mut self) {
         for (id, stage) in self.leaving() {
             if let DepartureStage::Verifying(survey) = stage {
@@ -208,18 +182,15 @@ impl State {
         let Some(departure) = self.nodes[&id].departure.clone() else { return };
         match departure.stage {
             DepartureStage::Moving if self.groups_kept_on(id).next().is_none() => {
-                let survey = Survey {
-                    span: Span::everything(),
-                    groups: Some(departure.former_groups),
-                    copies_needed: MAJORITY as u8,
-                    accepts_revoked: true,
+                let groups = match self.format() {
+                    FormatVersion::V1 => Some(departure.former_groups),
+                    _ => self.nodes[&id].former_groups.clone(),
                 };
-                let survey = self.start_survey(SurveyPurpose::Departure(id), survey);
+                let survey = self.survey_groups(SurveyPurpose::Departure(id), groups);
                 self.set_departure_stage(id, DepartureStage::Verifying(survey));
             }
-            DepartureStage::Verified
-                if self.directory.ranges_on(id) == 0
-                    && (departure.reason != Reason::Drain || !self.is_up(id)) =>
+            _ if self.is_safe(Without::Disk(id))
+                && (departure.reason != Reason::Drain || !self.is_up(id)) =>
             {
                 self.evict(&departure.actor, id);
             }
@@ -228,9 +199,11 @@ impl State {
     }
 
     fn evict(&mut self, actor: &str, id: NodeId) {
-        let revision = self.next_revision();
+        let unerased_since = (!self.has_emptied_disk(id)).then(|| self.next_revision());
         let record = &mut self.nodes[&id];
-        (record.departure, record.closed, record.unerased_since) = (None, true, Some(revision));
+        (record.departure, record.closed, record.unerased_since) = (None, true, unerased_since);
+        record.former_disks.forbid_resuming();
+        self.note_rights(id);
         self.view.nodes[&id].membership = Membership::Evicted;
         self.audit(actor, "evicted", About::Cluster, self.view.nodes[&id].name.clone());
         self.advance_jobs(self.jobs.keys().copied().collect::<Vec<_>>());
@@ -253,6 +226,9 @@ impl State {
                 About::Cluster,
                 self.view.nodes[&id].name.clone(),
             );
+            if self.format() >= FormatVersion::V2 {
+                self.nodes[&id].former_groups = Some(BTreeSet::new());
+            }
             if !self.nodes[&id].stays_out {
                 self.view.nodes[&id].membership = Membership::Member;
             }

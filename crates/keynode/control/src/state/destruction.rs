@@ -6,27 +6,15 @@ use keyfall_proto::audit::ChainHead;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Destruction, Order};
 use keyfall_proto::view::{KeyState, NodeKind};
-use keyfall_types::{JobId, KeyVersion, NodeId, Revision, SurveyId, TenantId, Timestamp};
+use keyfall_types::{JobId, KeyVersion, NodeId, Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{About, DestroyOrder, DiskReport, Proof, Stage, State, invalid};
+use super::{About, DestroyOrder, DiskReport, Proof, Stage, State, Without, invalid};
 
 /// Each holds a report from every node, so they cannot all be kept. The audit keeps every act.
 const CERTIFICATES_KEPT_PER_TENANT: usize = 100;
 /// With more reports than this in all, a tenant's new certificate displaces its oldest.
 const MAX_REPORTS_KEPT: usize = 2_000_000;
-
-/// What a destruction or a departure still lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Gap {
-    DiskUnreported(NodeId),
-    Unverified(SurveyId),
-    KeyNotHeld(NodeId),
-    /// Too few would remain without this one.
-    TooFewNodes(NodeId),
-    /// A group cannot be rebuilt while this member is down or unfilled.
-    NeededAsSource(NodeId),
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Destroyed {
@@ -42,9 +30,12 @@ pub struct Destroyed {
     pub reports: Vec<(NodeId, DiskReport)>,
     /// Evicted since the oldest of the versions was made, and not known to be clean.
     pub evicted: Vec<NodeId>,
-    /// Came back with an empty disk in that time.
+    /// Came back with an empty disk in that time, as version 1 or a restore noted it.
     pub disks_replaced: Vec<NodeId>,
     pub issued: Option<Issued>,
+    /// Had another disk in that time, which has not come back to be cleaned.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub former_disks: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,36 +47,9 @@ pub struct Issued {
 }
 
 impl State {
-    /// Empty exactly when the tenant's revoked versions may be destroyed.
-    pub fn destruction_gaps(&self, tenant: TenantId) -> Vec<Gap> {
-        let Some(job) = self.jobs.get(&tenant) else { return Vec::new() };
-        let mut gaps: Vec<_> = self.unreported(job).map(Gap::DiskUnreported).collect();
-        if let Stage::Verifying(survey) = job.stage {
-            gaps.push(Gap::Unverified(survey));
-        }
-        gaps.extend(self.key_gaps(tenant));
-        gaps
-    }
-
-    /// The keys that the tenant's data is now under must be on a majority of voters, and on every
-    /// reachable one (rule 5).
-    fn key_gaps(&self, tenant: TenantId) -> impl Iterator<Item = Gap> {
-        let made = self.tenants[&tenant].active().created_revision;
-        let holds = |voter: &NodeId| {
-            let mut keys = self.view.tenants[&tenant].live_keys.iter();
-            keys.all(|(v, key)| key.revoked || self.nodes[voter].keys.holds(tenant, *v, made))
-        };
-        let (holding, lacking): (Vec<_>, Vec<_>) = self.view.key_voters().partition(holds);
-        let on_majority = holding.len() > lacking.len();
-        lacking
-            .into_iter()
-            .filter(move |voter| !on_majority || self.is_up(*voter))
-            .map(Gap::KeyNotHeld)
-    }
-
     fn complete_proof(&self, tenant: TenantId) -> Option<Proof> {
         match self.jobs.get(&tenant)?.stage {
-            Stage::Proven(proof) if self.destruction_gaps(tenant).is_empty() => Some(proof),
+            Stage::Proven(proof) if self.is_safe(Without::RevokedKeys(tenant)) => Some(proof),
             _ => None,
         }
     }
@@ -177,6 +141,7 @@ impl State {
             return;
         }
         let Some(proof) = self.complete_proof(id) else { return };
+        self.time_sweeps(id);
         let serial = self.keep_facts(id, &versions, proof);
         for version in versions {
             let now = self.now;
@@ -194,11 +159,13 @@ impl State {
 
     fn keep_facts(&mut self, id: TenantId, versions: &[KeyVersion], proof: Proof) -> u64 {
         let job = &self.jobs[&id];
-        let made = Some(self.tenants[&id].versions[&versions[0]].created_revision);
+        let since = self.tenants[&id].versions[&versions[0]].created_revision;
+        let made = Some(since);
         let evicted = self.nodes.iter().filter(|(node, record)| {
             record.unerased_since >= made && !job.reports.contains_key(*node)
         });
         let disks_replaced = self.nodes.iter().filter(|(_, record)| record.disk_replaced >= made);
+        let swapped = self.nodes.iter().filter(|(_, record)| record.former_disks.any_since(since));
         let facts = Destroyed {
             tenant: id,
             job: job.id,
@@ -213,6 +180,7 @@ impl State {
             evicted: evicted.map(|(node, _)| *node).collect(),
             disks_replaced: disks_replaced.map(|(node, _)| *node).collect(),
             issued: None,
+            former_disks: swapped.map(|(node, _)| *node).collect(),
         };
         self.last_serial += 1;
         let serial = self.last_serial;
@@ -264,6 +232,9 @@ impl State {
             if has_erased { &mut erased_on } else { &mut unconfirmed }.push(*id);
             if record.disk_replaced >= Some(facts.revision) && !facts.disks_replaced.contains(id) {
                 facts.disks_replaced.push(*id);
+            }
+            if record.former_disks.any_since(facts.revision) && !facts.former_disks.contains(id) {
+                facts.former_disks.push(*id);
             }
         }
         facts.issued = Some(Issued { time: self.now, erased_on, unconfirmed, heads });

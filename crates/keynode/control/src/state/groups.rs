@@ -29,6 +29,10 @@ impl State {
                 };
                 if self.takes_groups(step.to) && self.group_at(id, epoch).is_some_and(fits) {
                     self.change_group(id).moving = Some(step);
+                    self.nodes[&step.to]
+                        .former_groups
+                        .iter_mut()
+                        .for_each(|ids| _ = ids.insert(id));
                 }
             }
             Step::AbortMove(id, epoch) => {
@@ -37,6 +41,7 @@ impl State {
                 }
             }
             Step::EvictSilent(node) => self.evict_silent(node),
+            Step::SetBehind(nodes) => self.set_behind(&nodes),
         }
     }
 
@@ -93,11 +98,15 @@ impl State {
         for member in self.view.groups[&id].members.iter_mut().filter(|m| m.node == replaced) {
             *member = GroupMember { node, filled: true };
         }
+        if replaced != node {
+            self.nodes[&replaced].former_groups.iter_mut().for_each(|ids| _ = ids.insert(id));
+        }
         if filled.in_doubt {
             // What the ranges have confirmed may not hold for these members (rule 4).
             self.void_catalog_proofs();
             self.advance_jobs(self.jobs.keys().copied().collect::<Vec<_>>());
             self.void_departure_surveys();
+            self.doubt_groups([id].into());
         }
         if replaced != node {
             self.left_group(replaced, id);

@@ -8,18 +8,22 @@ mod command;
 mod departures;
 mod destruction;
 mod directory;
+mod disks;
 mod format;
 mod genesis;
 mod groups;
+mod health;
 mod jobs;
 mod key_orders;
 mod nodes;
 mod repeats;
 mod restore;
+mod safety;
 mod surveys;
 mod tenants;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet, Vector};
 use keyfall_proto::audit::{ChainHead, OperatorAction};
@@ -31,13 +35,14 @@ use serde::{Deserialize, Serialize};
 
 pub use command::{Command, FreshKey, KeyOrder, NewTenant, Outcome, Step};
 pub use departures::{Departure, DepartureStage, Reason};
-pub use destruction::{Destroyed, Gap, Issued};
+pub use destruction::{Destroyed, Issued};
 pub use directory::Directory;
 pub use format::RaiseFormat;
 pub use genesis::check_genesis;
 pub use jobs::{DiskReport, JobRecord, Proof, Stage};
 pub use nodes::NodeRecord;
 pub use restore::{Backup, BackupPiece};
+pub use safety::{Gap, Without};
 pub use surveys::{SurveyPurpose, SurveyRecord};
 pub use tenants::{Act, DestroyOrder, TenantRecord, VersionRecord};
 
@@ -85,6 +90,12 @@ pub struct State {
     least_start: Start,
     /// The time of the latest command.
     pub now: Timestamp,
+    /// Counts the time for which control has run, under all its leaders and on no wall clock.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub uptime: Duration,
+    /// The survey of the groups whose fill was in doubt.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    doubt: Option<SurveyId>,
 }
 
 impl State {
@@ -103,6 +114,7 @@ impl State {
             || !view.nodes.ptr_eq(&before.nodes)
             || !view.groups.ptr_eq(&before.groups)
             || !view.surveys.ptr_eq(&before.surveys)
+            || !view.conditions.ptr_eq(&before.conditions)
         {
             view.revision = view.revision.next();
         }

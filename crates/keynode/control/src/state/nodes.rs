@@ -1,15 +1,20 @@
 //! Starts, incarnations and leases (rule 11).
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport};
 use keyfall_proto::lease::{DiskMark, Register, Registered, Renewal, StopCleanly};
 use keyfall_proto::settings::Founder;
+use keyfall_proto::standing::Standing;
 use keyfall_proto::view::{Membership, Node, NodeKind};
-use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, Start, TenantId};
+use keyfall_types::{
+    DiskCounter, FormatVersion, GroupId, Incarnation, NodeId, Revision, Start, TenantId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
+use super::disks::FormerDisks;
 use super::{About, CLUSTER_ACTOR, Departure, Outcome, State, check_name, invalid};
 
 /// What control knows of a node beyond the view.
@@ -20,7 +25,7 @@ pub struct NodeRecord {
     /// Counts granted renewals, so that an expiry names the lease that it saw run out.
     pub renewals: u64,
     /// The nonce of the present start, and the answer that it got.
-    registration: Option<(u64, Registered)>,
+    pub(super) registration: Option<(u64, Registered)>,
     /// The present start gets no more leases.
     pub(super) closed: bool,
     pub(super) stopped_cleanly: bool,
@@ -28,13 +33,36 @@ pub struct NodeRecord {
     pub departure: Option<Departure>,
     /// When it was evicted, until it has erased its disk.
     pub unerased_since: Option<Revision>,
-    /// When its disk was last found empty.
+    /// When its disk was last found empty in version 1, or was lost with control.
     pub disk_replaced: Option<Revision>,
     /// The start and generation of each range that had a voter here when this incarnation began.
-    ranges_to_mend: Vec<(Position, u64)>,
+    /// Only in version 1, whose ranges do not name their voters' disks.
+    pub(super) ranges_to_mend: Vec<(Position, u64)>,
     /// An operator sent it away. Whoever holds its certificate can claim to have erased its disk,
     /// so that alone does not make it a member again.
     pub stays_out: bool,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub former_disks: FormerDisks,
+    /// Every group that its disk may have copies of, though it is no member. `None` if that is not known.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub(super) former_groups: Option<BTreeSet<GroupId>>,
+    /// From the last renewal, while that lease lasts.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub standing: Option<Standing>,
+    /// By control's uptime, like the next.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub(super) unfit_since: Option<Duration>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub refilling_since: Duration,
+    /// When it last started, or was down or sick.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub(super) interrupted_at: Timestamp,
+    /// Zero if that is not known.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub capacity_bytes: u64,
+    /// Than the median node, in its last large job.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub slower_by_percent: u8,
 }
 
 impl State {
@@ -61,14 +89,14 @@ impl State {
         self.view.is_up(node)
     }
 
-    /// Whether a range has not changed its voters since the node's present incarnation began.
-    pub fn has_ranges_to_mend(&self, node: NodeId) -> bool {
-        self.nodes[&node].ranges_to_mend.iter().any(|(start, generation)| {
-            self.directory
-                .onward_from(start)
-                .next()
-                .is_some_and(|now| now.generation <= *generation)
-        })
+    /// Whether a process with this nonce is the node's latest start.
+    pub fn is_registered(&self, node: NodeId, nonce: u64) -> bool {
+        let registration = self.nodes.get(&node).and_then(|record| record.registration);
+        registration.is_some_and(|(registered, _)| registered == nonce)
+    }
+
+    pub fn would_start(&self, node: NodeId, request: &Register) -> bool {
+        !self.is_registered(node, request.nonce) && self.check_registration(node, request).is_ok()
     }
 
     pub(super) fn add_node(&mut self, Founder { id, name, kind, address, zone }: Founder) {
@@ -90,8 +118,10 @@ impl State {
             self.add_node(Founder { id, name, kind, address: address.clone(), zone: zone.clone() });
         }
         if !self.is_same_disk(id, disk) {
-            self.begin_incarnation(id, disk);
+            self.change_disk(id, disk);
         }
+        let counter = self.first_counter(id, disk);
+        self.lapse_with_start(id);
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
         (node.address, node.zone, node.start) =
             (address, zone, node.start.max(self.least_start).next());
@@ -99,7 +129,7 @@ impl State {
             disk: DiskMark {
                 cluster: self.cluster.unwrap_or_default(),
                 incarnation: node.incarnation,
-                counter: disk.map(|mark| mark.counter).unwrap_or_default(),
+                counter,
                 trusted: true,
             },
             start: node.start,
@@ -122,6 +152,7 @@ impl State {
                  nodes have lost their disks, restore them from a backup",
             );
         }
+        let latest = self.view.nodes.get(&id).map(|node| node.start).unwrap_or_default();
         match self.view.nodes.get(&id) {
             None if self.node_named(&request.name).is_ok() => {
                 invalid(format!("another node is named {:?}; choose a new name", request.name))
@@ -137,56 +168,31 @@ impl State {
             {
                 invalid("this key node was evicted; erase its disk, and add it as a new node")
             }
+            _ if request.follows.is_some_and(|start| start != latest) => {
+                Err(ControlError::StartedSince(latest))
+            }
             _ => Ok(()),
         }
     }
 
-    fn is_same_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {
-        let (node, record) = (&self.view.nodes[&id], &self.nodes[&id]);
-        disk.map_or(node.start == Start(0), |mark| {
-            mark.trusted
-                && mark.incarnation == node.incarnation
-                && mark.counter >= record.counter
-                && record.unerased_since.is_none()
-        })
-    }
-
-    fn begin_incarnation(&mut self, id: NodeId, disk: Option<DiskMark>) {
-        let revision = self.next_revision();
-        let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
-        let on_disk = disk.map(|mark| mark.incarnation).unwrap_or_default();
-        // A disk is ahead of control only after a restore. Its Raft replicas are then still good.
-        let is_ahead = on_disk > node.incarnation && disk.is_some_and(|mark| mark.trusted);
-        node.incarnation = if is_ahead { on_disk } else { node.incarnation.max(on_disk).next() };
-        record.counter = disk.map(|mark| mark.counter).unwrap_or_default();
-        (record.keys, record.stopped_cleanly) = (KeyReport::default(), false);
-        if disk.is_none() {
-            record.disk_replaced = Some(revision);
-        } else if node.membership == Membership::Evicted {
-            // This may be a disk from before the erasure, which no proof since has covered.
-            record.unerased_since.get_or_insert(revision);
-        }
-        let ranges = self.directory.onward_from(&Position::default());
-        let ranges = ranges.filter(|range| range.voters.contains(&id));
-        record.ranges_to_mend = ranges.map(|r| (r.span.start.clone(), r.generation)).collect();
-        let was_witness = node.kind == NodeKind::Storage && node.membership != Membership::Evicted;
-        let detail = format!("{}, incarnation {}", node.name, node.incarnation);
-        self.audit(CLUSTER_ACTOR, "node-new-disk", About::Cluster, detail);
-        self.void_disk_reports(id);
-        if was_witness {
-            self.unfill(id);
-            self.void_catalog_proofs();
-            self.void_departure_surveys();
+    fn lapse_with_start(&mut self, id: NodeId) {
+        if self.format() >= FormatVersion::V2 {
+            let record = &mut self.nodes[&id];
+            (record.standing, record.interrupted_at) = (None, self.now);
+            if self.view.nodes[&id].start == Start(0) && record.former_groups.is_none() {
+                record.former_groups = Some(BTreeSet::new());
+            }
         }
     }
 
     pub(super) fn renew(&mut self, renewals: Vec<(NodeId, Renewal)>) -> Outcome {
-        let mut reported = BTreeSet::new();
+        let (mut reported, conditions) = (BTreeSet::new(), self.view.conditions.clone());
         let keys_reported = renewals.iter().any(|(_, renewal)| renewal.keys.is_some());
         let granted =
             renewals.into_iter().map(|(id, renewal)| self.renew_one(id, renewal, &mut reported));
         let granted = granted.collect();
-        if keys_reported {
+        // A voter that has fallen sick need not hold the new key (rule 5).
+        if keys_reported || !self.view.conditions.ptr_eq(&conditions) {
             reported.extend(self.proven_jobs());
         }
         self.advance_jobs(reported);
@@ -220,8 +226,9 @@ impl State {
         }
         if !self.is_up(id) {
             self.view.nodes[&id].up = true;
-            self.forgive_silence(id);
         }
+        renewal.standing.into_iter().for_each(|standing| self.note_standing(id, standing));
+        self.note_fitness(id);
         for report in renewal.clean {
             if self.accept_disk_report(id, &report) {
                 reported.insert(report.tenant);
@@ -248,9 +255,13 @@ impl State {
         for (id, renewals) in leases {
             if self.is_up(*id) && self.nodes[id].renewals == *renewals {
                 self.view.nodes[id].up = false;
+                self.note_fitness(*id);
             }
         }
         self.advance_departures();
+        for (id, _) in leases.iter().filter(|(id, _)| !self.view.is_up(*id)) {
+            self.nodes[id].standing = None;
+        }
         // A key node that is no longer reachable need not hold the new key (rule 5).
         self.advance_jobs(self.proven_jobs());
     }

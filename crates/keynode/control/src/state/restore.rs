@@ -72,9 +72,9 @@ impl State {
                 record.disk_replaced = Some(self.view.revision);
             }
             (node.up, record.closed, record.stopped_cleanly) = (false, true, false);
+            (record.standing, record.unfit_since) = (None, None);
             self.void_disk_reports(id);
         }
-        self.void_catalog_proofs();
-        self.void_departure_surveys();
+        self.void_surveys();
     }
 }

@@ -1,12 +1,14 @@
 //! Collecting what the catalog's ranges find.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::OrdMap;
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
-use keyfall_proto::view::Survey;
-use keyfall_types::{NodeId, SurveyId, TenantId, Timestamp};
+use keyfall_proto::view::{MAJORITY, Survey};
+use keyfall_types::{FormatVersion, GroupId, NodeId, SurveyId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -21,6 +23,9 @@ pub enum SurveyPurpose {
     Count {
         started_at: Timestamp,
     },
+    /// Of the groups whose fill may have left a chunk behind. Their members are not settled meanwhile.
+    #[serde(with = "keyfall_types::only_v2")]
+    Doubt(()),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +34,9 @@ pub struct SurveyRecord {
     span: Span,
     /// By where they start. Ranges only split, so any two spans are apart or one inside the other.
     findings: OrdMap<Position, SurveyFinding>,
+    /// When it began or a range last passed, by control's uptime.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub advanced_at: Duration,
 }
 
 fn encloses(outer: &Span, inner: &Span) -> bool {
@@ -69,6 +77,16 @@ impl SurveyRecord {
         reached == self.span.end.as_ref()
     }
 
+    /// Whether a range has reported on `position`.
+    pub fn has_heard_of(&self, position: &Position) -> bool {
+        let finding = self.findings.get_prev(position);
+        !self.span.contains(position) || finding.is_some_and(|(_, old)| old.span.contains(position))
+    }
+
+    pub fn span(&self) -> &Span {
+        &self.span
+    }
+
     pub fn range_count(&self) -> u64 {
         self.findings.len() as u64
     }
@@ -93,7 +111,8 @@ impl State {
     pub(super) fn start_survey(&mut self, purpose: SurveyPurpose, survey: Survey) -> SurveyId {
         self.last_survey += 1;
         let id = SurveyId(self.last_survey);
-        let record = SurveyRecord { purpose, span: survey.span.clone(), findings: OrdMap::new() };
+        let (span, findings) = (survey.span.clone(), OrdMap::new());
+        let record = SurveyRecord { purpose, span, findings, advanced_at: self.uptime };
         self.surveys.insert(id, record);
         self.view.surveys.insert(id, Arc::new(survey));
         id
@@ -103,6 +122,34 @@ impl State {
         let record = self.surveys.remove(&id)?;
         self.view.surveys.remove(&id);
         Some(record)
+    }
+
+    /// Has the ranges confirm that every chunk of these groups, or of all, is on most of its members.
+    pub(super) fn survey_groups(
+        &mut self,
+        purpose: SurveyPurpose,
+        groups: Option<BTreeSet<GroupId>>,
+    ) -> SurveyId {
+        let (span, copies_needed) = (Span::everything(), MAJORITY as u8);
+        self.start_survey(purpose, Survey { span, groups, copies_needed, accepts_revoked: true })
+    }
+
+    /// Starts the survey of the groups in doubt afresh, with these too.
+    pub(super) fn doubt_groups(&mut self, mut groups: BTreeSet<GroupId>) {
+        if let Some(earlier) = self.doubt.take() {
+            groups.extend(self.view.surveys[&earlier].groups.iter().flatten());
+            self.end_survey(earlier);
+        }
+        if !groups.is_empty() && self.format() >= FormatVersion::V2 {
+            self.doubt = Some(self.survey_groups(SurveyPurpose::Doubt(()), Some(groups)));
+        }
+    }
+
+    /// A witness has lost its disk, so what it confirmed may be gone.
+    pub(super) fn void_surveys(&mut self) {
+        self.void_catalog_proofs();
+        self.void_departure_surveys();
+        self.doubt_groups(BTreeSet::new());
     }
 
     pub(super) fn start_count(&mut self, tenant: TenantId) -> SurveyId {
@@ -123,6 +170,9 @@ impl State {
         for finding in findings {
             let id = finding.survey;
             let Some(record) = self.surveys.get_mut(&id) else { continue };
+            if finding.lacking.is_empty() {
+                record.advanced_at = self.uptime;
+            }
             record.add(finding);
             match record.purpose {
                 _ if !record.has_passed() => {}
@@ -132,6 +182,10 @@ impl State {
                 }
                 SurveyPurpose::Departure(node) => self.departure_verified(node, id),
                 SurveyPurpose::Count { .. } => {}
+                SurveyPurpose::Doubt(()) => {
+                    self.end_survey(id);
+                    self.doubt = None;
+                }
             }
         }
         self.advance_jobs(proven);

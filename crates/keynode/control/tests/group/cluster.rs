@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use keyfall_control::{Control, ControlConfig};
+use keyfall_control::{Control, ControlConfig, StartError};
 use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_member::{FenceKeeper, Member, MemberConfig};
 use keyfall_net::memory::Network;
@@ -18,12 +18,13 @@ use keyfall_proto::control::{ControlResult, KeyReport, ReportSurveys, SurveyFind
 use keyfall_proto::keys::PrepareKeys;
 use keyfall_proto::operator::*;
 use keyfall_proto::settings::{Founder, Genesis};
+use keyfall_proto::store::DropCopies;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{Fingerprint, NodeId, RangeId, Revision};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 pub const LEASE: Duration = Duration::from_secs(5);
 pub const KEY_NODES: [u32; 3] = [1, 2, 3];
@@ -55,7 +56,7 @@ pub struct Node {
     /// Of a key node: whether it has its key files.
     pub holds_keys: Arc<AtomicBool>,
     member: watch::Receiver<Option<Member>>,
-    task: JoinHandle<()>,
+    task: JoinHandle<StartError>,
 }
 
 pub struct Cluster {
@@ -114,6 +115,13 @@ impl Cluster {
         node.task.abort();
         _ = node.task.await;
         self.disks.insert(id, self.disks[&id].crash());
+    }
+
+    /// Waits until the key node has given up its start.
+    pub async fn refusal(&mut self, id: u32) -> String {
+        let refusal = timeout(PATIENCE, self.nodes.remove(&id).unwrap().task).await;
+        self.network.crash(NodeId(id));
+        refusal.expect("the node runs on").unwrap().to_string()
     }
 
     pub fn has_joined(&self, id: u32) -> bool {
@@ -186,16 +194,21 @@ async fn run(
     fences: Arc<Fences>,
     holds_keys: Arc<AtomicBool>,
     joined: watch::Sender<Option<Member>>,
-) {
+) -> StartError {
     let (member, control) = if config.kind == NodeKind::Storage {
-        (Member::join(net, config).await.unwrap(), None)
+        (Member::join(net.clone(), config).await.unwrap(), None)
     } else {
         let nodes = KEY_NODES.into_iter().chain(STORAGE).map(founder).collect();
         let genesis = Some(Genesis { nodes, ..Genesis::default() });
         let gate = holds_keys.clone();
         let may_vote = Arc::new(move || gate.load(Ordering::Relaxed));
         let control =
-            Control::start(net, ControlConfig { member: config, genesis, may_vote }).await.unwrap();
+            match Control::start(net.clone(), ControlConfig { member: config, genesis, may_vote })
+                .await
+            {
+                Ok(control) => control,
+                Err(refusal) => return refusal,
+            };
         (control.join().await.unwrap(), Some(control))
     };
     member.add_fence_keeper(fences);
@@ -205,11 +218,12 @@ async fn run(
     loop {
         let view = views.borrow_and_update().clone();
         if control.is_none() {
-            give_evidence(&member, &view).await;
+            give_evidence(&net, &member, &view).await;
         } else if holds_keys.load(Ordering::Relaxed) {
             member.report_keys(KeyReport {
                 held: view.revision,
                 erased: view.revision,
+                audit_level_with: view.key_voters().collect(),
                 ..KeyReport::default()
             });
         }
@@ -217,7 +231,13 @@ async fn run(
     }
 }
 
-async fn give_evidence(member: &Member, view: &ClusterView) {
+async fn give_evidence(net: &Net, member: &Member, view: &ClusterView) {
+    view.groups.keys().for_each(|id| member.report_comparison(*id, Instant::now(), 0));
+    for peer in STORAGE.map(NodeId) {
+        // Nothing answers it, but the call shows whether the peer can be reached.
+        let (net, call) = (net.clone(), DropCopies { chunks: Vec::new() });
+        tokio::spawn(async move { net.call(peer, call, LEASE).await });
+    }
     for (id, tenant) in view.tenants.iter().filter(|(_, tenant)| tenant.job.is_some()) {
         member.report_clean(*id, tenant.revoked_versions().collect(), Default::default());
     }

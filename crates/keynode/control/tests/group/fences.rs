@@ -35,7 +35,10 @@ async fn a_job_runs_to_its_certificate_without_waiting_for_any_timer() {
     assert_eq!((certificate.nodes.len(), certificate.key_nodes_erased.len()), (3, 3));
     assert!(certificate.disks_outstanding.is_empty() && certificate.fenced_at.is_some());
     let actions: Vec<_> = cluster.audit.lock().iter().map(|entry| entry.action.clone()).collect();
-    assert_eq!(actions, ["create-tenant", "add-access-key", "revoke", "reprotect", "destroy"]);
+    assert_eq!(
+        actions,
+        ["format-raise", "create-tenant", "add-access-key", "revoke", "reprotect", "destroy"]
+    );
 }
 
 #[tokio::test(start_paused = true)]

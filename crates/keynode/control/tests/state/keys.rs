@@ -56,7 +56,7 @@ fn a_late_copy_of_an_order_does_not_undo_a_later_order() {
 
 #[test]
 fn a_reprotection_in_a_log_of_the_first_release_joins_any_earlier_job() {
-    let mut world = World::new(3);
+    let mut world = World::in_format(3, 3, keyfall_types::FormatVersion::V1);
     world.revoke();
     world.reprotect();
     assert_eq!(world.key_states(), [Revoked, Active]);

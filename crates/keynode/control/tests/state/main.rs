@@ -2,8 +2,11 @@
 
 mod catalog;
 mod destruction;
+mod disks;
+mod health;
 mod keys;
 mod nodes;
 mod placement;
+mod safety;
 mod status;
 mod world;

@@ -4,14 +4,10 @@ use keyfall_control::state::Command;
 use keyfall_proto::control::{ControlError, GroupFilled};
 use keyfall_proto::lease::{ClusterId, StopCleanly};
 use keyfall_proto::operator::NodeChange;
-use keyfall_proto::view::Membership::{self, Evicted, Leaving, Member};
+use keyfall_proto::view::Membership::{Evicted, Leaving, Member};
 use keyfall_types::{Incarnation, NodeId};
 
 use crate::world::World;
-
-fn membership(world: &World, id: u32) -> Membership {
-    world.state.view.nodes[&NodeId(id)].membership
-}
 
 #[test]
 fn rule_11_only_the_same_trusted_disk_keeps_its_incarnation() {
@@ -95,16 +91,16 @@ fn eviction_waits_for_groups_ranges_and_the_survey() {
     world.wipe(12);
     assert!(world.survey() > first_survey, "a lost disk voids what it confirmed");
     world.pass_surveys();
-    assert_eq!(membership(&world, 11), Leaving);
+    assert_eq!(world.membership(11), Leaving);
     world.settle_ranges();
-    assert_eq!(membership(&world, 11), Evicted);
+    assert_eq!(world.membership(11), Evicted);
     assert!(!world.renew(11, Vec::new(), None));
     let incarnation = world.start(11).disk.incarnation;
-    assert_eq!((incarnation, membership(&world, 11)), (Incarnation(2), Evicted));
+    assert_eq!((incarnation, world.membership(11)), (Incarnation(2), Evicted));
     world.change_node(11, NodeChange::Resume).unwrap();
-    assert_eq!(membership(&world, 11), Evicted, "its disk is not erased");
+    assert_eq!(world.membership(11), Evicted, "its disk is not erased");
     world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();
-    assert_eq!(membership(&world, 11), Member);
+    assert_eq!(world.membership(11), Member);
 }
 
 #[test]
@@ -131,12 +127,12 @@ fn a_silent_node_is_evicted_unless_it_returns_or_many_are_silent() {
     assert_eq!(world.plan(), 0);
     world.start(12);
     world.plan();
-    assert_eq!(membership(&world, 11), Leaving);
+    assert_eq!(world.membership(11), Leaving);
     world.start(11);
-    assert_eq!(membership(&world, 11), Member);
+    assert_eq!(world.membership(11), Member);
     world.kill(11);
     world.finish_departures();
-    assert_eq!(membership(&world, 11), Evicted);
+    assert_eq!(world.membership(11), Evicted);
 }
 
 #[test]
@@ -144,11 +140,11 @@ fn a_drained_node_goes_when_it_stops_and_stays_out_until_resumed() {
     let mut world = World::new(5);
     world.change_node(11, NodeChange::Drain).unwrap();
     world.finish_departures();
-    assert_eq!(membership(&world, 11), Leaving);
+    assert_eq!(world.membership(11), Leaving);
     world.kill(11);
     let incarnation = world.start(11).disk.incarnation;
     world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();
-    assert_eq!(membership(&world, 11), Evicted);
+    assert_eq!(world.membership(11), Evicted);
     world.change_node(11, NodeChange::Resume).unwrap();
     assert_eq!(world.settle_groups(), 30);
 }
@@ -165,13 +161,13 @@ fn only_a_node_that_no_operator_evicted_rejoins_by_itself() {
             world.change_node(11, NodeChange::Evict).unwrap();
         }
         world.finish_departures();
-        assert_eq!(membership(&world, 11), Evicted);
+        assert_eq!(world.membership(11), Evicted);
         if after {
             world.change_node(11, NodeChange::Evict).unwrap();
         }
         let incarnation = world.start(11).disk.incarnation;
         world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();
-        assert_eq!(membership(&world, 11), expected);
+        assert_eq!(world.membership(11), expected);
     }
 }
 

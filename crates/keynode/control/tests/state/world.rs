@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyfall_control::planner::{self, Ages};
+use keyfall_control::report::Reporter;
 use keyfall_control::state::{Command, FreshKey, KeyOrder, NewTenant, Outcome, RaiseFormat, State};
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::control::{
     ControlResult, GroupFilled, KeyReport, SurveyCounts, SurveyFinding, SweepTotals,
 };
 use keyfall_proto::lease::{CleanReport, ClusterId, DiskMark, Register, Registered, Renewal};
-use keyfall_proto::operator::{Destruction, NodeChange, Order};
+use keyfall_proto::operator::{Destruction, NodeChange, NodeInfo, Order};
 use keyfall_proto::settings::{Founder, Genesis};
-use keyfall_proto::view::{ClusterView, KeyState, NodeKind, ViewUpdate};
+use keyfall_proto::standing::Standing;
+use keyfall_proto::view::{ClusterView, KeyState, Membership, NodeKind, ViewUpdate};
 use keyfall_types::*;
 
 pub const TENANT: TenantId = TenantId(7);
@@ -24,6 +26,8 @@ pub struct World {
     pub disks: BTreeMap<u32, DiskMark>,
     /// How long every node that is down has been silent, and every move has run.
     pub waited: Duration,
+    /// What each node says with its renewals, if it has anything to say.
+    standings: BTreeMap<u32, Standing>,
     zones: u32,
     /// Kept by deltas alone, and compared after every command.
     copy: ClusterView,
@@ -46,13 +50,17 @@ impl World {
     }
 
     pub fn in_zones(storage: u32, zones: u32) -> Self {
-        let (state, disks, waited, copy) = Default::default();
-        let mut world = Self { state, now: Timestamp(1000), disks, waited, zones, copy };
+        Self::in_format(storage, zones, FormatVersion::NEWEST)
+    }
+
+    pub fn in_format(storage: u32, zones: u32, format: FormatVersion) -> Self {
+        let (state, disks, waited, standings, copy) = Default::default();
+        let mut world = Self { state, now: Timestamp(1000), disks, waited, standings, zones, copy };
         let ids = || KEY_NODES.into_iter().chain(11..11 + storage);
         let genesis =
             Genesis { nodes: ids().map(|id| world.founder(id)).collect(), ..Genesis::default() };
         world.apply(Command::Found { cluster: ClusterId(1), genesis }).unwrap();
-        let raise = RaiseFormat { to: FormatVersion::NEWEST, readers: Default::default() };
+        let raise = RaiseFormat { to: format, readers: Default::default() };
         world.apply(Command::RaiseFormat(raise)).unwrap();
         ids().for_each(|id| _ = world.start(id));
         let (name, access_key) = ("acme".into(), "KEY".into());
@@ -76,7 +84,10 @@ impl World {
         Founder { id: NodeId(id), name: format!("node-{id}"), kind, address: String::new(), zone }
     }
 
+    /// As through the log, so a command loses the fields that the cluster's format lacks.
     pub fn apply(&mut self, command: Command) -> ControlResult<Outcome> {
+        let logged = || postcard::from_bytes(&postcard::to_stdvec(&command)?);
+        let command = self.state.format().coding(logged).unwrap();
         let before = self.state.view.clone();
         let outcome = self.state.apply(self.now, command);
         let update = match before.revision {
@@ -99,6 +110,9 @@ impl World {
             address,
             zone,
             disk: self.disks.get(&id).copied(),
+            follows: Some(
+                self.state.view.nodes.get(&NodeId(id)).map_or(Start(0), |node| node.start),
+            ),
             reads: FormatVersion::NEWEST,
         }
     }
@@ -121,9 +135,41 @@ impl World {
         let disk = self.disks.get_mut(&id).unwrap();
         disk.counter = disk.counter.next();
         let (start, counter) = (self.state.view.nodes[&NodeId(id)].start, disk.counter);
-        let renewal = Renewal { start, counter, clean, keys };
+        let standing = Some(self.standings.get(&id).cloned().unwrap_or_default());
+        let renewal = Renewal { start, counter, clean, keys, standing };
         let outcome = self.apply(Command::Renew(vec![(NodeId(id), renewal)]));
         matches!(outcome, Ok(Outcome::Renewed { granted, .. }) if granted == [true])
+    }
+
+    pub fn stand(&mut self, id: u32, standing: Standing) {
+        self.standings.insert(id, standing);
+        assert!(self.renew(id, Vec::new(), None));
+    }
+
+    /// Control runs on for this long.
+    pub fn pass(&mut self, time: Duration) {
+        self.now = self.now.plus(time);
+        self.state.run_until(Timestamp(0).plus(self.state.uptime + time));
+    }
+
+    pub fn reporter(&self) -> Reporter {
+        let (state, (loads, silences)) = (self.state.clone(), Default::default());
+        let voters = state.view.key_voters().map(|id| (id, state.view.nodes[&id].incarnation));
+        let voters = voters.collect();
+        Reporter { state, now: self.now, leader: NodeId(1), loads, silences, voters }
+    }
+
+    pub fn info(&self, id: u32) -> NodeInfo {
+        self.reporter().nodes().into_iter().find(|node| node.id == NodeId(id)).unwrap()
+    }
+
+    pub fn membership(&self, id: u32) -> Membership {
+        self.state.view.nodes[&NodeId(id)].membership
+    }
+
+    pub fn refill(&mut self, id: u32) {
+        let groups: Vec<_> = self.state.groups_kept_on(NodeId(id)).map(|(id, _)| id).collect();
+        groups.into_iter().for_each(|group| _ = self.fill(group, NodeId(id)).unwrap());
     }
 
     pub fn kill(&mut self, id: u32) {
@@ -176,6 +222,7 @@ impl World {
         let report = KeyReport {
             held: self.state.view.revision,
             erased: self.state.view.revision,
+            audit_level_with: self.state.view.key_voters().collect(),
             ..KeyReport::default()
         };
         nodes.iter().for_each(|id| assert!(self.renew(*id, Vec::new(), Some(report.clone()))));

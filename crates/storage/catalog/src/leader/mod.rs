@@ -87,8 +87,18 @@ pub async fn run_office(server: Arc<Server>) {
         office.descriptors.deliver(member, |ranges| ReportRanges { ranges }),
         office.findings.deliver(member, |findings| ReportSurveys { findings }),
         balance::keep_leaders_even(&server),
+        report_waiting_replicas(&server),
         deafness::hand_over_while_deaf(&server),
     );
+}
+
+/// A node is not settled while one of its replicas cannot vote (rule 11).
+async fn report_waiting_replicas(server: &Server) {
+    loop {
+        let waits = |hosted: &&Arc<Hosted>| hosted.group.watch().borrow().recovering;
+        server.member.report_ranges_waiting(server.all_hosted().iter().filter(waits).count());
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
 }
 
 /// Boxed, so that a follower does not carry the duties' state.

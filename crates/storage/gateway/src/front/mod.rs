@@ -101,10 +101,10 @@ impl Front {
     async fn route(&self, request: Request<Body>, exchange: &Exchange) -> S3Result<HttpResponse> {
         let (mut head, body) = request.into_parts();
         guards::check(&mut head)?;
-        if self.member.is_evicted() {
+        if self.member.is_denied_keys() {
             // One that has just returned is a member again in a moment.
             let (mut views, me) = (self.member.watch(), self.member.me());
-            let rejoined = async { views.wait_for(|view| !view.is_evicted(me)).await.is_ok() };
+            let rejoined = async { views.wait_for(|view| !view.is_denied_keys(me)).await.is_ok() };
             if tokio::time::timeout(LEASE_PATIENCE, rejoined).await != Ok(true) {
                 return Err(s3_error!(ServiceUnavailable, "This node was evicted. Use another."));
             }

@@ -1,0 +1,177 @@
+//! Gathering what the node's parts cannot do, and what they may lack, for its renewals.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keyfall_proto::control::NodeLoad;
+use keyfall_proto::standing::{Standing, Work};
+use keyfall_proto::view::{ClusterView, Steering};
+use keyfall_types::{GroupId, NodeId, Revision};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::member::{Member, Shared};
+
+/// Every renewal repeats each cause, and control commits them all.
+const MAX_CAUSE_CHARS: usize = 300;
+const MAX_PEERS_NAMED: usize = 5;
+/// Work that gets nowhere for this long is named to the operator.
+const STALL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Reports {
+    troubles: BTreeMap<Work, String>,
+    comparisons: BTreeMap<GroupId, Comparison>,
+    /// Since when each fill has failed, and why it last did.
+    fill_failures: BTreeMap<GroupId, (Instant, String)>,
+    /// The sweeps' bytes done and left, and since when.
+    sweeps_stand: Option<((u64, u64), Instant)>,
+    ranges_waiting: u32,
+    empty_at: Option<Revision>,
+    cut_off_since: Option<Instant>,
+}
+
+struct Comparison {
+    began: Instant,
+    copies_missing: u64,
+}
+
+fn shortened(cause: &str) -> String {
+    cause.chars().take(MAX_CAUSE_CHARS).collect()
+}
+
+impl Member {
+    /// Says that `work` fails, with the file or peer and the system's error, or with `None` that it
+    /// succeeds again. Other nodes then spare this one that work, so the caller must go on trying.
+    pub fn report_trouble(&self, work: Work, cause: Option<String>) {
+        self.shared.report_trouble(work, cause);
+    }
+
+    pub fn troubles(&self) -> BTreeMap<Work, String> {
+        self.shared.reports.lock().troubles.clone()
+    }
+
+    /// Since when the node has been able to take every write. `None` while it is not.
+    pub fn watch_attendance(&self) -> watch::Receiver<Option<Instant>> {
+        self.shared.attends_since.subscribe()
+    }
+
+    /// Of all that was acknowledged in `group` before `began`, the node lacks this many sound copies.
+    pub fn report_comparison(&self, group: GroupId, began: Instant, copies_missing: u64) {
+        self.shared.reports.lock().comparisons.insert(group, Comparison { began, copies_missing });
+    }
+
+    /// With `None` once the fill has succeeded.
+    pub fn report_fill_failure(&self, group: GroupId, cause: Option<String>) {
+        let failures = &mut self.shared.reports.lock().fill_failures;
+        let since = failures.remove(&group).map_or_else(Instant::now, |(since, _)| since);
+        failures.extend(cause.map(|cause| (group, (since, shortened(&cause)))));
+    }
+
+    pub fn report_ranges_waiting(&self, count: usize) {
+        self.shared.reports.lock().ranges_waiting = count.try_into().unwrap_or(u32::MAX);
+    }
+
+    /// The node was leaving at `revision`, and has since found no segment file on its disk.
+    pub fn report_empty(&self, revision: Revision) {
+        if self.shared.reports.lock().empty_at.replace(revision).is_none() {
+            self.shared.renew_now.notify_one();
+        }
+    }
+}
+
+impl Shared {
+    pub fn report_trouble(&self, work: Work, cause: Option<String>) {
+        let mut reports = self.reports.lock();
+        let changed = match &cause {
+            Some(cause) => reports.troubles.insert(work, shortened(cause)).is_none(),
+            None => reports.troubles.remove(&work).is_some(),
+        };
+        drop(reports);
+        match cause.filter(|_| changed) {
+            Some(cause) => tracing::error!(work = work.name(), cause, "this node is in trouble"),
+            None if changed => tracing::info!(work = work.name(), "the trouble has passed"),
+            None => {}
+        }
+        self.note_attendance();
+    }
+
+    /// Call this just before and after each grant, so that no gap between leases goes unseen.
+    pub fn note_attendance(&self) {
+        let misses_writes = |work: &Work| matches!(work, Work::Store | Work::Space | Work::Peers);
+        let attends = !self.reports.lock().troubles.keys().any(misses_writes)
+            && self.lease.borrow().is_held(Instant::now());
+        self.attends_since.send_if_modified(|since| {
+            let changes = since.is_some() != attends;
+            if changes {
+                *since = attends.then(Instant::now);
+            }
+            changes
+        });
+    }
+
+    pub fn standing(&self) -> Standing {
+        let view = self.view.load_full();
+        let load = self.load.lock().clone();
+        self.report_trouble(Work::Sweep, self.sweep_trouble(&view, &load));
+        self.report_trouble(Work::Peers, self.cut_off(&view));
+        let attends_since = *self.attends_since.borrow();
+        let mut reports = self.reports.lock();
+        let is_kept = |id: &GroupId| view.groups.get(id).is_some_and(|g| g.is_kept_on(self.me));
+        reports.fill_failures.retain(|id, _| is_kept(id));
+        let mut failures = reports.fill_failures.iter();
+        let failure = failures.find(|(_, (since, _))| since.elapsed() >= STALL);
+        let mut standing = Standing {
+            troubles: reports.troubles.clone(),
+            ranges_waiting: reports.ranges_waiting,
+            empty_at: reports.empty_at,
+            capacity_bytes: load.stored_bytes + load.free_bytes,
+            fill_failure: failure.map(|(id, (_, cause))| format!("group {id}: {cause}")),
+            ..Standing::default()
+        };
+        for (id, _) in view.groups.iter().filter(|(_, group)| group.has_member(self.me)) {
+            let last = reports.comparisons.get(id);
+            let is_fresh = last.zip(attends_since).is_some_and(|(last, since)| last.began >= since);
+            standing.groups_uncompared += u32::from(!is_fresh);
+            let missing = last.map(|last| last.copies_missing).filter(|missing| *missing > 0);
+            standing.copies_missing.extend(missing.map(|missing| (*id, missing)));
+        }
+        standing
+    }
+
+    /// A sweep that hangs reports no error, so its figures are watched too.
+    fn sweep_trouble(&self, view: &ClusterView, load: &NodeLoad) -> Option<String> {
+        let is_unsteered =
+            |id| view.tenants.get(id).is_some_and(|tenant| tenant.steering == Steering::default());
+        let sweeps = || load.sweeps.iter().map(|(_, sweep)| sweep);
+        let should_move = self.lease.borrow().is_held(Instant::now())
+            && !view.is_denied_keys(self.me)
+            && load.sweeps.iter().any(|(id, sweep)| is_unsteered(id) && sweep.stuck.is_empty());
+        let figures = (sweeps().map(|s| s.bytes_done).sum(), sweeps().map(|s| s.bytes_left).sum());
+        let stand = &mut self.reports.lock().sweeps_stand;
+        let unchanged = stand.filter(|(earlier, _)| *earlier == figures);
+        *stand = should_move.then(|| unchanged.unwrap_or((figures, Instant::now())));
+        let stalled = stand.filter(|(_, since)| since.elapsed() >= STALL).map(|_| {
+            "its sweep has got nowhere for half a minute; its disk or the key nodes may hang".into()
+        });
+        sweeps().find_map(|sweep| sweep.trouble.clone()).or(stalled)
+    }
+
+    /// Whether most of the node's partners have been silent for longer than dead ones could stay up.
+    fn cut_off(&self, view: &ClusterView) -> Option<String> {
+        let shared = view.groups.values().filter(|group| group.has_member(self.me));
+        let partners = shared.flat_map(|group| group.nodes());
+        let partners: BTreeSet<_> = partners.filter(|n| *n != self.me && view.is_up(*n)).collect();
+        let is_silent = |node: &&NodeId| self.finder().net().is_silent(**node);
+        let silent: Vec<_> = partners.iter().filter(is_silent).collect();
+        let since = &mut self.reports.lock().cut_off_since;
+        *since = (silent.len() * 2 > partners.len()).then(|| since.unwrap_or_else(Instant::now));
+        let lasted = since.map_or(Duration::ZERO, |since| since.elapsed());
+        (lasted > view.settings.lease * 5 / 4).then(|| {
+            let name = |id| format!("{} at {}", view.nodes[id].name, view.nodes[id].address);
+            let names: Vec<_> = silent.iter().copied().take(MAX_PEERS_NAMED).map(name).collect();
+            let (silent, all, names) = (silent.len(), partners.len(), names.join(", "));
+            format!("{silent} of its {all} partners are up, but do not answer it: {names}")
+        })
+    }
+}

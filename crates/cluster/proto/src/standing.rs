@@ -1,0 +1,91 @@
+//! What a node says of itself with each renewal: what it cannot do, and what it may lack.
+
+use std::collections::BTreeMap;
+
+use keyfall_types::{GroupId, Revision};
+use serde::{Deserialize, Serialize};
+
+/// Something that a running node may be unable to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Work {
+    /// Write, sync or read its copies.
+    Store,
+    /// Find room for new data.
+    Space,
+    /// Rewrite what it has under a revoked key.
+    Sweep,
+    /// Reach the nodes with which it shares groups.
+    Peers,
+    /// Sync the counter that each renewal carries.
+    Lease,
+    /// Store a revocation, without which its lease is of no use.
+    Fences,
+    /// Store, open or erase key files.
+    Keys,
+    /// Keep its copy of the audit.
+    Audit,
+}
+
+impl Work {
+    pub const ALL: [Self; 8] = [
+        Self::Store,
+        Self::Space,
+        Self::Sweep,
+        Self::Peers,
+        Self::Lease,
+        Self::Fences,
+        Self::Keys,
+        Self::Audit,
+    ];
+
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Store => "store",
+            Self::Space => "space",
+            Self::Sweep => "sweep",
+            Self::Peers => "peers",
+            Self::Lease => "lease",
+            Self::Fences => "fences",
+            Self::Keys => "keys",
+            Self::Audit => "audit",
+        }
+    }
+
+    /// Whether clients should go to another node. A full disk or a stuck sweep fails no read, and
+    /// may well strike every node at once.
+    pub const fn turns_clients_away(self) -> bool {
+        !matches!(self, Self::Space | Self::Sweep)
+    }
+}
+
+/// It speaks for one start while that has its lease.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Each with the file or peer, and the system's error.
+    pub troubles: BTreeMap<Work, String>,
+    /// Groups that it has not compared with their other members since it could last have missed a write.
+    pub groups_uncompared: u32,
+    /// Copies that it should have, but could not fetch or cannot read.
+    pub copies_missing: BTreeMap<GroupId, u64>,
+    /// Why one of its fills has been failing for half a minute.
+    pub fill_failure: Option<String>,
+    /// Its replicas of ranges that cannot vote yet (rule 11).
+    pub ranges_waiting: u32,
+    /// It was leaving at this revision, and then found no segment file on its disk.
+    pub empty_at: Option<Revision>,
+    /// What it stores and what is free. Zero if that is not known.
+    pub capacity_bytes: u64,
+}
+
+impl Standing {
+    pub fn is_full(&self) -> bool {
+        self.troubles.contains_key(&Work::Space)
+    }
+
+    /// A full disk is no sickness, whatever else it stops: evicting the node would only fill others.
+    pub fn is_sick(&self) -> bool {
+        let is_excused = |work: &Work| self.is_full() && *work != Work::Peers;
+        !self.troubles.keys().all(is_excused)
+    }
+}

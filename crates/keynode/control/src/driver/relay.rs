@@ -1,0 +1,61 @@
+//! A voter passes a node's call on to the leader, so that one broken link holds up no job.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_net::{Peer, Request, requests};
+use keyfall_proto::control::{
+    ControlError, ControlResult, DiskErased, GroupFilled, PlaceRange, ReportRanges, ReportSurveys,
+};
+use keyfall_proto::lease::{Register, Registered, StopCleanly};
+use keyfall_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::service::Service;
+
+/// Short, as the caller asks this voter nothing else meanwhile, though it may have become the leader.
+pub(super) const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Relayed<R>(Peer, R);
+
+requests! {
+    Relayed<Register> => ControlResult<Registered>, "control.relayed-register", Consensus, [Key];
+    Relayed<StopCleanly> => ControlResult<()>, "control.relayed-stop", Consensus, [Key];
+    Relayed<GroupFilled> => ControlResult<()>, "control.relayed-group-filled", Foreground, [Key];
+    Relayed<DiskErased> => ControlResult<()>, "control.relayed-disk-erased", Foreground, [Key];
+    Relayed<ReportRanges> => ControlResult<()>, "control.relayed-ranges", Foreground, [Key];
+    Relayed<ReportSurveys> => ControlResult<()>, "control.relayed-surveys", Foreground, [Key];
+    Relayed<PlaceRange> => ControlResult<Vec<NodeId>>, "control.relayed-place-range", Foreground, [Key];
+}
+
+impl Service {
+    /// As [`Self::handle`], but what only the leader can answer is passed on to it, once.
+    pub fn handle_relayed<R, T, Fut>(self: &Arc<Self>, handler: fn(Arc<Self>, Peer, R) -> Fut)
+    where
+        R: Request<Reply = ControlResult<T>> + Clone,
+        Relayed<R>: Request<Reply = ControlResult<T>>,
+        T: Send + 'static,
+        Fut: Future<Output = ControlResult<T>> + Send + 'static,
+    {
+        self.handle(move |service, voter, Relayed(peer, request)| async move {
+            service.check_voter(voter)?;
+            handler(service, peer, request).await
+        });
+        self.handle(move |service, peer, request: R| async move {
+            let leader = match handler(service.clone(), peer, request.clone()).await {
+                Err(ControlError::NotLeader(Some(leader))) => leader,
+                answer => return answer,
+            };
+            let relayed = service.net.call(leader, Relayed(peer, request), RELAY_TIMEOUT).await;
+            relayed.unwrap_or(Err(ControlError::NotLeader(Some(leader))))
+        });
+    }
+
+    pub fn check_voter(&self, peer: Peer) -> ControlResult<()> {
+        if self.replica.with(|state| state.view.key_voters().any(|voter| voter == peer.node)) {
+            return Ok(());
+        }
+        Err(ControlError::NotLeader(None))
+    }
+}

@@ -1,0 +1,118 @@
+//! Naming the node that a move, a drain or a survey waits for.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keyfall_proto::catalog::RangeDescriptor;
+use keyfall_proto::operator::{Blocker, quoted};
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{NodeId, SurveyId};
+
+use super::Reporter;
+
+/// A survey that gets nowhere for this long has its ranges' nodes named.
+const STALL: Duration = Duration::from_secs(30);
+
+impl Reporter {
+    /// What the node says that it cannot do.
+    pub(super) fn trouble(&self, node: NodeId) -> Option<Blocker> {
+        let standing = self.state.nodes[&node].standing.as_ref();
+        let standing = standing.filter(|standing| !standing.troubles.is_empty())?;
+        let causes: Vec<_> = standing.troubles.values().map(String::as_str).collect();
+        let (causes, name) = (causes.join("; "), quoted(self.name(node)));
+        let next = if !standing.is_sick() {
+            "Free space on its disk, delete objects, or add a node: `keyfall node add`.".into()
+        } else if self.state.view.nodes[&node].kind == NodeKind::Storage {
+            format!(
+                "Mend that, or run `keyfall node evict {name}`. After `evict_after` the cluster \
+                 does that by itself, if it can spare the node."
+            )
+        } else {
+            format!("Mend that, or run `keyfall node evict {name}`.")
+        };
+        Some(self.on_node(node, "node-trouble", format!("{causes}. {next}")))
+    }
+
+    fn unfit(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<Blocker> {
+        let nodes = BTreeSet::from_iter(nodes).into_iter();
+        let known = nodes.filter(|node| self.state.nodes.contains_key(node));
+        let why = |node| {
+            if self.seems_down(node) { Some(self.node_down(node)) } else { self.trouble(node) }
+        };
+        known.filter_map(why).collect()
+    }
+
+    /// For the groups that `node` is filling or giving up.
+    pub(super) fn group_waits(&self, node: NodeId) -> Vec<Blocker> {
+        let (mut fillers, mut sources) = (BTreeSet::new(), BTreeSet::new());
+        for (_, group) in self.state.groups_kept_on(node) {
+            let step = group.moving.filter(|step| [step.from, step.to].contains(&node));
+            let refills = group.has_member(node) && group.witnesses().all(|other| other != node);
+            if step.is_some() || refills {
+                fillers.insert(step.map_or(node, |step| step.to));
+                sources.extend(group.nodes().filter(|other| *other != node));
+            }
+        }
+        if fillers.is_empty() {
+            return self.unplanned(node);
+        }
+        let failing = fillers.iter().filter_map(|id| {
+            let cause = self.state.nodes[id].standing.as_ref()?.fill_failure.as_ref()?;
+            let advice = format!("It cannot fetch {cause}. Mend that; it goes on trying.");
+            Some(self.on_node(*id, "fill-failing", advice))
+        });
+        let mut blockers: Vec<_> = failing.collect();
+        let copying =
+            fillers.iter().map(|id| self.on_node(*id, "copying", "It is fetching groups."));
+        if blockers.is_empty() {
+            blockers.extend(copying);
+        } else {
+            blockers.extend(self.unfit(sources));
+        }
+        blockers
+    }
+
+    /// A leaving node has groups, but none of them moves.
+    fn unplanned(&self, node: NodeId) -> Vec<Blocker> {
+        let mut blockers = self.explain_gaps(&self.state.departure_gaps(node));
+        if blockers.is_empty() {
+            blockers = self.unfit(self.state.staying_storage().map(|(id, _)| id));
+        }
+        blockers
+    }
+
+    /// A range changes its voters only while most of them can vote.
+    pub(super) fn range_waits(&self, node: NodeId) -> Vec<Blocker> {
+        let ranges = self.state.directory.onward_from(&Default::default());
+        let partners = ranges.filter(|range| range.voters.contains(&node)).flat_map(voters);
+        let mut blockers = self.unfit(partners.filter(|other| *other != node));
+        let advice = "Ranges of the catalog are changing their voters here, or waiting to hear \
+                      from them. If that lasts, see `keyfall status`.";
+        blockers.push(self.on_node(node, "ranges-moving", advice));
+        blockers
+    }
+
+    /// Empty while the survey gets on.
+    pub(super) fn survey_waits(&self, survey: SurveyId) -> Vec<Blocker> {
+        let survey = &self.state.surveys[&survey];
+        let ranges = self.state.directory.onward_from(&survey.span().start);
+        let ranges = ranges.map_while(|range| Some((range, range.span.intersect(survey.span())?)));
+        let silent = ranges.filter(|(_, span)| !survey.has_heard_of(&span.start));
+        let nodes: BTreeSet<_> = silent.flat_map(|(range, _)| voters(range)).collect();
+        if self.state.uptime - survey.advanced_at < STALL || nodes.is_empty() {
+            return Vec::new();
+        }
+        let unfit = self.unfit(self.state.storage_members().map(|(id, _)| id));
+        if !unfit.is_empty() {
+            return unfit;
+        }
+        let advice = "It has a range that has not answered for half a minute. A large range may \
+                      take longer; if it lasts, read this node's log and check its links.";
+        let known = nodes.into_iter().filter(|node| self.state.nodes.contains_key(node));
+        known.map(|node| self.on_node(node, "range-silent", advice)).collect()
+    }
+}
+
+fn voters(range: &RangeDescriptor) -> impl Iterator<Item = NodeId> {
+    range.voters.iter().copied()
+}

@@ -1,0 +1,129 @@
+//! Which disk a node has now, and which it had before (rule 11).
+
+use std::collections::BTreeMap;
+
+use keyfall_proto::catalog::Position;
+use keyfall_proto::control::KeyReport;
+use keyfall_proto::lease::DiskMark;
+use keyfall_proto::view::{Membership, NodeKind};
+use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, Start};
+use serde::{Deserialize, Serialize};
+
+use super::{About, CLUSTER_ACTOR, State};
+
+const FORMER_DISKS_KEPT: usize = 64;
+/// More renewals than any start makes.
+const COUNTERS_PER_START: u64 = 1 << 32;
+
+/// The disks that a node has had, and that have not come back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerDisks {
+    disks: BTreeMap<Incarnation, FormerDisk>,
+    /// Of all that the node has had, so that no two disks get one number.
+    highest: Incarnation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct FormerDisk {
+    /// The last that it sent. A disk with a lower one is only an old copy of it.
+    counter: DiskCounter,
+    /// When another was found in its place.
+    left: Revision,
+    /// False once the node was evicted: then it comes back only to be erased.
+    may_resume: bool,
+}
+
+impl FormerDisks {
+    /// Whether one of them was still in use at `revision`, and so may have what existed then.
+    pub fn any_since(&self, revision: Revision) -> bool {
+        self.disks.values().any(|disk| disk.left >= revision)
+    }
+
+    pub(super) fn forbid_resuming(&mut self) {
+        self.disks.values_mut().for_each(|disk| disk.may_resume = false);
+    }
+
+    /// Notes that `found` is in the place of `present`. Returns the incarnation that it resumes.
+    fn swap(
+        &mut self,
+        present: Option<(Incarnation, FormerDisk)>,
+        found: Option<DiskMark>,
+    ) -> Option<Incarnation> {
+        self.highest = self.highest.max(present.map(|(id, _)| id).unwrap_or_default());
+        self.disks.extend(present);
+        if self.disks.len() > FORMER_DISKS_KEPT {
+            let oldest = self.disks.iter().min_by_key(|(_, disk)| disk.left).map(|(id, _)| *id);
+            self.disks.retain(|id, _| Some(*id) != oldest);
+        }
+        let mark = found?;
+        let back =
+            *self.disks.get(&mark.incarnation).filter(|disk| mark.counter >= disk.counter)?;
+        self.disks.remove(&mark.incarnation);
+        (mark.trusted && back.may_resume).then_some(mark.incarnation)
+    }
+}
+
+impl State {
+    pub(super) fn is_same_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {
+        let (node, record) = (&self.view.nodes[&id], &self.nodes[&id]);
+        disk.map_or(node.start == Start(0), |mark| {
+            mark.trusted
+                && mark.incarnation == node.incarnation
+                && mark.counter >= record.counter
+                && record.unerased_since.is_none()
+        })
+    }
+
+    /// Each start counts on from above all earlier ones. Otherwise an image of a start that counted
+    /// without reaching control could pass for the disk of a later start.
+    pub(super) fn first_counter(&self, id: NodeId, disk: Option<DiskMark>) -> DiskCounter {
+        let on_disk = disk.map(|mark| mark.counter).unwrap_or_default();
+        if self.format() < FormatVersion::V2 {
+            return on_disk;
+        }
+        let given = self.nodes[&id].registration.map(|(_, answer)| answer.disk.counter);
+        DiskCounter(on_disk.max(given.unwrap_or_default()).0.saturating_add(COUNTERS_PER_START))
+    }
+
+    /// A disk that comes back as it left resumes its incarnation: its Raft replicas have forgotten
+    /// nothing. Its copies count again only once they are level, as another disk took writes meanwhile.
+    pub(super) fn change_disk(&mut self, id: NodeId, disk: Option<DiskMark>) {
+        let (revision, remembers) = (self.next_revision(), self.format() >= FormatVersion::V2);
+        let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
+        let is_member = node.membership != Membership::Evicted;
+        let mut resumed = None;
+        if remembers {
+            let present =
+                FormerDisk { counter: record.counter, left: revision, may_resume: is_member };
+            let present = (node.start > Start(0)).then_some((node.incarnation, present));
+            resumed = record.former_disks.swap(present, disk);
+            record.refilling_since = self.uptime;
+        } else {
+            record.disk_replaced = disk.map_or(Some(revision), |_| record.disk_replaced);
+            let ranges = self.directory.onward_from(&Position::default());
+            let ranges = ranges.filter(|range| range.voters.contains(&id));
+            record.ranges_to_mend = ranges.map(|r| (r.span.start.clone(), r.generation)).collect();
+        }
+        let highest = node.incarnation.max(record.former_disks.highest);
+        let on_disk = disk.map(|mark| mark.incarnation).unwrap_or_default();
+        // A disk is ahead of control only after a restore. Its Raft replicas are then still good.
+        let is_ahead = on_disk > highest && disk.is_some_and(|mark| mark.trusted);
+        node.incarnation =
+            resumed.unwrap_or(if is_ahead { on_disk } else { highest.max(on_disk).next() });
+        record.counter = disk.map(|mark| mark.counter).unwrap_or_default();
+        (record.keys, record.stopped_cleanly) = (KeyReport::default(), false);
+        if disk.is_some() && !is_member {
+            // This may be a disk from before the erasure, which no proof since has covered.
+            record.unerased_since.get_or_insert(revision);
+        }
+        let was_witness = node.kind == NodeKind::Storage && is_member;
+        let detail = format!("{}, incarnation {}", node.name, node.incarnation);
+        let action = if resumed.is_some() { "node-disk-back" } else { "node-new-disk" };
+        self.audit(CLUSTER_ACTOR, action, About::Cluster, detail);
+        self.void_disk_reports(id);
+        if was_witness {
+            self.unfill(id);
+            self.void_surveys();
+        }
+    }
+}

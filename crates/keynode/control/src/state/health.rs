@@ -1,0 +1,98 @@
+//! What each node can do, by its own word, and for how long it has been unable to.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keyfall_proto::standing::Standing;
+use keyfall_proto::view::Condition;
+use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
+
+use super::{Reason, State};
+
+/// The time of a smaller sweep says little about a node's speed.
+const LEAST_BYTES_TO_TIME: u64 = 1 << 30;
+
+impl State {
+    /// Tells the state, before a command, what control's steady clock read as that was proposed.
+    pub fn run_until(&mut self, steady: Timestamp) {
+        self.uptime = self.uptime.max(Duration::from_millis(steady.0));
+    }
+
+    /// For how long control has run while the node was down or sick.
+    pub fn unfit_for(&self, id: NodeId) -> Duration {
+        self.nodes[&id].unfit_since.map_or(Duration::ZERO, |since| self.uptime - since)
+    }
+
+    pub(super) fn note_standing(&mut self, id: NodeId, standing: Standing) {
+        self.change_condition(id, |condition| {
+            (condition.sick, condition.full) = (standing.is_sick(), standing.is_full());
+            condition.groups_short = standing.copies_missing.keys().copied().collect();
+        });
+        let record = &mut self.nodes[&id];
+        // Groups move with each change, so the small ones of a shared file system do not count.
+        if standing.capacity_bytes.abs_diff(record.capacity_bytes) > record.capacity_bytes / 10
+            && standing.capacity_bytes > 0
+        {
+            record.capacity_bytes = standing.capacity_bytes;
+        }
+        record.standing = Some(standing);
+    }
+
+    /// Call this whenever the node may have become fit or unfit.
+    pub(super) fn note_fitness(&mut self, id: NodeId) {
+        if self.view.is_fit(id) {
+            self.nodes[&id].unfit_since = None;
+            self.forgive_silence(id);
+        } else if self.format() >= FormatVersion::V2 {
+            let record = &mut self.nodes[&id];
+            record.unfit_since.get_or_insert(self.uptime);
+            record.interrupted_at = self.now;
+        }
+    }
+
+    /// Call this whenever the node's departure may have begun or ended.
+    pub(super) fn note_rights(&mut self, id: NodeId) {
+        let leaving = self.nodes[&id].departure.as_ref();
+        let barred = leaving.is_some_and(|leaving| leaving.reason == Reason::Evict);
+        self.change_condition(id, |condition| condition.barred = barred);
+    }
+
+    pub(super) fn set_behind(&mut self, behind: &BTreeSet<NodeId>) {
+        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            self.change_condition(id, |condition| condition.behind = behind.contains(&id));
+        }
+    }
+
+    fn change_condition(&mut self, id: NodeId, change: impl FnOnce(&mut Condition)) {
+        let mut condition = self.view.condition(id).clone();
+        change(&mut condition);
+        if condition == *self.view.condition(id) || self.format() < FormatVersion::V2 {
+            return;
+        }
+        if condition == Condition::default() {
+            self.view.conditions.remove(&id);
+        } else {
+            self.view.conditions.insert(id, condition);
+        }
+    }
+
+    /// Compares the nodes that ran through the whole of a large job, for placement.
+    pub(super) fn time_sweeps(&mut self, tenant: TenantId) {
+        let job = &self.jobs[&tenant];
+        let timed = job.reports.iter().filter(|(id, report)| {
+            self.format() >= FormatVersion::V2
+                && report.totals.bytes >= LEAST_BYTES_TO_TIME
+                && self.nodes[*id].interrupted_at < job.started_at
+        });
+        let rates = timed.map(|(id, report)| {
+            let elapsed_ms = report.time.since(job.started_at).as_millis().max(1) as u64;
+            ((report.totals.bytes / elapsed_ms).max(1), *id)
+        });
+        let mut rates: Vec<_> = rates.collect();
+        rates.sort_unstable();
+        for (rate, id) in &rates {
+            let median = rates[rates.len() / 2].0;
+            self.nodes[id].slower_by_percent = 100 - (rate * 100 / median).min(100) as u8;
+        }
+    }
+}

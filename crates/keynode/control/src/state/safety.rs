@@ -1,0 +1,236 @@
+//! The one question behind "settled", a drain, an eviction and a destruction: is everything safe
+//! without this?
+//!
+//! | Evidence | Given by | Lapses |
+//! |---|---|---|
+//! | A filled group, a clean walk, a range's voter | One disk | With that disk |
+//! | Keys, the audit | One start | With that start |
+//! | Compared copies, replicas that vote | One start, under one unbroken lease | With that lease |
+//! | A survey, of what is committed or still being written | All witnesses | With any one's disk, or a fill in doubt |
+//!
+//! What has not been shown counts as lacking.
+
+use std::collections::BTreeSet;
+
+use keyfall_proto::catalog::{Position, RangeDescriptor};
+use keyfall_proto::view::{COPIES, MAJORITY, Membership, NodeKind};
+use keyfall_types::{FormatVersion, Incarnation, NodeId, Revision, SurveyId, TenantId};
+
+use super::{DepartureStage, Stage, State};
+use crate::planner;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Without {
+    /// Any one disk, lost unannounced. A node is settled if no gap names it.
+    AnyDisk,
+    /// A member, once its share has been made again from the others. Then it may begin to leave.
+    Member(NodeId),
+    /// A leaving node's disk, as things are now. Then it is drained, or may be evicted.
+    Disk(NodeId),
+    /// Then they may be destroyed (rules 4 and 5).
+    RevokedKeys(TenantId),
+}
+
+/// Why it is not safe yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Gap {
+    DiskUnreported(NodeId),
+    Unverified(SurveyId),
+    KeyNotHeld(NodeId),
+    /// Too few would remain without this one.
+    TooFewNodes(NodeId),
+    /// Without this one, more replicas would share a zone.
+    TooFewZones(NodeId),
+    /// A group cannot be rebuilt while this member is down or unfilled.
+    NeededAsSource(NodeId),
+    Down(NodeId),
+    /// It has yet to fill a group, or to give one up.
+    GroupsToMove(NodeId),
+    /// It has not shown that it has every copy that its groups' other members have.
+    CopiesMissing(NodeId),
+    /// A fill of one of its groups may have left a chunk behind, which this survey looks for.
+    InDoubt(NodeId, SurveyId),
+    /// A range has yet to get a voter on its present disk, or to give one up.
+    RangesToMove(NodeId),
+    AuditBehind(NodeId),
+}
+
+impl Gap {
+    pub fn node(self) -> Option<NodeId> {
+        match self {
+            Self::Unverified(_) => None,
+            Self::DiskUnreported(node)
+            | Self::KeyNotHeld(node)
+            | Self::TooFewNodes(node)
+            | Self::TooFewZones(node)
+            | Self::NeededAsSource(node)
+            | Self::Down(node)
+            | Self::GroupsToMove(node)
+            | Self::CopiesMissing(node)
+            | Self::InDoubt(node, _)
+            | Self::RangesToMove(node)
+            | Self::AuditBehind(node) => Some(node),
+        }
+    }
+}
+
+impl State {
+    /// Empty exactly when everything is safe.
+    pub fn gaps(&self, without: Without) -> Vec<Gap> {
+        let mut gaps = BTreeSet::new();
+        match without {
+            Without::AnyDisk => {
+                let members = self.view.nodes.keys().filter(|id| !self.view.is_evicted(**id));
+                gaps.extend(members.filter(|id| !self.is_up(**id)).map(|id| Gap::Down(*id)));
+                gaps.extend(self.chunk_gaps().chain(self.range_gaps()));
+                let newest_key = self.newest_key_revision();
+                gaps.extend(self.view.key_voters().flat_map(|id| self.voter_gaps(id, newest_key)));
+            }
+            Without::Member(id) => match self.view.nodes[&id].kind {
+                NodeKind::Storage => gaps.extend(self.rebuild_gaps(id)),
+                NodeKind::KeyVoter => gaps.extend(self.remaining_voter_gaps(id)),
+                NodeKind::KeyLearner => {}
+            },
+            Without::Disk(id) => {
+                match self.nodes[&id].departure.as_ref().map(|leaving| leaving.stage) {
+                    Some(DepartureStage::Verified) => {}
+                    Some(DepartureStage::Verifying(id)) => _ = gaps.insert(Gap::Unverified(id)),
+                    _ => _ = gaps.insert(Gap::GroupsToMove(id)),
+                }
+                gaps.extend((self.directory.ranges_on(id) > 0).then_some(Gap::RangesToMove(id)));
+            }
+            Without::RevokedKeys(tenant) => {
+                let Some(job) = self.jobs.get(&tenant) else { return Vec::new() };
+                gaps.extend(self.unreported(job).map(Gap::DiskUnreported));
+                if let Stage::Verifying(survey) = job.stage {
+                    gaps.insert(Gap::Unverified(survey));
+                }
+                gaps.extend(self.new_key_gaps(tenant));
+            }
+        }
+        gaps.into_iter().collect()
+    }
+
+    pub fn is_safe(&self, without: Without) -> bool {
+        self.gaps(without).is_empty()
+    }
+
+    pub fn destruction_gaps(&self, tenant: TenantId) -> Vec<Gap> {
+        self.gaps(Without::RevokedKeys(tenant))
+    }
+
+    pub fn departure_gaps(&self, node: NodeId) -> Vec<Gap> {
+        self.gaps(Without::Member(node))
+    }
+
+    /// Before version 2 nodes could not say more, so less is asked of them.
+    fn asks_for_standing(&self) -> bool {
+        self.format() >= FormatVersion::V2
+    }
+
+    fn chunk_gaps(&self) -> impl Iterator<Item = Gap> {
+        let unfinished = self.view.groups.values().flat_map(|group| {
+            let unfilled = group.members.iter().filter(|m| !m.filled).map(|m| m.node);
+            unfilled.chain(group.moving.iter().flat_map(|step| [step.from, step.to]))
+        });
+        let short = self.storage_members().map(|(id, _)| id).filter(|id| {
+            self.nodes[id].standing.as_ref().map_or(self.asks_for_standing(), |standing| {
+                standing.groups_uncompared > 0 || !standing.copies_missing.is_empty()
+            })
+        });
+        let doubted = self.doubt.into_iter().flat_map(|survey| {
+            let groups = self.view.surveys[&survey].groups.iter().flatten();
+            let nodes = groups.flat_map(|id| self.view.groups[id].nodes());
+            nodes.map(move |node| Gap::InDoubt(node, survey))
+        });
+        unfinished.map(Gap::GroupsToMove).chain(short.map(Gap::CopiesMissing)).chain(doubted)
+    }
+
+    fn range_gaps(&self) -> impl Iterator<Item = Gap> {
+        let ranges = self.directory.onward_from(&Position::default());
+        let absent = ranges.flat_map(|range| {
+            range.voters.iter().copied().filter(|id| !self.votes_with_present_disk(*id, range))
+        });
+        let waiting = self.nodes.iter().filter(|(_, record)| {
+            record.standing.as_ref().is_some_and(|standing| standing.ranges_waiting > 0)
+        });
+        absent.chain(waiting.map(|(id, _)| *id)).map(Gap::RangesToMove)
+    }
+
+    fn votes_with_present_disk(&self, id: NodeId, range: &RangeDescriptor) -> bool {
+        let (Some(node), Some(record)) = (self.view.nodes.get(&id), self.nodes.get(&id)) else {
+            return false;
+        };
+        match range.voters.iter().zip(&range.incarnations).find(|(voter, _)| **voter == id) {
+            Some((_, incarnation)) => *incarnation == node.incarnation,
+            None if self.asks_for_standing() => {
+                node.incarnation == Incarnation::FIRST
+                    && !record.former_disks.any_since(Revision(0))
+            }
+            None => record.ranges_to_mend.iter().all(|(start, generation)| {
+                !range.span.contains(start) || range.generation > *generation
+            }),
+        }
+    }
+
+    /// What a voter lacks of the keys, and of the entries that the others which are up can give it.
+    fn voter_gaps(&self, id: NodeId, newest_key: Revision) -> impl Iterator<Item = Gap> + use<> {
+        let report = &self.nodes[&id].keys;
+        let mut others = self.view.key_voters().filter(|other| *other != id && self.is_up(*other));
+        let is_behind = self.asks_for_standing()
+            && others.any(|other| !report.audit_level_with.contains(&other));
+        let keys = (!report.holds_all(newest_key)).then_some(Gap::KeyNotHeld(id));
+        keys.into_iter().chain(is_behind.then_some(Gap::AuditBehind(id)))
+    }
+
+    /// Most of the remaining voters must be up and lack nothing (rule 5).
+    fn remaining_voter_gaps(&self, id: NodeId) -> Vec<Gap> {
+        let newest_key = self.newest_key_revision();
+        let gap_of = |voter| match self.is_up(voter) {
+            true => self.voter_gaps(voter, newest_key).next(),
+            false => Some(Gap::Down(voter)),
+        };
+        let remaining: Vec<_> = self.view.key_voters().filter(|voter| *voter != id).collect();
+        let lagging: Vec<_> = remaining.iter().copied().filter_map(gap_of).collect();
+        match remaining.len() {
+            0 | 1 => vec![Gap::TooFewNodes(id)],
+            count if lagging.len() * 2 >= count => lagging,
+            _ => Vec::new(),
+        }
+    }
+
+    /// The keys that the tenant's data is now under must be on a majority of voters, and on every
+    /// one that is fit (rule 5).
+    fn new_key_gaps(&self, tenant: TenantId) -> impl Iterator<Item = Gap> {
+        let made = self.tenants[&tenant].active().created_revision;
+        let holds = |voter: &NodeId| {
+            let mut keys = self.view.tenants[&tenant].live_keys.iter();
+            keys.all(|(v, key)| key.revoked || self.nodes[voter].keys.holds(tenant, *v, made))
+        };
+        let (holding, lacking): (Vec<_>, Vec<_>) = self.view.key_voters().partition(holds);
+        let on_majority = holding.len() > lacking.len();
+        let awaited = lacking.into_iter().filter(move |id| !on_majority || self.view.is_fit(*id));
+        awaited.map(Gap::KeyNotHeld)
+    }
+
+    fn rebuild_gaps(&self, id: NodeId) -> Vec<Gap> {
+        if self.staying_storage().filter(|(other, _)| *other != id).count() < COPIES {
+            return vec![Gap::TooFewNodes(id)];
+        }
+        // The copies of a node that is unfit are lost to its zone already.
+        let is_of_use =
+            self.view.is_fit(id) && self.view.nodes[&id].membership == Membership::Member;
+        if self.asks_for_standing() && is_of_use && planner::crowds_zones_without(self, id) {
+            return vec![Gap::TooFewZones(id)];
+        }
+        let mut gaps = Vec::new();
+        for (_, group) in self.groups_kept_on(id).filter(|(_, group)| group.has_member(id)) {
+            let ready: Vec<_> = self.view.witnesses_up(group).collect();
+            if ready.len() < MAJORITY {
+                let missing = group.nodes().filter(|node| *node != id && !ready.contains(node));
+                gaps.extend(missing.map(Gap::NeededAsSource));
+            }
+        }
+        gaps
+    }
+}

@@ -1,0 +1,108 @@
+//! Which disk and which start a call comes from.
+
+use keyfall_control::report;
+use keyfall_control::state::{Command, KeyOrder};
+use keyfall_proto::control::ControlError;
+use keyfall_proto::lease::DiskMark;
+use keyfall_proto::operator::NodeChange;
+use keyfall_types::{DiskCounter, Incarnation, NodeId};
+
+use crate::world::{KEY_NODES, World, order};
+
+#[test]
+fn d6_the_registration_of_a_dead_process_changes_nothing() {
+    let mut world = World::new(3);
+    let late = Command::Register(NodeId(11), world.registration(11));
+    let start = world.start(11).start;
+    let before = world.state.view.clone();
+    assert_eq!(world.apply(late), Err(ControlError::StartedSince(start)));
+    assert_eq!(world.state.view, before);
+    assert!(world.renew(11, Vec::new(), None));
+}
+
+#[test]
+fn a4_a_disk_that_comes_back_as_it_left_resumes_its_incarnation_but_is_no_witness() {
+    let mut world = World::new(3);
+    let real = world.disks[&11];
+    assert_eq!(world.wipe(11).disk.incarnation, Incarnation(2));
+    world.refill(11);
+    let stand_in = world.disks.insert(11, real).unwrap();
+    let back = world.start(11);
+    assert_eq!((back.disk.incarnation, back.stopped_cleanly), (Incarnation(1), false));
+    let groups = world.state.view.groups.values();
+    assert!(groups.flat_map(|group| group.witnesses()).all(|node| node != NodeId(11)));
+    assert_eq!(world.wipe(11).disk.incarnation, Incarnation(3), "no number is used twice");
+    world.disks.insert(11, stand_in);
+    assert_eq!(world.start(11).disk.incarnation, Incarnation(2));
+}
+
+#[test]
+fn a4_no_old_copy_damaged_disk_or_disk_of_an_evicted_node_resumes() {
+    let older = |mark: DiskMark| DiskMark { counter: DiskCounter(mark.counter.0 - 1), ..mark };
+    let damaged = |mark| DiskMark { trusted: false, ..mark };
+    for spoil in [older, damaged] {
+        let mut world = World::new(3);
+        let real = world.disks[&11];
+        world.wipe(11);
+        world.disks.insert(11, spoil(real));
+        assert_eq!(world.start(11).disk.incarnation, Incarnation(3));
+    }
+    let mut world = World::new(5);
+    let real = world.disks[&11];
+    world.wipe(11);
+    world.change_node(11, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    let incarnation = world.start(11).disk.incarnation;
+    world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();
+    world.change_node(11, NodeChange::Resume).unwrap();
+    world.disks.insert(11, real);
+    assert!(world.start(11).disk.incarnation > incarnation);
+}
+
+#[test]
+fn rule_11_an_image_that_counted_on_alone_does_not_pass_for_a_later_start() {
+    let mut world = World::new(3);
+    world.revoke();
+    // Cut off, the node counts a thousand renewals that never arrive.
+    let mark = world.disks[&11];
+    let unswept = DiskMark { counter: DiskCounter(mark.counter.0 + 1000), ..mark };
+    assert_eq!(world.start(11).disk.incarnation, Incarnation(1));
+    world.report_clean(&[11]);
+    world.disks.insert(11, unswept);
+    world.start(11);
+    assert!(world.state.jobs.values().all(|job| job.reports.is_empty()));
+}
+
+fn outstanding_after_a_job(world: &mut World) -> Vec<String> {
+    world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+    world.prove();
+    world.report_keys(&KEY_NODES);
+    let serial = *world.state.uncertified.get_min().unwrap();
+    world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
+    let certificate = report::certificate(&world.state, serial).unwrap();
+    certificate.disks_outstanding.into_iter().map(|disk| disk.node).collect()
+}
+
+#[test]
+fn a8_the_directory_that_stood_in_for_a_key_nodes_disk_is_named() {
+    let mut world = World::new(3);
+    let real = world.disks[&3];
+    world.wipe(3);
+    world.disks.insert(3, real);
+    world.start(3);
+    assert_eq!(outstanding_after_a_job(&mut world), ["node-3"]);
+    assert!(outstanding_after_a_job(&mut world).is_empty(), "it never had the next key");
+}
+
+#[test]
+fn a8_a_swapped_disk_is_named_but_a_damaged_one_that_stays_is_not() {
+    let mut world = World::new(3);
+    let old_copy = world.disks[&2];
+    world.start(2);
+    world.disks.insert(2, old_copy);
+    world.start(2);
+    world.wipe(12);
+    world.disks.get_mut(&3).unwrap().trusted = false;
+    world.start(3);
+    assert_eq!(outstanding_after_a_job(&mut world), ["node-2", "node-12"]);
+}

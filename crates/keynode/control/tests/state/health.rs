@@ -1,0 +1,206 @@
+//! Nodes that are sick, full, small, slow or emptied.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_control::planner;
+use keyfall_proto::control::{NodeLoad, SweepProgress, SweepTotals};
+use keyfall_proto::lease::CleanReport;
+use keyfall_proto::operator::{Blocker, NodeChange};
+use keyfall_proto::standing::{Standing, Work};
+use keyfall_proto::view::Membership::{Evicted, Leaving, Member};
+use keyfall_types::NodeId;
+
+use crate::world::{KEY_NODES, TENANT, World};
+
+const MINUTE: Duration = Duration::from_mins(1);
+
+fn troubled(work: Work) -> Standing {
+    Standing {
+        troubles: [(work, "7.seg: Input/output error".into())].into(),
+        ..Standing::default()
+    }
+}
+
+fn groups_on(world: &World, id: u32) -> usize {
+    world.state.groups_kept_on(NodeId(id)).count()
+}
+
+fn named<'a>(blockers: &'a [Blocker], kind: &str) -> Vec<&'a str> {
+    let of_kind = blockers.iter().filter(|blocker| blocker.kind == kind);
+    of_kind.filter_map(|blocker| blocker.node.as_deref()).collect()
+}
+
+#[test]
+fn e2_a_sick_node_is_named_passed_over_and_in_time_evicted() {
+    let mut world = World::new(5);
+    world.start(16);
+    world.plan();
+    assert!(groups_on(&world, 16) > 0);
+    world.reprotect();
+    world.stand(16, troubled(Work::Store));
+    world.report_keys(&KEY_NODES);
+    world.report_clean(&[11, 12, 13, 14, 15]);
+    let blockers = world.reporter().destruction_blockers(TENANT);
+    assert_eq!(named(&blockers, "node-trouble"), ["node-16"]);
+    assert!(blockers[0].advice.contains("7.seg: Input/output error"));
+    world.settle_groups();
+    assert_eq!(groups_on(&world, 16), 0, "its moves were given up");
+    world.pass(MINUTE * 9);
+    world.plan();
+    assert_eq!(world.membership(16), Member);
+    world.pass(MINUTE);
+    world.finish_departures();
+    assert_eq!(world.membership(16), Evicted);
+    world.pass_surveys();
+    assert!(world.state.jobs.is_empty());
+}
+
+#[test]
+fn e2_a_node_that_recovers_stays_and_so_does_a_full_one() {
+    let mut world = World::new(6);
+    world.stand(11, troubled(Work::Peers));
+    world.stand(12, troubled(Work::Space));
+    world.pass(MINUTE * 10);
+    world.plan();
+    assert_eq!((world.membership(11), world.membership(12)), (Leaving, Member));
+    world.stand(11, Standing::default());
+    assert_eq!(world.membership(11), Member);
+}
+
+#[test]
+fn a_sick_voter_that_cannot_store_the_new_key_holds_up_no_job() {
+    let mut world = World::new(3);
+    world.reprotect();
+    world.report_keys(&[1, 2]);
+    world.report_clean(&world.live_storage());
+    world.pass_surveys();
+    assert!(!world.state.jobs.is_empty());
+    world.stand(3, troubled(Work::Keys));
+    assert!(world.state.jobs.is_empty());
+}
+
+#[test]
+fn silence_adds_up_under_all_leaders_and_no_jump_of_a_clock_adds_to_it() {
+    let mut world = World::new(5);
+    world.kill(11);
+    world.now = world.now.plus(MINUTE * 1000);
+    world.pass(MINUTE * 9);
+    // The leader has only just started, and has timed nothing.
+    assert_eq!((world.waited, world.plan()), (Duration::ZERO, 0));
+    world.pass(MINUTE);
+    world.plan();
+    assert_eq!(world.membership(11), Leaving);
+}
+
+#[test]
+fn a_drain_names_the_node_that_it_waits_for() {
+    let mut world = World::new(4);
+    world.stand(12, troubled(Work::Space));
+    world.change_node(11, NodeChange::Drain).unwrap();
+    world.plan();
+    let fill_failure = Some("group 3: no answer in time".into());
+    world.stand(13, Standing { fill_failure, ..Standing::default() });
+    assert_eq!(named(&world.info(11).blockers, "fill-failing"), ["node-13"]);
+    world.settle_groups();
+    assert_eq!(named(&world.info(11).blockers, "node-trouble"), ["node-12"]);
+}
+
+#[test]
+fn a_survey_that_gets_nowhere_names_the_nodes_that_it_waits_for() {
+    let mut world = World::new(3);
+    world.reprotect();
+    world.report_keys(&KEY_NODES);
+    world.report_clean(&world.live_storage());
+    let blockers = |world: &World| world.reporter().destruction_blockers(TENANT);
+    assert_eq!(blockers(&world)[0].kind, "surveying");
+    world.pass(MINUTE / 2);
+    assert_eq!(named(&blockers(&world), "range-silent").len(), 3);
+    world.stand(12, troubled(Work::Peers));
+    assert_eq!(named(&blockers(&world), "node-trouble"), ["node-12"]);
+}
+
+fn with_capacity(world: &mut World, id: u32, megabytes: u64) {
+    world.stand(id, Standing { capacity_bytes: megabytes << 20, ..Standing::default() });
+}
+
+#[test]
+fn f3_groups_follow_capacity_but_not_its_small_changes() {
+    let mut world = World::new(3);
+    (11..14).for_each(|id| with_capacity(&mut world, id, 3000));
+    for id in 14..17 {
+        world.start(id);
+        with_capacity(&mut world, id, 500);
+    }
+    world.settle_groups();
+    let due = world.state.view.groups.len() * 3 / 21;
+    assert!((14..17).all(|id| groups_on(&world, id).abs_diff(due) <= 1), "{due} are due");
+    with_capacity(&mut world, 12, 2800);
+    with_capacity(&mut world, 15, 520);
+    assert_eq!(world.settle_groups(), 0);
+}
+
+#[test]
+fn after_a_job_a_slow_node_holds_less_but_one_that_was_down_does_not() {
+    let mut world = World::new(12);
+    world.now = world.now.plus(MINUTE);
+    world.reprotect();
+    world.report_keys(&KEY_NODES);
+    world.start(12);
+    for nodes in [13..23, 11..13] {
+        world.pass(MINUTE);
+        let totals = SweepTotals { bytes: 10 << 30, ..SweepTotals::default() };
+        let report = CleanReport { totals, ..world.clean_report() };
+        nodes.for_each(|id| _ = world.renew(id, vec![report.clone()], None));
+    }
+    assert_eq!(world.settle_groups(), 0);
+    world.pass_surveys();
+    world.settle_groups();
+    assert!((15..=16).contains(&groups_on(&world, 11)) && groups_on(&world, 12) >= 31);
+}
+
+#[test]
+fn only_the_few_nodes_that_would_finish_much_later_are_behind() {
+    let world = World::new(8);
+    let behind = |megabytes_left: [u64; 8]| {
+        let loads = (11..).zip(megabytes_left).map(|(id, left)| {
+            let sweep =
+                SweepProgress { bytes_left: left << 20, bytes_done: 1 << 30, ..Default::default() };
+            let (sweep_bytes_per_s, sweeps) = (10 << 20, vec![(TENANT, sweep)]);
+            (NodeId(id), Arc::new(NodeLoad { sweep_bytes_per_s, sweeps, ..NodeLoad::default() }))
+        });
+        Vec::from_iter(planner::nodes_behind(&world.state, &loads.collect()).iter().map(|id| id.0))
+    };
+    assert_eq!(behind([1000, 1200, 1000, 2000, 900, 1000, 1000, 1000]), [14]);
+    assert_eq!(behind([500, 600, 700, 0, 0, 0, 0, 0]), [12, 13]);
+    assert_eq!(behind([0, 0, 50, 0, 0, 0, 0, 0]), []);
+}
+
+#[test]
+fn a_slow_refill_is_spread_over_other_nodes_and_endangered_groups_go_first() {
+    let mut world = World::new(30);
+    world.wipe(11);
+    assert_eq!(world.plan(), 0);
+    world.pass(MINUTE / 2);
+    (12..22).for_each(|id| _ = world.change_node(id, NodeChange::Drain).unwrap());
+    world.plan();
+    let moves = world.state.view.groups.values().filter_map(|group| group.moving);
+    let rebuilds: Vec<_> = moves.filter(|step| step.from == NodeId(11)).collect();
+    assert_eq!(rebuilds.len(), 30, "the drains wait for the groups that lack a copy");
+    assert!(rebuilds.iter().map(|step| step.to).collect::<BTreeSet<_>>().len() >= 15);
+}
+
+#[test]
+fn a_job_has_a_dead_node_rebuilt_early_but_evicted_no_sooner() {
+    let mut world = World::new(6);
+    world.kill(11);
+    world.pass(MINUTE);
+    assert_eq!(world.plan(), 0);
+    world.reprotect();
+    world.finish_departures();
+    assert_eq!((groups_on(&world, 11), world.membership(11)), (0, Member));
+    world.pass(MINUTE * 9);
+    world.plan();
+    assert_eq!(world.state.view.surveys[&world.survey()].groups.as_ref().unwrap().len(), 30);
+}

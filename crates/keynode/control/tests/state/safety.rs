@@ -1,0 +1,165 @@
+//! Whether everything is safe without a disk or a node.
+
+use keyfall_control::state::{Command, Gap, Without};
+use keyfall_proto::catalog::{RangeDescriptor, Span};
+use keyfall_proto::control::{ControlError, GroupFilled, KeyReport};
+use keyfall_proto::operator::{NodeChange, NodeState};
+use keyfall_proto::standing::Standing;
+use keyfall_proto::view::Membership;
+use keyfall_types::{GroupId, Incarnation, NodeId, RangeId, TenantId};
+
+use crate::world::{KEY_NODES, World};
+
+fn gaps(world: &World) -> Vec<Gap> {
+    world.state.gaps(Without::AnyDisk)
+}
+
+#[test]
+fn d9_a_node_is_settled_only_once_both_halves_of_a_split_have_its_new_disk() {
+    let mut world = World::new(3);
+    assert_eq!(gaps(&world), []);
+    let parent = world.ranges().remove(0);
+    world.wipe(11);
+    world.refill(11);
+    let report = |world: &mut World, range: RangeDescriptor, generation, disk| {
+        let disk_of = |node: &NodeId| Incarnation(if node.0 == 11 { disk } else { 1 });
+        let incarnations = range.voters.iter().map(disk_of).collect();
+        let range = RangeDescriptor { generation, incarnations, ..range };
+        world.apply(Command::Ranges(vec![range])).unwrap();
+    };
+    world.ranges().into_iter().skip(1).for_each(|range| report(&mut world, range, 2, 2));
+    let cut = Span::of_tenant(TenantId(99)).start;
+    let half = |id, span| RangeDescriptor { id, span, ..parent.clone() };
+    let left = half(parent.id, Span { end: Some(cut.clone()), ..parent.span.clone() });
+    let right = half(RangeId(77), Span { start: cut, ..parent.span.clone() });
+    for (range, generation, disk) in [(&left, 2, 1), (&left, 3, 2), (&right, 2, 1)] {
+        report(&mut world, range.clone(), generation, disk);
+        assert_eq!(gaps(&world), [Gap::RangesToMove(NodeId(11))]);
+    }
+    report(&mut world, right, 3, 2);
+    assert_eq!(gaps(&world), []);
+    world.stand(12, Standing { ranges_waiting: 1, ..Standing::default() });
+    assert_eq!(gaps(&world), [Gap::RangesToMove(NodeId(12))]);
+}
+
+#[test]
+fn d10_a_voter_is_not_settled_or_relied_on_before_it_has_copied_the_audit() {
+    let mut world = World::new(3);
+    world.wipe(3);
+    let (held, audit_level_with) = (world.state.view.revision, [NodeId(1)].into());
+    world.renew(3, Vec::new(), Some(KeyReport { held, audit_level_with, ..KeyReport::default() }));
+    assert_eq!(gaps(&world), [Gap::AuditBehind(NodeId(3))]);
+    assert!(matches!(world.change_node(2, NodeChange::Evict), Err(ControlError::Blocked(_))));
+    world.report_keys(&KEY_NODES);
+    assert_eq!(gaps(&world), []);
+    world.change_node(2, NodeChange::Evict).unwrap();
+}
+
+#[test]
+fn d11_missing_copies_are_counted_and_unsettle_their_node() {
+    let mut world = World::new(3);
+    let copies_missing = [(GroupId(1), 300), (GroupId(2), 29)].into();
+    world.stand(12, Standing { copies_missing, ..Standing::default() });
+    assert_eq!(world.reporter().cluster_status().groups_degraded, 2);
+    let node = world.info(12);
+    assert_eq!((node.settled, node.copies_missing), (false, 329));
+    world.stand(12, Standing::default());
+    assert!(world.info(12).settled && world.state.view.degraded_groups().next().is_none());
+}
+
+#[test]
+fn what_a_node_has_shown_of_its_copies_lapses_with_its_start() {
+    let mut world = World::new(3);
+    world.apply(Command::Register(NodeId(11), world.registration(11))).unwrap();
+    assert_eq!(gaps(&world), [Gap::CopiesMissing(NodeId(11))]);
+}
+
+#[test]
+fn d12_a_drain_that_would_crowd_a_zone_is_refused_unless_the_node_is_lost() {
+    // Nodes 11 and 14 share a zone.
+    let mut world = World::in_zones(4, 3);
+    assert!(matches!(world.change_node(13, NodeChange::Drain), Err(ControlError::Blocked(_))));
+    assert_eq!(world.reporter().departure_blockers(NodeId(13))[0].kind, "too-few-zones");
+    assert!(world.state.is_safe(Without::Member(NodeId(14))));
+    world.kill(13);
+    world.change_node(13, NodeChange::Evict).unwrap();
+}
+
+/// Finishes the moves off node 11, the last of them in doubt. Returns that group.
+fn move_off_in_doubt(world: &mut World) -> GroupId {
+    loop {
+        world.plan();
+        let groups = world.state.view.groups.clone();
+        for (group, step) in groups.iter().filter_map(|(id, group)| Some((*id, group.moving?))) {
+            let in_doubt = world.state.groups_kept_on(NodeId(11)).count() == 1;
+            let (epoch, incarnation) = (groups[&group].epoch, Incarnation::FIRST);
+            let filled = GroupFilled { group, epoch, incarnation, in_doubt };
+            world.apply(Command::GroupFilled(step.to, filled)).unwrap();
+            if in_doubt {
+                return group;
+            }
+        }
+    }
+}
+
+#[test]
+fn d14_an_eviction_surveys_every_group_that_the_node_has_ever_left() {
+    let at_once = |_: &mut World| {};
+    let after_a_resume = |world: &mut World| {
+        world.change_node(11, NodeChange::Resume).unwrap();
+        world.change_node(11, NodeChange::Evict).unwrap();
+    };
+    for interrupt in [at_once as fn(&mut World), after_a_resume] {
+        let mut world = World::new(6);
+        let had: Vec<_> = world.state.groups_kept_on(NodeId(11)).map(|(id, _)| id).collect();
+        world.kill(11);
+        world.change_node(11, NodeChange::Evict).unwrap();
+        move_off_in_doubt(&mut world);
+        interrupt(&mut world);
+        let [Gap::Unverified(survey), ..] = world.state.gaps(Without::Disk(NodeId(11)))[..] else {
+            panic!("no survey runs");
+        };
+        assert!(world.state.view.surveys[&survey].groups.iter().flatten().eq(&had));
+    }
+}
+
+#[test]
+fn a_group_that_moved_in_doubt_is_not_settled_until_its_chunks_are_confirmed() {
+    let mut world = World::new(6);
+    world.change_node(11, NodeChange::Drain).unwrap();
+    let group = move_off_in_doubt(&mut world);
+    world.change_node(11, NodeChange::Resume).unwrap();
+    let members: Vec<_> = world.state.view.groups[&group].nodes().collect();
+    assert!(members.iter().all(|node| !world.info(node.0).settled));
+    world.pass_surveys();
+    assert_eq!(gaps(&world), []);
+}
+
+#[test]
+fn d18_a_node_is_drained_only_once_its_disk_is_empty_and_then_is_not_outstanding() {
+    let mut world = World::new(5);
+    let too_early = Some(world.state.view.revision);
+    world.change_node(11, NodeChange::Drain).unwrap();
+    world.finish_departures();
+    world.stand(11, Standing { empty_at: too_early, ..Standing::default() });
+    let node = world.info(11);
+    assert_eq!((node.state, &*node.blockers[0].kind), (NodeState::Draining, "erasing"));
+    let empty_at = Some(world.state.view.revision);
+    world.stand(11, Standing { empty_at, ..Standing::default() });
+    assert_eq!(world.info(11).state, NodeState::Drained);
+    world.kill(11);
+    assert_eq!(world.state.view.nodes[&NodeId(11)].membership, Membership::Evicted);
+    world.reprotect();
+    world.prove();
+    assert_eq!(world.state.destructions[&1].evicted, []);
+}
+
+#[test]
+fn b8_an_ordered_eviction_bars_the_node_at_once_and_nodes_must_acknowledge_that() {
+    let mut world = World::new(5);
+    world.change_node(11, NodeChange::Evict).unwrap();
+    assert!(world.state.view.condition(NodeId(11)).barred);
+    assert_eq!(world.state.fence_revision, world.state.view.revision);
+    world.change_node(11, NodeChange::Drain).unwrap();
+    assert!(!world.state.view.condition(NodeId(11)).barred);
+}
