@@ -1,14 +1,16 @@
-//! A whole cluster in one thread, on a paused clock, an in-memory network and in-memory disks.
+//! A whole cluster of real nodes in one thread, on simulated clocks, an in-memory network and
+//! in-memory disks.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `cluster` | The nodes: real members, stores, custodians and repair, with stand-ins for Raft |
-//! | `clients` | S3's operations, and what their answers must be |
+//! | `world` | Time, and processes that can be frozen and killed |
+//! | `cluster` | The machines, their disks, and what control has decided so far |
+//! | `clients` | S3 requests, and what their answers must be |
 //! | `operator` | Rotations, revocations, destructions, drains and evictions |
 //! | `nemesis` | Faults, within what the promises allow |
-//! | `oracle` | What the disks must hold, at a destruction and at the end |
+//! | `oracle` | What the disks must hold: after a write, a move and a destruction, and at the end |
 //!
-//! A broken promise is a panic. `docs/simulation.md` says what is real and what stands in.
+//! A broken promise is a panic. `docs/simulation.md` lists the faults and the checks.
 
 pub mod clients;
 pub mod cluster;
@@ -17,8 +19,10 @@ pub mod operator;
 pub mod oracle;
 mod run;
 pub mod trace;
+pub mod world;
 
 pub use run::{Report, run};
+pub use world::simulate;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -29,4 +33,8 @@ fn random_ms(range: RangeInclusive<u64>) -> Duration {
 
 fn pick<T>(items: impl IntoIterator<Item = T>) -> Option<T> {
     rand::seq::IteratorRandom::choose(items.into_iter(), &mut rand::rng())
+}
+
+fn one_of<T: Copy, const N: usize>(choices: [T; N]) -> T {
+    choices[rand::random_range(0..N)]
 }

@@ -9,9 +9,11 @@ use std::ops::Range;
 use std::process::{ExitCode, exit};
 
 use clap::{ArgGroup, Parser};
-use tokio::time::Instant;
+use rustix::process::{Resource, Rlimit, setrlimit};
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
+
+const MOST_CPU_SECONDS: u64 = 120;
 
 /// Runs a Keyfall cluster in memory under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -36,11 +38,11 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
     range.filter(|range| !range.is_empty()).ok_or("give a range such as 0..1000".into())
 }
 
-struct SimulatedTime(Instant);
+struct SimulatedTime;
 
 impl FormatTime for SimulatedTime {
     fn format_time(&self, out: &mut Writer<'_>) -> fmt::Result {
-        write!(out, "{:8.3}", self.0.elapsed().as_secs_f64())
+        write!(out, "{:8.3}", keyfall_sim::world::elapsed().as_secs_f64())
     }
 }
 
@@ -49,14 +51,11 @@ fn run_seed(seed: u64, filter: Option<tracing_subscriber::filter::Targets>) {
     use tracing_subscriber::prelude::*;
 
     entropy::seed_this_thread(seed);
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    let runtime = runtime.expect("a runtime with no I/O always starts");
-    let report = runtime.block_on(async {
+    let report = keyfall_sim::simulate(async {
         // Drawn first, so that whatever the log draws changes nothing.
         _ = rand::random::<u64>();
         let layer = tracing_subscriber::fmt::layer().with_ansi(false);
-        let layer = layer.with_timer(SimulatedTime(Instant::now()));
+        let layer = layer.with_timer(SimulatedTime);
         if let Some(filter) = filter {
             tracing_subscriber::registry().with(layer).with(filter).init();
         }
@@ -74,6 +73,9 @@ fn main() -> ExitCode {
         return many::run(seeds, threads.or(cores).map_or(1, NonZero::get));
     }
     let seed = seed.expect("one of the two is required");
+    // A task that spins stops simulated time.
+    let limit = Some(MOST_CPU_SECONDS);
+    setrlimit(Resource::Cpu, Rlimit { current: limit, maximum: limit }).ok();
     // A panic in any task fails the seed.
     std::panic::set_hook(Box::new(move |panic| {
         println!("seed {seed} FAILED: {}", panic.to_string().replace('\n', " "));

@@ -1,28 +1,44 @@
 //! One run: work under faults, then rest, then the last checks.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::catalog::ObjectName;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::clients::Clients;
-use crate::cluster::{Cluster, PLAIN_BUCKET, TENANTS};
-use crate::{nemesis, operator, oracle, pick, random_ms};
+use crate::cluster::{Cluster, PLAIN_BUCKET, Shape};
+use crate::{nemesis, one_of, operator, oracle, random_ms};
 
 /// A lost call to control takes two minutes to time out, and garbage may wait for a whole scrub.
 const TIME_TO_COME_TO_REST: Duration = Duration::from_mins(5);
+const TIME_BEFORE_THE_RUNBOOK: Duration = Duration::from_secs(20);
 
 pub struct Report {
     pub trace_hash: u64,
     pub counts: BTreeMap<&'static str, u64>,
 }
 
-/// Draws everything from the thread's random generator. Needs a runtime whose clock is paused.
+fn random_shape() -> Shape {
+    let mut shape = Shape::of(match rand::random_range(0..100) {
+        0 => rand::random_range(16..=20),
+        1..=9 => rand::random_range(6..=8),
+        _ => rand::random_range(3..=5),
+    });
+    shape.key_nodes = if rand::random_bool(0.15) { 5 } else { 3 };
+    shape.settings.range_split_bytes = one_of([4 << 10, 16 << 10, 64 << 20]);
+    shape
+}
+
+/// Draws everything from the thread's random generator. Call it inside [`crate::simulate`].
 pub async fn run() -> Report {
-    let cluster = Cluster::start(rand::random_range(3..=5)).await;
-    let clients = Clients::new(&cluster);
+    let shape = random_shape();
+    let cluster = Cluster::start(shape.clone()).await;
+    cluster.trace.note(if shape.storage_nodes >= 16 { "large-cluster" } else { "cluster" }, shape);
+    let (clients, first_ranges) =
+        (Clients::start(&cluster).await, cluster.state().directory.range_count());
     let (faultless, moves_nodes) = (rand::random_bool(0.1), rand::random_bool(0.6));
     let mut actors = JoinSet::new();
     actors.spawn(clients.clone().keep_asking(faultless));
@@ -35,23 +51,32 @@ pub async fn run() -> Report {
 
     cluster.trace.note("heal", ());
     nemesis::heal(&cluster);
-    operator::wind_down(&cluster).await;
-    let deadline = Instant::now() + TIME_TO_COME_TO_REST;
-    let unfinished =
-        || oracle::unfinished_work(&cluster).or_else(|| oracle::flaw_on_disks(&cluster));
-    while let Some(work) = unfinished() {
-        assert!(Instant::now() < deadline, "P6: the cluster does not come to rest: {work}");
-        sleep(Duration::from_secs(1)).await;
+    actors.spawn(operator::wind_down(cluster.clone()));
+    actors.spawn(follow_the_runbook(cluster.clone()));
+    oracle::come_to_rest(&cluster, &clients, TIME_TO_COME_TO_REST).await;
+    actors.shutdown().await;
+    if cluster.state().directory.range_count() > first_ranges {
+        cluster.trace.note("ranges-split", ());
     }
-    let node = pick(cluster.storage_nodes().iter().filter_map(|node| node.serving()));
-    clients.read_everything(&node.expect("every node serves")).await;
+
+    let tenant = cluster.tenants()[0].id;
     for node in cluster.storage_nodes() {
-        let object =
-            ObjectName { tenant: TENANTS[0], bucket: PLAIN_BUCKET.into(), key: "last".into() };
-        let storage = node.storage().expect("every node serves");
-        let outcome = clients.put(&storage, &object, 1, false).await;
+        let object = ObjectName { tenant, bucket: PLAIN_BUCKET.into(), key: node.name() };
+        let outcome =
+            clients.put(&node.storage().expect("every node serves"), &object, 1, false).await;
         assert!(outcome.is_ok(), "P6: at rest, a write through node {} gave {outcome:?}", node.id);
     }
+    operator::reprotect(&cluster, tenant).await.expect("P6: a cluster at rest takes an order");
+    oracle::come_to_rest(&cluster, &clients, TIME_TO_COME_TO_REST).await;
+    operator::check_audit(&cluster, cluster.trace.counts().contains_key("damaged-file")).await;
     cluster.trace.note("end", rand::random::<u64>());
     Report { trace_hash: cluster.trace.hash(), counts: cluster.trace.counts() }
+}
+
+/// After passing faults alone, the cluster must serve again unaided.
+async fn follow_the_runbook(cluster: Arc<Cluster>) {
+    while !cluster.losses.lock().is_empty() {
+        sleep(TIME_BEFORE_THE_RUNBOOK).await;
+        operator::skip_recovery(&cluster).await;
+    }
 }

@@ -1,77 +1,85 @@
 //! A node's disk: jobs take time and overtake each other, and the oracle sees each new segment.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_disk::{Access, Disk, File, Job, MemoryDisk, Queue, Space};
 use keyfall_store::SegmentName;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
 
 use super::{Cluster, Crash, Node};
 use crate::random_ms;
+use crate::world::Process;
 
-/// Makes segments of 32 KiB, so that a few writes seal one.
+pub(super) const SEGMENTS: &str = "segments";
+/// For the segments. It makes them 32 KiB, so that a few writes seal one.
 pub const CAPACITY_BYTES: u64 = 2 << 20;
+pub const WHOLE_CAPACITY_BYTES: u64 = 4 << 30;
 pub const LONGEST_STALL: Duration = Duration::from_secs(5);
 
-/// All that a node keeps across a restart.
+/// A node's data directory.
 #[derive(Clone)]
 pub struct Drive {
+    /// The folder of segments.
     pub files: MemoryDisk,
-    /// The member's files.
-    pub mark: MemoryDisk,
 }
 
 impl Default for Drive {
     fn default() -> Self {
-        Self { files: MemoryDisk::new(CAPACITY_BYTES), mark: MemoryDisk::new(CAPACITY_BYTES) }
+        let files = MemoryDisk::new(WHOLE_CAPACITY_BYTES).at(SEGMENTS);
+        files.set_capacity(CAPACITY_BYTES);
+        Self { files }
     }
 }
 
 impl Drive {
     #[must_use]
     pub fn image(&self) -> Self {
-        Self { files: self.files.image(), mark: self.mark.image() }
+        Self { files: self.files.image() }
+    }
+
+    pub fn whole(&self) -> MemoryDisk {
+        self.files.top()
     }
 }
 
-/// One process's handle on its node's drive. It fails for good once the process has crashed.
+/// One process's handle on a folder of its node's drive.
 #[derive(Clone)]
 pub(super) struct Mounted {
-    cluster: Arc<Cluster>,
-    node: Arc<Node>,
-    files: MemoryDisk,
-    life: u64,
-    running_job: Arc<Mutex<Queue>>,
+    pub cluster: Arc<Cluster>,
+    pub node: Arc<Node>,
+    pub process: Process,
+    pub files: MemoryDisk,
 }
 
 impl Mounted {
-    pub fn new(cluster: &Arc<Cluster>, node: &Arc<Node>) -> Self {
-        let (files, life) = (node.drive.lock().files.clone(), node.life());
-        let running_job = Arc::new(Mutex::new(Queue::Reads));
-        Self { cluster: cluster.clone(), node: node.clone(), files, life, running_job }
-    }
-
+    /// The segments can be slow on their own, so that a node's lease outlasts their stall.
     async fn wait_for_turn(&self) {
-        let slowest_ms = *self.node.slowest_job_ms.lock();
+        let Node { slowest_job_ms, stalled_until, slowest_other_job_ms, .. } = &*self.node;
+        if !self.files.path().starts_with(SEGMENTS) {
+            let slowest_ms = *slowest_other_job_ms.lock();
+            return sleep(random_ms(0..=slowest_ms)).await;
+        }
+        let slowest_ms = *slowest_job_ms.lock();
         sleep(random_ms(0..=slowest_ms)).await;
-        let stalled_until = *self.node.stalled_until.lock();
-        if stalled_until > Instant::now() {
-            sleep_until(stalled_until + random_ms(0..=slowest_ms)).await;
+        // The story's clock is the system's.
+        let stall =
+            stalled_until.lock().into_std().saturating_duration_since(std::time::Instant::now());
+        if !stall.is_zero() {
+            sleep(stall + random_ms(0..=slowest_ms)).await;
         }
     }
 }
 
 impl Disk for Mounted {
-    fn spawn(&self, queue: Queue, job: Job) {
+    fn spawn(&self, _: Queue, job: Job) {
         let this = self.clone();
-        tokio::spawn(async move {
+        self.process.handle().spawn(async move {
             this.wait_for_turn().await;
-            *this.running_job.lock() = queue;
             job();
-            if this.node.life() == this.life && this.files.has_stopped() {
+            if this.files.has_stopped() && this.process.is_alive() {
                 this.node.crash(&this.cluster, Crash::random());
             }
         });
@@ -80,8 +88,7 @@ impl Disk for Mounted {
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         let file = self.files.create(name, access)?;
         if let Some(segment) = SegmentName::parse(name) {
-            let is_rewrite = *self.running_job.lock() == Queue::Background;
-            self.cluster.fences.check_new_segment(self.node.id, segment, is_rewrite);
+            self.cluster.fences.check_new_segment(&self.node, segment);
         }
         Ok(file)
     }
@@ -119,7 +126,7 @@ impl Disk for Mounted {
         self.files.remove_tree(name)
     }
 
-    fn path(&self) -> &std::path::Path {
+    fn path(&self) -> &Path {
         self.files.path()
     }
 

@@ -3,93 +3,113 @@
 mod control;
 mod disk;
 mod node;
-mod ranges;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use keyfall_control::state::State;
 use keyfall_net::memory::Network;
 use keyfall_proto::settings::{Founder, Genesis, Settings};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
+use keyfall_types::{ChunkId, NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use self::control::Control;
-pub use self::disk::{CAPACITY_BYTES, Drive, LONGEST_STALL};
-pub use self::node::{Crash, Node, Storage};
-pub use self::ranges::Ranges;
-use crate::oracle::Fences;
+pub use self::disk::{CAPACITY_BYTES, Drive, LONGEST_STALL, WHOLE_CAPACITY_BYTES};
+pub use self::node::{CHUNK_BYTES, Crash, Node, ROOT_KEY, Started, Storage};
+use crate::clients::History;
+use crate::operator::{self, Tenant};
+use crate::oracle::{Fences, Keys, Scans};
 use crate::trace::Trace;
 
-pub const KEY_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-pub const TENANTS: [TenantId; 2] = [TenantId(1), TenantId(2)];
 /// One for overwrites and deletes, and one for versions and holds.
 pub const PLAIN_BUCKET: &str = "plain";
 pub const LOCKED_BUCKET: &str = "locked";
+pub const USUAL_DELAY: Duration = Duration::from_millis(2);
 const FIRST_STORAGE_NODE: u32 = 11;
-const CATALOG_HOST: NodeId = NodeId(99);
+
+/// The cluster that is founded.
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub key_nodes: u32,
+    pub storage_nodes: u32,
+    pub settings: Settings,
+}
+
+impl Shape {
+    /// Its times are so short that a run of under a minute meets evictions and scrubs.
+    pub fn of(storage_nodes: u32) -> Self {
+        let settings = Settings {
+            lease: Duration::from_secs(3),
+            evict_after: Duration::from_secs(6),
+            delete_grace: Duration::from_secs(2),
+            compare_every: Duration::from_secs(15),
+            scrub_every: Duration::from_secs(16),
+            ..Settings::default()
+        };
+        Self { key_nodes: 3, storage_nodes, settings }
+    }
+}
 
 pub struct Cluster {
     pub trace: Trace,
     pub network: Network,
     pub control: Control,
-    pub ranges: Ranges,
+    pub history: History,
     pub fences: Fences,
+    pub keys: Keys,
+    pub scans: Scans,
+    /// The nodes whose disk was lost, and that Keyfall has not called settled since.
+    pub losses: Mutex<BTreeSet<NodeId>>,
+    pub a_clock_was_ahead: AtomicBool,
     /// Chunks of which one copy has had a bit flipped.
     pub rotted: Mutex<BTreeSet<ChunkId>>,
-    /// The one node whose reads may fail. With another down, a chunk can then seem lost for a time.
-    pub failing_reader: OnceLock<NodeId>,
-    /// Groups that were filled while no node that was up could read some copy.
-    pub doubted: Mutex<BTreeSet<GroupId>>,
+    /// Once a read has failed, a group may have had to move without a chunk.
+    pub reads_have_failed: AtomicBool,
+    genesis: Genesis,
+    tenants: OnceLock<[Tenant; 2]>,
     nodes: Mutex<BTreeMap<NodeId, Arc<Node>>>,
 }
 
-/// Short enough that a run of under a minute meets evictions, scrubs and the end of a grace.
-fn settings() -> Settings {
-    Settings {
-        lease: Duration::from_secs(3),
-        evict_after: Duration::from_secs(6),
-        delete_grace: Duration::from_secs(2),
-        compare_every: Duration::from_secs(15),
-        scrub_every: Duration::from_secs(16),
-        ..Settings::default()
-    }
-}
-
 fn founder(id: NodeId) -> Founder {
-    let kind = if KEY_NODES.contains(&id) { NodeKind::KeyVoter } else { NodeKind::Storage };
+    let kind = if id.0 < FIRST_STORAGE_NODE { NodeKind::KeyVoter } else { NodeKind::Storage };
     let name = format!("n{id}");
-    Founder { id, kind, address: name.clone(), zone: name.clone(), name }
+    Founder { id, kind, address: format!("{name}:1"), zone: name.clone(), name }
 }
 
 impl Cluster {
-    /// Returns once every node serves. Needs a runtime whose clock is paused.
-    pub async fn start(storage_nodes: u32) -> Arc<Self> {
-        let storage = (FIRST_STORAGE_NODE..).map(NodeId).take(storage_nodes as usize);
-        let ids: Vec<_> = KEY_NODES.into_iter().chain(storage).collect();
+    /// Returns once every node serves, and two tenants exist. Call it inside [`crate::simulate`].
+    pub async fn start(shape: Shape) -> Arc<Self> {
+        let storage = (FIRST_STORAGE_NODE..).take(shape.storage_nodes as usize);
+        let ids: Vec<_> = (1..=shape.key_nodes).chain(storage).map(NodeId).collect();
         let nodes = ids.iter().copied().map(founder).collect();
-        let trace = Trace::default();
-        let control = Control::found(trace.now(), Genesis { settings: settings(), nodes });
+        let (trace, control, history, fences, keys) = Default::default();
+        let (scans, losses, a_clock_was_ahead, rotted, reads_have_failed, tenants) =
+            Default::default();
         let cluster = Arc::new(Self {
-            ranges: Ranges::new(&control.view().first_ranges[0]),
-            network: Network::new(rand::random()),
             trace,
+            network: Network::new(rand::random()),
             control,
-            fences: Fences::default(),
-            rotted: Mutex::default(),
-            failing_reader: OnceLock::new(),
-            doubted: Mutex::default(),
+            history,
+            fences,
+            keys,
+            scans,
+            losses,
+            a_clock_was_ahead,
+            rotted,
+            reads_have_failed,
+            genesis: Genesis { settings: shape.settings, nodes },
+            tenants,
             nodes: Mutex::default(),
         });
-        cluster.network.set_delay(Duration::ZERO, Duration::from_millis(2));
-        tokio::spawn(cluster.clone().lead_control());
-        tokio::spawn(cluster.clone().lead_ranges());
+        cluster.network.set_delay(Duration::ZERO, USUAL_DELAY);
         ids.into_iter().for_each(|id| cluster.add(id));
-        let all_serve = || cluster.storage_nodes().iter().all(|node| node.serving().is_some());
+        let all_serve = || cluster.nodes().iter().all(|node| node.has_lease());
         assert!(until(Duration::from_secs(10), all_serve).await, "the cluster does not start");
+        let tenants = operator::create_tenants(&cluster).await;
+        cluster.tenants.get_or_init(|| tenants);
         cluster
     }
 
@@ -99,10 +119,20 @@ impl Cluster {
         node.start(self);
     }
 
-    pub fn add_storage_node(self: &Arc<Self>) {
-        let id = NodeId(FIRST_STORAGE_NODE + self.storage_nodes().len() as u32);
+    /// Starts a node that the cluster has never had.
+    pub fn join(self: &Arc<Self>, kind: NodeKind) {
+        let alike = if kind == NodeKind::Storage { self.storage_nodes() } else { self.key_nodes() };
+        let id = NodeId(alike.last().expect("there are founders").id.0 + 1);
         self.trace.note("join", id);
         self.add(id);
+    }
+
+    pub fn tenants(&self) -> &[Tenant; 2] {
+        self.tenants.get().expect("the cluster has started")
+    }
+
+    pub fn tenant(&self, id: TenantId) -> &Tenant {
+        self.tenants().iter().find(|tenant| tenant.id == id).expect("there is such a tenant")
     }
 
     pub fn node(&self, id: NodeId) -> Arc<Node> {
@@ -114,16 +144,15 @@ impl Cluster {
     }
 
     pub fn storage_nodes(&self) -> Vec<Arc<Node>> {
-        self.nodes().into_iter().filter(|node| !KEY_NODES.contains(&node.id)).collect()
+        self.nodes().into_iter().filter(|node| !node.is_key_node()).collect()
     }
 
-    /// Every address on the network.
-    pub fn hosts(&self) -> Vec<NodeId> {
-        self.nodes.lock().keys().copied().chain([CATALOG_HOST]).collect()
+    pub fn founding_key_nodes(&self) -> usize {
+        self.genesis.nodes.iter().filter(|node| node.kind != NodeKind::Storage).count()
     }
 
-    pub fn state(&self) -> State {
-        self.control.state()
+    pub fn key_nodes(&self) -> Vec<Arc<Node>> {
+        self.nodes().into_iter().filter(|node| node.is_key_node()).collect()
     }
 }
 

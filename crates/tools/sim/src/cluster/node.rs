@@ -1,28 +1,33 @@
-//! One machine, and the process on it, wired as `keyfall server` wires it.
+//! One machine, and the node's process on it.
 
-use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
-use async_trait::async_trait;
-use keyfall_catalog::Catalog;
-use keyfall_custodian::{Custodian, Opener};
-use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
-use keyfall_member::{FenceKeeper, Member, MemberConfig};
+use keyfall_admin::AdminConfig;
+use keyfall_catalog::{Catalog, RowsIn};
+use keyfall_disk::{Disk, MemoryDisk};
+use keyfall_gateway::{Gateway, Limits};
+use keyfall_keys::RootKeyFile;
+use keyfall_member::Member;
 use keyfall_net::{Net, Role};
-use keyfall_proto::control::KeyReport;
+use keyfall_node::{Host, KeyNode, NodeConfig, S3Config};
 use keyfall_proto::settings::Founder;
-use keyfall_proto::view::ClusterView;
-use keyfall_repair::Repair;
-use keyfall_replicas::Replicas;
+use keyfall_proto::view::NodeKind;
 use keyfall_store::Store;
-use keyfall_types::{Incarnation, NodeId};
+use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::disk::Mounted;
-use super::{CATALOG_HOST, Cluster, Drive, KEY_NODES, founder};
+use super::disk::{Mounted, SEGMENTS};
+use super::{Cluster, Drive, founder};
 use crate::random_ms;
+use crate::world::{self, Process, State, WallClock};
+
+/// So that a small body has several chunks.
+pub const CHUNK_BYTES: usize = 1024;
+pub const ROOT_KEY: &str = "root.key";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Crash {
@@ -41,191 +46,288 @@ impl Crash {
 pub struct Node {
     pub id: NodeId,
     pub drive: Mutex<Drive>,
+    /// A key node's root key is on this, which is never lost.
+    pub system_disk: Mutex<MemoryDisk>,
+    pub wall: WallClock,
+    /// These two are for jobs on the segments.
     pub slowest_job_ms: Mutex<u64>,
     pub stalled_until: Mutex<Instant>,
-    /// The incarnation whose drive was last swapped for an empty or old one.
-    pub lost_drive: Mutex<Option<Incarnation>>,
-    process: Mutex<Process>,
+    pub slowest_other_job_ms: Mutex<u64>,
+    life: Mutex<Life>,
 }
 
 #[derive(Default)]
-struct Process {
-    life: u64,
+struct Life {
     /// `None` while the node is down.
-    ended: Option<CancellationToken>,
-    member: Option<Member>,
-    storage: Option<Storage>,
+    running: Option<Running>,
+    /// Its drive was swapped or damaged, and no start has ended since.
+    hides_a_loss: bool,
+    clock_has_stopped: bool,
+    thawed_at: Duration,
 }
 
-/// The parts of a running storage node that a gateway or an oracle uses.
+struct Running {
+    process: Process,
+    net: Net,
+    shutdown: CancellationToken,
+    node: Option<Arc<keyfall_node::Node>>,
+}
+
+/// A process whose start has ended.
+#[derive(Clone)]
+pub struct Started {
+    pub process: Process,
+    pub net: Net,
+    pub node: Arc<keyfall_node::Node>,
+}
+
+/// The parts of a storage node that a client or an oracle uses.
 #[derive(Clone)]
 pub struct Storage {
+    pub process: Process,
     pub member: Member,
     pub store: Store,
-    pub opener: Opener,
     pub catalog: Catalog,
-    pub replicas: Replicas,
-    pub ended: CancellationToken,
+    pub gateway: Gateway,
 }
 
 impl Node {
     pub(super) fn new(id: NodeId) -> Arc<Self> {
-        let (drive, lost_drive, process) = Default::default();
-        let (slowest_job_ms, stalled_until) = (Mutex::new(2), Mutex::new(Instant::now()));
-        Arc::new(Self { id, drive, slowest_job_ms, stalled_until, lost_drive, process })
+        let node = Self {
+            id,
+            drive: Mutex::default(),
+            system_disk: Mutex::new(MemoryDisk::new(1 << 20)),
+            wall: WallClock::default(),
+            slowest_job_ms: Mutex::new(2),
+            stalled_until: Mutex::new(Instant::now()),
+            slowest_other_job_ms: Mutex::new(1),
+            life: Mutex::default(),
+        };
+        if node.is_key_node() {
+            node.root_key().create().expect("a new disk has no faults");
+        }
+        Arc::new(node)
     }
 
-    pub(super) fn life(&self) -> u64 {
-        self.process.lock().life
+    pub fn is_key_node(&self) -> bool {
+        founder(self.id).kind != NodeKind::Storage
     }
 
-    pub fn is_running(&self) -> bool {
-        self.process.lock().ended.is_some()
+    pub fn name(&self) -> String {
+        founder(self.id).name
+    }
+
+    pub fn root_key(&self) -> RootKeyFile {
+        RootKeyFile::on(Arc::new(self.system_disk.lock().clone()), ROOT_KEY)
+    }
+
+    /// Its process and its end of the network, from the moment it is started.
+    pub fn process(&self) -> Option<(Process, Net)> {
+        self.life.lock().running.as_ref().map(|run| (run.process.clone(), run.net.clone()))
+    }
+
+    pub fn started(&self) -> Option<Started> {
+        let life = self.life.lock();
+        let Running { process, net, node, .. } = life.running.as_ref()?;
+        Some(Started { process: process.clone(), net: net.clone(), node: node.clone()? })
     }
 
     pub fn storage(&self) -> Option<Storage> {
-        self.process.lock().storage.clone()
+        let Started { process, node, .. } = self.started()?;
+        let parts = node.storage()?;
+        Some(Storage {
+            process,
+            member: node.member().clone(),
+            store: parts.store.clone(),
+            catalog: parts.catalog.clone(),
+            gateway: parts.gateway.clone(),
+        })
+    }
+
+    /// Whether it runs, and holds a lease by its own clock.
+    pub fn has_lease(&self) -> bool {
+        self.started().is_some_and(|Started { process, node, .. }| {
+            process.state() == State::Running && process.by_its_clock(|| node.member().has_lease())
+        })
     }
 
     /// Its parts, if it would take a client's request now.
     pub fn serving(&self) -> Option<Storage> {
-        self.storage().filter(|storage| storage.member.has_lease() && !storage.member.is_evicted())
+        self.storage().filter(|storage| self.has_lease() && !storage.member.is_evicted())
     }
 
-    /// Does nothing if it runs.
+    /// Does nothing if it runs, or is a key node that has left for good.
     pub fn start(self: &Arc<Self>, cluster: &Arc<Cluster>) {
-        if !self.is_running() {
-            cluster.trace.note("start", self.id);
-            let ended = CancellationToken::new();
-            self.process.lock().ended = Some(ended.clone());
-            let running = self.clone().run(cluster.clone(), ended.clone());
-            tokio::spawn(ended.run_until_cancelled_owned(running));
+        if self.process().is_some() || cluster.control.view().is_former_key_node(self.id) {
+            return;
         }
+        cluster.trace.note("start", self.id);
+        let process =
+            Process::start(tracing::error_span!("node", id = %self.id), self.wall.clone());
+        cluster.network.place(self.id, process.handle().clone());
+        let role = if self.is_key_node() { Role::Key } else { Role::Storage };
+        let (net, shutdown) = (cluster.network.join(self.id, role), CancellationToken::new());
+        let files = self.drive.lock().whole();
+        let data = Mounted {
+            cluster: cluster.clone(),
+            node: self.clone(),
+            process: process.clone(),
+            files,
+        };
+        let serving = self.clone().serve(data, net.clone(), shutdown.clone());
+        self.life.lock().running =
+            Some(Running { process: process.clone(), net, shutdown, node: None });
+
+        // When the process ends by itself, its supervisor starts it again.
+        let (this, cluster) = (self.clone(), cluster.clone());
+        tokio::spawn(async move {
+            if let Some(cause) = process.run(serving).await.filter(|_| process.is_alive()) {
+                cluster.trace.note("exit", (this.id, cause));
+                this.crash(&cluster, Crash::Kill);
+                sleep(random_ms(1..=1000)).await;
+                this.start(&cluster);
+            }
+        });
+    }
+
+    /// As SIGTERM does. Its supervisor then starts it again.
+    pub fn stop_cleanly(&self) {
+        self.life.lock().running.iter().for_each(|running| running.shutdown.cancel());
     }
 
     pub fn crash(&self, cluster: &Cluster, crash: Crash) {
         cluster.trace.note("crash", (self.id, crash));
-        let next = Process { life: self.life() + 1, ..Process::default() };
-        let old = std::mem::replace(&mut *self.process.lock(), next);
-        old.ended.inspect(CancellationToken::cancel);
-        old.member.inspect(Member::abandon);
+        if self.is_key_node() {
+            // Or the state that it has applied might be seen nowhere for a while.
+            cluster.state();
+        }
+        let running = self.life.lock().running.take();
+        running.inspect(|running| running.process.set_state(State::Killed));
         cluster.network.crash(self.id);
-        let Drive { files, mark } = &mut *self.drive.lock();
-        *mark = mark.crash();
-        *files = match crash {
-            Crash::Kill => files.crash(),
-            Crash::PowerLoss => files.power_loss(rand::random()),
-        };
+        for files in [&mut self.drive.lock().files, &mut self.system_disk.lock()] {
+            *files = match crash {
+                Crash::Kill => files.crash(),
+                Crash::PowerLoss => files.power_loss(rand::random()),
+            };
+        }
     }
 
-    /// Crashes the node, and gives it another drive.
-    pub fn swap_drive(&self, cluster: &Cluster, drive: Drive) {
+    pub fn freeze(&self, state: State) {
+        let mut life = self.life.lock();
+        life.running.iter().for_each(|running| running.process.set_state(state));
+        life.clock_has_stopped |= state == State::Paused;
+    }
+
+    pub fn thaw(&self) {
+        if let Some((process, _)) = self.process().filter(|run| run.0.state() != State::Running) {
+            process.set_state(State::Running);
+            self.life.lock().thawed_at = world::elapsed();
+        }
+    }
+
+    /// When it was last thawed. `None` if its clock has ever stopped.
+    pub fn runs_steadily_since(&self) -> Option<Duration> {
+        let life = self.life.lock();
+        (!life.clock_has_stopped).then_some(life.thawed_at)
+    }
+
+    /// Crashes the node, and gives it another drive. Returns the one that it had.
+    pub fn swap_drive(&self, cluster: &Cluster, drive: Drive) -> Drive {
         self.crash(cluster, Crash::Kill);
-        *self.drive.lock() = drive;
-        *self.lost_drive.lock() = cluster.control.view().nodes.get(&self.id).map(|n| n.incarnation);
+        self.life.lock().hides_a_loss = true;
+        cluster.losses.lock().insert(self.id);
+        std::mem::replace(&mut self.drive.lock(), drive)
     }
 
-    /// Whether its drive was swapped, and control cannot know that yet.
-    pub fn hides_a_loss(&self, view: &ClusterView) -> bool {
-        view.nodes.get(&self.id).is_some_and(|n| *self.lost_drive.lock() == Some(n.incarnation))
+    /// Whether its drive was swapped, and control may not know that yet.
+    pub fn hides_a_loss(&self) -> bool {
+        self.life.lock().hides_a_loss
     }
 
-    /// When the process ends by itself, its supervisor starts it again.
-    async fn run(self: Arc<Self>, cluster: Arc<Cluster>, ended: CancellationToken) {
-        let outcome = self.serve(&cluster, ended).await;
-        cluster.trace.note("exit", (self.id, outcome));
-        sleep(random_ms(1..=200)).await;
-        self.crash(&cluster, Crash::Kill);
-        self.start(&cluster);
-    }
-
+    /// Returns why the process ends.
     async fn serve(
-        self: &Arc<Self>,
-        cluster: &Arc<Cluster>,
-        ended: CancellationToken,
-    ) -> io::Result<()> {
-        let is_key_node = KEY_NODES.contains(&self.id);
-        let net =
-            cluster.network.join(self.id, if is_key_node { Role::Key } else { Role::Storage });
-        if is_key_node {
-            cluster.serve_control(&net);
-        }
-        let disk = Arc::new(Mounted::new(cluster, self));
-        let joined = Member::join(net.clone(), self.config()).await;
-        let member = joined.map_err(io::Error::other)?;
-        // It stands in for the ranges' leaders, and is in no view.
-        net.add_joined([CATALOG_HOST]);
-        self.process.lock().member = Some(member.clone());
-        if is_key_node {
-            FakeKeyService::serve(&net, member.clone());
-            member.add_fence_keeper(Arc::new(KeyFiles(member.clone())));
-            member.start_renewing();
-            member.superseded().await;
-            return Ok(());
-        }
-        let store = Store::open(disk, member.clone()).await?;
-        let custodian_net = cluster.network.join(self.id, Role::Custodian);
-        self.serve_storage(net, custodian_net, member, store, ended).await;
-        Ok(())
-    }
-
-    async fn serve_storage(
-        &self,
+        self: Arc<Self>,
+        data: Mounted,
         net: Net,
-        custodian_net: Net,
-        member: Member,
-        store: Store,
-        ended: CancellationToken,
-    ) {
-        let keys = KeyClient::new(net.clone(), member.clone());
-        member.start_renewing();
-        let custodian_keys = CustodianKeys::new(custodian_net, member.clone());
-        let opener = Opener::new(store.clone(), keys.clone(), custodian_keys, member.clone());
-        let replicas = Replicas::new(net.clone(), member.clone(), keys.clone());
-        store.serve(&net, replicas.write_observer());
-        opener.serve(&net);
-        let catalog = Catalog::new(net.clone(), member.clone());
-        let repair = Repair::new(
-            net.clone(),
-            member.clone(),
-            store.clone(),
-            opener.clone(),
-            catalog.clone(),
-        );
-        let _custodian = Custodian::start(opener.clone(), Arc::new(repair.clone()));
-        let storage = Storage { member: member.clone(), store, opener, catalog, replicas, ended };
-        self.process.lock().storage = Some(storage);
-        tokio::select! {
-            () = repair.run() => {}
-            () = member.superseded() => {}
+        shutdown: CancellationToken,
+    ) -> String {
+        let (cluster, process) = (data.cluster.clone(), data.process.clone());
+        let is_founder = cluster.genesis.nodes.iter().any(|founder| founder.id == self.id);
+        let segments = match (!self.is_key_node()).then(|| data.folder(SEGMENTS)).transpose() {
+            Ok(segments) => segments,
+            Err(error) => return error.to_string(),
+        };
+        let host = Host {
+            data: Arc::new(data),
+            segments,
+            rows: RowsIn::Memory,
+            genesis: (is_founder && self.is_key_node()).then(|| cluster.genesis.clone()),
+            root_key: self.is_key_node().then(|| self.root_key()),
+            custodian: (!self.is_key_node())
+                .then(|| cluster.network.join(self.id, Role::Custodian)),
+        };
+        let config = self.config(&cluster);
+        let node =
+            match shutdown.run_until_cancelled(keyfall_node::Node::start(&config, host, net)).await
+            {
+                Some(Ok(node)) => Arc::new(node),
+                Some(Err(error)) => return format!("{error:#}"),
+                None => return "stopped".into(),
+            };
+        if !process.is_alive() {
+            return "killed".into();
+        }
+        {
+            let mut life = self.life.lock();
+            life.running.as_mut().expect("it runs").node = Some(node.clone());
+            life.hides_a_loss = false;
+        }
+        if let Some(control) = node.control() {
+            tokio::spawn(cluster.follow(control.view()));
+        }
+        match shutdown.run_until_cancelled(node.must_restart()).await {
+            Some(cause) => cause,
+            None => {
+                node.stop().await;
+                "stopped".into()
+            }
         }
     }
 
-    fn config(&self) -> MemberConfig {
+    fn config(&self, cluster: &Cluster) -> NodeConfig {
         let Founder { name, kind, address, zone, .. } = founder(self.id);
-        let key_nodes = KEY_NODES.map(|id| (id, founder(id).address)).into();
-        MemberConfig {
-            disk: Arc::new(self.drive.lock().mark.clone()),
+        let (listen, view) = (SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), cluster.control.view());
+        let limits = Limits { client_timeout: Duration::from_mins(10), ..Limits::default() };
+        let region = S3Config::default_region();
+        // The operator keeps the list in every config up to date.
+        let founders = cluster.genesis.nodes.iter().filter(|node| node.kind == NodeKind::KeyVoter);
+        let mut voters: Vec<_> = view.key_voters().collect();
+        if voters.is_empty() {
+            voters.extend(founders.map(|node| node.id));
+        }
+        NodeConfig {
             name,
             kind,
-            address,
             zone,
-            key_nodes,
+            listen,
+            advertise: address,
+            data_dir: "data".into(),
+            identity_dir: "identity".into(),
+            root_key: None,
+            genesis: None,
+            admin: AdminConfig { listen, tokens: None },
+            s3: Some(S3Config {
+                listen,
+                tls: false,
+                certificate: None,
+                domain: None,
+                region,
+                limits,
+            }),
+            key_nodes: voters
+                .into_iter()
+                .map(|id| KeyNode { id, address: founder(id).address })
+                .collect(),
         }
-    }
-}
-
-/// The fake key service derives its keys, so it holds each as soon as it hears of it.
-struct KeyFiles(Member);
-
-#[async_trait]
-impl FenceKeeper for KeyFiles {
-    async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
-        self.0.report_keys(KeyReport {
-            held: view.revision,
-            erased: view.revision,
-            ..KeyReport::default()
-        });
-        Ok(())
     }
 }

@@ -1,17 +1,17 @@
 //! Moves and repairs whose sources are damaged or forged.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use keyfall_control::state::{KeyOrder, Stage};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::operator::Destruction;
 use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, until};
-use keyfall_sim::operator;
+use keyfall_sim::{operator, simulate};
 use keyfall_types::KeyVersion;
-use tokio::time::sleep;
 
-use crate::scene::{LONG, Scene, TENANT, eventually, forge, has, lose, name, rot};
+use crate::scene::{LONG, Scene, eventually, has, lose, name, rot, tenant};
 
 /// One chunk, the three members of its group, and the fourth node.
 async fn one_chunk() -> (Scene, ChunkRef, [Arc<Node>; 4]) {
@@ -27,132 +27,154 @@ fn is_member(scene: &Scene, node: &Node, chunk: &ChunkRef) -> bool {
 }
 
 fn fail_reads(scene: &Scene, node: &Node, failing: bool) {
-    scene.cluster.failing_reader.get_or_init(|| node.id);
+    scene.cluster.reads_have_failed.store(true, Ordering::Relaxed);
     node.drive.lock().files.fail_reads(failing);
 }
 
-#[tokio::test(start_paused = true)]
-async fn rule_10_a_source_that_cannot_read_a_copy_is_no_witness_of_it() {
-    for is_unreadable_at_start in [false, true] {
+#[test]
+fn rule_10_a_source_that_cannot_read_a_copy_is_no_witness_of_it() {
+    simulate(async {
+        for is_unreadable_at_start in [false, true] {
+            let (scene, chunk, [leaver, holder, lacker, target]) = one_chunk().await;
+            let cluster = &scene.cluster;
+            [&lacker, &target].iter().for_each(|node| cluster.network.cut(node.id, holder.id));
+            if is_unreadable_at_start {
+                leaver.crash(cluster, Crash::Kill);
+            }
+            fail_reads(&scene, &leaver, true);
+            leaver.start(cluster);
+            eventually("its start", || leaver.serving().is_some()).await;
+            lose(&lacker, &chunk).await;
+            scene.take_steps(vec![scene.step_to_move(chunk.group, leaver.id, target.id)]).await;
+            let has_moved = || is_member(&scene, &target, &chunk);
+            assert!(!until(Duration::from_secs(5), has_moved).await, "the chunk was left behind");
+            cluster.network.heal();
+            eventually("the copy", || has(&target, &chunk)).await;
+        }
+    });
+}
+
+#[test]
+fn a_segment_that_a_start_could_not_read_comes_back_with_no_sweep_or_restart() {
+    simulate(async {
+        let (scene, chunk, [reader, first, second, _]) = one_chunk().await;
+        let cluster = &scene.cluster;
+        [&first, &second].iter().for_each(|peer| cluster.network.cut(reader.id, peer.id));
+        reader.crash(cluster, Crash::Kill);
+        fail_reads(&scene, &reader, true);
+        reader.start(cluster);
+        eventually("its start", || reader.serving().is_some()).await;
+        assert!(
+            !until(LONG, || has(&reader, &chunk)).await,
+            "only its own disk can supply the copy"
+        );
+        fail_reads(&scene, &reader, false);
+        eventually("the copy", || has(&reader, &chunk)).await;
+        cluster.network.heal();
+        scene.come_to_rest().await;
+    });
+}
+
+#[test]
+fn rule_4_a_move_that_may_have_left_a_chunk_behind_voids_the_proof() {
+    simulate(async {
         let (scene, chunk, [leaver, holder, lacker, target]) = one_chunk().await;
         let cluster = &scene.cluster;
-        [&lacker, &target].iter().for_each(|node| cluster.network.cut(node.id, holder.id));
-        if is_unreadable_at_start {
-            leaver.crash(cluster, Crash::Kill);
-        }
+        operator::change_keys(cluster, tenant(), KeyOrder::Revoke(vec![KeyVersion::FIRST]))
+            .await
+            .unwrap();
+        let is_proven = || matches!(cluster.state().jobs[&tenant()].stage, Stage::Proven(_));
+        eventually("the proof", is_proven).await;
+
+        holder.crash(cluster, Crash::Kill);
         fail_reads(&scene, &leaver, true);
-        leaver.start(cluster);
-        eventually("its start", || leaver.serving().is_some()).await;
         lose(&lacker, &chunk).await;
         scene.take_steps(vec![scene.step_to_move(chunk.group, leaver.id, target.id)]).await;
-        let has_moved = || is_member(&scene, &target, &chunk);
-        assert!(!until(Duration::from_secs(5), has_moved).await, "the chunk was left behind");
-        cluster.network.heal();
-        eventually("the copy", || has(&target, &chunk)).await;
-    }
+        eventually("the move", || is_member(&scene, &target, &chunk)).await;
+        assert!(matches!(cluster.state().jobs[&tenant()].stage, Stage::Verifying(_)));
+        _ = operator::destroy(cluster, tenant(), Destruction::Now).await;
+        assert!(!until(LONG, || scene.is_destroyed()).await);
+
+        // The former member has kept what it could not read, and a start tries that again.
+        leaver.crash(cluster, Crash::Kill);
+        fail_reads(&scene, &leaver, false);
+        leaver.start(cluster);
+        eventually("the copy", || has(&lacker, &chunk)).await;
+        holder.start(cluster);
+        eventually("the proof", is_proven).await;
+    });
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_segment_that_a_start_could_not_read_comes_back_with_no_sweep_or_restart() {
-    let (scene, chunk, [reader, first, second, _]) = one_chunk().await;
-    let cluster = &scene.cluster;
-    [&first, &second].iter().for_each(|peer| cluster.network.cut(reader.id, peer.id));
-    reader.crash(cluster, Crash::Kill);
-    fail_reads(&scene, &reader, true);
-    reader.start(cluster);
-    eventually("its start", || reader.serving().is_some()).await;
-    assert!(!until(LONG, || has(&reader, &chunk)).await, "only its own disk can supply the copy");
-    fail_reads(&scene, &reader, false);
-    eventually("the copy", || has(&reader, &chunk)).await;
-    cluster.network.heal();
-    scene.come_to_rest().await;
+#[test]
+fn garbage_whose_head_is_damaged_on_two_nodes_does_not_block_destruction() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (chunk, put) = scene.begin_put(&name(PLAIN_BUCKET, "0")).await;
+        scene.nodes[..2].iter().for_each(|node| rot(node, &chunk, true));
+        lose(&scene.nodes[2], &chunk).await;
+        // Or its gateway would hand the chunk over as garbage.
+        scene.nodes[0].crash(&scene.cluster, Crash::Kill);
+        drop(put);
+        scene.nodes[0].start(&scene.cluster);
+        scene.reprotect().await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+        scene.come_to_rest().await;
+    });
 }
 
-#[tokio::test(start_paused = true)]
-async fn rule_4_a_move_that_may_have_left_a_chunk_behind_voids_the_proof() {
-    let (scene, chunk, [leaver, holder, lacker, target]) = one_chunk().await;
-    let cluster = &scene.cluster;
-    operator::change_keys(cluster, TENANT, KeyOrder::Revoke(vec![KeyVersion::FIRST]))
-        .await
-        .unwrap();
-    let is_proven = || matches!(cluster.state().jobs[&TENANT].stage, Stage::Proven(_));
-    eventually("the proof", is_proven).await;
-
-    holder.crash(cluster, Crash::Kill);
-    fail_reads(&scene, &leaver, true);
-    lose(&lacker, &chunk).await;
-    scene.take_steps(vec![scene.step_to_move(chunk.group, leaver.id, target.id)]).await;
-    eventually("the move", || is_member(&scene, &target, &chunk)).await;
-    assert!(matches!(cluster.state().jobs[&TENANT].stage, Stage::Verifying(_)));
-    _ = operator::destroy(cluster, TENANT, Destruction::Now).await;
-    assert!(!until(LONG, || scene.is_destroyed()).await);
-
-    // The former member has kept what it could not read, and a start tries that again.
-    leaver.crash(cluster, Crash::Kill);
-    fail_reads(&scene, &leaver, false);
-    leaver.start(cluster);
-    eventually("the copy", || has(&lacker, &chunk)).await;
-    holder.start(cluster);
-    eventually("the proof", is_proven).await;
+#[test]
+fn rule_3_a_live_chunk_with_no_head_left_still_blocks_destruction() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        scene.nodes.iter().for_each(|node| rot(node, &chunk, true));
+        scene.reprotect().await;
+        let is_named = || {
+            let surveys = scene.cluster.state().surveys;
+            surveys
+                .values()
+                .flat_map(|survey| survey.lacking())
+                .any(|found| found.chunk == chunk.id)
+        };
+        eventually("the survey's finding", is_named).await;
+        assert!(!until(LONG, || scene.is_destroyed()).await);
+    });
 }
 
-#[tokio::test(start_paused = true)]
-async fn garbage_whose_head_is_damaged_on_two_nodes_does_not_block_destruction() {
-    let scene = Scene::of(3).await;
-    let (gateway, object) = (scene.gateway(), name(PLAIN_BUCKET, "0"));
-    let (body, ticket) = scene.clients.upload(&gateway, &object, 1).await.unwrap();
-    let chunk = body.written.chunks[0];
-    sleep(Duration::from_millis(50)).await;
-    scene.nodes[..2].iter().for_each(|node| rot(node, &chunk, true));
-    lose(&scene.nodes[2], &chunk).await;
-    drop(ticket);
-    scene.reprotect().await;
-    eventually("the destruction", || scene.is_destroyed()).await;
-    scene.come_to_rest().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn rule_3_a_live_chunk_with_no_head_left_still_blocks_destruction() {
-    let scene = Scene::of(3).await;
-    let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
-    scene.nodes.iter().for_each(|node| rot(node, &chunk, true));
-    scene.reprotect().await;
-    let is_named = || {
-        let surveys = scene.cluster.state().surveys;
-        surveys.values().flat_map(|survey| survey.lacking()).any(|found| found.chunk == chunk.id)
-    };
-    eventually("the survey's finding", is_named).await;
-    assert!(!until(LONG, || scene.is_destroyed()).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_forged_copy_replaces_no_missing_or_damaged_one_and_goes_without_a_job() {
-    for is_damaged in [false, true] {
-        let (scene, chunk, [victim, holder, lacker, _]) = one_chunk().await;
-        [&lacker, &victim].iter().for_each(|node| scene.cluster.network.cut(node.id, holder.id));
-        forge(&victim, &chunk).await;
-        let store = lacker.storage().unwrap().store;
-        if is_damaged {
-            rot(&lacker, &chunk, false);
-            store.read(chunk.group, chunk.id).await.unwrap_err();
-        } else {
-            lose(&lacker, &chunk).await;
+#[test]
+fn a_forged_copy_replaces_no_missing_or_damaged_one_and_goes_without_a_job() {
+    simulate(async {
+        for is_damaged in [false, true] {
+            let (scene, chunk, [victim, holder, lacker, _]) = one_chunk().await;
+            [&lacker, &victim]
+                .iter()
+                .for_each(|node| scene.cluster.network.cut(node.id, holder.id));
+            scene.forge(&victim, &chunk).await;
+            let store = lacker.storage().unwrap().store;
+            if is_damaged {
+                rot(&lacker, &chunk, false);
+                store.read(chunk.group, chunk.id).await.unwrap_err();
+            } else {
+                lose(&lacker, &chunk).await;
+            }
+            let has_spread = || store.has(chunk.group, chunk.id);
+            assert!(!until(LONG, has_spread).await, "the forged copy spread");
+            scene.cluster.network.heal();
+            scene.come_to_rest().await;
         }
-        let has_spread = || store.has(chunk.group, chunk.id);
-        assert!(!until(LONG, has_spread).await, "the forged copy spread");
+    });
+}
+
+#[test]
+fn rule_10_forged_copies_do_not_let_a_former_member_drop_the_good_one() {
+    simulate(async {
+        let (scene, chunk, [leaver, first, second, target]) = one_chunk().await;
+        scene.forge(&first, &chunk).await;
+        scene.forge(&second, &chunk).await;
+        scene.cluster.network.cut(target.id, leaver.id);
+        scene.take_steps(vec![scene.step_to_move(chunk.group, leaver.id, target.id)]).await;
+        eventually("the move", || is_member(&scene, &target, &chunk)).await;
         scene.cluster.network.heal();
         scene.come_to_rest().await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn rule_10_forged_copies_do_not_let_a_former_member_drop_the_good_one() {
-    let (scene, chunk, [leaver, first, second, target]) = one_chunk().await;
-    forge(&first, &chunk).await;
-    forge(&second, &chunk).await;
-    scene.cluster.network.cut(target.id, leaver.id);
-    scene.take_steps(vec![scene.step_to_move(chunk.group, leaver.id, target.id)]).await;
-    eventually("the move", || is_member(&scene, &target, &chunk)).await;
-    scene.cluster.network.heal();
-    scene.come_to_rest().await;
+    });
 }

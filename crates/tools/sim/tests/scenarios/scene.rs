@@ -1,32 +1,48 @@
 //! A quiet cluster, and short words for what a scenario does to it.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_control::state::{Command, KeyOrder, Step};
-use keyfall_key_client::FakeKeyService;
-use keyfall_proto::catalog::{ObjectName, Span};
+use keyfall_control::state::{Command, Step};
+use keyfall_objects::{Found, Query, Selection, Wanted};
+use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::view::Move;
-use keyfall_sim::clients::Clients;
-use keyfall_sim::cluster::{Cluster, Node, Storage, TENANTS, until};
+use keyfall_sim::clients::{Clients, OpenPut, Piece};
+use keyfall_sim::cluster::{Cluster, Node, Shape, Storage, until};
+use keyfall_sim::oracle::Copies;
 use keyfall_sim::{operator, oracle};
 use keyfall_store::{Admission, SegmentKey, SegmentName};
 use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
+use tokio::time::sleep;
 
-pub const TENANT: TenantId = TENANTS[0];
-pub const FIRST_KEY: SegmentKey = SegmentKey { tenant: TENANT, version: KeyVersion::FIRST };
 /// Longer than a scrub, a comparison or any retry takes.
 pub const LONG: Duration = Duration::from_secs(40);
+/// Long enough for a write's last copy.
+const MOMENT: Duration = Duration::from_millis(100);
+
+thread_local! {
+    static TENANT: Cell<Option<TenantId>> = const { Cell::new(None) };
+}
 
 pub struct Scene {
     pub cluster: Arc<Cluster>,
-    pub clients: Arc<Clients>,
+    pub clients: Clients,
     pub nodes: Vec<Arc<Node>>,
 }
 
+/// The one tenant that the latest scene is about.
+pub fn tenant() -> TenantId {
+    TENANT.get().expect("a scene is set")
+}
+
+pub fn first_key() -> SegmentKey {
+    SegmentKey { tenant: tenant(), version: KeyVersion::FIRST }
+}
+
 pub fn name(bucket: &str, key: &str) -> ObjectName {
-    ObjectName { tenant: TENANT, bucket: bucket.into(), key: key.into() }
+    ObjectName { tenant: tenant(), bucket: bucket.into(), key: key.into() }
 }
 
 pub async fn eventually(what: &str, condition: impl FnMut() -> bool) {
@@ -51,25 +67,18 @@ pub fn rot(node: &Node, chunk: &ChunkRef, in_head: bool) {
     panic!("node {} has no such record", node.id);
 }
 
-/// Puts other content, sealed with the first key as if it had leaked, in place of the node's copy.
-pub async fn forge(node: &Node, chunk: &ChunkRef) {
-    let store = node.storage().unwrap().store;
-    let owner = store.read(chunk.group, chunk.id).await.unwrap().header.owner;
-    let leaked = FakeKeyService::tenant_key(TENANT, FIRST_KEY.version);
-    let key = leaked.mint(&[chunk.id], node.id).remove(0);
-    let forged = keyfall_crypto::seal(&key, chunk.group, owner, &vec![7; chunk.len as usize + 1]);
-    store.admit(forged, Admission::Repair).await.unwrap();
-}
-
 /// As if the write had never reached the node.
 pub async fn lose(node: &Node, chunk: &ChunkRef) {
     node.storage().unwrap().store.drop_copies(&[(chunk.group, chunk.id)]).await;
 }
 
 impl Scene {
+    /// Ends the scene before it, if there was one.
     pub async fn of(storage_nodes: u32) -> Self {
-        let cluster = Cluster::start(storage_nodes).await;
-        Self { clients: Clients::new(&cluster), nodes: cluster.storage_nodes(), cluster }
+        keyfall_sim::world::kill_all();
+        let cluster = Cluster::start(Shape::of(storage_nodes)).await;
+        TENANT.set(Some(cluster.tenants()[0].id));
+        Self { clients: Clients::start(&cluster).await, nodes: cluster.storage_nodes(), cluster }
     }
 
     /// The first node that serves.
@@ -79,14 +88,45 @@ impl Scene {
 
     /// Stores an object of one chunk, and waits for its last copy.
     pub async fn put(&self, name: &ObjectName) -> ChunkRef {
-        self.clients.put(&self.gateway(), name, 1, false).await.unwrap();
-        tokio::time::sleep(Duration::from_millis(50)).await;
-        self.chunks_of(name)[0]
+        let id = self.clients.put(&self.gateway(), name, 1, false).await.unwrap();
+        let piece = self.cluster.history.lock().change(&id).pieces[0];
+        self.chunk_with(piece).await
     }
 
-    pub fn chunks_of(&self, name: &ObjectName) -> Vec<ChunkRef> {
-        let live = self.cluster.ranges.live_chunks(&Span::everything()).into_iter();
-        live.filter(|(owner, _)| owner.object == *name).map(|(_, chunk)| chunk).collect()
+    /// A slow client, whose one chunk is stored and whose body has yet to end.
+    pub async fn begin_put(&self, name: &ObjectName) -> (ChunkRef, OpenPut) {
+        let put = self.clients.begin_put(&self.gateway(), name, 1, false);
+        (self.chunk_with(put.pieces[0]).await, put)
+    }
+
+    pub async fn chunk_with(&self, piece: Piece) -> ChunkRef {
+        let chunks = || Copies::of(&self.cluster).chunks_of(piece);
+        eventually("the first copy", || !chunks().is_empty()).await;
+        sleep(MOMENT).await;
+        chunks()[0]
+    }
+
+    /// Those of its newest version, as the catalog has them.
+    pub async fn chunks_of(&self, name: &ObjectName) -> Vec<ChunkRef> {
+        let (Storage { process, catalog, .. }, name) = (self.gateway(), name.clone());
+        let query = Query::Version { name, version: None, bytes: Wanted::Chunks(Selection::All) };
+        let reply = process.run(async move { catalog.read(query).await }).await.unwrap().unwrap();
+        let selected = reply.ok().and_then(|answer| Found::try_from(answer).unwrap().selected);
+        selected
+            .into_iter()
+            .flat_map(|selected| selected.first.slices)
+            .map(|slice| slice.0)
+            .collect()
+    }
+
+    /// Puts other content, sealed with the first key as if it had leaked, in place of the node's copy.
+    pub async fn forge(&self, node: &Node, chunk: &ChunkRef) {
+        let store = node.storage().unwrap().store;
+        let owner = store.read(chunk.group, chunk.id).await.unwrap().header.owner;
+        let key = self.cluster.keys.get(first_key()).mint(&[chunk.id], node.id).remove(0);
+        let forged =
+            keyfall_crypto::seal(&key, chunk.group, owner, &vec![7; chunk.len as usize + 1]);
+        store.admit(forged, Admission::Repair).await.unwrap();
     }
 
     /// The members of the group, and the other nodes.
@@ -105,24 +145,26 @@ impl Scene {
 
     /// Revokes every key, and has them destroyed on proof.
     pub async fn reprotect(&self) {
-        let order = KeyOrder::Reprotect { again: true };
-        operator::change_keys(&self.cluster, TENANT, order).await.unwrap();
+        operator::reprotect(&self.cluster, tenant()).await.unwrap();
+    }
+
+    /// Of a range's three voters, one that has crashed cannot vote while another is wiped.
+    pub async fn follow_the_runbook(&self) {
+        eventually("every start", || self.nodes.iter().all(|node| node.serving().is_some())).await;
+        operator::skip_recovery(&self.cluster).await;
     }
 
     pub fn is_destroyed(&self) -> bool {
-        !self.cluster.control.view().tenants[&TENANT].live_keys.contains_key(&KeyVersion::FIRST)
+        !self.cluster.control.view().tenants[&tenant()].live_keys.contains_key(&KeyVersion::FIRST)
     }
 
     pub fn holders_of_first_key(&self) -> Vec<NodeId> {
-        let holds = |node: &&Arc<Node>| oracle::keys_on_disk(node).contains(&FIRST_KEY);
+        let holds = |node: &&Arc<Node>| oracle::keys_on_disk(node).contains(&first_key());
         self.nodes.iter().filter(holds).map(|node| node.id).collect()
     }
 
-    /// Waits until every copy is in its place and no other is left, then reads everything back.
+    /// Waits until every copy is in its place and no other is left, and reads everything back.
     pub async fn come_to_rest(&self) {
-        let unfinished = || oracle::unfinished_work(&self.cluster);
-        until(LONG * 3, || unfinished().is_none()).await;
-        assert_eq!(unfinished().or_else(|| oracle::flaw_on_disks(&self.cluster)), None);
-        self.clients.read_everything(&self.gateway()).await;
+        oracle::come_to_rest(&self.cluster, &self.clients, LONG * 3).await;
     }
 }

@@ -1,0 +1,249 @@
+//! Faults that take synced data. The next disk goes as soon as Keyfall calls that safe.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use clap::ValueEnum;
+use keyfall_disk::Disk;
+use keyfall_member::read_disk_mark;
+use keyfall_proto::operator::{ListNodes, NodeState};
+use keyfall_store::SegmentName;
+use keyfall_types::NodeId;
+use tokio::time::sleep;
+
+use super::{a_while, choose_moment};
+use crate::clients::Fate;
+use crate::cluster::{Cluster, Crash, Drive, Node};
+use crate::oracle::{Copies, records_in};
+use crate::{operator, pick, random_ms};
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Loss {
+    EmptyDisk,
+    OldDisk,
+    /// The node starts before its disk is mounted, and then again with it.
+    EmptyMount,
+    /// A flipped bit in, or the loss of, any file but a segment.
+    DamagedFile,
+    MissingFolder,
+    /// In a segment.
+    FlippedBit,
+    /// The disk of a node that Keyfall calls drained or evicted.
+    TakenDisk,
+}
+
+pub struct Losses<'a> {
+    cluster: &'a Arc<Cluster>,
+    key_share: f64,
+    images: BTreeMap<NodeId, Drive>,
+}
+
+impl<'a> Losses<'a> {
+    pub fn new(cluster: &'a Arc<Cluster>, key_share: f64) -> Self {
+        Self { cluster, key_share, images: BTreeMap::new() }
+    }
+
+    pub async fn keep_injecting(mut self, kinds: &[Loss], longest_gap_ms: u64) {
+        let mut is_eager = false;
+        while let Some(&kind) = pick(kinds) {
+            for node in self.cluster.nodes() {
+                if !self.images.contains_key(&node.id) || rand::random_bool(0.2) {
+                    self.images.insert(node.id, node.drive.lock().image());
+                }
+            }
+            let node = if is_eager {
+                super::any_node(self.cluster, self.key_share)
+            } else {
+                sleep(random_ms(0..=longest_gap_ms)).await;
+                choose_moment(self.cluster, self.key_share).await
+            };
+            self.inject(&node, kind).await;
+            is_eager = self.wait_until_settled().await && rand::random_bool(0.7);
+        }
+    }
+
+    /// Returns whether there was a loss to wait for.
+    async fn wait_until_settled(&self) -> bool {
+        let (cluster, mut waited) = (self.cluster, false);
+        while !cluster.losses.lock().is_empty() {
+            waited = true;
+            let hidden: Vec<_> = cluster
+                .nodes()
+                .iter()
+                .filter(|node| node.hides_a_loss())
+                .map(|node| node.id)
+                .collect();
+            for node in operator::ask(cluster, ListNodes).await.unwrap_or_default() {
+                let is_safe = node.state == NodeState::Evicted
+                    || (node.settled && !hidden.contains(&node.id));
+                if is_safe && cluster.losses.lock().remove(&node.id) {
+                    cluster.trace.note("settled", node.id);
+                    return true;
+                }
+            }
+            sleep(random_ms(0..=200)).await;
+        }
+        waited
+    }
+
+    async fn inject(&self, node: &Arc<Node>, kind: Loss) -> Option<()> {
+        let cluster = self.cluster;
+        if kind == Loss::FlippedBit {
+            return flip_bit(cluster, node);
+        } else if kind == Loss::TakenDisk {
+            return take_disks_that_have_left(cluster).await;
+        }
+        has_no_last_copy(cluster, node).then_some(())?;
+        let (event, drive) = match kind {
+            Loss::OldDisk => (
+                "old-disk",
+                self.images.get(&node.id).filter(|old| is_behind(cluster, node, old))?.clone(),
+            ),
+            Loss::DamagedFile => ("damaged-file", damage_file(cluster, node)?),
+            Loss::MissingFolder => ("missing-folder", lose_folder(cluster, node)?),
+            Loss::EmptyMount => ("empty-mount", Drive::default()),
+            _ => ("empty-disk", Drive::default()),
+        };
+        cluster.trace.note(event, node.id);
+        let real = node.swap_drive(cluster, repaired(drive));
+        if kind == Loss::EmptyMount {
+            node.start(cluster);
+            a_while().await;
+            has_no_last_copy(cluster, node).then_some(())?;
+            cluster.trace.note("mounted", node.id);
+            node.swap_drive(cluster, repaired(real));
+        }
+        if rand::random() {
+            a_while().await;
+        }
+        node.start(cluster);
+        Some(())
+    }
+}
+
+/// Without the faults that were under way when it was taken out.
+fn repaired(drive: Drive) -> Drive {
+    let image = drive.image();
+    image.files.set_capacity(crate::cluster::CAPACITY_BYTES);
+    image.whole().set_capacity(crate::cluster::WHOLE_CAPACITY_BYTES);
+    image
+}
+
+/// Only a drive that is at least a renewal behind gives itself away (rule 11).
+fn is_behind(cluster: &Cluster, node: &Node, old: &Drive) -> bool {
+    let state = cluster.state();
+    let Some(record) = state.nodes.get(&node.id).filter(|record| record.renewals > 0) else {
+        return false;
+    };
+    let known = (state.view.nodes[&node.id].incarnation, record.counter);
+    let mark = read_disk_mark(&old.image().whole()).expect("an image has no faults");
+    mark.is_none_or(|mark| (mark.incarnation, mark.counter) < known)
+}
+
+/// Keyfall cannot know of a flipped bit that nobody has read yet.
+fn has_no_last_copy(cluster: &Cluster, node: &Node) -> bool {
+    let (copies, view, rotted) =
+        (Copies::of(cluster), cluster.control.view(), cluster.rotted.lock());
+    let history = cluster.history.lock();
+    let wanted = history.pieces().filter(|(.., fate)| *fate != Fate::Garbage);
+    wanted
+        .flat_map(|(_, piece, _)| copies.chunks_of(piece))
+        .filter(|chunk| rotted.contains(&chunk.id))
+        .all(|chunk| {
+            let mut others = view.groups[&chunk.group].witnesses().filter(|id| *id != node.id);
+            others.any(|id| copies.is_kept(cluster, id, &chunk))
+        })
+}
+
+async fn take_disks_that_have_left(cluster: &Arc<Cluster>) -> Option<()> {
+    let before = cluster.control.view();
+    let nodes = operator::ask(cluster, ListNodes).await.ok()?;
+    let gone =
+        nodes.iter().find(|node| matches!(node.state, NodeState::Drained | NodeState::Evicted))?;
+    // Unless it has joined again meanwhile.
+    (before.nodes.get(&gone.id) == cluster.control.view().nodes.get(&gone.id)).then_some(())?;
+    let node = cluster.node(gone.id);
+    cluster.trace.note("taken-disk", node.id);
+    node.swap_drive(cluster, Drive::default());
+    a_while().await;
+    node.start(cluster);
+    Some(())
+}
+
+fn crashed_drive(cluster: &Cluster, node: &Node) -> Drive {
+    node.crash(cluster, Crash::PowerLoss);
+    repaired(node.drive.lock().clone())
+}
+
+fn damage_file(cluster: &Cluster, node: &Node) -> Option<Drive> {
+    let drive = crashed_drive(cluster, node);
+    let files = drive.whole();
+    let is_other =
+        |path: &str| SegmentName::parse(path.rsplit('/').next().unwrap_or(path)).is_none();
+    let found = pick(
+        files
+            .shared_files()
+            .into_iter()
+            .filter(|(path, bytes)| is_other(path) && !bytes.is_empty()),
+    );
+    let Some((path, bytes)) = found else { return Some(drive) };
+    // Logs end in zeroes, and their last entries matter most.
+    let used = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) + 1;
+    let offset =
+        rand::random_range(if rand::random() { 0 } else { used.saturating_sub(100) }..used);
+    let is_removed = rand::random_bool(0.25);
+    tracing::info!(path, offset, is_removed, "damaging a file");
+    if is_removed {
+        files
+            .remove(&path)
+            .and_then(|()| {
+                files.at(path.rsplit_once('/').map_or("", |(folder, _)| folder)).sync_dir()
+            })
+            .ok()?;
+    } else {
+        files.flip_bit(&path, offset, rand::random_range(0..8));
+    }
+    Some(drive)
+}
+
+fn lose_folder(cluster: &Cluster, node: &Node) -> Option<Drive> {
+    let drive = crashed_drive(cluster, node);
+    let mut parent: Arc<dyn Disk> = Arc::new(drive.whole());
+    while let Some(name) = pick(parent.folders().ok()?) {
+        let folder = parent.folder(&name).ok()?;
+        if folder.folders().ok()?.is_empty() || rand::random_bool(0.3) {
+            tracing::info!(path = %folder.path().display(), "removing a folder");
+            parent.remove_folder(&name).ok()?;
+            break;
+        }
+        parent = folder;
+    }
+    Some(drive)
+}
+
+/// Anywhere in a segment, but in a chunk only once, and only if another member has a good copy.
+fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
+    let (files, view) = (node.drive.lock().files.clone(), cluster.control.view());
+    let segments = files.shared_files().into_iter().filter(|(_, bytes)| !bytes.is_empty());
+    let (segment, bytes) =
+        pick(segments.filter_map(|(name, bytes)| Some((SegmentName::parse(&name)?, bytes))))?;
+    let records = records_in(&files.image(), segment);
+    let aimed = pick(&records).filter(|_| rand::random()).map(|(bytes, _)| bytes.clone());
+    let offset = rand::random_range(aimed.unwrap_or(0..bytes.len())).min(bytes.len() - 1);
+    if let Some((_, header)) = records.iter().find(|(bytes, _)| bytes.contains(&offset)) {
+        let (chunk, copies) = (header.chunk, Copies::of(cluster));
+        let mut others = view.groups[&chunk.group].witnesses().filter(|id| *id != node.id);
+        let is_spare = others.any(|id| copies.is_kept(cluster, id, &chunk));
+        let piece = copies.piece_in(&chunk);
+        let is_garbage = cluster
+            .history
+            .lock()
+            .pieces()
+            .any(|(_, p, fate)| Some(p) == piece && fate == Fate::Garbage);
+        ((is_spare || is_garbage) && cluster.rotted.lock().insert(chunk.id)).then_some(())?;
+        cluster.trace.note("rot", (chunk.id, copies.holders(&chunk).count()));
+    }
+    cluster.trace.note("flipped-bit", (node.id, segment, offset));
+    files.flip_bit(&segment.file_name(), offset, rand::random_range(0..8));
+    Some(())
+}

@@ -1,0 +1,97 @@
+//! Faults. Any number of passing ones may overlap, but no chunk ever loses its last good copy.
+
+mod losses;
+mod passing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use self::losses::{Loss, Losses};
+use self::passing::Passing;
+pub use self::passing::heal;
+use crate::cluster::{Cluster, Node};
+use crate::{one_of, pick, random_ms};
+
+const LONGEST_AMBUSH: Duration = Duration::from_secs(2);
+
+/// Some faults are over at once, and some outlast a lease or the wait for an eviction.
+async fn a_while() {
+    sleep(random_ms(0..=one_of([100, 1500, 5000, 14_000]))).await;
+}
+
+fn some_kinds<T: ValueEnum>(share: f64) -> Vec<T> {
+    T::value_variants().iter().filter(|_| rand::random_bool(share)).cloned().collect()
+}
+
+/// Each run has its own few kinds, since a rare race needs many faults of the kinds that cause it.
+pub async fn inject_faults(cluster: Arc<Cluster>) {
+    let passing = some_kinds::<Passing>(one_of([0.1, 0.2, 0.4]));
+    let losses = some_kinds::<Loss>(one_of([0.0, 0.3, 0.6]));
+    let (longest_gap_ms, key_share) = (one_of([500, 2000, 5000]), one_of([0.0, 0.3, 0.7]));
+    let inject_passing = async {
+        let mut running = JoinSet::new();
+        while let Some(&fault) = pick(&passing) {
+            sleep(random_ms(0..=longest_gap_ms)).await;
+            let node = choose_moment(&cluster, key_share).await;
+            running.spawn(passing::inject(cluster.clone(), node, fault));
+        }
+    };
+    tokio::join!(
+        inject_passing,
+        Losses::new(&cluster, key_share).keep_injecting(&losses, longest_gap_ms)
+    );
+}
+
+fn any_node(cluster: &Cluster, key_share: f64) -> Arc<Node> {
+    let view = cluster.control.view();
+    let nodes =
+        if rand::random_bool(key_share) { cluster.key_nodes() } else { cluster.storage_nodes() };
+    pick(nodes.into_iter().filter(|node| !view.is_former_key_node(node.id)))
+        .expect("there are nodes")
+}
+
+/// Most work, and so most races, follow a change of the view or of a range. Returns a victim.
+async fn choose_moment(cluster: &Cluster, key_share: f64) -> Arc<Node> {
+    let victim = any_node(cluster, key_share);
+    let changed = match rand::random_range(0..3) {
+        0 => return victim,
+        1 => {
+            _ = timeout(LONGEST_AMBUSH, cluster.control.views.subscribe().changed()).await;
+            None
+        }
+        _ => timeout(LONGEST_AMBUSH, range_changes(cluster)).await.ok(),
+    };
+    sleep(random_ms(0..=one_of([0, 10, 40]))).await;
+    changed.filter(|_| rand::random()).unwrap_or(victim)
+}
+
+/// Returns the first node on which a range has split, or changed its voters.
+async fn range_changes(cluster: &Cluster) -> Arc<Node> {
+    let shapes = |node: &Arc<Node>| {
+        let hosted = node.started()?.node.storage()?.ranges.hosted();
+        Some(
+            hosted
+                .into_iter()
+                .map(|(range, status)| (range.id, range.generation, status.voters))
+                .collect::<Vec<_>>(),
+        )
+    };
+    let before: Vec<_> = cluster
+        .storage_nodes()
+        .into_iter()
+        .filter_map(|node| Some((shapes(&node)?, node)))
+        .collect();
+    loop {
+        sleep(2 * crate::world::TICK).await;
+        if let Some((_, node)) =
+            before.iter().find(|(was, node)| shapes(node).is_some_and(|is| is != *was))
+        {
+            cluster.trace.note("range-change", node.id);
+            return node.clone();
+        }
+    }
+}

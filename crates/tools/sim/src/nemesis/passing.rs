@@ -1,0 +1,254 @@
+//! Faults that take nothing that was synced.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use keyfall_control::state::{Command, Step};
+use keyfall_disk::{Disk, MemoryDisk};
+use keyfall_proto::view::{Group, Move};
+use keyfall_types::{GroupId, NodeId};
+use tokio::time::{Instant, sleep};
+
+use super::{a_while, any_node};
+use crate::cluster::{
+    CAPACITY_BYTES, Cluster, Crash, LONGEST_STALL, Node, USUAL_DELAY, WHOLE_CAPACITY_BYTES,
+};
+use crate::world::State;
+use crate::{one_of, operator, pick, random_ms};
+
+const USUAL_JOB_MS: u64 = 2;
+const DAY_MS: i64 = 24 * 3600 * 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Passing {
+    Crash,
+    /// After a few more writes and syncs, and so at any step of a swap.
+    CrashMidWrite,
+    CrashOfAll,
+    CrashOfTwo,
+    /// While it starts, and its messages arrive after those of the next start.
+    CrashWithLateMessages,
+    CleanStop,
+    Freeze,
+    /// Its clocks stop too.
+    Pause,
+    ClockJump,
+    Isolation,
+    /// From the key nodes alone, so that its view is old while its peers still reach it.
+    CutFromControl,
+    Cuts,
+    Delay,
+    Stragglers,
+    Loss,
+    SlowDisk,
+    StalledDisk,
+    FailedSync,
+    /// Just one or two.
+    FailedRead,
+    FailedReads,
+    FullDisk,
+    /// Of many groups at once, while messages are slow, so that writes straddle them.
+    SuddenMoves,
+    /// After another node has missed writes, so that the unreadable copy is one of two.
+    MovesWithFailedReads,
+    /// From a slow disk, so that a copy is on its way while its key is destroyed.
+    MovesDuringJob,
+    StartOnFullDisk,
+    StartWithFailedSyncs,
+    StartWithFailedRead,
+}
+
+/// Ends every fault.
+pub fn heal(cluster: &Arc<Cluster>) {
+    let network = &cluster.network;
+    network.heal();
+    network.set_loss(0.0);
+    network.set_delay(Duration::ZERO, USUAL_DELAY);
+    network.set_stragglers(0.0, Duration::ZERO);
+    for node in cluster.nodes() {
+        let drive = node.drive.lock().clone();
+        for (files, capacity) in
+            [(drive.whole(), WHOLE_CAPACITY_BYTES), (drive.files, CAPACITY_BYTES)]
+        {
+            files.fail_syncs(0);
+            files.fail_reads(false);
+            files.set_capacity(capacity);
+            files.stop_after(u64::MAX);
+        }
+        delay_all_from(cluster, node.id, Duration::ZERO);
+        set_slowest_job(&node, USUAL_JOB_MS, true);
+        node.wall.set_ahead_ms(0);
+        node.thaw();
+        node.start(cluster);
+    }
+}
+
+/// The whole drive, or half the time a storage node's segments alone.
+fn some_files(node: &Node) -> (MemoryDisk, u64) {
+    let drive = node.drive.lock();
+    match node.is_key_node() || rand::random() {
+        true => (drive.whole(), WHOLE_CAPACITY_BYTES),
+        false => (drive.files.clone(), CAPACITY_BYTES),
+    }
+}
+
+async fn crash(cluster: &Arc<Cluster>, nodes: &[Arc<Node>], crash: Crash) {
+    nodes.iter().for_each(|node| node.crash(cluster, crash));
+    a_while().await;
+    nodes.iter().for_each(|node| node.start(cluster));
+}
+
+async fn restart(cluster: &Arc<Cluster>, node: &Arc<Node>) {
+    node.crash(cluster, Crash::random());
+    node.start(cluster);
+    // So that what follows meets any step of the start.
+    sleep(random_ms(0..=80)).await;
+}
+
+pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
+    use Passing::*;
+    cluster.trace.note("fault", (fault, node.id));
+    if let StartOnFullDisk | StartWithFailedSyncs | StartWithFailedRead = fault {
+        restart(&cluster, &node).await;
+    }
+    let (files, capacity) = some_files(&node);
+    match fault {
+        Crash => crash(&cluster, &[node], self::Crash::random()).await,
+        CrashMidWrite => {
+            files.stop_after(rand::random_range(1..25));
+            a_while().await;
+            node.start(&cluster);
+        }
+        CrashOfAll => crash(&cluster, &cluster.nodes(), self::Crash::PowerLoss).await,
+        CrashOfTwo => {
+            let other = any_node(&cluster, f64::from(node.is_key_node()));
+            crash(&cluster, &[node, other], self::Crash::random()).await;
+        }
+        CrashWithLateMessages => {
+            delay_all_from(&cluster, node.id, random_ms(200..=4000));
+            restart(&cluster, &node).await;
+            delay_all_from(&cluster, node.id, Duration::ZERO);
+            restart(&cluster, &node).await;
+        }
+        CleanStop => node.stop_cleanly(),
+        Freeze | Pause => {
+            node.freeze(if fault == Freeze { State::Frozen } else { State::Paused });
+            a_while().await;
+            node.thaw();
+        }
+        ClockJump => {
+            let ahead_ms = one_of([-400 * DAY_MS, -10_000, 10_000, 400 * DAY_MS]);
+            cluster.a_clock_was_ahead.fetch_or(ahead_ms > DAY_MS, Ordering::Relaxed);
+            node.wall.set_ahead_ms(ahead_ms);
+            a_while().await;
+            node.wall.set_ahead_ms(0);
+        }
+        Isolation | CutFromControl | Cuts | Delay | Stragglers | Loss => {
+            upset_network(&cluster, node.id, fault).await
+        }
+        SlowDisk => slow_disk(&node).await,
+        StalledDisk => {
+            *node.stalled_until.lock() = Instant::now() + LONGEST_STALL.mul_f64(rand::random())
+        }
+        FailedSync => files.fail_syncs(rand::random_range(1..4)),
+        StartWithFailedSyncs => files.fail_syncs(rand::random_range(1..12)),
+        FailedRead | StartWithFailedRead => {
+            cluster.reads_have_failed.store(true, Ordering::Relaxed);
+            files.fail_next_reads(rand::random_range(1..=2));
+        }
+        FailedReads => fail_reads(&cluster, &files).await,
+        FullDisk | StartOnFullDisk => fill_disk(&files, capacity).await,
+        SuddenMoves => move_groups(&cluster).await,
+        MovesWithFailedReads => move_with_failed_reads(&cluster, &node).await,
+        MovesDuringJob => move_during_job(&cluster, &node).await,
+    }
+}
+
+fn delay_all_from(cluster: &Cluster, from: NodeId, by: Duration) {
+    cluster.nodes().iter().for_each(|to| cluster.network.delay_one_way(from, to.id, by));
+}
+
+fn set_slowest_job(node: &Node, ms: u64, on_whole_drive: bool) {
+    *node.slowest_job_ms.lock() = ms;
+    if on_whole_drive {
+        *node.slowest_other_job_ms.lock() = ms;
+    }
+}
+
+async fn slow_disk(node: &Node) {
+    set_slowest_job(node, rand::random_range(20..400), node.is_key_node() || rand::random());
+    a_while().await;
+    set_slowest_job(node, USUAL_JOB_MS, true);
+}
+
+async fn fill_disk(files: &MemoryDisk, capacity: u64) {
+    let used: usize = files.shared_files().values().map(|bytes| bytes.len()).sum();
+    if files.space().is_ok() {
+        files.set_capacity((used as u64).max(CAPACITY_BYTES / 32) + rand::random_range(0..20_000));
+        a_while().await;
+        files.set_capacity(capacity);
+    }
+}
+
+async fn fail_reads(cluster: &Cluster, files: &MemoryDisk) {
+    cluster.reads_have_failed.store(true, Ordering::Relaxed);
+    files.fail_reads(true);
+    a_while().await;
+    files.fail_reads(false);
+}
+
+async fn move_with_failed_reads(cluster: &Cluster, absent: &Node) {
+    cluster.network.isolate(absent.id);
+    sleep(random_ms(500..=2000)).await;
+    cluster.network.heal();
+    let files = any_node(cluster, 0.0).drive.lock().files.clone();
+    let cuts = upset_network(cluster, absent.id, Passing::Cuts);
+    tokio::join!(fail_reads(cluster, &files), move_groups(cluster), cuts);
+}
+
+async fn move_during_job(cluster: &Cluster, node: &Node) {
+    let job = async {
+        sleep(random_ms(0..=500)).await;
+        _ = operator::reprotect(cluster, cluster.tenants()[0].id).await;
+    };
+    tokio::join!(slow_disk(node), move_groups(cluster), job);
+}
+
+async fn upset_network(cluster: &Cluster, node: NodeId, fault: Passing) {
+    let (network, nodes) = (&cluster.network, cluster.nodes());
+    let any = || pick(&nodes).expect("there are nodes").id;
+    match fault {
+        Passing::Delay => network.set_delay(Duration::ZERO, random_ms(5..=600)),
+        Passing::Stragglers => network.set_stragglers(one_of([0.01, 0.1]), random_ms(500..=8000)),
+        Passing::Loss => network.set_loss(rand::random_range(0.01..0.3)),
+        Passing::Isolation => network.isolate(node),
+        Passing::CutFromControl => {
+            cluster.key_nodes().iter().for_each(|key| network.cut(node, key.id))
+        }
+        _ => (0..rand::random_range(1..12)).for_each(|_| network.cut_one_way(any(), any())),
+    }
+    a_while().await;
+    match fault {
+        Passing::Delay => network.set_delay(Duration::ZERO, USUAL_DELAY),
+        Passing::Stragglers => network.set_stragglers(0.0, Duration::ZERO),
+        Passing::Loss => network.set_loss(0.0),
+        _ => network.heal(),
+    }
+}
+
+async fn move_groups(cluster: &Cluster) {
+    cluster.network.set_delay(Duration::ZERO, random_ms(20..=150));
+    *any_node(cluster, 0.0).stalled_until.lock() = Instant::now() + random_ms(0..=1500);
+    sleep(random_ms(0..=500)).await;
+    let (view, nodes) = (cluster.control.view(), cluster.storage_nodes());
+    let step = |(id, group): (&GroupId, &Group)| {
+        let to = pick(nodes.iter().map(|n| n.id).filter(|n| !group.has_member(*n)))?;
+        Some(Step::StartMove(*id, group.epoch, Move { from: pick(group.nodes())?, to }))
+    };
+    let steps = view.groups.iter().filter(|_| rand::random_bool(0.5)).filter_map(step).collect();
+    _ = cluster.commit(Command::Plan(steps)).await;
+    sleep(random_ms(0..=800)).await;
+    cluster.network.set_delay(Duration::ZERO, USUAL_DELAY);
+}

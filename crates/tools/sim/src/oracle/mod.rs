@@ -1,0 +1,148 @@
+//! What the disks must hold. It reads their files itself, with keys from the key nodes' files.
+
+mod copies;
+mod fences;
+mod keys;
+mod rest;
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, changes};
+use keyfall_store::SegmentKey;
+use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
+
+pub use self::copies::{Copies, Scans, chunks_under, keys_on_disk, records_in};
+pub use self::fences::Fences;
+pub use self::keys::Keys;
+pub use self::rest::come_to_rest;
+use crate::clients::{Fate, Piece};
+use crate::cluster::Cluster;
+
+/// As a write is acknowledged. `revoked` are the keys whose revocation had returned when it began.
+pub fn check_write(
+    cluster: &Cluster,
+    pieces: &[Piece],
+    fate: Fate,
+    revoked: &BTreeSet<SegmentKey>,
+) {
+    let copies = Copies::of(cluster);
+    for piece in pieces {
+        for copy in copies.all_of(*piece) {
+            let trusts_its_lease = cluster.node(copy.node).runs_steadily_since().is_some();
+            assert!(
+                !revoked.contains(&copy.key) || !trusts_its_lease,
+                "P3: {copy:?} is under a revoked key"
+            );
+        }
+        if fate == Fate::Live {
+            check_majority(cluster, &copies, *piece, |_| true);
+        }
+    }
+}
+
+/// P1 and rule 10: a live chunk is on a majority of its group's present members.
+fn check_majority(
+    cluster: &Cluster,
+    copies: &Copies,
+    piece: Piece,
+    asked: impl Fn(GroupId) -> bool,
+) {
+    let (view, chunks) = (cluster.control.view(), copies.chunks_of(piece));
+    assert!(!chunks.is_empty(), "P1: no disk has a good copy of {piece:?}");
+    let lacking = |chunk: &ChunkRef| -> Vec<NodeId> {
+        let lacks =
+            |id: &NodeId| !cluster.node(*id).hides_a_loss() && !copies.is_kept(cluster, *id, chunk);
+        view.groups[&chunk.group].witnesses().filter(lacks).collect()
+    };
+    let is_safe = |chunk: &ChunkRef| {
+        let group = &view.groups[&chunk.group];
+        let is_left_behind = || {
+            copies
+                .holders(chunk)
+                .any(|id| !group.has_member(id) && copies.is_kept(cluster, id, chunk))
+        };
+        !asked(chunk.group)
+            || lacking(chunk).len() <= COPIES - MAJORITY
+            || cluster.rotted.lock().contains(&chunk.id)
+            || (cluster.reads_have_failed.load(Ordering::Relaxed) && is_left_behind())
+    };
+    // A write that is tried again stores its bytes as another chunk.
+    let chunk = &chunks[0];
+    assert!(
+        chunks.iter().any(is_safe),
+        "P1: {:?} lack {chunk:?} of {:?}",
+        lacking(chunk),
+        view.groups[&chunk.group]
+    );
+}
+
+fn live_pieces(cluster: &Cluster) -> Vec<(TenantId, Piece)> {
+    let history = cluster.history.lock();
+    history
+        .pieces()
+        .filter(|(.., fate)| *fate == Fate::Live)
+        .map(|(tenant, piece, _)| (tenant, piece))
+        .collect()
+}
+
+/// At the moment when control's view changes.
+pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
+    for (id, tenant) in changes(&old.tenants, &new.tenants) {
+        let (tenant, mut destroyed) = (tenant.expect("no tenant is deleted"), Vec::new());
+        for version in (1..=tenant.active.0).map(KeyVersion) {
+            let (was, is) = (old.key_state(*id, version), new.key_state(*id, version));
+            // However orders race, no version goes back to an earlier state or skips its revocation.
+            let is_step =
+                was <= is && (is != Some(KeyState::Destroyed) || was >= Some(KeyState::Revoked));
+            assert!(is_step, "tenant {id}'s version {version} went from {was:?} to {is:?}");
+            if was.is_none() {
+                cluster.keys.check_new(cluster, new, SegmentKey { tenant: *id, version });
+            } else if was != is && is == Some(KeyState::Destroyed) {
+                destroyed.push(version);
+            }
+        }
+        if !destroyed.is_empty() {
+            check_destruction(cluster, new, *id, &destroyed);
+        }
+    }
+    let has_other_members =
+        |id| old.groups.get(&id).is_some_and(|was| was.members != new.groups[&id].members);
+    if changes(&old.groups, &new.groups).any(|(id, _)| has_other_members(*id)) {
+        let copies = Copies::of(cluster);
+        for (_, piece) in live_pieces(cluster) {
+            check_majority(cluster, &copies, piece, has_other_members);
+        }
+    }
+}
+
+/// P4.
+fn check_destruction(
+    cluster: &Cluster,
+    view: &ClusterView,
+    tenant: TenantId,
+    versions: &[KeyVersion],
+) {
+    cluster.trace.note("destroyed", (tenant, versions));
+    for node in cluster.storage_nodes() {
+        if view.nodes.contains_key(&node.id) && !view.is_evicted(node.id) && !node.hides_a_loss() {
+            let mut left = keys_on_disk(&node);
+            left.retain(|key| key.tenant == tenant && versions.contains(&key.version));
+            assert!(left.is_empty(), "P4: node {} still has segments under {left:?}", node.id);
+        }
+    }
+    let copies = Copies::of(cluster);
+    let is_safe = |chunk: &ChunkRef| {
+        let group = &view.groups[&chunk.group];
+        let good = copies.holders(chunk).filter(|node| group.has_member(*node)).count();
+        // A fault may take one copy after the survey has counted it.
+        let may_have_lost_one = cluster.rotted.lock().contains(&chunk.id)
+            || group.members.iter().any(|m| !m.filled || cluster.node(m.node).hides_a_loss());
+        good + usize::from(may_have_lost_one) >= MAJORITY
+    };
+    for (_, piece) in live_pieces(cluster).into_iter().filter(|(owner, _)| *owner == tenant) {
+        let found = copies.all_of(piece);
+        assert!(copies.chunks_of(piece).iter().any(is_safe), "P4: {piece:?} has only {found:?}");
+    }
+}

@@ -1,0 +1,117 @@
+//! What must come to hold once the faults have ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keyfall_proto::operator::{ListNodes, NodeState};
+use keyfall_proto::view::Membership;
+use keyfall_store::SegmentKey;
+use tokio::time::{Instant, sleep};
+
+use super::keys::flaw_in_key_files;
+use super::{Copies, keys_on_disk};
+use crate::clients::{Clients, Fate};
+use crate::cluster::Cluster;
+use crate::{operator, pick};
+
+/// Waits until every node serves, all work is done, everything reads back, and every copy is in its
+/// place with no other left.
+pub async fn come_to_rest(cluster: &Cluster, clients: &Clients, limit: Duration) {
+    let deadline = Instant::now() + limit;
+    let wait_while = async |work: Option<String>| {
+        let Some(work) = work else { return false };
+        assert!(Instant::now() < deadline, "P6: the cluster does not come to rest: {work}");
+        sleep(Duration::from_secs(1)).await;
+        true
+    };
+    while wait_while(unfinished_work(cluster)).await
+        || wait_while(unsettled_node(cluster).await).await
+    {}
+    let node = pick(cluster.storage_nodes().iter().filter_map(|node| node.serving()));
+    let read = clients.read_everything(&node.expect("every node serves")).await;
+    read.expect("P1: a cluster at rest answers every read");
+    let flaw = || {
+        unfinished_work(cluster)
+            .or_else(|| flaw_in_key_files(cluster))
+            .or_else(|| flaw_in_copies(cluster))
+    };
+    while wait_while(flaw()).await {}
+}
+
+fn unfinished_work(cluster: &Cluster) -> Option<String> {
+    let state = cluster.state();
+    let view = &state.view;
+    for node in cluster.nodes().iter().filter(|node| !view.is_former_key_node(node.id)) {
+        let is_member =
+            view.nodes.get(&node.id).is_some_and(|n| n.membership == Membership::Member);
+        if !is_member || !node.has_lease() || (!node.is_key_node() && node.serving().is_none()) {
+            return Some(format!(
+                "node {} is no serving member: {:?}",
+                node.id,
+                view.nodes.get(&node.id)
+            ));
+        }
+        if node.storage().is_some_and(|storage| storage.store.has_unread_segments()) {
+            return Some(format!("node {} has segments that it has not read", node.id));
+        }
+    }
+    for (id, group) in &view.groups {
+        if group.moving.is_some() || group.members.iter().any(|member| !member.filled) {
+            return Some(format!("group {id} is not at rest: {group:?}"));
+        }
+    }
+    if let Some((tenant, job)) = state.jobs.get_min() {
+        return Some(format!("tenant {tenant} has {job:?}, {:?}", state.destruction_gaps(*tenant)));
+    }
+    state.uncertified.get_min().map(|serial| format!("destruction {serial} has no certificate"))
+}
+
+async fn unsettled_node(cluster: &Cluster) -> Option<String> {
+    match operator::ask(cluster, ListNodes).await {
+        Ok(nodes) => {
+            let unsettled =
+                nodes.into_iter().find(|node| node.state != NodeState::Evicted && !node.settled)?;
+            Some(format!("{unsettled:?} is not settled"))
+        }
+        Err(error) => Some(error.to_string()),
+    }
+}
+
+/// Every member has every live chunk, no garbage, and nothing under a key that is revoked or gone.
+fn flaw_in_copies(cluster: &Cluster) -> Option<String> {
+    let (view, copies) = (cluster.control.view(), Copies::of(cluster));
+    let mut indexed = BTreeMap::<_, BTreeSet<_>>::new();
+    for node in cluster.storage_nodes() {
+        for SegmentKey { tenant, version } in keys_on_disk(&node) {
+            if view.tenants[&tenant].is_fenced(version) {
+                return Some(format!("node {} has tenant {tenant}'s version {version}", node.id));
+            }
+        }
+        let store = node.storage()?.store;
+        for entry in store.groups().into_iter().flat_map(|group| store.all_entries(group)) {
+            indexed.entry(entry.chunk).or_default().insert(node.id);
+        }
+    }
+    for (_, piece, fate) in
+        cluster.history.lock().pieces().filter(|(.., fate)| *fate != Fate::Garbage)
+    {
+        let chunks = copies.chunks_of(piece);
+        let Some(chunk) = chunks.iter().find(|chunk| indexed.contains_key(&chunk.id)) else {
+            assert!(fate != Fate::Live, "P1: no store has {piece:?}, which was in {chunks:?}");
+            continue;
+        };
+        let holders = indexed.get_mut(&chunk.id).expect("it was found there");
+        for id in view.groups[&chunk.group].nodes() {
+            let is_confirmed =
+                cluster.node(id).storage()?.store.confirm(&[*chunk], false) == [true];
+            if !is_confirmed || !copies.is_kept(cluster, id, chunk) {
+                return Some(format!("node {id} lacks {chunk:?}"));
+            }
+            holders.remove(&id);
+        }
+    }
+    // What a range releases while its leader's clock is ahead stays until that time.
+    let is_due = !cluster.a_clock_was_ahead.load(std::sync::atomic::Ordering::Relaxed);
+    let (chunk, nodes) = indexed.into_iter().find(|(_, nodes)| is_due && !nodes.is_empty())?;
+    Some(format!("{nodes:?} keep chunk {chunk}, which they should not have"))
+}
