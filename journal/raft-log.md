@@ -18,5 +18,5 @@ saying so, and raft-engine needs a protobuf with an open advisory. In a shared l
 **Not tried.** Preallocated files, which would spare each sync a metadata update but cost disk with 150 nodes on one machine. A
 lone proposal takes 0.8 ms without them.
 
-**Limits.** A follower that is further behind than the kept entries needs a whole snapshot. The tests cut and damage files, but do
-not cut power.
+**Limits.** A follower that is further behind than the kept entries needs a whole snapshot. The tests run on the disk in memory,
+and cut its power at every crash; three of them fail if the sync is taken out.

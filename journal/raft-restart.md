@@ -1,55 +1,69 @@
-# A restarted voter shuns those it could not hear
+# The restart rule: recover, and serve only cleared peers
 
-**Problem.** Rule 11 has a restarted voter hear from enough others to overlap every quorum. That covers what was
-decided before the restart, but not a promise that is still in someone's hands. With five voters:
+**Problem.** A voter may start on a disk that has lost votes and entries. Hearing from one voter in every quorum covers what
+was decided before, but not a promise that is still in someone's hands. With five voters:
 
 1. Leader L sends an entry to V alone. V acknowledges it, and is then rolled back.
 2. V hears from A, B and C, but not from L. None has the entry, so V may vote again.
 3. L reaches A, counts L, V and A, and acknowledges the write.
 4. V, B and C elect a leader without it.
 
-A forgotten vote for an unheard candidate does the same. This was found on paper, and then reproduced: with the
-rule as first written, `rule_11_an_unheard_leader_cannot_count_a_forgotten_acknowledgement` lost the write in 3
-runs of 3.
+The first answer to this was that V named the voters it had not heard, and the others ignored those until they resigned. Tests
+then lost a write in four ways, and left ranges without a leader in two:
 
-**Options.** Only the last was built.
+| Hole | Cause |
+|---|---|
+| A leader removes itself | It was no voter, so nobody named it |
+| A peer crashes after answering V | It forgot whom to ignore |
+| A clean stop between a split and its child | The next start took the child for new |
+| Two voters lose their last frame | Each counted the other's answer |
+| A node sleeps through a split, and another crashes | Only a leader made the missing replica, and there was none |
+| A voter crashes beside a wiped one | The wiped one never answered |
+
+**Options for forgotten promises.** Only the last was built. The others were judged on paper.
 
 | Option | Verdict |
 |---|---|
-| Hear from every voter | One dead node keeps every restarted one out. Restarting everything with a node missing never ends |
-| Wait until old acknowledgements have expired | P1 would depend on clocks |
-| Carry restart counters on every reply, and have the leader discard old acknowledgements | Needs a way to lower one follower's progress inside openraft, and costs bytes on each message |
-| **Witnesses shun the unheard** | Free when everyone answers; at worst one election |
+| Hear from every voter | One dead node keeps every restarted one out |
+| Crash vectors on every reply | Needs a way to discard one follower's progress inside openraft |
+| Have the peers raise their term | Does not stop an unheard candidate, whose term may be any higher |
+| Keep the list of names, and sync it | Needs a new record, former voters and learners on the list, and a further round in case a peer loses that record |
+| **List who is cleared, in memory** | Forgetting is then the safe direction, and strangers need no rule |
 
-**Decision.** If some voters stay silent for half a second, V asks again and names them. Each witness then gives
-them no vote and no acknowledgement until they say that they neither lead nor campaign, which a follower says at
-once. The witnesses overlap every quorum, so V's old promise cannot be part of one. This is stricter than the rule.
+What makes it affordable is that a leader need not resign to be cleared. Once it has committed all that it held when it was asked,
+no old acknowledgement can matter. A follower restarts beside a dead one under four writers with no election. Lists are no longer inherited, and
+read confirmations need no clearance.
 
-Three more things that the rule does not say:
+**Options for whose answer counts.** Counting only complete logs, or else all voters, is the shortest rule, and key nodes follow it. But after
+a power cut that one of five nodes does not survive, every range on that node would wait for an operator. Storage nodes have their disks' age checked by
+control, so a restarted one counts unless its log shows damage. A bad last frame is torn if a whole sector is missing, and otherwise is damage; that is remembered for the
+life of the incarnation, since clearing the mark needed rules of its own.
 
-- A recovering replica takes no entries either. It may have forgotten a vote that bars the leader who sends them.
-- A split that is applied again after a rollback makes a "new" replica that has lived before. So a founder skips the
-  recovery only if the split's index is beyond all that the parent's witnesses reported. A fresh split needs no survey,
-  and had a leader within 50 simulated ms with two of five founders down.
-- A clean stop counts only if the log ends with its mark, and only for replicas that had finished recovering.
+**Two of three key nodes crash, and one returns.** Nothing safe can be done unaided. The two that are down or restarted may have committed a revocation that the third
+never saw, and the restarted one may be on an old disk; both are within the promised faults. The status of a replica now names the voters it waits for.
 
-**Each part has a test that failed when it was taken out** (`crates/base/raft/tests/groups`):
+**The model** (`core/recovery/model.rs`) runs the real decisions for 200 events a seed, and then demands a commit. It fails as soon as some quorum *could* elect a log that lacks a
+committed entry. The first seed that fails with each part taken out:
 
-| Taken out | `rule_11_...` |
+| Taken out | Seed |
 |---|---|
-| Enough witnesses | `a_rolled_back_voter_waits_for_enough_witnesses` |
-| The floor on logs | `a_rolled_back_voter_votes_for_no_log_behind_its_witnesses` |
-| The highest term | `a_rolled_back_voter_adopts_the_highest_term` |
-| Shunning | `an_unheard_leader_cannot_count_a_forgotten_acknowledgement` |
-| The check on splits | `a_split_applied_again_makes_a_replica_that_must_recover` |
-| The mark of a clean stop | `a_recorded_clean_stop_needs_no_witness` |
-| The incarnation in a replica's id | `a_wiped_node_does_not_answer_for_its_old_id` |
+| Withdrawal | 0 |
+| The floor on logs | 2 |
+| A clean stop counts only for a complete log | 6 |
+| Withdrawal from former voters | 16 |
+| Doubtful logs do not count | 23 |
+| A leader commits before it is cleared | 26 |
+| A lost replica answers (no leader) | 35 |
+| Any member makes a missing replica (no leader) | 36 |
+| A crash withdraws every clearance | 58 |
+| A leader hands over before it leaves (no leader) | 121 |
+| A split that is applied again recovers; also after a clean stop | 382; 382 |
+| The highest term | 6,737 |
 
-The first test of shunning passed without it: the old leader timed out before it could do harm. It was rewritten.
+With events drawn evenly, three parts were not missed in 50,000 seeds. Two aimed events mended that for two: "answer, forget and recover at once", and "go back to before the split".
+The third, that a learner's log sets no floor, has only a unit test.
 
-**Price and limits.**
+**A wrong guess.** With clearance, a leader that removes itself loses nothing, so handing over first seemed needless. The model disagreed: if the last entry of the
+change reaches only the leader's own log, it can neither campaign nor vote, and with one more disk lost the group never elects again.
 
-- Of three voters, one that crashes cannot return while another is down or wiped; of five, while two are. It takes a
-  clean stop or the operator's override.
-- Voters that are themselves recovering count as witnesses, or a restart of everything could not end. So a write can
-  be lost if every holder of it is either rolled back or unreachable, which is a majority at fault.
+**Price.** Five key nodes that all crashed now need all five back, where four sufficed. Every recovery takes two rounds.

@@ -21,6 +21,11 @@ pub struct HostConfig {
     pub role: Role,
     /// Control recorded a clean stop, so this start is no rollback (rule 11).
     pub clean_stop: bool,
+    /// Control has compared the disk with its counter, so it is not an old one. Storage nodes register
+    /// before they open their log. Key nodes cannot, since their log is control's.
+    pub age_is_checked: bool,
+    /// Some machine has state, so a missing log is damage.
+    pub log_must_exist: bool,
     pub vote_gate: Option<VoteGate>,
     /// A machine is made durable, and its log purged, after this many entries at most.
     pub checkpoint_entries: u64,
@@ -32,18 +37,14 @@ pub struct HostConfig {
 }
 
 impl HostConfig {
-    /// On a folder of the operating system, which is created if need be.
-    pub fn new(directory: std::path::PathBuf, incarnation: Incarnation, role: Role) -> Self {
-        let disk = keyfall_disk::RealDisk::new(&directory).expect("the log's folder is usable");
-        Self::on_disk(Arc::new(disk), incarnation, role)
-    }
-
     pub fn on_disk(disk: Arc<dyn Disk>, incarnation: Incarnation, role: Role) -> Self {
         Self {
             disk,
             incarnation,
             role,
             clean_stop: false,
+            age_is_checked: role == Role::Storage,
+            log_must_exist: false,
             vote_gate: None,
             checkpoint_entries: 20_000,
             announce_commits: role == Role::Key,

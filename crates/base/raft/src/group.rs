@@ -25,6 +25,9 @@ pub struct Status {
     pub learners: BTreeSet<ReplicaId>,
     /// It has started, and not yet heard from enough voters (rule 11).
     pub recovering: bool,
+    /// The voters whose silence keeps it from voting. If they are gone for good, only
+    /// [`crate::Host::skip_recovery`] helps.
+    pub waiting_for: BTreeSet<ReplicaId>,
     /// It has left the group for good, and the owner should destroy it.
     pub removed: bool,
 }
@@ -56,6 +59,17 @@ impl Group {
 
     pub fn is_leader(&self) -> bool {
         self.0.status.borrow().is_leader
+    }
+
+    /// Whether its log has all that it acknowledged before this start (rule 11). Until then it
+    /// counts as a lost copy.
+    pub fn is_complete(&self) -> bool {
+        self.0.is_complete()
+    }
+
+    /// The term and index of its log's last entry. Of two logs, the greater is the one to keep.
+    pub fn log_end(&self) -> (u64, u64) {
+        self.0.log.read().last().map_or((0, 0), |last| (last.leader_id.term, last.index))
     }
 
     /// On the leader: commits the command, and returns the machine's reply.
@@ -95,7 +109,8 @@ impl Group {
     }
 
     /// On the leader: makes exactly these members the voters. Former voters leave the group.
-    /// After an error the change may still take effect.
+    /// After an error the change may still take effect. A leader that is to leave returns once it
+    /// has handed over, and its successor finishes the change.
     pub async fn change_voters(&self, voters: BTreeSet<ReplicaId>) -> Result<(), RaftError> {
         self.0.change_voters(voters).await
     }

@@ -12,17 +12,18 @@ use tokio::sync::{Notify, OwnedMutexGuard};
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
 
-use crate::core::checkpoint::Budget;
+use crate::core::checkpoint::LogLimits;
 use crate::core::liveness::LEASE_TICKS;
+use crate::core::recovery::{LogCondition, PeerState};
 use crate::error::Failure;
 use crate::replica::{Context, Past, Replica};
 use crate::wal::{Change, GroupLog, Log, Wal};
-use crate::wire::{Answer, Batch, Bulk, Envelope, Message, Outbox, Refusal};
+use crate::wire::{Answer, Batch, Bulk, Envelope, Keep, Message, PeerQueues, Refusal, Reply};
 use crate::{
     Applied, Factory, Group, GroupKey, HostConfig, Machine, OpenError, RaftError, ReplicaId,
 };
 
-/// How long a founder has to make its own replica, before a leader's calls make an empty one.
+/// How long a founder has to make its own replica, before its peers' calls make an empty one.
 const FOUNDER_GRACE_TICKS: u32 = 40;
 
 /// A new group. Every founder must give the same.
@@ -48,7 +49,7 @@ struct Inner {
     replica_added: Notify,
     /// Held while a group's replica is opened, made or destroyed.
     locks: Mutex<BTreeMap<GroupKey, Arc<tokio::sync::Mutex<()>>>>,
-    /// When a leader first called each founder that is not here.
+    /// When a peer first called each founder that is not here.
     missing_founders: Mutex<BTreeMap<GroupKey, Instant>>,
 }
 
@@ -67,14 +68,15 @@ impl Host {
         factory: Arc<dyn Factory>,
     ) -> Result<Self, OpenError> {
         let failure = Failure::default();
-        let (wal, mut settled) = Wal::open(config.disk.clone(), failure.clone()).await?;
+        let (wal, mut complete) =
+            Wal::open(config.disk.clone(), config.log_must_exist, failure.clone()).await?;
         if !config.clean_stop {
-            settled.clear();
+            complete.clear();
         }
-        let (outbox, stopped) = (Outbox::new(net.clone()), CancellationToken::new());
+        let (queues, stopped) = (PeerQueues::new(net.clone()), CancellationToken::new());
         let host = Self(Arc::new(Inner {
             node: net.me(),
-            context: Arc::new(Context { config, net: net.clone(), outbox, wal, failure, stopped }),
+            context: Arc::new(Context { config, net: net.clone(), queues, wal, failure, stopped }),
             factory,
             replicas: RwLock::default(),
             replica_added: Notify::new(),
@@ -82,8 +84,8 @@ impl Host {
             missing_founders: Mutex::default(),
         }));
         for log in host.0.context.wal.logs() {
-            let shunned = settled.remove(&log.group);
-            host.reopen(log, shunned).await?;
+            let uncleared = complete.remove(&log.group);
+            host.reopen(log, uncleared).await?;
         }
         host.serve(&net);
         tokio::spawn(tick(Arc::downgrade(&host.0), host.0.context.clone()));
@@ -119,7 +121,7 @@ impl Host {
         // The other founders must hear of the split's commit now.
         parent.inspect(|(parent, _)| parent.heartbeat());
         let past = match is_first_life {
-            true => Past::Intact { shunned: BTreeSet::new() },
+            true => Past::Intact { uncleared: BTreeSet::new() },
             false => Past::Unknown { contact: None },
         };
         let applied = Some(machine.applied()).filter(|applied| !applied.is_empty());
@@ -151,6 +153,41 @@ impl Host {
         destroyed.await.unwrap_or(Err(RaftError::Stopped))
     }
 
+    /// Makes this node's replica the group's only voter, with its whole log. Whatever only the others
+    /// held is lost. The replica gets a new id, so the former voters cannot reach it, and the owner
+    /// must keep them from serving. The old handle reports `removed`.
+    pub async fn rebuild_alone(&self, key: GroupKey) -> Result<Group, RaftError> {
+        let host = self.clone();
+        // In a task, so that a caller that gives up cannot leave it half done.
+        let rebuilt = tokio::spawn(async move {
+            let _only = host.lock(key).lock_owned().await;
+            let old = host.replica(key).filter(|replica| !replica.machine.applied().is_empty());
+            let old = old.ok_or_else(|| {
+                RaftError::Invalid(format!("this node has no copy of group {key}"))
+            })?;
+            host.restart_alone(&old).await.map(Group).map_err(host.fatal())
+        });
+        rebuilt.await.unwrap_or(Err(RaftError::Stopped))
+    }
+
+    async fn restart_alone(&self, old: &Replica) -> io::Result<Arc<Replica>> {
+        let (context, machine) = (&self.0.context, old.machine.clone());
+        old.stop().await;
+        let alone = old.log.read().alone();
+        let log = context.wal.create(old.key, alone).await?;
+        let (applied, past) = (machine.applied(), Past::Intact { uncleared: BTreeSet::new() });
+        let replica = Replica::start(context, log, machine, applied, past).await?;
+        self.insert(replica.clone());
+        old.mark_removed();
+        replica.campaign_first();
+        Ok(replica)
+    }
+
+    /// Whether every replica has all that it acknowledged before this start (rule 11).
+    pub fn is_complete(&self) -> bool {
+        self.0.replicas().iter().all(|replica| replica.is_complete())
+    }
+
     /// Lets every replica that still waits for other voters go on without them, which can lose
     /// acknowledged writes if this disk was rolled back (rule 11). Returns their groups.
     pub fn skip_recovery(&self) -> Vec<GroupKey> {
@@ -170,8 +207,9 @@ impl Host {
         context.stopped.cancel();
         let replicas = self.0.replicas();
         join_all(replicas.iter().map(|replica| replica.stop())).await;
-        let settled = replicas.iter().filter_map(|r| Some((r.key, r.settled()?))).collect();
-        if let Err(error) = context.wal.stop(settled).await {
+        let complete = replicas.iter().filter(|replica| replica.is_complete());
+        let complete = complete.map(|replica| (replica.key, replica.uncleared_members())).collect();
+        if let Err(error) = context.wal.stop(complete).await {
             tracing::warn!(%error, "the Raft log did not stop cleanly");
         }
     }
@@ -196,7 +234,7 @@ impl Host {
     async fn reopen(
         &self,
         log: Log,
-        shunned: Option<BTreeSet<ReplicaId>>,
+        uncleared: Option<BTreeSet<ReplicaId>>,
     ) -> Result<(), OpenError> {
         let context = &self.0.context;
         let id = log.read().id;
@@ -204,12 +242,12 @@ impl Host {
             return Err(OpenError::Corrupt("it belongs to another node or incarnation".into()));
         }
         let machine = self.0.factory.open(log.group).await?;
-        if log.read().doomed {
+        if log.read().is_erasing {
             machine.erase().await?;
             return Ok(context.wal.destroy(log.group, id.serial).await?);
         }
-        let past =
-            shunned.map_or(Past::Unknown { contact: None }, |shunned| Past::Intact { shunned });
+        let past = uncleared
+            .map_or(Past::Unknown { contact: None }, |uncleared| Past::Intact { uncleared });
         let applied = machine.applied();
         self.insert(Replica::start(context, log, machine, applied, past).await?);
         Ok(())
@@ -248,7 +286,7 @@ impl Host {
         replica.stop().await;
         self.0.replicas.write().remove(&key);
         replica.mark_removed();
-        replica.log.change_durably(Change::Doom).await?;
+        replica.log.change_durably(Change::Erase).await?;
         replica.machine.erase().await?;
         self.0.context.wal.destroy(key, replica.id.serial).await
     }
@@ -293,8 +331,17 @@ impl Host {
         })
     }
 
-    /// A leader calls a replica that is not here: a new learner, or a founder that missed a split.
-    fn consider_invitation(&self, group: GroupKey, id: ReplicaId, leader: ReplicaId) {
+    /// Whether a replica that is not here went with a disk. One that was removed did not.
+    fn has_lost(&self, group: GroupKey, id: ReplicaId) -> bool {
+        let context = &self.0.context;
+        let is_empty =
+            self.replica(group).is_none() && !context.wal.was_destroyed(group, id.serial);
+        // A node that admits no replica does not know its incarnation yet.
+        id.incarnation < context.config.incarnation || (is_empty && !self.0.factory.admits(group))
+    }
+
+    /// A member calls a replica that is not here: a new learner, or a founder that missed a split.
+    fn consider_invitation(&self, group: GroupKey, id: ReplicaId, caller: ReplicaId) {
         let context = &self.0.context;
         if !self.is_mine(id) || context.stopped.is_cancelled() {
             return;
@@ -311,7 +358,7 @@ impl Host {
             }
         }
         if self.0.factory.admits(group) {
-            tokio::spawn(self.clone().join(group, id, leader, only));
+            tokio::spawn(self.clone().join(group, id, caller, only));
         }
     }
 
@@ -319,7 +366,7 @@ impl Host {
         self,
         group: GroupKey,
         id: ReplicaId,
-        leader: ReplicaId,
+        caller: ReplicaId,
         _only: OwnedMutexGuard<()>,
     ) {
         let joined = async {
@@ -330,7 +377,7 @@ impl Host {
             if !applied.is_empty() {
                 machine.make_durable().await?;
             }
-            self.add(group, id, machine, applied, Past::Unknown { contact: Some(leader) }).await
+            self.add(group, id, machine, applied, Past::Unknown { contact: Some(caller) }).await
         };
         _ = joined.await.map_err(self.fatal());
     }
@@ -344,7 +391,19 @@ impl Inner {
 
 async fn route(inner: Weak<Inner>, peer: Peer, envelope: Envelope) -> Answer {
     let running = inner.upgrade().filter(|inner| !inner.context.stopped.is_cancelled());
-    let replica = Host(running.ok_or(Refusal::UnknownReplica)?).find(peer, &envelope).await?;
+    let host = Host(running.ok_or(Refusal::UnknownReplica)?);
+    let replica = match (host.find(peer, &envelope).await, &envelope.message) {
+        (Err(Refusal::UnknownReplica), Message::Recover { keep, .. })
+            if *keep != Keep::AllButSilent && host.has_lost(envelope.group, envelope.to) =>
+        {
+            return Ok(Reply::State(PeerState {
+                condition: LogCondition::Lost,
+                ..PeerState::default()
+            }));
+        }
+        (found, _) => found?,
+    };
+    drop(host);
     replica.serve(envelope.from, envelope.message).await
 }
 
@@ -356,8 +415,8 @@ async fn tick(inner: Weak<Inner>, context: Arc<Context>) {
     while context.stopped.run_until_cancelled(interval.tick()).await.is_some() {
         let Some(replicas) = inner.upgrade().map(|inner| inner.replicas()) else { return };
         let live_bytes = context.wal.live_bytes();
-        let budget = Budget::new(context.config.checkpoint_entries, live_bytes, replicas.len());
+        let limits = LogLimits::new(context.config.checkpoint_entries, live_bytes, replicas.len());
         tick += 1;
-        replicas.iter().for_each(|replica| replica.handle_tick(tick, budget));
+        replicas.iter().for_each(|replica| replica.handle_tick(tick, limits));
     }
 }

@@ -53,7 +53,8 @@ pub trait Factory: Send + Sync + 'static {
     /// A group with no state here gets an empty machine, which a snapshot then fills.
     async fn open(&self, group: GroupKey) -> io::Result<Arc<dyn Machine>>;
 
-    /// Whether an empty replica may be made now. If not, the leader asks again.
+    /// Whether an empty replica may be made now. If not, callers are told that the replica is lost,
+    /// and ask again.
     fn admits(&self, _group: GroupKey) -> bool {
         true
     }

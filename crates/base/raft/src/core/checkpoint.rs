@@ -16,9 +16,9 @@ pub struct LogSize {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Budget(LogSize);
+pub struct LogLimits(LogSize);
 
-impl Budget {
+impl LogLimits {
     pub fn new(checkpoint_entries: u64, host_bytes: u64, groups: usize) -> Self {
         let share = HOST_BYTES / groups.max(1) as u64;
         let bytes = if host_bytes > HOST_BYTES { share.min(GROUP_BYTES) } else { GROUP_BYTES };

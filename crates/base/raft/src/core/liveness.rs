@@ -79,7 +79,7 @@ impl Follower {
     }
 
     pub fn handle_probe_failed(&mut self) {
-        // An append that came while the probe was out is the better witness.
+        // An append that came while the probe was out counts for more.
         if self.trusts_leader() && self.silent_ticks > 0 {
             let campaign_at = (LEASE_TICKS + 1).saturating_sub(self.silent_ticks);
             self.leader = Leader::Missing { ticks: 0, campaign_at, terms_tried: 0 };

@@ -10,6 +10,10 @@ impl Members {
         self.configs.iter().flatten().copied().collect()
     }
 
+    pub fn all(&self) -> BTreeSet<ReplicaId> {
+        self.configs.iter().flatten().chain(&self.learners).copied().collect()
+    }
+
     /// Whether `replicas` hold a majority of every set of voters.
     pub fn is_quorum(&self, replicas: &BTreeSet<ReplicaId>) -> bool {
         self.configs.iter().all(|voters| voters.intersection(replicas).count() > voters.len() / 2)

@@ -1,13 +1,17 @@
 //! Any start may be a rollback (rule 11): what a replica must hear before it takes part again.
 //!
-//! A replica that may have forgotten votes and entries surveys the other voters. Once the answers
-//! overlap every quorum, it adopts their highest term and votes for no log behind theirs.
+//! A replica that may have forgotten votes and entries asks the other voters for their state. Once
+//! it has *enough* answers, it adopts their highest term, and votes for no log behind their longest.
 //!
-//! That covers all that was decided before the survey. But a leader or candidate that did not
-//! answer may still hold one of the forgotten promises, and complete a quorum with it later. So
-//! the survey names such voters, and each witness *shuns* them: it gives them no vote and no
-//! acknowledgement until they say that they neither lead nor campaign. The witnesses overlap
-//! every quorum, so the forgotten promise can never be part of one.
+//! That covers all that was decided before. But a leader or candidate that did not answer may still
+//! hold a forgotten promise, and complete a quorum with it later. So a replica gives votes and
+//! acknowledgements only to peers that it has *cleared*: they have said that they wait for no
+//! quorum that was begun before they were asked. Clearance is kept in memory alone, so a crash
+//! withdraws it. And whoever answers a recovery withdraws it from all whom that one has not heard.
+//! Those who answer overlap every quorum, so no quorum can include the forgotten promise.
+
+#[cfg(test)]
+mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,76 +20,129 @@ use serde::{Deserialize, Serialize};
 use crate::ReplicaId;
 use crate::machine::{Members, Position};
 
-/// What a replica knows, as it answers a survey.
+/// How far a replica's log can be believed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogCondition {
+    /// The peer runs a release that does not say.
+    #[default]
+    Unknown,
+    /// The node has lost this replica, with its disk.
+    Lost,
+    /// It may lack anything: its disk has shown damage, or could be an old one.
+    Doubtful,
+    /// It has restarted and not yet caught up, but nothing suggests a loss.
+    Undamaged,
+    /// It holds all that it has ever acknowledged, unless a later leader replaced that.
+    Complete,
+}
+
+/// What a replica tells one that is recovering.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct PeerState {
     pub term: u64,
     pub last: Option<Position>,
     pub members: Members,
-    pub shunned: BTreeSet<ReplicaId>,
+    /// Only for peers of format version 1, which clear everybody else.
+    pub uncleared: BTreeSet<ReplicaId>,
+    #[serde(with = "keyfall_types::since_v2")]
+    pub condition: LogCondition,
 }
 
-/// One round of asking.
+/// One round of asking. A first round finds out who answers, and a second has the rest withdrawn.
 #[derive(Debug)]
-pub struct Survey {
+pub struct Round {
     me: ReplicaId,
-    /// The voters that this round asks its witnesses to shun.
-    shun: BTreeSet<ReplicaId>,
-    heard: BTreeSet<ReplicaId>,
-    /// The highest of everything heard, this replica's own disk included.
-    highest: Testimony,
+    /// Whose clearance the peers may keep. `None`: everybody's.
+    kept: Option<BTreeSet<ReplicaId>>,
+    /// This replica's own state included.
+    answers: BTreeMap<ReplicaId, PeerState>,
 }
 
-impl Survey {
-    pub fn new(me: ReplicaId, own: Testimony, shun: BTreeSet<ReplicaId>) -> Self {
-        Self { me, shun, heard: BTreeSet::new(), highest: own }
+impl Round {
+    pub fn new(me: ReplicaId, own: PeerState, kept: Option<BTreeSet<ReplicaId>>) -> Self {
+        Self { me, kept, answers: [(me, own)].into() }
     }
 
-    pub fn hear(&mut self, witness: ReplicaId, testimony: Testimony) {
-        self.heard.insert(witness);
-        let highest = &mut self.highest;
-        highest.term = highest.term.max(testimony.term);
-        highest.last = highest.last.max(testimony.last);
-        // This replica may have been a witness, and forgotten whom it shunned.
-        highest.shunned.extend(testimony.shunned.into_iter().filter(|id| *id != self.me));
-        if testimony.members.since > highest.members.since {
-            highest.members = testimony.members;
-        }
+    pub fn handle_answer(&mut self, peer: ReplicaId, state: PeerState) {
+        assert_ne!(peer, self.me, "a replica cannot vouch for itself");
+        self.answers.insert(peer, state);
     }
 
-    /// The other voters, by the newest membership heard of, that have not answered.
-    pub fn unheard(&self) -> BTreeSet<ReplicaId> {
-        let mut voters = self.highest.members.voters();
-        voters.retain(|id| *id != self.me && !self.heard.contains(id));
+    /// Those of the longest log, as in an election.
+    pub fn members(&self) -> &Members {
+        let longest = self.answers.values().max_by_key(|state| state.last);
+        &longest.unwrap_or(&self.answers[&self.me]).members
+    }
+
+    pub fn silent_voters(&self) -> BTreeSet<ReplicaId> {
+        let mut voters = self.members().voters();
+        voters.retain(|voter| !self.answers.contains_key(voter));
         voters
     }
 
-    pub fn has_enough_witnesses(&self) -> bool {
-        self.highest.members.overlaps_every_quorum(self.me, &self.heard)
+    /// Whether, in every quorum, somebody has answered who has forgotten nothing.
+    pub fn has_enough_answers(&self) -> bool {
+        use LogCondition::{Complete, Lost, Undamaged};
+        // Two disks that both lose synced writes with no trace are beyond the promises.
+        let is_undamaged = self.answers[&self.me].condition == Undamaged;
+        let believed = self.peers(|_, state| {
+            state.condition == Complete || (state.condition == Undamaged && is_undamaged)
+        });
+        // Only a minority can have forgotten, so all the voters together know everything.
+        let (members, present) = (self.members(), self.peers(|_, state| state.condition != Lost));
+        let has_everybody = self.silent_voters().is_empty() && members.is_quorum(&present);
+        !members.configs.is_empty()
+            && (has_everybody || members.overlaps_every_quorum(self.me, &believed))
+    }
+
+    /// Those whose logs set the floor. Any other's log may be one that no candidate will ever have.
+    pub fn heard_voters(&self) -> BTreeSet<ReplicaId> {
+        self.peers(|peer, state| peer == self.me || state.members.voters().contains(&peer))
     }
 
     pub fn is_complete(&self) -> bool {
-        self.has_enough_witnesses() && self.unheard().is_subset(&self.shun)
+        self.kept.as_ref().is_some_and(|kept| kept.is_subset(&self.heard_voters()))
+            && self.has_enough_answers()
     }
 
-    pub fn into_findings(self) -> Testimony {
-        self.highest
+    pub fn term(&self) -> u64 {
+        self.answers.values().map(|state| state.term).max().unwrap_or(0)
+    }
+
+    pub fn floor(&self) -> Option<Position> {
+        let others = self.heard_voters().into_iter().filter(|peer| *peer != self.me);
+        let own =
+            Some(&self.answers[&self.me]).filter(|own| own.members.voters().contains(&self.me));
+        others.map(|peer| &self.answers[&peer]).chain(own).filter_map(|state| state.last).max()
+    }
+
+    /// A leader of format version 1 resigns whenever it is asked for clearance. So such peers are
+    /// cleared by their own release's rule: unless somebody objects.
+    pub fn cleared_old_peers(&self) -> BTreeSet<ReplicaId> {
+        self.peers(|peer, state| {
+            let objects = |other: &PeerState| {
+                other.condition == LogCondition::Unknown && other.uncleared.contains(&peer)
+            };
+            state.condition == LogCondition::Unknown && !self.answers.values().any(objects)
+        })
+    }
+
+    fn peers(&self, wanted: impl Fn(ReplicaId, &PeerState) -> bool) -> BTreeSet<ReplicaId> {
+        let answers = self.answers.iter();
+        answers.filter(|(peer, state)| wanted(**peer, state)).map(|(peer, _)| *peer).collect()
     }
 }
 
 /// What a replica may do, given what it may have forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
-    /// It answers surveys and nothing else.
+    /// It tells its state, and does nothing else.
     Recovering,
-    /// `floor` is the longest log heard of, which holds all that was committed before the start.
+    /// A log that ends at `floor` holds all that was committed before the start.
     Recovered { floor: Option<Position> },
 }
 
 impl Standing {
-    /// A replica that cannot have forgotten anything.
-    pub const INTACT: Self = Self::Recovered { floor: None };
-
     /// Also decides whether it may campaign, which is a vote for its own log.
     pub fn may_vote_for(self, candidate_last: Option<Position>) -> bool {
         matches!(self, Self::Recovered { floor } if candidate_last >= floor)
@@ -95,34 +152,45 @@ impl Standing {
     pub fn is_new(self, index: u64) -> bool {
         matches!(self, Self::Recovered { floor } if floor.is_none_or(|floor| index > floor.index))
     }
+
+    pub fn condition(self, last: Option<Position>, is_doubtful: bool) -> LogCondition {
+        match (self.may_vote_for(last), is_doubtful) {
+            (true, _) => LogCondition::Complete,
+            (false, true) => LogCondition::Doubtful,
+            (false, false) => LogCondition::Undamaged,
+        }
+    }
 }
 
-/// The voters that a witness shuns, each with the number of the latest survey that named it.
-#[derive(Debug, Default)]
-pub struct Shunned {
-    voters: BTreeMap<ReplicaId, u64>,
-    surveys: u64,
+/// The peers to which a replica gives votes and acknowledgements.
+#[derive(Clone, Debug, Default)]
+pub struct Cleared {
+    peers: BTreeSet<ReplicaId>,
+    withdrawals: u64,
 }
 
-impl Shunned {
-    pub fn add(&mut self, voters: impl IntoIterator<Item = ReplicaId>) {
-        self.surveys += 1;
-        self.voters.extend(voters.into_iter().map(|id| (id, self.surveys)));
+/// Taken before a peer is asked, so that its old answer cannot undo a later withdrawal.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket(u64);
+
+impl Cleared {
+    pub fn contains(&self, peer: ReplicaId) -> bool {
+        self.peers.contains(&peer)
     }
 
-    /// Take the ticket before asking the voter, so that an old answer cannot undo a newer survey.
-    pub fn ticket(&self, voter: ReplicaId) -> Option<u64> {
-        self.voters.get(&voter).copied()
+    pub fn ticket(&self) -> Ticket {
+        Ticket(self.withdrawals)
     }
 
-    pub fn pardon(&mut self, voter: ReplicaId, ticket: u64) {
-        if self.ticket(voter) == Some(ticket) {
-            self.voters.remove(&voter);
+    pub fn add(&mut self, peers: impl IntoIterator<Item = ReplicaId>, ticket: Ticket) {
+        if ticket.0 == self.withdrawals {
+            self.peers.extend(peers);
         }
     }
 
-    pub fn voters(&self) -> BTreeSet<ReplicaId> {
-        self.voters.keys().copied().collect()
+    pub fn keep_only(&mut self, keeps: impl Fn(&ReplicaId) -> bool) {
+        self.withdrawals += 1;
+        self.peers.retain(keeps);
     }
 }
 
@@ -132,7 +200,7 @@ mod tests {
 
     use super::*;
 
-    fn id(node: u32) -> ReplicaId {
+    pub fn id(node: u32) -> ReplicaId {
         ReplicaId::founder(NodeId(node), Incarnation::FIRST)
     }
 
@@ -140,17 +208,12 @@ mod tests {
         nodes.into_iter().map(id).collect()
     }
 
-    fn knowing(since: u64, configs: Vec<BTreeSet<ReplicaId>>) -> Testimony {
-        let since = Some(Position { term: 1, index: since });
-        Testimony { members: Members { since, configs, learners: vec![] }, ..Testimony::default() }
-    }
-
     #[test]
-    fn rule_11_enough_witnesses_means_one_in_every_quorum() {
+    fn rule_11_overlapping_means_one_in_every_quorum() {
         let subsets = || (0..64_u32).map(|bits| ids((0..6).filter(|node| bits >> node & 1 == 1)));
         // Node 0 is a voter, and then a learner.
         for voters in (2..=6).flat_map(|end| [ids(0..end), ids(1..end)]) {
-            let members = knowing(1, vec![voters]).members;
+            let members = Members { configs: vec![voters], ..Members::default() };
             for heard in subsets().filter(|heard| !heard.contains(&id(0))) {
                 let overlaps =
                     subsets().all(|set| !members.is_quorum(&set) || !set.is_disjoint(&heard));
@@ -160,30 +223,25 @@ mod tests {
     }
 
     #[test]
-    fn rule_11_a_survey_follows_the_newest_membership() {
-        let mut survey = Survey::new(id(1), knowing(1, vec![ids(1..=3)]), ids([]));
-        survey.hear(id(2), knowing(1, vec![ids(1..=3)]));
-        survey.hear(id(3), knowing(9, vec![ids(1..=3), ids([1, 4, 5])]));
-        assert!(!survey.has_enough_witnesses());
-        assert_eq!(survey.unheard(), ids([4, 5]));
+    fn a_learner_neither_sets_the_floor_nor_keeps_its_clearance() {
+        let state = |index| PeerState {
+            last: Some(Position { term: 1, index }),
+            members: Members { configs: vec![ids(1..=3)], ..Members::default() },
+            ..PeerState::default()
+        };
+        let mut round = Round::new(id(1), state(5), None);
+        [(2, 6), (3, 5), (4, 7)]
+            .into_iter()
+            .for_each(|(node, at)| round.handle_answer(id(node), state(at)));
+        assert_eq!((round.floor(), round.heard_voters()), (state(6).last, ids(1..=3)));
     }
 
     #[test]
-    fn rule_11_a_survey_ends_only_if_the_unheard_are_shunned() {
-        for (shun, complete) in [(ids([]), false), (ids([4]), false), (ids([5]), true)] {
-            let mut survey = Survey::new(id(1), knowing(1, vec![ids(1..=5)]), shun);
-            (2..=4).for_each(|node| survey.hear(id(node), Testimony::default()));
-            assert_eq!(survey.is_complete(), complete);
-        }
-    }
-
-    #[test]
-    fn an_old_pardon_does_not_undo_a_newer_survey() {
-        let mut shunned = Shunned::default();
-        shunned.add([id(1)]);
-        let ticket = shunned.ticket(id(1)).unwrap();
-        shunned.add([id(1)]);
-        shunned.pardon(id(1), ticket);
-        assert_eq!(shunned.voters(), ids([1]));
+    fn an_old_answer_does_not_undo_a_later_withdrawal() {
+        let mut cleared = Cleared::default();
+        let ticket = cleared.ticket();
+        cleared.keep_only(|_| false);
+        cleared.add([id(1)], ticket);
+        assert!(!cleared.contains(id(1)));
     }
 }

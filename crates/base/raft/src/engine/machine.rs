@@ -21,7 +21,7 @@ type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
 /// What the replica sees of its machine's work.
 #[derive(Default)]
-pub struct Progress {
+pub struct MachineIndexes {
     pub applied_index: watch::Sender<u64>,
     pub durable_index: AtomicU64,
     /// While it starts, openraft asks for the current snapshot but reads only its position.
@@ -32,7 +32,7 @@ pub struct Progress {
 
 struct Shared {
     machine: Arc<dyn Machine>,
-    progress: Arc<Progress>,
+    indexes: Arc<MachineIndexes>,
     /// Keeps `make_durable`, which runs in a task of its own, apart from `install`.
     replacing: Mutex<()>,
     _release: DropGuard,
@@ -52,10 +52,10 @@ struct Batch {
 }
 
 impl MachineAdapter {
-    pub fn new(machine: Arc<dyn Machine>, applied: &Applied, progress: Arc<Progress>) -> Self {
-        progress.applied_index.send_replace(applied.index());
-        let _release = progress.released.clone().drop_guard();
-        let shared = Arc::new(Shared { machine, progress, replacing: Mutex::new(()), _release });
+    pub fn new(machine: Arc<dyn Machine>, applied: &Applied, indexes: Arc<MachineIndexes>) -> Self {
+        indexes.applied_index.send_replace(applied.index());
+        let _release = indexes.released.clone().drop_guard();
+        let shared = Arc::new(Shared { machine, indexes, replacing: Mutex::new(()), _release });
         let meta =
             SnapshotMeta { last_log_id: applied.log_id(), last_membership: applied.membership() };
         Self { shared, meta }
@@ -72,7 +72,7 @@ impl MachineAdapter {
         if replies.len() != batch.responders.len() {
             return Err(io::Error::other("the machine did not give one reply for each entry"));
         }
-        self.shared.progress.applied_index.send_replace(index);
+        self.shared.indexes.applied_index.send_replace(index);
         for (responder, reply) in batch.responders.into_iter().zip(replies) {
             if let Some(responder) = responder {
                 responder.send(reply);
@@ -128,18 +128,18 @@ impl RaftStateMachine<Types> for MachineAdapter {
         pieces: SnapshotStream,
     ) -> io::Result<()> {
         self.meta = meta.clone();
-        let Shared { machine, progress, replacing, .. } = &*self.shared;
+        let Shared { machine, indexes, replacing, .. } = &*self.shared;
         let _replacing = replacing.lock().await;
         let applied = self.applied();
         let index = applied.index();
         machine.install(applied, pieces).await?;
-        progress.durable_index.fetch_max(index, Ordering::SeqCst);
-        progress.applied_index.send_replace(index);
+        indexes.durable_index.fetch_max(index, Ordering::SeqCst);
+        indexes.applied_index.send_replace(index);
         Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let snapshot = if self.shared.progress.started.load(Ordering::SeqCst) {
+        let snapshot = if self.shared.indexes.started.load(Ordering::SeqCst) {
             self.shared.machine.snapshot().await?
         } else {
             stream::empty().boxed()
@@ -152,10 +152,10 @@ impl RaftSnapshotBuilder<Types> for MachineAdapter {
     type SnapshotData = SnapshotStream;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Shared { machine, progress, replacing, .. } = &*self.shared;
+        let Shared { machine, indexes, replacing, .. } = &*self.shared;
         let _replacing = replacing.lock().await;
         machine.make_durable().await?;
-        progress.durable_index.fetch_max(self.applied().index(), Ordering::SeqCst);
+        indexes.durable_index.fetch_max(self.applied().index(), Ordering::SeqCst);
         Ok(Snapshot { meta: self.meta.clone(), snapshot: stream::empty().boxed() })
     }
 }

@@ -14,7 +14,7 @@ use openraft::{EntryPayload, SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
 pub use self::followers::Followers;
-pub use self::machine::{MachineAdapter, Progress};
+pub use self::machine::{MachineAdapter, MachineIndexes};
 pub use self::network::Network;
 use crate::core::liveness::LEASE_TICKS;
 use crate::machine::{Members, Position};

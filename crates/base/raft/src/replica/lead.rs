@@ -8,7 +8,8 @@ use bytes::Bytes;
 use keyfall_types::{Incarnation, NodeId};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ChangeMembershipError, ClientWriteError, ForwardReason};
-use openraft::{ChangeMembers, Instant, LogIdOptionExt};
+use openraft::{ChangeMembers, EntryPayload, Instant, LogIdOptionExt, Membership};
+use tokio::sync::MutexGuard;
 use tokio::time::{sleep, timeout};
 
 use super::Replica;
@@ -110,26 +111,26 @@ impl Replica {
         }
     }
 
-    /// Commits the change, if any, that `plan` makes of the members and the commit index.
-    async fn change_members<T>(
+    /// The members and the commit index, if no change is under way. None can begin while the guard lives.
+    async fn begin_change(
         self: &Arc<Self>,
-        plan: impl FnOnce(&Members, u64) -> Result<(Option<Change>, T), RaftError>,
-    ) -> Result<T, RaftError> {
+    ) -> Result<(MutexGuard<'_, ()>, Members, u64), RaftError> {
         self.term_as_leader()?;
-        let _only = self.membership_change.try_lock().map_err(|_| RaftError::Busy)?;
+        let only = self.membership_change.try_lock().map_err(|_| RaftError::Busy)?;
         let ready = timeout(self.ticks(QUORUM_TIMEOUT_TICKS), self.commit_as_leader()).await;
         let (_, committed, members) = ready.map_err(|_| RaftError::NoQuorum)??;
         if members.since.is_some_and(|since| since.index > committed.index) {
             return Err(RaftError::Busy);
         }
-        let (change, outcome) = plan(&members, committed.index)?;
-        if let Some(change) = change {
-            self.write(|| self.raft.change_membership(change.clone(), false)).await?;
-            // Callers look at the status next.
-            let metrics = self.raft.server_metrics().borrow_watched().clone();
-            self.handle_engine_change(&metrics);
-        }
-        Ok(outcome)
+        Ok((only, members, committed.index))
+    }
+
+    async fn commit_change(self: &Arc<Self>, change: Change) -> Result<(), RaftError> {
+        self.write(|| self.raft.change_membership(change.clone(), false)).await?;
+        // Callers look at the status next.
+        let metrics = self.raft.server_metrics().borrow_watched().clone();
+        self.handle_engine_change(&metrics);
+        Ok(())
     }
 
     pub async fn add_learner(
@@ -137,44 +138,65 @@ impl Replica {
         node: NodeId,
         incarnation: Incarnation,
     ) -> Result<ReplicaId, RaftError> {
-        self.change_members(|members, committed| {
-            let mut all = members.voters().into_iter().chain(members.learners.iter().copied());
-            if let Some(member) = all.find(|id| (id.node, id.incarnation) == (node, incarnation)) {
-                return Ok((None, member));
-            }
-            let learner = ReplicaId { node, incarnation, serial: committed + 1 };
-            Ok((Some(Change::AddNodes(BTreeMap::from([(learner, ())]))), learner))
-        })
-        .await
+        let (_only, members, committed) = self.begin_change().await?;
+        let is_there = |id: &ReplicaId| (id.node, id.incarnation) == (node, incarnation);
+        if let Some(member) = members.all().into_iter().find(is_there) {
+            return Ok(member);
+        }
+        let learner = ReplicaId { node, incarnation, serial: committed + 1 };
+        self.commit_change(Change::AddNodes(BTreeMap::from([(learner, ())]))).await?;
+        Ok(learner)
     }
 
     pub async fn change_voters(self: &Arc<Self>, to: BTreeSet<ReplicaId>) -> Result<(), RaftError> {
-        self.change_members(|members, _| {
-            let done = members.configs == [to.clone()];
-            Ok(((!done).then_some(Change::ReplaceAllVoters(to)), ()))
-        })
-        .await
+        let (_only, members, _) = self.begin_change().await?;
+        self.replace_voters(members, to).await
     }
 
     /// Finishes a change of voters that was left half done, which owners cannot see.
     pub(super) async fn finish_change(self: Arc<Self>) -> Result<(), RaftError> {
-        self.change_members(|members, _| {
-            Ok((members.configs.get(1).cloned().map(Change::ReplaceAllVoters), ()))
-        })
-        .await
+        let (_only, members, _) = self.begin_change().await?;
+        let Some(to) = members.configs.get(1).cloned() else { return Ok(()) };
+        self.replace_voters(members, to).await
     }
 
     pub async fn remove(self: &Arc<Self>, replica: ReplicaId) -> Result<(), RaftError> {
-        self.change_members(|members, _| {
-            let only = BTreeSet::from([replica]);
-            let change = if members.voters().contains(&replica) {
-                Some(Change::RemoveVoters(only))
-            } else {
-                members.learners.contains(&replica).then_some(Change::RemoveNodes(only))
-            };
-            Ok((change, ()))
-        })
-        .await
+        let (_only, members, _) = self.begin_change().await?;
+        if members.learners.contains(&replica) {
+            return self.commit_change(Change::RemoveNodes([replica].into())).await;
+        }
+        let mut to = members.configs.last().cloned().unwrap_or_default();
+        to.remove(&replica);
+        self.replace_voters(members, to).await
+    }
+
+    /// A leader never writes the entry that removes it. If that reached only its own log, it could
+    /// neither campaign nor vote for anyone. So it goes half way, and a successor does the rest.
+    async fn replace_voters(
+        self: &Arc<Self>,
+        members: Members,
+        to: BTreeSet<ReplicaId>,
+    ) -> Result<(), RaftError> {
+        if to.is_empty() || !to.is_subset(&members.all()) {
+            return Err(RaftError::Invalid(
+                "a group needs voters, and each must be a member".into(),
+            ));
+        }
+        match &members.configs[..] {
+            [only] if *only == to => return Ok(()),
+            [_, new] if *new != to => return Err(RaftError::Busy),
+            _ if to.contains(&self.id) => {
+                return self.commit_change(Change::ReplaceAllVoters(to)).await;
+            }
+            [old] => {
+                let joint = vec![old.clone(), to.clone()];
+                let joint = Membership::new_with_defaults(joint, members.learners.iter().copied());
+                let append = || self.raft.append_membership(joint.clone(), EntryPayload::Blank, []);
+                self.write(append).await?;
+            }
+            _ => {}
+        }
+        self.hand_over_to(&to).await
     }
 
     pub fn lag(&self) -> BTreeMap<ReplicaId, u64> {
@@ -208,42 +230,54 @@ impl Replica {
     }
 
     pub async fn transfer_leadership(self: &Arc<Self>, to: NodeId) -> Result<(), RaftError> {
-        let term = self.term_as_leader()?;
-        let Some(heir) = self.members().voters().into_iter().rfind(|voter| voter.node == to) else {
+        self.term_as_leader()?;
+        let Some(successor) = self.members().voters().into_iter().rfind(|voter| voter.node == to)
+        else {
             return Err(RaftError::Invalid(format!("node {to} is not a voter of this group")));
         };
-        if heir == self.id {
+        self.transfer_to(successor).await
+    }
+
+    async fn transfer_to(self: &Arc<Self>, successor: ReplicaId) -> Result<(), RaftError> {
+        let term = self.term_as_leader()?;
+        if successor == self.id {
             return Ok(());
         }
-        self.network.followers.promote(heir);
+        self.network.followers.promote(successor);
         // Writes stop as soon as the transfer begins, so it must be likely to succeed.
-        self.wait_caught_up(heir, self.ticks(PROBE_TIMEOUT_TICKS)).await?;
-        self.send(heir, Message::CanLead, LEASE_TICKS).await.map_err(|_| RaftError::Busy)?;
+        self.wait_caught_up(successor, self.ticks(PROBE_TIMEOUT_TICKS)).await?;
+        self.send(successor, Message::CanLead, LEASE_TICKS).await.map_err(|_| RaftError::Busy)?;
         self.spawn(|replica| async move {
-            _ = replica.raft.trigger().transfer_leader(heir).await;
+            _ = replica.raft.trigger().transfer_leader(successor).await;
             if timeout(replica.ticks(PROBE_TIMEOUT_TICKS), replica.deposed(term)).await.is_err() {
-                replica.timers.lock().renounced_term = Some(term);
+                replica.timers.lock().resigned_term = Some(term);
             }
         });
         let mut status = self.status.subscribe();
         let settled = status.wait_for(|status| status.term > term && status.leader.is_some());
         match timeout(self.ticks(QUORUM_TIMEOUT_TICKS), settled).await {
-            Ok(Ok(status)) if status.leader == Some(heir) => Ok(()),
+            Ok(Ok(status)) if status.leader == Some(successor) => Ok(()),
             _ => Err(RaftError::Uncertain),
         }
     }
 
-    /// Passes leadership, if this replica has it, to the voter that is furthest along.
     pub async fn hand_over(self: &Arc<Self>) {
-        let voters = self.members().voters();
-        let mut heirs: Vec<_> = self.lag().into_iter().filter(|h| voters.contains(&h.0)).collect();
-        let turn = self.key.0 % heirs.len().max(1) as u64;
-        heirs.rotate_left(turn as usize);
-        heirs.sort_by_key(|(_, lag)| *lag);
-        for (heir, _) in heirs {
-            if self.transfer_leadership(heir.node).await != Err(RaftError::Busy) {
-                return;
+        _ = self.hand_over_to(&self.members().voters()).await;
+    }
+
+    /// Passes leadership to the one of `voters` that is furthest along, or else to the next.
+    async fn hand_over_to(self: &Arc<Self>, voters: &BTreeSet<ReplicaId>) -> Result<(), RaftError> {
+        let mut successors = Vec::from_iter(self.lag());
+        successors.retain(|(successor, _)| voters.contains(successor));
+        let turn = self.key.0 % successors.len().max(1) as u64;
+        successors.rotate_left(turn as usize);
+        successors.sort_by_key(|(_, lag)| *lag);
+        for (successor, _) in successors {
+            match self.transfer_to(successor).await {
+                Err(RaftError::Busy) => {}
+                outcome => return outcome,
             }
         }
+        Err(RaftError::Busy)
     }
 }

@@ -21,19 +21,19 @@ use tokio_util::sync::CancellationToken;
 
 use self::timers::{Role, Timers};
 
-use crate::core::recovery::{Shunned, Standing};
-use crate::engine::{self, Followers, MachineAdapter, Network, Progress, Raft, Vote};
+use crate::core::recovery::{Cleared, Standing};
+use crate::engine::{self, Followers, MachineAdapter, MachineIndexes, Network, Raft, Vote};
 use crate::error::Failure;
 use crate::machine::{Members, Position};
 use crate::wal::{Change, Log, Wal};
-use crate::wire::{Answer, Link, Message, Outbox};
+use crate::wire::{Answer, Link, Message, PeerQueues};
 use crate::{Applied, GroupKey, HostConfig, Machine, RaftError, ReplicaId, Status};
 
 /// What all of a host's replicas share.
 pub struct Context {
     pub config: HostConfig,
     pub net: Net,
-    pub outbox: Arc<Outbox>,
+    pub queues: Arc<PeerQueues>,
     pub wal: Arc<Wal>,
     pub failure: Failure,
     pub stopped: CancellationToken,
@@ -42,8 +42,8 @@ pub struct Context {
 /// What is known of a replica's past as it starts.
 pub enum Past {
     /// It has forgotten nothing.
-    Intact { shunned: BTreeSet<ReplicaId> },
-    /// It may have. An empty replica knows no one but the leader that invited it.
+    Intact { uncleared: BTreeSet<ReplicaId> },
+    /// It may have. An empty replica knows no one but the peer that called it.
     Unknown { contact: Option<ReplicaId> },
 }
 
@@ -56,13 +56,18 @@ pub struct Replica {
     context: Arc<Context>,
     raft: Raft,
     network: Network,
-    progress: Arc<Progress>,
+    indexes: Arc<MachineIndexes>,
     stopped: CancellationToken,
 
     standing: Mutex<Standing>,
-    shunned: Mutex<Shunned>,
-    contact: Mutex<Option<ReplicaId>>,
-    surveying: AtomicBool,
+    /// Its log may lack anything, until it has caught up.
+    is_doubtful: bool,
+    /// It can have campaigned only in later terms since it started.
+    term_at_start: u64,
+    cleared: Mutex<Cleared>,
+    /// Who has called while its log was not complete.
+    contacts: Mutex<BTreeSet<ReplicaId>>,
+    is_asking: AtomicBool,
     skip_recovery: AtomicBool,
 
     timers: Mutex<Timers>,
@@ -81,29 +86,39 @@ impl Replica {
         past: Past,
     ) -> io::Result<Arc<Self>> {
         let (key, id, timing) = (log.group, log.read().id, context.config.timing);
-        let lost_entries = align(&log, &*machine, &applied).await?;
-        let (mut shunned, mut standing, mut contact) =
-            (Shunned::default(), Standing::Recovering, None);
-        match past {
-            Past::Intact { .. } if lost_entries => {}
-            Past::Intact { shunned: voters } => {
-                shunned.add(voters);
-                standing = Standing::INTACT;
-            }
-            Past::Unknown { contact: leader } => contact = leader,
-        }
-        let link = Link { outbox: context.outbox.clone(), group: key, me: id };
+        let last_before = log.read().last();
+        let was_reset = align(&log, &*machine, &applied).await?;
+        let (term, last) = {
+            let log = log.read();
+            (log.vote.leader_id.term, log.last())
+        };
+        let is_doubtful =
+            last < last_before || context.wal.has_shown_damage() || !context.config.age_is_checked;
+        let link = Link { queues: context.queues.clone(), group: key, me: id };
         let announce_commits = context.config.announce_commits;
         let members = engine::members(&applied.membership());
         let followers = Followers::new(id, context.net.clone(), Arc::new(members.clone()));
         let snapshot_senders = watch::Sender::default();
         let network = Network { link, timing, announce_commits, followers, snapshot_senders };
-        let progress = Arc::new(Progress::default());
-        let adapter = MachineAdapter::new(machine.clone(), &applied, progress.clone());
+        let indexes = Arc::new(MachineIndexes::default());
+        let adapter = MachineAdapter::new(machine.clone(), &applied, indexes.clone());
         let config = engine::config(timing).map_err(io::Error::other)?;
         let raft = Raft::new(id, config, network.clone(), log.clone(), adapter).await;
-        progress.started.store(true, Ordering::SeqCst);
-        let term = log.read().vote.leader_id.term;
+        let raft = raft.map_err(io::Error::other)?;
+        indexes.started.store(true, Ordering::SeqCst);
+        let (mut cleared, mut standing, mut contacts) =
+            (Cleared::default(), Standing::Recovering, BTreeSet::new());
+        match past {
+            Past::Intact { .. } if was_reset => {}
+            Past::Intact { uncleared } => {
+                let members = raft
+                    .with_raft_state(|state| engine::members(state.membership_state.effective()));
+                let members = members.await.map_err(io::Error::other)?;
+                cleared.add(&members.all() - &uncleared, cleared.ticket());
+                standing = Standing::Recovered { floor: last.map(engine::position) };
+            }
+            Past::Unknown { contact } => contacts.extend(contact),
+        }
         let replica = Arc::new(Self {
             key,
             id,
@@ -111,14 +126,16 @@ impl Replica {
             log,
             status: watch::Sender::default(),
             context: context.clone(),
-            raft: raft.map_err(io::Error::other)?,
+            raft,
             network,
-            progress,
+            indexes,
             stopped: context.stopped.child_token(),
             standing: Mutex::new(standing),
-            shunned: Mutex::new(shunned),
-            contact: Mutex::new(contact),
-            surveying: AtomicBool::new(false),
+            is_doubtful,
+            term_at_start: term,
+            cleared: Mutex::new(cleared),
+            contacts: Mutex::new(contacts),
+            is_asking: AtomicBool::new(false),
             skip_recovery: AtomicBool::new(false),
             timers: Mutex::new(Timers::new(term, members)),
             reads: Mutex::default(),
@@ -129,7 +146,7 @@ impl Replica {
         replica.publish(&replica.timers.lock());
         replica.spawn(Self::follow_engine);
         if standing == Standing::Recovering {
-            replica.start_survey();
+            replica.start_recovery();
         }
         Ok(replica)
     }
@@ -138,7 +155,7 @@ impl Replica {
     pub async fn stop(&self) {
         self.stopped.cancel();
         _ = self.raft.shutdown().await;
-        self.progress.released.cancelled().await;
+        self.indexes.released.cancelled().await;
         self.status.send_modify(|status| (status.is_leader, status.leader) = (false, None));
     }
 
@@ -233,6 +250,7 @@ impl Replica {
                 voters: timers.members.voters(),
                 learners: timers.members.learners.iter().copied().collect(),
                 recovering,
+                waiting_for: status.waiting_for.clone(),
                 removed: status.removed,
             };
             let changed = *status != next && !self.stopped.is_cancelled();
@@ -248,7 +266,7 @@ impl Replica {
 }
 
 /// Makes the log go on from where the machine is. A crash can leave the machine ahead of the log,
-/// or (during an install) behind its start. Returns whether acknowledged entries may be lost.
+/// or (during an install) behind its start. Returns whether it had to drop the log.
 async fn align(log: &Log, machine: &dyn Machine, applied: &Applied) -> io::Result<bool> {
     if log.read().contains(applied.log_id()) {
         return Ok(false);

@@ -64,7 +64,7 @@ impl Replica {
     pub async fn read_barrier(self: &Arc<Self>) -> Result<(), RaftError> {
         let barrier = async {
             let index = self.read_index().await?.upto.map_or(0, |id| id.index);
-            let mut applied = self.progress.applied_index.subscribe();
+            let mut applied = self.indexes.applied_index.subscribe();
             let reached = applied.wait_for(|applied| *applied >= index).await;
             reached.map(|_| ()).map_err(|_| RaftError::Stopped)
         };
@@ -148,7 +148,7 @@ impl Replica {
     /// the round's start. But they must be about the same term and the same members.
     async fn confirm_for(&self, leader: ReplicaId) -> Result<Commit, RaftError> {
         let (began, term, members) = (Instant::now(), self.vote().leader_id.term, self.members());
-        self.confirm_here(term, leader).or(Err(RaftError::NoQuorum))?;
+        self.confirm_here(term).or(Err(RaftError::NoQuorum))?;
         let index = async {
             match self.send(leader, Message::UnconfirmedIndex, QUORUM_TIMEOUT_TICKS).await {
                 Ok(Reply::UnconfirmedIndex(commit, since))

@@ -1,4 +1,4 @@
-//! Runs the surveys and the shunning of `core::recovery` (rule 11).
+//! Runs the rounds and the clearances of `core::recovery` (rule 11).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,13 +6,17 @@ use std::sync::atomic::Ordering;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
 
 use super::Replica;
 use crate::ReplicaId;
 use crate::core::liveness::{Follower, PROBE_TIMEOUT_TICKS};
-use crate::core::recovery::{Standing, Survey, Testimony};
+use crate::core::recovery::{PeerState, Round, Standing};
 use crate::engine;
-use crate::wire::{Answer, Message, Refusal, Reply};
+use crate::wire::{Answer, Keep, Message, Refusal, Reply};
+
+/// How long a leader that is asked for clearance has to commit its log, before it resigns instead.
+const COMMIT_BEFORE_CLEARANCE_TICKS: u32 = 4;
 
 impl Replica {
     pub fn standing(&self) -> Standing {
@@ -21,143 +25,184 @@ impl Replica {
 
     /// The operator's override: go on with whatever the next round hears.
     pub fn skip_recovery(&self) -> bool {
-        let recovering = self.standing() == Standing::Recovering;
-        self.skip_recovery.store(recovering, Ordering::SeqCst);
-        recovering
+        let waits = !self.is_complete();
+        self.skip_recovery.store(waits, Ordering::SeqCst);
+        waits
     }
 
-    /// Whom this replica shuns, if it has made up for all that it may have forgotten.
-    pub fn settled(&self) -> Option<BTreeSet<ReplicaId>> {
-        let applied_index = *self.progress.applied_index.borrow();
+    /// Whether it has made up for all that it may have forgotten.
+    pub fn is_complete(&self) -> bool {
         let last = self.log.read().last().map(engine::position);
-        let standing = self.standing();
-        (standing.may_vote_for(last) && standing.is_new(applied_index + 1))
-            .then(|| self.shunned.lock().voters())
+        self.standing().may_vote_for(last)
     }
 
-    pub(super) fn start_survey(self: &Arc<Self>) {
-        if !self.surveying.swap(true, Ordering::SeqCst) {
+    pub fn uncleared_members(&self) -> BTreeSet<ReplicaId> {
+        let members = self.members();
+        let (all, cleared) = (members.all(), self.cleared.lock());
+        all.into_iter().filter(|member| *member != self.id && !cleared.contains(*member)).collect()
+    }
+
+    pub(super) fn start_recovery(self: &Arc<Self>) {
+        if !self.is_asking.swap(true, Ordering::SeqCst) {
             self.spawn(|replica| async move {
                 _ = replica.recover().await;
-                replica.surveying.store(false, Ordering::SeqCst);
+                replica.is_asking.store(false, Ordering::SeqCst);
             });
         }
     }
 
     async fn recover(self: &Arc<Self>) -> Result<(), Refusal> {
-        let findings = self.survey().await?;
-        while !self.adopt_term(findings.term).await {
+        let ticket = self.cleared.lock().ticket();
+        let round = self.ask_until_complete().await?;
+        while !self.adopt_term(round.term()).await {
             tokio::time::sleep(self.ticks(1)).await;
         }
-        self.shunned.lock().add(findings.shunned);
-        *self.standing.lock() = Standing::Recovered { floor: findings.last };
-        tracing::debug!(group = %self.key, term = findings.term, "recovered");
+        self.cleared.lock().add(round.cleared_old_peers(), ticket);
+        *self.standing.lock() = Standing::Recovered { floor: round.floor() };
+        tracing::debug!(group = %self.key, term = round.term(), "recovered");
+        self.publish_waiting_for(BTreeSet::new());
         self.publish(&self.timers.lock());
-        self.search(&findings.members);
+        self.search(round.members());
+        self.clear_voters();
         Ok(())
     }
 
-    async fn survey(&self) -> Result<Testimony, Refusal> {
-        let mut shun = BTreeSet::new();
-        let mut failed_rounds = 0;
+    async fn ask_until_complete(&self) -> Result<Round, Refusal> {
+        let (mut keep, mut failed_rounds) = (None, 0);
         loop {
-            let skip = self.skip_recovery.load(Ordering::SeqCst);
-            let survey = self.survey_round(&shun).await?;
-            if survey.is_complete() || skip {
-                return Ok(survey.into_findings());
+            let skip = self.skip_recovery.swap(false, Ordering::SeqCst);
+            let round = self.ask_peers(keep.as_ref()).await?;
+            // A second recovery is moot once a leader has filled the log.
+            if round.is_complete() || skip {
+                return Ok(round);
+            } else if self.is_complete() {
+                self.publish_waiting_for(BTreeSet::new());
+                return Err(Refusal::No);
             }
-            // Shunning can cost an election, so it is asked for only when it can end the wait.
-            let may_finish = survey.has_enough_witnesses() && shun.is_empty();
-            shun = if may_finish { survey.unheard() } else { BTreeSet::new() };
+            // A withdrawal can cost an election, so it is asked for only when it can end the wait.
+            let may_finish = round.has_enough_answers() && keep.is_none();
+            keep = may_finish.then(|| (round.heard_voters(), round.silent_voters()));
             if !may_finish {
+                let waiting_for = round.silent_voters();
                 failed_rounds += 1;
                 if failed_rounds == 30 {
-                    let waiting_for = survey.unheard();
                     tracing::warn!(group = %self.key, ?waiting_for, "cannot vote until more voters answer");
                 }
+                self.publish_waiting_for(waiting_for);
                 tokio::time::sleep(self.ticks((1 + failed_rounds / 8).min(10))).await;
             }
         }
     }
 
-    async fn survey_round(&self, shun: &BTreeSet<ReplicaId>) -> Result<Survey, Refusal> {
-        let mut survey = Survey::new(self.id, self.testimony().await?, shun.clone());
-        let mut contact = *self.contact.lock();
+    /// `keep` has the voters that the round before heard, and those that it did not.
+    async fn ask_peers(
+        &self,
+        keep: Option<&(BTreeSet<ReplicaId>, BTreeSet<ReplicaId>)>,
+    ) -> Result<Round, Refusal> {
+        let (heard, silent) = keep.cloned().unzip();
+        let mut round = Round::new(self.id, self.state().await?, heard.clone());
+        let mut contacts = self.contacts.lock().clone();
         let mut asked = BTreeSet::new();
         let mut answers = FuturesUnordered::new();
-        while !survey.is_complete() {
-            for voter in survey.unheard().into_iter().chain(contact.take()) {
-                if asked.insert(voter) {
-                    let message = Message::Survey { shun: shun.clone() };
+        while !round.is_complete() {
+            for peer in round.silent_voters().into_iter().chain(std::mem::take(&mut contacts)) {
+                if asked.insert(peer) {
+                    let keep = heard.clone().map_or(Keep::Everybody, Keep::Only);
+                    let message =
+                        Message::Recover { silent: silent.clone().unwrap_or_default(), keep };
                     answers.push(async move {
-                        (voter, self.send(voter, message, PROBE_TIMEOUT_TICKS).await)
+                        (peer, self.send(peer, message, PROBE_TIMEOUT_TICKS).await)
                     });
                 }
             }
             match answers.next().await {
-                Some((voter, Ok(Reply::Testimony(testimony)))) => survey.hear(voter, testimony),
+                Some((peer, Ok(Reply::State(state)))) => round.handle_answer(peer, state),
                 Some(_) => {}
                 None => break,
             }
         }
-        Ok(survey)
+        Ok(round)
     }
 
-    /// Shuns first: whatever was acknowledged before that is then in the testimony.
-    pub(super) async fn testify(&self, mut shun: BTreeSet<ReplicaId>) -> Answer {
-        shun.remove(&self.id);
-        self.shunned.lock().add(shun);
-        self.testimony().await.map(Reply::Testimony)
-    }
-
-    async fn testimony(&self) -> Result<Testimony, Refusal> {
-        let shunned = self.shunned.lock().voters();
-        let testimony = self.raft.with_raft_state(|state| Testimony {
-            term: state.vote_ref().leader_id.term,
-            last: state.log_ids.last().copied().map(engine::position),
-            members: engine::members(state.membership_state.effective()),
-            shunned,
+    fn publish_waiting_for(&self, voters: BTreeSet<ReplicaId>) {
+        self.status.send_if_modified(|status| {
+            std::mem::replace(&mut status.waiting_for, voters) != status.waiting_for
         });
-        testimony.await.map_err(Refusal::failed)
     }
 
-    /// Says yes if this replica is counting no votes or acknowledgements; else begins to stop.
-    pub(super) async fn renounce(&self) -> Answer {
-        let vote = self.raft.with_raft_state(|state| *state.vote_ref()).await;
-        let vote = vote.map_err(Refusal::failed)?.leader_id;
-        if vote.voted_for == self.id && self.standing() != Standing::Recovering {
-            self.timers.lock().renounced_term = Some(vote.term);
-            if !self.adopt_term(vote.term + 1).await {
-                return Err(Refusal::No);
+    /// Withdraws first: whatever was acknowledged before that is then in the answer.
+    pub(super) async fn answer_recovery(&self, silent: BTreeSet<ReplicaId>, keep: Keep) -> Answer {
+        match keep {
+            Keep::Only(heard) => self.cleared.lock().keep_only(|peer| heard.contains(peer)),
+            _ if silent.is_empty() => {}
+            _ => self.cleared.lock().keep_only(|peer| !silent.contains(peer)),
+        }
+        self.state().await.map(Reply::State)
+    }
+
+    async fn state(&self) -> Result<PeerState, Refusal> {
+        let (uncleared, standing, is_doubtful) =
+            (self.uncleared_members(), self.standing(), self.is_doubtful);
+        let state = self.raft.with_raft_state(move |state| {
+            let last = state.log_ids.last().copied().map(engine::position);
+            PeerState {
+                term: state.vote_ref().leader_id.term,
+                last,
+                members: engine::members(state.membership_state.effective()),
+                uncleared,
+                condition: standing.condition(last, is_doubtful),
+            }
+        });
+        state.await.map_err(Refusal::failed)
+    }
+
+    /// Says yes once no promise that this replica holds now can help it toward a quorum.
+    pub(super) async fn answer_clearance(&self) -> Answer {
+        let state =
+            self.raft.with_raft_state(|state| (*state.vote_ref(), state.log_ids.last().copied()));
+        let (vote, last) = state.await.map_err(Refusal::failed)?;
+        let term = vote.leader_id.term;
+        if vote.leader_id.voted_for != self.id || term <= self.term_at_start {
+            return Ok(Reply::Yes);
+        }
+        if vote.committed {
+            let mut commits = self.raft.watch_commit_progress();
+            let committed = commits.wait_until(|committed| *committed >= last);
+            if let Ok(Ok(_)) = timeout(self.ticks(COMMIT_BEFORE_CLEARANCE_TICKS), committed).await {
+                return Ok(Reply::Yes);
             }
         }
-        Ok(Reply::Yes)
+        // openraft lets a leader resign only once no quorum has answered it for a while.
+        if self.adopt_term(term + 1).await { Ok(Reply::Yes) } else { Err(Refusal::No) }
     }
 
-    pub(super) fn ensure_not_shunned(&self, voter: ReplicaId) -> Result<(), Refusal> {
-        self.shunned.lock().ticket(voter).map_or(Ok(()), |_| Err(Refusal::Shunned))
+    pub(super) fn ensure_cleared(&self, peer: ReplicaId) -> Result<(), Refusal> {
+        if self.cleared.lock().contains(peer) { Ok(()) } else { Err(Refusal::NotCleared) }
     }
 
-    pub(super) async fn seek_pardon(&self, voter: ReplicaId) {
-        let Some(ticket) = self.shunned.lock().ticket(voter) else { return };
-        if self.send(voter, Message::Renounce, PROBE_TIMEOUT_TICKS).await.is_ok() {
-            self.shunned.lock().pardon(voter, ticket);
+    pub(super) async fn clear(&self, peer: ReplicaId) {
+        let ticket = self.cleared.lock().ticket();
+        if self.ensure_cleared(peer).is_err()
+            && self.send(peer, Message::Clear, PROBE_TIMEOUT_TICKS).await.is_ok()
+        {
+            self.cleared.lock().add([peer], ticket);
+        }
+    }
+
+    /// Clearing a follower is free, and clearing a candidate ends its campaign. So it is done early.
+    pub(super) fn clear_voters(self: &Arc<Self>) {
+        for voter in self.uncleared_members().intersection(&self.members().voters()).copied() {
+            self.spawn(|replica| async move { replica.clear(voter).await });
         }
     }
 
     /// Called now and then, once recovered.
     pub(super) fn review_recovery(self: &Arc<Self>) {
-        let shunned = self.shunned.lock().voters();
-        if !shunned.is_empty() {
-            for voter in shunned.intersection(&self.members().voters()).copied() {
-                self.spawn(|replica| async move { replica.seek_pardon(voter).await });
-            }
-        }
-        // The longest log may have died with its holder. A later survey is as good as the first.
-        let last = self.log.read().last().map(engine::position);
+        self.clear_voters();
+        // The longest log may have died with its holder. A later recovery is as good as the first.
         let has_leader = self.timers.lock().follower().is_none_or(|f| Follower::trusts_leader(f));
-        if !has_leader && !self.standing().may_vote_for(last) {
-            self.start_survey();
+        if !has_leader && !self.is_complete() {
+            self.start_recovery();
         }
     }
 }

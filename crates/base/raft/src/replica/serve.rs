@@ -25,18 +25,18 @@ impl Replica {
     }
 
     async fn dispatch(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
+        if !self.is_complete() {
+            // Its own list of members may be empty, or so old that none of them is left.
+            self.contacts.lock().insert(from);
+        }
         match message {
-            Message::Survey { shun } => {
-                // It is back, and should not still be shunned when it is next asked to lead.
-                self.spawn(|replica| async move { replica.seek_pardon(from).await });
-                self.testify(shun).await
+            Message::Recover { silent, keep } => {
+                let answer = self.answer_recovery(silent, keep).await;
+                self.spawn(|replica| async move { replica.clear(from).await });
+                answer
             }
-            Message::Renounce => self.renounce().await,
-            _ if self.standing() == Standing::Recovering => {
-                // Its own list of members may be empty, or so old that none of them is left.
-                *self.contact.lock() = Some(from);
-                Err(Refusal::Recovering)
-            }
+            Message::Clear => self.answer_clearance().await,
+            _ if self.standing() == Standing::Recovering => Err(Refusal::Recovering),
             Message::Probe { term, last } => self.answer_probe(from, term, last).await,
             Message::ReadIndex => {
                 let commit = self.read_index_as_leader().await;
@@ -51,19 +51,18 @@ impl Replica {
                 Ok(Reply::UnconfirmedIndex(Commit { term, upto: Some(upto) }, members.since))
             }
             Message::Confirm { term, leader } => {
-                self.seek_pardon(leader).await;
-                self.confirm_here(term, leader)?;
+                self.confirm_here(term)?;
                 if from == leader {
                     self.handle_leader_heard(leader, term, true);
                 }
                 Ok(Reply::Yes)
             }
             message => {
-                self.seek_pardon(from).await;
-                self.ensure_not_shunned(from)?;
+                self.clear(from).await;
+                self.ensure_cleared(from)?;
                 let answer = self.serve_leader_or_candidate(from, message).await;
-                // A survey may have been answered meanwhile, without what this one promises.
-                self.ensure_not_shunned(from).and(answer)
+                // A recovery may have been answered meanwhile, without what this one promises.
+                self.ensure_cleared(from).and(answer)
             }
         }
     }
@@ -93,10 +92,10 @@ impl Replica {
         }
     }
 
-    /// Whether this replica may count toward a quorum for `leader`'s reads (rule 11).
-    pub(super) fn confirm_here(&self, term: u64, leader: ReplicaId) -> Result<(), Refusal> {
-        yes_if(self.standing() != Standing::Recovering && self.vote().leader_id.term <= term)?;
-        self.ensure_not_shunned(leader)
+    /// Whether this replica may count toward a quorum for reads in `term`. That needs no clearance:
+    /// a confirmation is about the moment at which it is given, and promises nothing.
+    pub(super) fn confirm_here(&self, term: u64) -> Answer {
+        yes_if(self.standing() != Standing::Recovering && self.vote().leader_id.term <= term)
     }
 
     async fn append(
@@ -175,7 +174,7 @@ impl Replica {
     ) -> Answer {
         let (own_term, is_member) = {
             let mut timers = self.timers.lock();
-            yes_if(timers.leading().is_some() && timers.renounced_term.is_none())?;
+            yes_if(timers.leading().is_some() && timers.resigned_term.is_none())?;
             let members = &timers.members;
             let is_voter = members.configs.iter().any(|voters| voters.contains(&from));
             let is_member = is_voter || members.learners.contains(&from);

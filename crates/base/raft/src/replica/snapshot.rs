@@ -159,7 +159,7 @@ impl Replica {
     ) -> Answer {
         let mut incoming = self.incoming_snapshot.lock().await;
         let spool = incoming.take_if(|spool| (spool.transfer, spool.pieces) == (transfer, pieces));
-        if spool.is_none() && self.progress.durable_index.load(Ordering::SeqCst) >= at.index() {
+        if spool.is_none() && self.indexes.durable_index.load(Ordering::SeqCst) >= at.index() {
             return Ok(Reply::Installed(self.vote()));
         }
         let snapshot = spool.ok_or(Refusal::No)?.into_stream();

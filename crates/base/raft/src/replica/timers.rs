@@ -12,7 +12,7 @@ use parking_lot::MutexGuard;
 
 use super::Replica;
 use crate::ReplicaId;
-use crate::core::checkpoint::{Budget, LogSize};
+use crate::core::checkpoint::{LogLimits, LogSize};
 use crate::core::liveness::{
     Follower, FollowerTick, IDLE_PROBE_TICKS, LeaderAction, Leading, PROBE_TIMEOUT_TICKS,
 };
@@ -39,7 +39,7 @@ pub struct Timers {
     pub leader: Option<ReplicaId>,
     pub members: Arc<Members>,
     /// This replica must give up leading or campaigning in terms up to this one.
-    pub renounced_term: Option<u64>,
+    pub resigned_term: Option<u64>,
     probing: bool,
     /// Who has probed this leader since a quorum last had.
     probers: BTreeSet<ReplicaId>,
@@ -53,7 +53,7 @@ impl Timers {
             role: Role::leaderless(),
             leader: None,
             members: Arc::new(members),
-            renounced_term: None,
+            resigned_term: None,
             probing: false,
             probers: BTreeSet::new(),
             last_acknowledged: None,
@@ -101,7 +101,7 @@ impl Timers {
 }
 
 impl Replica {
-    pub(super) fn handle_engine_change(&self, metrics: &RaftServerMetrics<Types>) {
+    pub(super) fn handle_engine_change(self: &Arc<Self>, metrics: &RaftServerMetrics<Types>) {
         let mut timers = self.timers.lock();
         let vote = metrics.vote.leader_id;
         let mut changed = timers.enter_term(vote.term);
@@ -119,11 +119,11 @@ impl Replica {
             changed = true;
             timers.members = Arc::new(engine::members(&metrics.membership_config));
             self.network.followers.set_members(timers.members.clone());
+            self.spawn(|replica| async move { replica.clear_voters() });
         }
         if changed {
             self.publish(&timers);
         }
-        self.check_removal(metrics);
     }
 
     /// The timers, knowing of a vote that is still being synced. Without that, a replica could
@@ -134,18 +134,6 @@ impl Replica {
             self.publish(&timers);
         }
         timers
-    }
-
-    /// A leader that removed itself has no one to ask, but has seen the commit.
-    fn check_removal(&self, metrics: &RaftServerMetrics<Types>) {
-        let committed = &metrics.committed_membership_config;
-        let vote = metrics.vote;
-        let led_it = committed.log_id().is_some_and(|id| id.leader_id.term == vote.leader_id.term)
-            && vote.leader_id.voted_for == self.id
-            && vote.committed;
-        if led_it && !metrics.state.is_leader() && committed.get_node(&self.id).is_none() {
-            self.mark_removed();
-        }
     }
 
     /// `leader`, which won `term`, has been heard from.
@@ -214,7 +202,7 @@ impl Replica {
     /// Gives openraft the empty append that the leader would have sent to announce the commit.
     pub(super) fn learn(self: &Arc<Self>, leader: ReplicaId, Commit { term, upto }: Commit) {
         let vote = Vote::new_committed(term, leader);
-        let is_news = upto.is_some_and(|id| id.index > *self.progress.applied_index.borrow());
+        let is_news = upto.is_some_and(|id| id.index > *self.indexes.applied_index.borrow());
         if !is_news && self.vote() == vote {
             return;
         }
@@ -232,7 +220,7 @@ impl Replica {
     /// Asks every voter whether it leads.
     pub(super) fn search(self: &Arc<Self>, members: &Members) {
         let mut voters = members.voters();
-        voters.extend(*self.contact.lock());
+        voters.extend(self.contacts.lock().iter());
         for voter in voters.into_iter().filter(|voter| *voter != self.id) {
             self.spawn(|replica| async move { replica.probe(voter, PROBE_TIMEOUT_TICKS).await });
         }
@@ -258,7 +246,7 @@ impl Replica {
         self.spawn(|replica| async move { replica.raft.trigger().heartbeat().await });
     }
 
-    pub fn handle_tick(self: &Arc<Self>, tick: u64, budget: Budget) {
+    pub fn handle_tick(self: &Arc<Self>, tick: u64, limits: LogLimits) {
         if *self.standing.lock() == Standing::Recovering || self.status.borrow().removed {
             return;
         }
@@ -266,15 +254,15 @@ impl Replica {
         let mut timers = self.current_timers();
         if timers.leading().is_some() {
             self.tick_as_leader(&mut timers);
-            if is_due(self.key.0) && timers.members.configs.len() > 1 {
+            if timers.members.configs.len() > 1 {
                 self.spawn(Self::finish_change);
             }
         } else {
             let idle_probe_due = timers.leader.is_some_and(|leader| is_due(leader.node.0.into()));
             self.tick_as_follower(&mut timers, idle_probe_due);
         }
-        timers.renounced_term.take_if(|term| self.vote().leader_id.term > *term);
-        if let Some(term) = timers.renounced_term {
+        timers.resigned_term.take_if(|term| self.vote().leader_id.term > *term);
+        if let Some(term) = timers.resigned_term {
             self.spawn(|replica| async move { replica.adopt_term(term + 1).await });
         }
         drop(timers);
@@ -282,7 +270,7 @@ impl Replica {
             self.review_recovery();
             self.drop_abandoned_snapshot();
         }
-        self.checkpoint(budget);
+        self.checkpoint(limits);
     }
 
     fn tick_as_follower(self: &Arc<Self>, timers: &mut Timers, idle_probe_due: bool) {
@@ -321,22 +309,22 @@ impl Replica {
         }
         match leading.handle_tick() {
             Some(LeaderAction::Heartbeat) => self.heartbeat(),
-            Some(LeaderAction::StepDown) => timers.renounced_term = Some(timers.term),
+            Some(LeaderAction::StepDown) => timers.resigned_term = Some(timers.term),
             None => {}
         }
     }
 
     /// First makes the machine durable, and on a later tick purges.
-    fn checkpoint(self: &Arc<Self>, budget: Budget) {
+    fn checkpoint(self: &Arc<Self>, limits: LogLimits) {
         let (size, last) = {
             let log = self.log.read();
             let size = LogSize { entries: log.entries.len() as u64, bytes: log.bytes };
             (size, log.last().map_or(0, |last| last.index))
         };
         let sending_snapshot = self.network.snapshot_senders.receiver_count() > 0;
-        let Some(keep) = budget.entries_to_keep(size, sending_snapshot) else { return };
-        let durable = self.progress.durable_index.load(Ordering::SeqCst);
-        let applied = *self.progress.applied_index.borrow();
+        let Some(keep) = limits.entries_to_keep(size, sending_snapshot) else { return };
+        let durable = self.indexes.durable_index.load(Ordering::SeqCst);
+        let applied = *self.indexes.applied_index.borrow();
         let is_stale = applied > durable && last.saturating_sub(durable) > size.entries / 2;
         self.spawn(|replica| async move {
             let trigger = replica.raft.trigger();

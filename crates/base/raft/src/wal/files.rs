@@ -7,8 +7,9 @@
 //!
 //! Numbers are little-endian, and a body is a list of records in postcard. A frame is written only
 //! after the one before it is synced. So a bad frame with a good one anywhere after it was once
-//! synced, and is corruption; a bad last frame is a torn write. The salt keeps users' bytes from
-//! passing for a frame. Only the newest file may end in zeroes.
+//! synced, and is corruption. A bad last frame is dropped. If whole sectors of it are missing it is
+//! a torn write; if not, it may have been acknowledged, so it is kept as evidence. The salt keeps
+//! users' bytes from passing for a frame. Only the newest file may end in zeroes.
 
 use std::io;
 use std::sync::Arc;
@@ -20,6 +21,11 @@ use crate::OpenError;
 
 const MAGIC: &[u8; 6] = b"KFRAFT";
 const VERSION: u16 = 1;
+/// The bytes of the latest frame that was dropped but not torn.
+const DAMAGED_FRAME: &str = "damaged-frame";
+const SECTOR_BYTES: usize = 512;
+/// Fewer zeroes than this may be data.
+const LEAST_HOLE_BYTES: usize = 12;
 const DRAFT: &str = "next.tmp";
 const FILE_HEADER_BYTES: usize = 20;
 const FRAME_HEADER_BYTES: usize = 12;
@@ -29,6 +35,7 @@ const BUSY_FILE_BYTES: u64 = 32 << 10;
 
 pub struct Files {
     disk: Arc<dyn Disk>,
+    pub has_shown_damage: bool,
     oldest: u64,
     newest: u64,
     tail: Tail,
@@ -43,9 +50,10 @@ struct Tail {
 }
 
 impl Files {
-    pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Replayed), OpenError> {
+    pub fn open(disk: Arc<dyn Disk>, must_exist: bool) -> Result<(Self, Replayed), OpenError> {
         let mut replayed = Replayed::default();
         let (oldest, newest, tail) = match numbers(&*disk)?[..] {
+            [] if must_exist => return Err(OpenError::Corrupt("it is missing".into())),
             [] => (1, 1, create(&*disk, 1)?),
             ref numbers @ [.., newest] => {
                 if newest - numbers[0] + 1 != numbers.len() as u64 {
@@ -58,7 +66,8 @@ impl Files {
             }
         };
         disk.sync_dir()?;
-        Ok((Self { disk, oldest, newest, tail }, replayed))
+        let has_shown_damage = disk.list()?.iter().any(|name| name == DAMAGED_FRAME);
+        Ok((Self { disk, has_shown_damage, oldest, newest, tail }, replayed))
     }
 
     /// Writes one frame and syncs it.
@@ -164,15 +173,35 @@ fn replay(
         if !is_newest || (offset..bytes.len()).any(|at| header_at(&bytes, salt, at + 1).is_some()) {
             return Err(OpenError::Corrupt(format!("{name}: bad checksum at byte {offset}")));
         }
-        if bytes[offset..].iter().any(|byte| *byte != 0) {
-            tracing::warn!(name, offset, "dropping the Raft log's torn tail");
+        if !is_torn(&bytes, salt, offset) {
+            tracing::warn!(
+                name,
+                offset,
+                "the Raft log's last frame is damaged; peers will replace it"
+            );
+            disk.replace_file(DAMAGED_FRAME, &bytes[offset..])?;
         }
-        replayed.settled.clear();
+        replayed.complete.clear();
         file.truncate(offset as u64)?;
     }
     // A killed process may have left its last frame in the page cache only.
     file.sync()?;
     Ok(Tail { file, salt, bytes: offset as u64, file_bytes: offset as u64 })
+}
+
+/// Whether some sector of the bad frame at `offset` never reached the disk.
+fn is_torn(bytes: &[u8], salt: u64, offset: usize) -> bool {
+    let length = header_at(bytes, salt, offset).and_then(|header| header.first_chunk());
+    let end = offset
+        + FRAME_HEADER_BYTES
+        + length.map_or(0, |length| u32::from_le_bytes(*length) as usize);
+    let sectors = (offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES)).map(|nth| nth * SECTOR_BYTES);
+    let is_hole = |start: usize| {
+        let piece = &bytes[start.max(offset)..(start + SECTOR_BYTES).min(bytes.len())];
+        let written = piece.len().min(end - start.max(offset));
+        piece.iter().all(|byte| *byte == 0) && (written >= LEAST_HOLE_BYTES || length.is_none())
+    };
+    end > bytes.len() || sectors.into_iter().any(is_hole)
 }
 
 fn read_salt(name: &str, bytes: &[u8]) -> Result<u64, OpenError> {

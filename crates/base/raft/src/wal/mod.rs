@@ -22,7 +22,7 @@ use tokio::sync::{Notify, oneshot};
 use self::files::Files;
 pub use self::files::crc;
 use self::record::Record;
-pub use self::record::{Change, GroupLog, Settled};
+pub use self::record::{Change, CompleteLogs, GroupLog};
 use crate::error::Failure;
 use crate::{GroupKey, OpenError};
 
@@ -38,6 +38,7 @@ pub type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 pub struct Wal {
     disk: Arc<dyn Disk>,
+    has_shown_damage: bool,
     groups: Mutex<Groups>,
     queue: Mutex<Queue>,
     failure: Failure,
@@ -67,25 +68,34 @@ struct Writer {
 impl Wal {
     pub async fn open(
         disk: Arc<dyn Disk>,
+        must_exist: bool,
         failure: Failure,
-    ) -> Result<(Arc<Self>, Settled), OpenError> {
+    ) -> Result<(Arc<Self>, CompleteLogs), OpenError> {
         let same_disk = disk.clone();
-        let (files, replayed) = disk.run(WRITES, move || Files::open(same_disk)).await?;
+        let (files, replayed) =
+            disk.run(WRITES, move || Files::open(same_disk, must_exist)).await?;
+        let has_shown_damage = files.has_shown_damage;
         let live = replayed.groups.into_iter().map(|(key, log)| (key, Arc::new(Mutex::new(log))));
         let idle_writer = Some(Writer { files, to_copy: None });
         let wal = Arc::new(Self {
             disk,
+            has_shown_damage,
             groups: Mutex::new(Groups { live: live.collect(), destroyed: replayed.destroyed }),
             queue: Mutex::new(Queue { idle_writer, ..Queue::default() }),
             failure,
         });
         wal.write(Record::Started).await?;
-        Ok((wal, replayed.settled))
+        Ok((wal, replayed.complete))
     }
 
     pub fn logs(self: &Arc<Self>) -> Vec<Log> {
         let groups = self.groups.lock();
         groups.live.iter().map(|(key, state)| Log::new(self, *key, state.clone())).collect()
+    }
+
+    /// Whether a start has ever dropped a last frame that may have been synced.
+    pub fn has_shown_damage(&self) -> bool {
+        self.has_shown_damage
     }
 
     pub fn live_bytes(&self) -> u64 {
@@ -117,10 +127,10 @@ impl Wal {
     }
 
     /// Ends the log with the mark of a clean stop.
-    pub async fn stop(self: &Arc<Self>, settled: Settled) -> io::Result<()> {
+    pub async fn stop(self: &Arc<Self>, complete: CompleteLogs) -> io::Result<()> {
         // The mark gets a frame of its own, so that damage to any other is known for corruption.
         self.write(Record::Started).await?;
-        let result = self.write(Record::Stopped(settled)).await;
+        let result = self.write(Record::Stopped(complete)).await;
         self.close();
         result
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{self, LogEntry, LogId, Vote};
@@ -15,11 +16,11 @@ pub enum Record {
     /// The replica with this serial is gone, and no id up to it may return.
     Destroyed(GroupKey, u64),
     Started,
-    /// A clean stop. Lists the replicas that had nothing left to recover, and whom they shunned.
-    Stopped(Settled),
+    /// A clean stop. Lists the replicas that had nothing left to recover, and whom they had not cleared.
+    Stopped(CompleteLogs),
 }
 
-pub type Settled = BTreeMap<GroupKey, BTreeSet<ReplicaId>>;
+pub type CompleteLogs = BTreeMap<GroupKey, BTreeSet<ReplicaId>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
@@ -30,7 +31,7 @@ pub enum Change {
     /// Drops every entry, and goes on from where the machine is.
     Reset(Option<LogId>),
     /// The machine is about to be erased.
-    Doom,
+    Erase,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,13 +43,27 @@ pub struct GroupLog {
     pub entries: VecDeque<LogEntry>,
     /// The sum of `engine::entry_bytes` over `entries`.
     pub bytes: u64,
-    pub doomed: bool,
+    pub is_erasing: bool,
 }
 
 impl GroupLog {
     pub fn new(id: ReplicaId, purged: Option<LogId>) -> Self {
         let vote = Vote::new(0, ReplicaId::NOBODY);
-        Self { id, vote, purged, entries: VecDeque::new(), bytes: 0, doomed: false }
+        Self { id, vote, purged, entries: VecDeque::new(), bytes: 0, is_erasing: false }
+    }
+
+    /// This log under a new id, and ending with an entry that makes that id the only voter.
+    pub fn alone(&self) -> Self {
+        let index = self.last().map_or(0, |last| last.index + 1);
+        let term =
+            self.vote.leader_id.term.max(self.last().map_or(0, |last| last.leader_id.term)) + 1;
+        let id = ReplicaId { serial: index.max(self.id.serial + 1), ..self.id };
+        let mut log = Self { id, vote: Vote::new(term, ReplicaId::NOBODY), ..self.clone() };
+        let members = openraft::Membership::new_with_defaults(vec![[id].into()], []);
+        let (log_id, payload) =
+            (LogId::new_term_index(term, index), EntryPayload::Membership(members));
+        log.apply(Change::Append(vec![LogEntry { log_id, payload }]));
+        log
     }
 
     pub fn last(&self) -> Option<LogId> {
@@ -88,7 +103,7 @@ impl GroupLog {
                 self.remove(0..self.entries.len());
                 self.purged = id;
             }
-            Change::Doom => self.doomed = true,
+            Change::Erase => self.is_erasing = true,
         }
     }
 
@@ -102,12 +117,12 @@ pub struct Replayed {
     pub groups: BTreeMap<GroupKey, GroupLog>,
     pub destroyed: BTreeMap<GroupKey, u64>,
     /// Empty unless the log ends with a clean stop.
-    pub settled: Settled,
+    pub complete: CompleteLogs,
 }
 
 impl Replayed {
     pub fn apply(&mut self, record: Record) {
-        self.settled.clear();
+        self.complete.clear();
         match record {
             Record::Image(group, log) => _ = self.groups.insert(group, log),
             // A change whose image was in a deleted file is covered by a later image.
@@ -123,7 +138,7 @@ impl Replayed {
                 }
             }
             Record::Started => {}
-            Record::Stopped(settled) => self.settled = settled,
+            Record::Stopped(complete) => self.complete = complete,
         }
     }
 }

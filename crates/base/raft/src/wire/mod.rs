@@ -1,6 +1,6 @@
 //! What hosts say to each other.
 
-mod outbox;
+mod queues;
 
 use std::collections::BTreeSet;
 
@@ -9,8 +9,8 @@ use keyfall_net::RpcError;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
-pub use self::outbox::{Link, Outbox};
-use crate::core::recovery::Testimony;
+pub use self::queues::{Link, PeerQueues};
+use crate::core::recovery::PeerState;
 use crate::engine::{self, LogId, Types, Vote};
 use crate::machine::Position;
 use crate::{Applied, GroupKey, RaftError, ReplicaId};
@@ -63,12 +63,15 @@ pub enum Message {
     ReadIndex,
     /// The same, but I will ask a quorum myself whether you still lead.
     UnconfirmedIndex,
-    /// What do you know? And shun these voters, who have not answered me (rule 11).
-    Survey {
-        shun: BTreeSet<ReplicaId>,
+    /// Withdraw clearances, and then tell me your state (rule 11).
+    Recover {
+        /// All that a peer of format version 1 sees: the voters that have not answered me.
+        silent: BTreeSet<ReplicaId>,
+        #[serde(with = "keyfall_types::since_v2")]
+        keep: Keep,
     },
-    /// I shun you until you neither lead nor campaign.
-    Renounce,
+    /// Say when you wait for no quorum that you had begun to gather before now.
+    Clear,
     /// Would you take a snapshot now?
     SnapshotOffer,
     SnapshotPieces {
@@ -84,10 +87,24 @@ pub enum Message {
     },
 }
 
+/// Whose clearance a replica may keep as it answers a recovery.
+#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keep {
+    /// The sender has format version 1.
+    #[default]
+    AllButSilent,
+    Everybody,
+    Only(BTreeSet<ReplicaId>),
+}
+
 impl Message {
-    /// Only a leader sends these, and only to members, so they are reason to make a replica.
+    /// These go only to members, and their sender cannot go on without them. So they are reason to
+    /// make a replica that is missing.
     pub fn is_invitation(&self) -> bool {
-        matches!(self, Self::Append { .. } | Self::SnapshotOffer)
+        matches!(
+            self,
+            Self::Append { .. } | Self::SnapshotOffer | Self::PreVote(_) | Self::Recover { .. }
+        )
     }
 
     fn bytes(&self) -> u64 {
@@ -121,7 +138,7 @@ pub enum Reply {
     ReadIndex(Result<Commit, RaftError>),
     /// With the place in the log of the members, of whom a quorum must confirm it.
     UnconfirmedIndex(Commit, Option<Position>),
-    Testimony(Testimony),
+    State(PeerState),
     Installed(Vote),
 }
 
@@ -133,8 +150,8 @@ pub enum Refusal {
     UnknownReplica,
     #[error("the peer is recovering from a restart")]
     Recovering,
-    #[error("the peer waits for this replica to give up its term")]
-    Shunned,
+    #[error("the peer has not cleared this replica")]
+    NotCleared,
     #[error("the peer failed: {0}")]
     Failed(String),
     #[error(transparent)]

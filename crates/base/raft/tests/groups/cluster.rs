@@ -24,6 +24,7 @@ pub const DISK_BYTES: u64 = 1 << 30;
 pub struct Cluster {
     pub network: Network,
     pub checkpoint_entries: u64,
+    pub ages_are_checked: bool,
     pub vote_gates: BTreeMap<u32, VoteGate>,
     pub incarnations: BTreeMap<u32, Incarnation>,
     pub nets: BTreeMap<u32, keyfall_net::Net>,
@@ -41,6 +42,7 @@ impl Cluster {
         Self {
             network,
             checkpoint_entries: 40,
+            ages_are_checked: true,
             vote_gates: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             nets: BTreeMap::new(),
@@ -83,6 +85,8 @@ impl Cluster {
         let disk = Arc::new(disk.clone());
         let config = HostConfig {
             clean_stop,
+            age_is_checked: self.ages_are_checked,
+            log_must_exist: self.disks[&node].files().contains_key("journal-1"),
             checkpoint_entries: self.checkpoint_entries,
             vote_gate: self.vote_gates.get(&node).cloned(),
             ..HostConfig::on_disk(disk.clone(), incarnation, Role::Storage)
@@ -127,6 +131,10 @@ impl Cluster {
 
     pub fn nodes(&self) -> Vec<u32> {
         self.running.keys().copied().collect()
+    }
+
+    pub fn journals(&self, node: u32) -> Arc<Journals> {
+        self.running[&node].clone()
     }
 
     pub fn host(&self, node: u32) -> Host {

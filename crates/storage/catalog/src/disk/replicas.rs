@@ -90,6 +90,10 @@ impl Replicas {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.lock().is_empty()
+    }
+
     /// Creates the cluster's founding ranges that live here, once in the database's life.
     pub fn found(self: &Arc<Self>, ranges: Vec<RangeDescriptor>) -> io::Result<()> {
         if self.database.view().get(keys::FOUNDED)?.is_some() {

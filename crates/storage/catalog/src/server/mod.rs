@@ -97,8 +97,15 @@ impl Ranges {
         let (log, replicas, arrivals) = data_dir.run(DiskQueue::Writes, open).await?;
         let mut config = HostConfig::on_disk(log, member.incarnation(), Role::Storage);
         config.clean_stop = member.stopped_cleanly();
+        config.log_must_exist = !replicas.is_empty();
         let factory = Arc::new(Opener(replicas.clone()));
-        let host = match Host::open(net.clone(), config, factory).await {
+        let opening = async {
+            let host = Host::open(net.clone(), config, factory).await?;
+            let (member, replicas) = (member.clone(), replicas.clone());
+            data_dir.run(DiskQueue::Writes, move || found_ranges(&member, &replicas)).await?;
+            Ok(host)
+        };
+        let host = match opening.await {
             Ok(host) => host,
             Err(error) => {
                 replicas.close().await;
@@ -186,13 +193,18 @@ fn open_replicas(
     let log = folder.folder("raft")?;
     let me = ReplicaId::founder(member.me(), member.incarnation());
     let (replicas, arrivals) = Replicas::load(database, me, runtime)?;
-    // A later incarnation has forgotten its votes, so it may only join as a new replica (rule 11).
-    if member.incarnation() == Incarnation::FIRST {
-        let view = member.view();
-        let mine = view.first_ranges.iter().filter(|range| range.voters.contains(&member.me()));
-        replicas.found(mine.cloned().collect())?;
-    }
     Ok((log, replicas, arrivals))
+}
+
+/// Called once the log exists, so that ranges with no log always mean that it was lost.
+fn found_ranges(member: &Member, replicas: &Arc<Replicas>) -> io::Result<()> {
+    // A later incarnation has forgotten its votes, so it may only join as a new replica (rule 11).
+    if member.incarnation() != Incarnation::FIRST {
+        return Ok(());
+    }
+    let view = member.view();
+    let mine = view.first_ranges.iter().filter(|range| range.voters.contains(&member.me()));
+    replicas.found(mine.cloned().collect())
 }
 
 struct Opener(Arc<Replicas>);

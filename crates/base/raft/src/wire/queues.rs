@@ -25,12 +25,12 @@ enum Pace {
 
 type PeerQueue = Arc<Queue<Waiting, Answer>>;
 
-pub struct Outbox {
+pub struct PeerQueues {
     net: Net,
     queues: Mutex<BTreeMap<(NodeId, Pace), PeerQueue>>,
 }
 
-impl Outbox {
+impl PeerQueues {
     pub fn new(net: Net) -> Arc<Self> {
         Arc::new(Self { net, queues: Mutex::default() })
     }
@@ -77,28 +77,28 @@ async fn drain(net: Net, to: NodeId, queue: PeerQueue) {
 /// One replica's way out.
 #[derive(Clone)]
 pub struct Link {
-    pub outbox: Arc<Outbox>,
+    pub queues: Arc<PeerQueues>,
     pub group: GroupKey,
     pub me: ReplicaId,
 }
 
 impl Link {
     pub async fn send(&self, to: ReplicaId, message: Message, timeout: Duration) -> Answer {
-        let (outbox, net) = (&self.outbox, &self.outbox.net);
+        let (queues, net) = (&self.queues, &self.queues.net);
         let envelope = Envelope { group: self.group, from: self.me, to, message };
         match &envelope.message {
             Message::Append { request, pipelined } if *pipelined || !request.entries.is_empty() => {
-                outbox.merge(Pace::Synced, envelope, timeout).await
+                queues.merge(Pace::Synced, envelope, timeout).await
             }
             Message::Append { .. }
             | Message::Probe { .. }
             | Message::Confirm { .. }
-            | Message::UnconfirmedIndex => outbox.merge(Pace::Quick, envelope, timeout).await,
+            | Message::UnconfirmedIndex => queues.merge(Pace::Quick, envelope, timeout).await,
             Message::SnapshotPieces { .. } | Message::SnapshotEnd { .. } => {
                 net.call(to.node, Bulk(envelope), timeout).await?
             }
             // The rest may wait for a third node, and must hold up nothing else.
-            _ => outbox.send_alone(envelope, timeout).await,
+            _ => queues.send_alone(envelope, timeout).await,
         }
     }
 }
