@@ -7,6 +7,8 @@ CLIENT=(taskset -c "${CLIENT_CPUS:-12-15}")
 PORT=${PORT:-20001}
 SCRATCH=$(mktemp -d "${TMPDIR:-/tmp}/keyfall-bench.XXXXXX")
 PIDS=()
+set -o errtrace
+trap 'echo "${BASH_SOURCE[0]}:$LINENO failed: $BASH_COMMAND" >&2' ERR
 trap 'stop_servers; rm -rf "$SCRATCH"' EXIT
 
 stop_servers() {
@@ -14,7 +16,8 @@ stop_servers() {
     disown -a
     kill -KILL "${PIDS[@]}"
     for pid in "${PIDS[@]}"; do
-        while [[ -e /proc/$pid/exe ]]; do sleep 0.1; done
+        # The ports stay taken until the last thread has gone, which may be long after the first.
+        while compgen -G "/proc/$pid/task/*/fd/*" >/dev/null; do sleep 0.1; done
     done
     PIDS=()
     rm -rf "${SCRATCH:?}"/*
@@ -29,7 +32,7 @@ read_pids() {
 start_keyfall() {
     local nodes
     "${SERVERS[@]}" "$KEYFALL" dev up --dir "$SCRATCH/keyfall" --port "$PORT" --nodes "${1:-${NODES:-5}}" \
-        >/dev/null 2>&1
+        &>"$SCRATCH/log" || { cat "$SCRATCH/log" >&2; return 1; }
     nodes=$("$KEYFALL" dev nodes --dir "$SCRATCH/keyfall" --json)
     read_pids
     export KEYFALL_CONFIG=$SCRATCH/keyfall/admin.toml

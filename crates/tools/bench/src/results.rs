@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::histogram::Histogram;
 use crate::jobs::Job;
 
-const MARKER: &[u8] = b"keyfall-bench 1\n";
+const MARKER: &[u8] = b"keyfall-bench 2\n";
 const MAX_INFLATED_BYTES: usize = 1 << 30;
 const MAX_EXAMPLES: usize = 10;
 const MAX_START_GAP_S: u64 = 3600;
@@ -44,6 +44,8 @@ pub struct Tally {
     pub large: u64,
     /// Failed requests of any size, and wrong answers.
     pub errors: u64,
+    /// How long those took to fail.
+    pub error_latency: Histogram,
     pub bytes: u64,
 }
 
@@ -60,6 +62,7 @@ impl Tally {
         self.latency.merge(&other.latency);
         self.large += other.large;
         self.errors += other.errors;
+        self.error_latency.merge(&other.error_latency);
         self.bytes += other.bytes;
     }
 

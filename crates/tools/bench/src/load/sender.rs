@@ -206,7 +206,10 @@ impl Sender {
     }
 
     fn count_error(&self, order: Order, label: &str) {
-        self.tally(order, |tally| tally.errors += 1);
+        self.tally(order, |tally| {
+            tally.errors += 1;
+            tally.error_latency.record(order.scheduled.elapsed());
+        });
         *self.results.borrow_mut().errors.entry(label.to_owned()).or_default() += 1;
     }
 

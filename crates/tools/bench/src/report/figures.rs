@@ -45,6 +45,8 @@ pub struct Traffic {
     pub p999_ms: f64,
     /// Of good answers.
     pub max_ms: f64,
+    /// How long the errors took.
+    pub error_p99_ms: f64,
     pub worst_window_p99_ms: f64,
     pub worst_window_start_s: usize,
 }
@@ -131,6 +133,7 @@ impl Traffic {
             p99_ms: total.quantile_ms(0.99),
             p999_ms: total.quantile_ms(0.999),
             max_ms: total.latency.quantile_ms(1.0, 0),
+            error_p99_ms: total.error_latency.quantile_ms(0.99, 0),
             worst_window_p99_ms,
             worst_window_start_s,
         }
