@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use tokio::sync::oneshot;
 
@@ -23,9 +23,6 @@ pub enum Queue {
     Writes,
     /// Low-priority threads, for sweeps, compaction, scrubs and repair (rule 12).
     Background,
-    /// Threads that run only on an idle core, and leave it at once for any other. They may wait
-    /// long, and so may their I/O, so their jobs only compute, and hold nothing that others need.
-    Spare,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,10 +50,6 @@ pub type Job = Box<dyn FnOnce() + Send>;
 /// Every method but `spawn` and `path` may block, so call them from a job.
 pub trait Disk: Send + Sync + 'static {
     fn spawn(&self, queue: Queue, job: Job);
-    /// For a job that will wait for this one. A disk with no threads runs it there and then.
-    fn spawn_from_job(&self, _: Queue, job: Job) {
-        job();
-    }
     /// Fails if the name is taken. Names are durable only after `sync_dir`.
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
@@ -109,18 +102,6 @@ impl dyn Disk {
         let (done, result) = oneshot::channel();
         self.spawn(queue, Box::new(move || drop(done.send(job()))));
         async move { result.await.expect("a disk job panicked") }
-    }
-
-    /// Blocks a job while a part of it runs on another queue, which wakes fewer threads than a task
-    /// that ran the parts in turn. The job's own queue must have threads to spare.
-    pub fn wait_for<T: Send + 'static>(
-        &self,
-        queue: Queue,
-        part: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let (done, result) = mpsc::sync_channel(1);
-        self.spawn_from_job(queue, Box::new(move || drop(done.send(part()))));
-        result.recv().expect("a disk job panicked")
     }
 
     /// `None` if there is no such file.

@@ -8,10 +8,6 @@ use std::sync::Arc;
 
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::ReadWriteFlags;
-use thread_priority::{
-    NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy,
-    set_thread_priority_and_policy, thread_native_id,
-};
 
 use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space, Threads};
 
@@ -30,18 +26,11 @@ struct Pools {
     reads: Threads,
     writes: Threads,
     background: Threads,
-    spare: Threads,
 }
 
 fn lower_priority() {
     // On Linux this applies to the calling thread alone.
     rustix::process::nice(BACKGROUND_NICENESS).ok();
-}
-
-/// Even at the greatest niceness, a thread keeps its core for a time slice while another waits.
-fn run_only_when_idle() {
-    let idle = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
-    set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, idle).ok();
 }
 
 impl RealDisk {
@@ -59,8 +48,7 @@ impl RealDisk {
         let pools = Pools {
             reads: Threads::new("disk-read", FOREGROUND_THREADS, || ())?,
             writes: Threads::new("disk-write", FOREGROUND_THREADS, || ())?,
-            background: Threads::new("custodian", BACKGROUND_THREADS, lower_priority)?,
-            spare: Threads::new("custodian-idle", BACKGROUND_THREADS, run_only_when_idle)?,
+            background: Threads::new("background", BACKGROUND_THREADS, lower_priority)?,
         };
         Ok(Self { dir: dir.to_owned(), writable, pools: Arc::new(pools) })
     }
@@ -102,13 +90,8 @@ impl Disk for RealDisk {
             Queue::Reads => &self.pools.reads,
             Queue::Writes => &self.pools.writes,
             Queue::Background => &self.pools.background,
-            Queue::Spare => &self.pools.spare,
         };
         threads.handle().spawn_blocking(job);
-    }
-
-    fn spawn_from_job(&self, queue: Queue, job: Job) {
-        self.spawn(queue, job);
     }
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
@@ -244,17 +227,6 @@ impl File for RealFile {
 mod tests {
     use super::*;
     use crate::AlignedBuffer;
-
-    #[tokio::test]
-    async fn rule_12_spare_jobs_run_only_on_an_idle_core() {
-        let dir = tempfile::tempdir().unwrap();
-        let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(dir.path()).unwrap());
-        let (policy, same_disk) = (thread_priority::thread_schedule_policy, disk.clone());
-        let job = move || [same_disk.wait_for(Queue::Spare, policy), policy()];
-        let wanted = [NormalThreadSchedulePolicy::Idle, NormalThreadSchedulePolicy::Other];
-        let policies = disk.run(Queue::Background, job).await;
-        assert_eq!(policies, wanted.map(|each| Ok(ThreadSchedulePolicy::Normal(each))));
-    }
 
     #[tokio::test]
     async fn direct_reads_see_cached_writes_up_to_an_unaligned_end() {

@@ -10,6 +10,7 @@ use keyfall_net::{Net, Request};
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
 use keyfall_proto::lease::{CleanReport, ClusterId, StopCleanly};
 use keyfall_proto::view::ClusterView;
+use keyfall_sched::Scheduler;
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -53,6 +54,7 @@ pub(crate) struct Shared {
     pub control_clock: Mutex<Option<(Timestamp, Instant)>>,
     pub steady_clock: Mutex<SteadyClock>,
     pub foreground: ForegroundLatency,
+    pub scheduler: Scheduler,
     pub metrics: Mutex<Registry>,
     pub superseded: CancellationToken,
     pub stopped: CancellationToken,
@@ -83,6 +85,7 @@ impl Shared {
             control_clock: Mutex::default(),
             steady_clock: Mutex::default(),
             foreground: ForegroundLatency::default(),
+            scheduler: Scheduler::default(),
             metrics: Mutex::new(Registry::with_prefix("keyfall")),
             superseded: CancellationToken::new(),
             stopped: CancellationToken::new(),
@@ -252,6 +255,11 @@ impl Member {
 
     pub fn foreground(&self) -> &ForegroundLatency {
         &self.shared.foreground
+    }
+
+    /// For all of the node's background work.
+    pub fn scheduler(&self) -> &Scheduler {
+        &self.shared.scheduler
     }
 
     /// The node's one registry. Names get the prefix `keyfall_`.

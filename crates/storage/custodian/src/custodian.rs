@@ -11,9 +11,7 @@ use keyfall_types::TenantId;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::buffers::BufferPool;
 use crate::compact::keep_compacting;
-use crate::give_way::{GiveWay, watch_new_jobs};
 use crate::opener::Opener;
 use crate::progress::Progress;
 use crate::rescue::Rescuer;
@@ -35,21 +33,21 @@ pub struct Workshop {
     pub rewriter: Rewriter,
     pub walks: Walks,
     pub progress: Progress,
-    /// Small jobs have their own lane, so that they never queue behind a large one.
+    /// These bound the keys in memory and the space that outputs take. Small jobs have their own, as
+    /// the operator may have limited a large one to a crawl.
     pub small_lane: Semaphore,
     pub large_lane: Semaphore,
-    pub give_way: GiveWay,
 }
 
 /// Works until it is stopped or dropped.
 pub struct Custodian {
-    tasks: [AbortOnDropHandle<()>; 4],
+    tasks: [AbortOnDropHandle<()>; 3],
 }
 
 impl Custodian {
     pub fn start(opener: Opener, rescuer: Arc<dyn Rescuer>) -> Self {
         let Opener { store, keys, custodian_keys, member } = opener.clone();
-        let rewriter = Rewriter { store: store.clone(), opener, buffers: BufferPool::new() };
+        let rewriter = Rewriter { store: store.clone(), opener, buffers: Arc::default() };
         let progress = Progress::default();
         let help = "Bytes that sweeps have rewritten on this node";
         member.metrics().lock().register("swept_bytes", help, progress.swept_bytes.clone());
@@ -64,12 +62,10 @@ impl Custodian {
             progress,
             small_lane: Semaphore::new(SMALL_RUNS_AT_ONCE),
             large_lane: Semaphore::new(LARGE_RUNS_AT_ONCE),
-            give_way: GiveWay::default(),
         });
         let tasks = [
             tokio::spawn(keep_compacting(rewriter)),
             tokio::spawn(follow_jobs(shop.clone())),
-            tokio::spawn(watch_new_jobs(shop.clone())),
             tokio::spawn(
                 async move { shop.progress.keep_publishing(&shop.store, &shop.member).await },
             ),

@@ -8,7 +8,6 @@
 mod buffers;
 mod compact;
 mod custodian;
-mod give_way;
 mod opener;
 mod plan;
 mod progress;

@@ -1,7 +1,7 @@
 //! Chooses which segments to rewrite together. No I/O and no clock.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use keyfall_disk::BLOCK_BYTES;
 use keyfall_store::format::footer::footer_len;
@@ -39,18 +39,26 @@ fn steps(
     })
 }
 
-/// The sweep's next steps. Empty segments go first, as they free space at no cost. Then the most
-/// read for their size, as each read of a copy under a revoked key costs an audited call.
-pub fn next_run(mut segments: Vec<SegmentInfo>, segment_bytes: u64) -> Vec<Step> {
+/// Empty segments go first, as they free space at no cost. Then the most read for their size, as
+/// each read of a copy under a revoked key costs an audited call.
+pub fn sweep_order(mut segments: Vec<SegmentInfo>) -> VecDeque<SegmentInfo> {
     let heat = |s: &SegmentInfo| (s.reads << 20).checked_div(s.live_bytes.div_ceil(1024));
     segments.sort_by_cached_key(|s| (heat(s).map(Reverse), s.name.id));
+    segments.into()
+}
+
+/// Takes the sweep's next steps off the front.
+pub fn next_run(segments: &mut VecDeque<SegmentInfo>, segment_bytes: u64) -> Vec<Step> {
     let mut copies = 0;
-    let wanted = steps(segments, segment_bytes).take(MAX_RUN_STEPS).take_while(|step| {
-        let is_short = copies < RUN_COPIES;
-        copies += step.iter().map(|segment| segment.live_copies).sum::<u64>();
-        is_short
-    });
-    wanted.collect()
+    let wanted =
+        steps(segments.iter().copied(), segment_bytes).take(MAX_RUN_STEPS).take_while(|step| {
+            let is_short = copies < RUN_COPIES;
+            copies += step.iter().map(|segment| segment.live_copies).sum::<u64>();
+            is_short
+        });
+    let run: Vec<_> = wanted.collect();
+    segments.drain(..run.iter().map(Vec::len).sum::<usize>());
+    run
 }
 
 /// What a rewrite would free.
@@ -127,7 +135,10 @@ mod tests {
     fn a_sweep_takes_empty_segments_first_and_then_the_most_read() {
         let segments = [(1, 64, 0), (2, 64, 90), (3, 8, 20), (4, 0, 0), (5, 64, 5)];
         let segments = segments.map(|(id, live, reads)| segment(id, live, 64, reads));
-        assert_eq!(ids(&next_run(segments.into(), 64 * MIB)), [vec![4, 3], vec![2], vec![5]]);
+        assert_eq!(
+            ids(&next_run(&mut sweep_order(segments.into()), 64 * MIB)),
+            [vec![4, 3], vec![2], vec![5]]
+        );
     }
 
     #[test]

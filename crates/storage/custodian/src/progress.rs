@@ -1,4 +1,4 @@
-//! Tells control how the sweeps stand, and the pacer how fast their deadlines need them to go.
+//! Tells control how the sweeps stand, and the scheduler how fast their deadlines need them to go.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_member::Member;
+use keyfall_sched::Class;
 use keyfall_store::Store;
-use keyfall_store::pace::floor_for;
-use keyfall_types::TenantId;
+use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Notify;
@@ -63,15 +63,19 @@ impl Progress {
     /// Returns whether any sweep is unfinished.
     fn publish(&self, store: &Store, member: &Member, bytes_per_s: u64) -> bool {
         let unfinished = self.unfinished.lock();
-        let (now, mut floor, mut sweeps) = (member.retention_clock(), 0.0, Vec::new());
+        let now = member.control_clock().unwrap_or_else(Timestamp::now);
+        let (margin, mut need, mut sweeps) =
+            (member.view().settings.job_deadline / 2, 0.0, Vec::new());
         for (tenant, sweep) in &*unfinished {
             let (progress, orders) = (sweep.progress(store), sweep.orders());
             if !orders.steering.paused {
-                floor += floor_for(progress.bytes_left, orders.job.deadline.since(now));
+                // Aimed at half time, which leaves room for the proof and for a rebuild.
+                let time_left = orders.job.deadline.since(now).saturating_sub(margin);
+                need += progress.bytes_left as f64 / time_left.as_secs_f64().max(1.0);
             }
             sweeps.push((*tenant, progress));
         }
-        store.pacer().set_floor(floor);
+        store.scheduler().set_need(Class::Sweep, need);
         sweeps.sort_by_key(|(_, p)| {
             (p.stuck.is_empty() && p.trouble.is_none(), Reverse(p.bytes_left))
         });

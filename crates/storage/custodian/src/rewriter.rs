@@ -4,19 +4,18 @@
 //! stay until the index has left them, and an abandoned output is only dead space.
 
 use std::io;
-use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::{BLOCK_BYTES, Queue};
 use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::store::StoreError;
+use keyfall_sched::{Class, Turn};
 use keyfall_store::format::footer::Listed;
 use keyfall_store::format::record::{Head, head_len};
-use keyfall_store::pace::Pacer;
-use keyfall_store::{Block, Claim, Listing, Output, Place, Rewritten, SegmentKey, Store};
+use keyfall_store::{Amount, Block, Claim, Listing, Output, Place, Rewritten, SegmentKey, Store};
 
-use crate::buffers::{BufferPool, Buffers, Loan};
+use crate::buffers::{BufferPool, Buffers};
 use crate::opener::Opener;
 use crate::rekey::{Flaw, Rekey};
 
@@ -48,37 +47,20 @@ pub struct Source {
     pub keys: Option<Vec<Result<Rekey, Flaw>>>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Amount {
-    pub bytes: u64,
-    pub copies: u64,
-}
-
-impl Amount {
-    fn of<'a>(copies: impl Iterator<Item = &'a Listed>) -> Self {
-        copies.fold(Self::default(), |sum, copy| Self {
-            bytes: sum.bytes + copy.entry.bytes() as u64,
-            copies: sum.copies + 1,
-        })
-    }
-}
-
-impl AddAssign for Amount {
-    fn add_assign(&mut self, other: Self) {
-        *self = Self { bytes: self.bytes + other.bytes, copies: self.copies + other.copies };
-    }
-}
-
-impl SubAssign for Amount {
-    fn sub_assign(&mut self, other: Self) {
-        *self = Self { bytes: self.bytes - other.bytes, copies: self.copies - other.copies };
-    }
+fn amount_of<'a>(copies: impl Iterator<Item = &'a Listed>) -> Amount {
+    copies.map(|copy| Amount::of(&copy.entry)).sum()
 }
 
 /// Whoever ordered a rewrite. It may hold up or stop each block, and hears of those written.
 pub trait Overseer: Sync {
+    fn class(&self) -> Class;
+    fn max_block_bytes(&self) -> usize {
+        usize::MAX
+    }
     fn before_block(&self, bytes: usize) -> impl Future<Output = Result<(), RewriteError>> + Send;
     fn after_block(&self, written: Amount);
+    /// The blocks so far are in the store's totals now, or given up.
+    fn after_swap(&self) {}
 }
 
 #[derive(Clone)]
@@ -105,13 +87,16 @@ struct Outcome {
 }
 
 /// Each is sized as it is needed, as the pace may change several times over in one rewrite.
-fn lay_out(sources: &[Arc<Source>], pacer: &Pacer) -> impl Iterator<Item = Transfer> + Send {
+fn lay_out(
+    sources: &[Arc<Source>],
+    block_bytes: &(impl Fn() -> usize + Sync),
+) -> impl Iterator<Item = Transfer> + Send {
     let mut end = 0;
-    let blocks = sources.iter().flat_map(|source| {
-        source.listing.blocks(|| pacer.block_bytes()).map(|block| (source.clone(), block))
+    let blocks = sources.iter().flat_map(move |source| {
+        source.listing.blocks(block_bytes).map(|block| (source.clone(), block))
     });
     blocks.map(move |(source, block)| {
-        let amount = Amount::of(source.listing.copies[block.copies.clone()].iter());
+        let amount = amount_of(source.listing.copies[block.copies.clone()].iter());
         let bytes_before = end;
         end += amount.bytes as usize;
         Transfer { source, block, amount, bytes_before }
@@ -128,28 +113,28 @@ impl Rewriter {
         Ok(Source { claim, listing, keys: None })
     }
 
-    /// Returns what the index moved to the new segment. A source with a copy left is not unlinked.
+    /// A source with a copy left is not unlinked.
     pub async fn rewrite(
         &self,
         sources: Vec<Source>,
         key: SegmentKey,
         overseer: &impl Overseer,
-    ) -> Result<Amount, RewriteError> {
+    ) -> Result<(), RewriteError> {
         let sources: Vec<_> = sources.into_iter().map(Arc::new).collect();
-        let Amount { bytes, copies } = Amount::of(sources.iter().flat_map(|s| &s.listing.copies));
-        let mut moved = Amount::default();
+        let Amount { bytes, copies } = amount_of(sources.iter().flat_map(|s| &s.listing.copies));
         if copies > 0 {
             let output = self.store.create_output(key, bytes as usize, copies as usize).await?;
             let filled = self.fill(&output, &sources, overseer).await;
+            overseer.after_swap();
             let claim = output.claim().clone();
             drop(output);
             claim.unlink_if_empty().await?;
-            moved = filled?;
+            filled?;
         }
         for source in sources {
             source.claim.unlink_if_empty().await?;
         }
-        Ok(moved)
+        Ok(())
     }
 
     async fn fill(
@@ -157,12 +142,12 @@ impl Rewriter {
         output: &Arc<Output>,
         sources: &[Arc<Source>],
         overseer: &impl Overseer,
-    ) -> Result<Amount, RewriteError> {
-        let transfers = stream::iter(lay_out(sources, self.store.pacer())).boxed();
+    ) -> Result<(), RewriteError> {
+        let block_bytes = || self.store.scheduler().block_bytes().min(overseer.max_block_bytes());
+        let transfers = stream::iter(lay_out(sources, &block_bytes)).boxed();
         let transfers = transfers.map(|each| self.transfer(each, output, overseer));
         let records = transfers.buffered(BLOCKS_PER_OUTPUT).try_concat().await?;
-        let moved = output.swap(records).await?;
-        Ok(Amount::of(moved.iter().map(|record| &record.to)))
+        Ok(output.swap(records).await?)
     }
 
     async fn transfer(
@@ -173,9 +158,9 @@ impl Rewriter {
     ) -> Result<Vec<Rewritten>, RewriteError> {
         let (store, output, amount) = (self.store.clone(), output.clone(), transfer.amount);
         overseer.before_block(transfer.block.span.len()).await?;
-        let loan = self.buffers.borrow().await;
-        let queue = store.pacer().take(transfer.block.span.len()).await;
-        let job = move || transfer.run(&store, &output, loan, queue);
+        let turn = store.scheduler().turn(overseer.class(), transfer.block.span.len()).await;
+        let pool = self.buffers.clone();
+        let job = move || pool.lend(|buffers| transfer.run(&store, &output, buffers, &turn));
         let Outcome { records, suspects } = self.store.disk().run(Queue::Background, job).await?;
         for copy in suspects {
             self.opener.examine(copy.group, copy.entry.chunk, Purpose::Sweep).await.ok();
@@ -186,25 +171,21 @@ impl Rewriter {
 }
 
 impl Transfer {
-    /// Reads, converts on `queue`, and writes. Blocks.
+    /// Reads, converts and writes as one job, since each change of threads costs more than a record. Blocks.
     fn run(
         self,
         store: &Store,
         output: &Output,
-        mut loan: Loan,
-        queue: Queue,
+        buffers: &mut Buffers,
+        turn: &Turn,
     ) -> Result<Outcome, RewriteError> {
         let start = output.first_offset() + self.bytes_before;
         let span = start..start + self.amount.bytes as usize;
         let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
-        let buffer = &mut loan.buffers().block[READ_AT..];
-        let len = store.read_block(self.source.listing.name, &self.block, buffer)?;
-        let convert = move || (self.convert(len, place, loan.buffers()), loan);
-        let (outcome, mut loan) = match queue {
-            Queue::Background => convert(),
-            other => store.disk().wait_for(other, convert),
-        };
-        output.write(&mut loan.buffers().block, span)?;
+        let name = self.source.listing.name;
+        let len = store.read_block(name, &self.block, &mut buffers.block[READ_AT..], turn)?;
+        let outcome = self.convert(len, place, buffers);
+        output.write(&mut buffers.block, span, turn)?;
         Ok(outcome)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! It keeps nothing on disk. The files that remain are its list of work, so any start resumes it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::control::{LackingChunk, SweepProgress, SweepTotals};
 use keyfall_proto::keys::{Envelope, Purpose};
 use keyfall_proto::view::{Job, Steering};
-use keyfall_store::pace::Throttle;
-use keyfall_store::{Claim, Phase, SegmentId, SegmentInfo, SegmentKey, Store};
+use keyfall_sched::{Class, Throttle};
+use keyfall_store::{Amount, Claim, Phase, SegmentId, SegmentInfo, SegmentKey, Store};
 use keyfall_types::{Backoff, KeyVersion, TenantId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -22,15 +22,17 @@ use crate::custodian::{LARGE_RUNS_AT_ONCE, Workshop};
 use crate::plan;
 use crate::rekey::{CALLS_PER_FETCH, fetch_keys};
 use crate::rescue::rescue_damaged;
-use crate::rewriter::{Amount, Overseer, RewriteError, Source};
+use crate::rewriter::{Overseer, RewriteError, Source};
 
 /// Small enough that a key node is soon free for clients' calls.
 const KEYS_PER_CALL: usize = 2048;
 const FETCHES_AT_ONCE: usize = 2;
 const LISTINGS_AT_ONCE: usize = 4;
-/// A job with no more than this left has its own lane.
+/// A job with no more than this left is in the class of small jobs.
 const SMALL_JOB: Amount = Amount { bytes: 16 << 20, copies: 4096 };
 const BACKOFF: Backoff = Backoff::between(Duration::from_millis(2), Duration::from_secs(4));
+/// Listing a full node's segments takes the store's lock for a millisecond or two.
+const ORDER_HOLDS_FOR: Duration = Duration::from_secs(2);
 const MAX_STUCK_SHOWN: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,14 +48,23 @@ pub struct Sweep {
     orders: watch::Sender<Orders>,
     /// Held while waiting for the operator's limit.
     limit: tokio::sync::Mutex<Throttle>,
-    /// Segments that this pass over the disk has had its try at.
-    tried: Mutex<BTreeSet<SegmentId>>,
+    pass: Mutex<Pass>,
     state: Mutex<State>,
+}
+
+/// One try at each segment.
+#[derive(Default)]
+struct Pass {
+    tried: BTreeSet<SegmentId>,
+    untried: VecDeque<SegmentInfo>,
+    ordered_at: Option<Instant>,
+    is_small: bool,
 }
 
 #[derive(Default)]
 struct State {
-    totals: SweepTotals,
+    /// Since this start.
+    key_calls: u64,
     /// Written, but not yet swapped.
     pending: Amount,
     stuck: Vec<LackingChunk>,
@@ -62,8 +73,8 @@ struct State {
 
 impl Sweep {
     pub fn new(tenant: TenantId, orders: Orders) -> Arc<Self> {
-        let (limit, tried, state) = Default::default();
-        Arc::new(Self { tenant, orders: watch::Sender::new(orders), limit, tried, state })
+        let (limit, pass, state) = Default::default();
+        Arc::new(Self { tenant, orders: watch::Sender::new(orders), limit, pass, state })
     }
 
     pub fn orders(&self) -> Orders {
@@ -80,22 +91,22 @@ impl Sweep {
         segments
     }
 
-    fn amount_left(&self, store: &Store) -> Amount {
-        let segments = self.segments_left(store);
-        Amount {
-            bytes: segments.iter().map(|segment| segment.live_bytes).sum(),
-            copies: segments.iter().map(|segment| segment.live_copies).sum(),
-        }
+    fn totals(&self, store: &Store) -> SweepTotals {
+        let keys = self.orders().revoked.into_iter();
+        let keys = keys.map(|version| SegmentKey { tenant: self.tenant, version });
+        let Amount { bytes, copies } = keys.map(|key| store.rewritten(key)).sum();
+        SweepTotals { bytes, copies, key_calls: self.state.lock().key_calls }
     }
 
     pub fn progress(&self, store: &Store) -> SweepProgress {
-        let (left, state) = (self.amount_left(store), self.state.lock());
+        let (left, totals) = (live_amount(&self.segments_left(store)), self.totals(store));
+        let state = self.state.lock();
         SweepProgress {
             bytes_left: left.bytes.saturating_sub(state.pending.bytes),
             copies_left: left.copies.saturating_sub(state.pending.copies),
-            bytes_done: state.totals.bytes + state.pending.bytes,
-            copies_done: state.totals.copies + state.pending.copies,
-            key_calls: state.totals.key_calls,
+            bytes_done: totals.bytes + state.pending.bytes,
+            copies_done: totals.copies + state.pending.copies,
+            key_calls: totals.key_calls,
             stuck: state.stuck.clone(),
             trouble: state.trouble.clone(),
         }
@@ -134,7 +145,7 @@ impl Sweep {
         let found = shop.walks.fresh(&shop.store).await;
         match found.map(|found| keys.filter_map(|key| found.get(&key).cloned()).next()) {
             Ok(None) => {
-                let totals = self.state.lock().totals;
+                let totals = self.totals(&shop.store);
                 tracing::info!(tenant = %self.tenant, ?totals, "nothing revoked is left on disk");
                 shop.progress.hide(&shop.member, self.tenant);
                 shop.member.report_clean(self.tenant, revoked.clone(), totals);
@@ -152,7 +163,7 @@ impl Sweep {
 
     /// Tries each segment once. What would not open waits for the end, so it holds up nothing else.
     async fn make_pass(&self, shop: &Workshop) {
-        self.tried.lock().clear();
+        *self.pass.lock() = Pass::default();
         join_all((0..LARGE_RUNS_AT_ONCE).map(|_| self.work(shop))).await;
         let mut stuck = Vec::new();
         for segment in self.segments_left(&shop.store) {
@@ -198,11 +209,9 @@ impl Sweep {
     async fn work(&self, shop: &Workshop) {
         let mut retry = BACKOFF;
         loop {
+            let (steps, is_small) = self.claim_run(shop);
             // A job takes its turn for each run, so jobs in one lane share it evenly.
-            let left = self.amount_left(&shop.store);
-            let is_small = left.bytes <= SMALL_JOB.bytes && left.copies <= SMALL_JOB.copies;
             let lane = if is_small { &shop.small_lane } else { &shop.large_lane };
-            let steps = self.claim_run(shop);
             if steps.is_empty() || self.orders.borrow().steering.paused {
                 return;
             }
@@ -220,16 +229,24 @@ impl Sweep {
         }
     }
 
-    fn claim_run(&self, shop: &Workshop) -> Vec<Vec<Arc<Claim>>> {
-        let (store, view) = (&shop.store, shop.member.view());
-        let (mut segments, mut tried) = (self.segments_left(store), self.tried.lock());
-        segments.retain(|s| s.phase == Phase::Sealed && !tried.contains(&s.name.id));
-        segments.retain(|s| !s.name.is_foreign(&view));
-        let run = plan::next_run(segments, store.segment_bytes());
-        tried.extend(run.iter().flatten().map(|segment| segment.name.id));
+    /// And whether the job is small.
+    fn claim_run(&self, shop: &Workshop) -> (Vec<Vec<Arc<Claim>>>, bool) {
+        let (store, mut pass) = (&shop.store, self.pass.lock());
+        if pass.untried.is_empty()
+            || pass.ordered_at.is_none_or(|at| at.elapsed() > ORDER_HOLDS_FOR)
+        {
+            let (mut segments, view) = (self.segments_left(store), shop.member.view());
+            let left = live_amount(&segments);
+            pass.is_small = left.bytes <= SMALL_JOB.bytes && left.copies <= SMALL_JOB.copies;
+            segments.retain(|s| s.phase == Phase::Sealed && !s.name.is_foreign(&view));
+            segments.retain(|s| !pass.tried.contains(&s.name.id));
+            (pass.untried, pass.ordered_at) = (plan::sweep_order(segments), Some(Instant::now()));
+        }
+        let run = plan::next_run(&mut pass.untried, store.segment_bytes());
+        pass.tried.extend(run.iter().flatten().map(|segment| segment.name.id));
         let claim_all =
             |step: plan::Step| step.iter().filter_map(|s| store.claim(s.name.id)).collect();
-        run.into_iter().map(claim_all).collect()
+        (run.into_iter().map(claim_all).collect(), pass.is_small)
     }
 
     async fn rewrite_run(
@@ -247,10 +264,7 @@ impl Sweep {
             let step = sources.drain(..len).collect();
             let overseer = StepOverseer { sweep: self, shop, is_small, written: Mutex::default() };
             let key = SegmentKey { tenant: self.tenant, version };
-            let moved = shop.rewriter.rewrite(step, key, &overseer).await?;
-            let totals = &mut self.state.lock().totals;
-            totals.bytes += moved.bytes;
-            totals.copies += moved.copies;
+            shop.rewriter.rewrite(step, key, &overseer).await?;
         }
         Ok(())
     }
@@ -265,7 +279,7 @@ impl Sweep {
         let batch_len = envelopes.len().div_ceil(envelopes.len().div_ceil(KEYS_PER_CALL).max(1));
         let batches: Vec<_> = envelopes.chunks(batch_len.max(1)).map(<[_]>::to_vec).collect();
         let fetches = stream::iter(batches).map(|batch| {
-            self.state.lock().totals.key_calls += CALLS_PER_FETCH;
+            self.state.lock().key_calls += CALLS_PER_FETCH;
             fetch_keys(&shop.keys, &shop.custodian_keys, self.tenant, batch, Purpose::Sweep)
         });
         let keys = fetches.buffered(FETCHES_AT_ONCE).try_concat().await?;
@@ -282,6 +296,10 @@ impl Sweep {
     }
 }
 
+fn live_amount(segments: &[SegmentInfo]) -> Amount {
+    segments.iter().map(|s| Amount { bytes: s.live_bytes, copies: s.live_copies }).sum()
+}
+
 fn envelopes_of(source: &Source) -> impl Iterator<Item = Envelope> {
     let SegmentKey { tenant, version } = source.listing.name.key;
     let copies = source.listing.copies.iter();
@@ -296,8 +314,18 @@ struct StepOverseer<'a> {
     written: Mutex<Amount>,
 }
 
-impl StepOverseer<'_> {
-    async fn obey_steering(&self, bytes: usize) -> Result<(), RewriteError> {
+impl Overseer for StepOverseer<'_> {
+    fn class(&self) -> Class {
+        if self.is_small { Class::SmallJob } else { Class::Sweep }
+    }
+
+    /// A tenth of a second's worth, so that a low limit is not met in bursts.
+    fn max_block_bytes(&self) -> usize {
+        let limit = self.sweep.orders.borrow().steering.limit_bytes_per_s;
+        limit.map_or(usize::MAX, |bytes_per_s| bytes_per_s as usize / 10)
+    }
+
+    async fn before_block(&self, bytes: usize) -> Result<(), RewriteError> {
         let mut limit = self.sweep.limit.lock().await;
         let mut orders = self.sweep.orders.subscribe();
         loop {
@@ -315,26 +343,14 @@ impl StepOverseer<'_> {
             }
         }
     }
-}
-
-impl Overseer for StepOverseer<'_> {
-    async fn before_block(&self, bytes: usize) -> Result<(), RewriteError> {
-        self.obey_steering(bytes).await?;
-        if !self.is_small {
-            self.shop.give_way.wait().await;
-        }
-        Ok(())
-    }
 
     fn after_block(&self, amount: Amount) {
         self.shop.progress.swept_bytes.inc_by(amount.bytes);
         *self.written.lock() += amount;
         self.sweep.state.lock().pending += amount;
     }
-}
 
-impl Drop for StepOverseer<'_> {
-    fn drop(&mut self) {
-        self.sweep.state.lock().pending -= *self.written.get_mut();
+    fn after_swap(&self) {
+        self.sweep.state.lock().pending -= std::mem::take(&mut *self.written.lock());
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keyfall_proto::chunk::Record;
 use keyfall_proto::store::StoreError;
+use keyfall_sched::Class;
 use keyfall_types::{GroupEpoch, GroupId};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -25,7 +26,8 @@ impl Store {
         }
         let (bytes, is_client) = (head.record_len(), admission != Admission::Repair);
         if !is_client {
-            self.0.pacer.take(bytes).await;
+            // Not held while it waits for its sync, or few records would share one.
+            self.0.scheduler.turn(Class::Rebuild, bytes).await;
         }
         let from_outside = Some((head.header.chunk.group, admission));
         let key = SegmentKey::of(&head.header);
@@ -34,7 +36,7 @@ impl Store {
         self.0.append(Append { head, body: record.ciphertext, is_clients: is_client, pass, done });
         let outcome = outcome.await.expect("the appender answers every record");
         if is_client {
-            self.0.pacer.record_disk_wait(began.elapsed());
+            self.0.scheduler.record_request(began.elapsed());
         }
         outcome
     }

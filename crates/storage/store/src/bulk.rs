@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use keyfall_disk::{Access, BLOCK_BYTES, Queue};
 use keyfall_proto::chunk::RecordHeader;
+use keyfall_sched::{Class, Turn};
 
 use crate::format::footer::{Entry, Listed};
 use crate::format::record::{Head, MAX_RECORD_BYTES};
@@ -111,17 +112,21 @@ impl Store {
         name: SegmentName,
         block: &Block,
         buffer: &mut [u8],
+        turn: &Turn,
     ) -> io::Result<usize> {
         let (file, start) =
             (self.0.disk.open(&name.file_name(), Access::Direct)?, block.span.start);
-        match read_aligned(&*file, buffer, start as u64, block.span.len()) {
+        let len = block.span.len();
+        match turn
+            .transfer(len, || read_aligned(&*file, buffer, start as u64, len).map(<[u8]>::len))
+        {
             Err(error) if is_about_the_bytes(&error) => {
                 let mut file = Window::new(&*file, name.id)?;
                 let bytes = file.get(block.span.clone()).unwrap_or_default();
                 buffer[start % BLOCK_BYTES..][..bytes.len()].copy_from_slice(bytes);
                 Ok(start % BLOCK_BYTES + bytes.len())
             }
-            other => Ok(start % BLOCK_BYTES + other?.len()),
+            other => Ok(start % BLOCK_BYTES + other?),
         }
     }
 
@@ -142,11 +147,11 @@ impl Store {
     async fn scrub_file(&self, name: SegmentName) -> io::Result<Vec<RecordHeader>> {
         let listing = Arc::new(self.listing(name).await?);
         let (mut headers, mut buffer) = (Vec::new(), buffer_for(MAX_BLOCK_BYTES));
-        for block in listing.blocks(|| self.0.pacer.block_bytes()) {
-            self.0.pacer.take(block.span.len()).await;
+        for block in listing.blocks(|| self.0.scheduler.block_bytes()) {
+            let turn = self.0.scheduler.turn(Class::Scrub, block.span.len()).await;
             let (store, listing) = (self.clone(), listing.clone());
             let job = self.0.disk.run(Queue::Background, move || {
-                (store.scrub_block(&listing, &block, &mut buffer), buffer)
+                (store.scrub_block(&listing, &block, &mut buffer, &turn), buffer)
             });
             let found;
             (found, buffer) = job.await;
@@ -165,8 +170,9 @@ impl Store {
         listing: &Listing,
         block: &Block,
         buffer: &mut [u8],
+        turn: &Turn,
     ) -> io::Result<Vec<(Listed, Option<RecordHeader>, bool)>> {
-        let len = self.read_block(listing.name, block, buffer)?;
+        let len = self.read_block(listing.name, block, buffer, turn)?;
         let judge = |(copy, found): Fetched| match found {
             Some((head, at)) => {
                 let is_sound = head.sound_body(&buffer[at]).is_some();

@@ -11,7 +11,7 @@ use crate::format::window::Window;
 use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::ledger::{Phase, SegmentInfo};
 use crate::store::{Shared, Store};
-use crate::{drops, fence, fence_file, space};
+use crate::{drops, fence, fence_file, health, space};
 
 /// Sole ownership of a segment, until it is dropped.
 pub struct Claim {
@@ -41,6 +41,10 @@ impl Claim {
             return Ok(self.shared.ledger.lock().segment(name.id).is_none());
         }
         let unlink = self.shared.run(Queue::Background, move |shared| {
+            // Or a restart would find neither the source nor its count.
+            if shared.ledger.lock().rewritten.contains_key(&name.key) {
+                shared.save_drops();
+            }
             // Closed first, so that the blocks are freed on this thread and not on a client's.
             shared.files.remove(&name.id);
             shared.disk.remove(&name.file_name())?;
@@ -59,7 +63,9 @@ fn key_of_file(folder: &dyn Disk, file_name: &str) -> io::Result<Option<SegmentK
         return Ok(Some(name.key));
     }
     let stem = file_name.strip_suffix(".draft").unwrap_or(file_name);
-    if [fence::FILE_NAME, fence_file::RESERVE, drops::FILE_NAME, space::BALLAST].contains(&stem) {
+    let own =
+        [fence::FILE_NAME, fence_file::RESERVE, drops::FILE_NAME, space::BALLAST, health::PROBE];
+    if own.contains(&stem) {
         return Ok(None);
     }
     let file = folder.open(file_name, Access::Cached)?;

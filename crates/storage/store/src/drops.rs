@@ -1,23 +1,32 @@
 //! A log of dropped records, so that a restart does not bring them back.
 //!
 //! It is never synced. Losing its tail only revives garbage, which the catalog condemns again.
+//! It also has the sweeps' totals, since a rewrite is counted just when its source is dropped.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use keyfall_disk::{Access, Disk, File, Format};
+use keyfall_proto::view::{ClusterView, KeyState};
+use keyfall_types::FormatVersion;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Place, frame, unframe};
-use crate::ledger::Ledger;
+use crate::format::{Place, SegmentKey, frame, unframe};
+use crate::ledger::{Amount, Ledger};
 
 pub const FILE_NAME: &str = "drops";
 /// Drops in segments that are gone stay in the log until there are this many, and they are half.
-const STALE_DROPS_TOLERATED: usize = 10_000;
+const STALE_DROPS_TOLERATED: usize = 100_000;
 
 #[derive(Serialize, Deserialize)]
-struct Batch(Vec<Place>);
+struct Batch {
+    places: Vec<Place>,
+    /// The totals so far of the keys that these drops are under.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    rewritten: BTreeMap<SegmentKey, Amount>,
+}
 
 impl Format for Batch {
     const MAGIC: [u8; 4] = *b"KFDR";
@@ -26,13 +35,18 @@ impl Format for Batch {
 
 /// In order of place.
 pub fn read(disk: &dyn Disk) -> io::Result<Vec<Place>> {
+    Ok(read_with_totals(disk)?.0)
+}
+
+pub fn read_with_totals(disk: &dyn Disk) -> io::Result<(Vec<Place>, BTreeMap<SegmentKey, Amount>)> {
     let bytes = disk.read_file(FILE_NAME)?.unwrap_or_default();
-    let (mut rest, mut places) = (&bytes[..], Vec::new());
-    while let Ok(Batch(batch)) = unframe(&mut rest) {
-        places.extend(batch);
+    let (mut rest, mut places, mut rewritten) = (&bytes[..], Vec::new(), BTreeMap::new());
+    while let Ok(batch) = unframe::<Batch>(&mut rest) {
+        places.extend(batch.places);
+        rewritten.extend(batch.rewritten);
     }
     places.sort_unstable();
-    Ok(places)
+    Ok((places, rewritten))
 }
 
 /// Empty until the first save of this start, and after a failed one: its tail may be torn.
@@ -46,7 +60,12 @@ struct Tail {
 }
 
 impl DropLog {
-    pub fn save(&self, disk: &dyn Disk, ledger: &Mutex<Ledger>) -> io::Result<()> {
+    pub fn save(
+        &self,
+        disk: &dyn Disk,
+        ledger: &Mutex<Ledger>,
+        view: &ClusterView,
+    ) -> io::Result<()> {
         let mut log = self.0.lock();
         let mut ledger = ledger.lock();
         let unsaved = ledger.take_unsaved_drops();
@@ -55,9 +74,20 @@ impl DropLog {
         }
         let limit = 2 * ledger.dropped_count() + STALE_DROPS_TOLERATED;
         let tail = log.take().filter(|tail| tail.drops < limit);
-        let places = if tail.is_some() { unsaved } else { ledger.all_drops() };
+        let (places, mut rewritten) = if tail.is_some() {
+            let keys = unsaved.chunk_by(|a, b| a.segment == b.segment);
+            let keys = keys.filter_map(|run| Some(ledger.segment(run[0].segment)?.name.key));
+            let rewritten =
+                keys.filter_map(|key| Some((key, *ledger.rewritten.get(&key)?))).collect();
+            (unsaved, rewritten)
+        } else {
+            let state = |key: &SegmentKey| view.key_state(key.tenant, key.version);
+            ledger.rewritten.retain(|key, _| state(key) != Some(KeyState::Destroyed));
+            (ledger.all_drops(), ledger.rewritten.clone())
+        };
         drop(ledger);
-        let (drops, bytes) = (places.len(), frame(&Batch(places)));
+        rewritten.retain(|_, _| view.format >= FormatVersion::V2);
+        let (drops, bytes) = (places.len(), frame(&Batch { places, rewritten }));
         let len = bytes.len() as u64;
         *log = Some(if let Some(tail) = tail {
             tail.file.write_at(&bytes, tail.len)?;

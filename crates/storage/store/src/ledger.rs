@@ -4,11 +4,14 @@
 //! rewritten, a segment has one owner at a time, and it may go only when nothing points into it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::Sum;
+use std::ops::{AddAssign, SubAssign};
 
 use keyfall_types::{ChunkId, GroupId, TenantId};
+use serde::{Deserialize, Serialize};
 
 use crate::format::footer::Entry;
-use crate::format::{Place, SegmentId, SegmentName};
+use crate::format::{Place, SegmentId, SegmentKey, SegmentName};
 use crate::index::{Damage, Index};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,12 +44,36 @@ struct Segment {
     dropped_offsets: BTreeSet<u32>,
 }
 
-/// A copy that was written again, and checked.
-#[derive(Clone, Copy, Debug)]
-pub struct Move {
-    pub group: GroupId,
-    pub from: Place,
-    pub to: Entry,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amount {
+    pub bytes: u64,
+    pub copies: u64,
+}
+
+impl Amount {
+    pub fn of(entry: &Entry) -> Self {
+        Self { bytes: entry.bytes() as u64, copies: 1 }
+    }
+}
+
+impl AddAssign for Amount {
+    fn add_assign(&mut self, other: Self) {
+        *self = Self { bytes: self.bytes + other.bytes, copies: self.copies + other.copies };
+    }
+}
+
+impl SubAssign for Amount {
+    fn sub_assign(&mut self, other: Self) {
+        *self = Self { bytes: self.bytes - other.bytes, copies: self.copies - other.copies };
+    }
+}
+
+impl Sum for Amount {
+    fn sum<I: Iterator<Item = Self>>(amounts: I) -> Self {
+        let mut sum = Self::default();
+        amounts.for_each(|amount| sum += amount);
+        sum
+    }
 }
 
 #[derive(Default)]
@@ -61,6 +88,8 @@ pub struct Ledger {
     file_bytes: u64,
     dropped_count: usize,
     unsaved_drops: Vec<Place>,
+    /// What has moved from under each key to a later one. Saved with the drops that it made.
+    pub rewritten: BTreeMap<SegmentKey, Amount>,
 }
 
 impl Ledger {
@@ -145,8 +174,6 @@ impl Ledger {
         self.by_tenant.remove(&(info.name.key.tenant, id));
         self.file_bytes -= info.file_bytes;
         self.dropped_count -= dropped_offsets.len();
-        // Most sources of a swap go before the log is next written.
-        self.unsaved_drops.retain(|place| place.segment != id);
     }
 
     /// For a start: these records of the segment go into the index that `adopt` will get.
@@ -190,18 +217,27 @@ impl Ledger {
         if let Some(old) = self.index.insert(group, entry) {
             self.count_dead(&old);
             self.bury(old.place());
+            self.count_rewrite(old.segment, &entry);
+        }
+    }
+
+    fn count_rewrite(&mut self, from: SegmentId, to: &Entry) {
+        let [old, new] = [from, to.segment].map(|id| self.segments[&id].info.name.key);
+        if old.version < new.version {
+            *self.rewritten.entry(old).or_default() += Amount::of(to);
         }
     }
 
     /// Moves the index to a rewritten record, unless the copy was dropped or replaced meanwhile.
-    pub fn swap(&mut self, Move { group, from, to }: Move) -> bool {
-        let is_current = self.entry_at(group, to.chunk, from).is_some();
-        if is_current {
-            self.install(group, to);
-        } else {
-            self.bury(to.place());
+    pub fn swap(&mut self, group: GroupId, from: Place, to: Entry) {
+        if self.entry_at(group, to.chunk, from).is_some() {
+            return self.install(group, to);
         }
-        is_current
+        self.bury(to.place());
+        // A copy that was replaced has been counted.
+        if self.index.get(group, to.chunk).is_none() {
+            self.count_rewrite(from.segment, &to);
+        }
     }
 
     pub fn drop_copy(&mut self, group: GroupId, chunk: ChunkId) {

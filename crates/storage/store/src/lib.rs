@@ -5,7 +5,7 @@
 //! | A write | `serve`, `admit`, `door`, `append`, `ledger` |
 //! | A read | `ledger`, `read`; or only `lookup` |
 //! | A revocation | `fencing`, `fence`, `fence_file`, `door` |
-//! | A rewrite by the custodian | `claim`, `bulk`, `output`, `ledger`, as fast as `pace` allows |
+//! | A rewrite by the custodian | `claim`, `bulk`, `output`, `ledger` |
 //! | A drop | `discard`, `ledger`, `drops` |
 //! | A start | `store`, `load`; and `reload` for what it could not read |
 
@@ -20,13 +20,13 @@ mod fence;
 mod fence_file;
 mod fencing;
 pub mod format;
+mod health;
 mod index;
 mod inspect;
 mod ledger;
 mod load;
 mod lookup;
 mod output;
-pub mod pace;
 mod read;
 mod reload;
 mod serve;
@@ -39,7 +39,7 @@ pub use door::Admission;
 pub use drops::read as dropped_records;
 pub use format::{Place, SegmentId, SegmentKey, SegmentName};
 pub use inspect::{Holding, all_records, inspect, segments_dir};
-pub use ledger::{Phase, SegmentInfo};
+pub use ledger::{Amount, Phase, SegmentInfo};
 pub use output::{Output, Rewritten};
 pub use read::Reader;
 pub use space::MAX_SEGMENT_COPIES;

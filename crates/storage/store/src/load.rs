@@ -34,12 +34,16 @@ pub async fn load(
     view: Arc<ClusterView>,
 ) -> io::Result<(Ledger, Vec<SegmentId>)> {
     let job_disk = disk.clone();
-    let (names, drops) = disk
+    let (names, (drops, rewritten)) = disk
         .run(Queue::Reads, move || {
-            io::Result::Ok((list_live_segments(&*job_disk, &view)?, drops::read(&*job_disk)?))
+            io::Result::Ok((
+                list_live_segments(&*job_disk, &view)?,
+                drops::read_with_totals(&*job_disk)?,
+            ))
         })
         .await?;
     let (mut ledger, mut builder) = (Ledger::default(), IndexBuilder::default());
+    ledger.rewritten = rewritten;
     if let Some(last) = drops.last() {
         ledger.never_reuse(last.segment);
     }

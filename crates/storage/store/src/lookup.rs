@@ -3,8 +3,9 @@
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_types::{ChunkId, GroupId};
 
-use crate::format::SegmentId;
 use crate::format::footer::Entry;
+use crate::format::{SegmentId, SegmentKey};
+use crate::ledger::Amount;
 use crate::store::Store;
 
 impl Store {
@@ -59,6 +60,11 @@ impl Store {
     /// Returns once damage has been found since the last call returned. For one waiter.
     pub async fn damage_found(&self) {
         self.0.damage.notified().await;
+    }
+
+    /// What has moved from under `key` to a later one. A power cut may cost the last seconds of it.
+    pub fn rewritten(&self, key: SegmentKey) -> Amount {
+        self.0.ledger.lock().rewritten.get(&key).copied().unwrap_or_default()
     }
 
     pub fn segments(&self) -> Vec<SegmentId> {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use keyfall_disk::{Access, AlignedBuffer, BLOCK_BYTES, File, Queue};
 use keyfall_proto::store::StoreError;
+use keyfall_sched::Turn;
 use parking_lot::Mutex;
 
 use crate::bulk::ENTRIES_PER_LOCK;
@@ -14,7 +15,7 @@ use crate::claim::Claim;
 use crate::door::{Entrant, Pass};
 use crate::format::footer::{self, Listed, footer_len};
 use crate::format::{Place, SegmentKey, frame};
-use crate::ledger::{Move, Phase};
+use crate::ledger::Phase;
 use crate::store::{Shared, Store, store_error};
 
 /// A rewritten record, checked and written to an output.
@@ -55,8 +56,12 @@ impl Output {
 
     /// Writes `span`, whose bytes lie in `buffer` from `span.start % BLOCK_BYTES` on. Each span
     /// passes the door by itself, so that a fence never waits for a slow sweep. Blocks.
-    pub fn write(&self, buffer: &mut [u8], span: Range<usize>) -> Result<(), StoreError> {
-        let _pass = self.pass()?;
+    pub fn write(
+        &self,
+        buffer: &mut [u8],
+        span: Range<usize>,
+        turn: &Turn,
+    ) -> Result<(), StoreError> {
         let base = span.start - span.start % BLOCK_BYTES;
         let (mut start, mut end) = (0, (span.end - base).next_multiple_of(BLOCK_BYTES));
         if !self.complete(&mut buffer[..BLOCK_BYTES], base, &span) {
@@ -66,7 +71,10 @@ impl Output {
         if last > 0 && !self.complete(&mut buffer[last..end], base + last, &span) {
             end = last;
         }
-        self.file.write_at(&buffer[start..end], (base + start) as u64).map_err(store_error)
+        turn.transfer(span.len(), || {
+            let _pass = self.pass()?;
+            self.file.write_at(&buffer[start..end], (base + start) as u64).map_err(store_error)
+        })
     }
 
     /// Adds the part of `span` in the block at `offset`. If that was the last part missing, fills
@@ -89,20 +97,16 @@ impl Output {
     }
 
     /// Once every span is written: makes the records durable, then moves the index to those whose
-    /// sources it still points at. Returns those that moved.
-    pub async fn swap(
-        self: &Arc<Self>,
-        records: Vec<Rewritten>,
-    ) -> Result<Vec<Rewritten>, StoreError> {
+    /// sources it still points at.
+    pub async fn swap(self: &Arc<Self>, records: Vec<Rewritten>) -> Result<(), StoreError> {
         let (output, disk) = (self.clone(), &self.claim.shared.disk);
         let sealed = disk.run(Queue::Background, move || output.seal(&records).map(|()| records));
-        let records = sealed.await?;
-        let mut moved = Vec::with_capacity(records.len());
+        let records = sealed.await.inspect_err(|_| self.claim.shared.health.note_failure())?;
         for slice in records.chunks(ENTRIES_PER_LOCK) {
-            self.move_index(slice, &mut moved)?;
+            self.move_index(slice)?;
             tokio::task::yield_now().await;
         }
-        Ok(moved)
+        Ok(())
     }
 
     fn seal(&self, records: &[Rewritten]) -> Result<(), StoreError> {
@@ -120,16 +124,10 @@ impl Output {
         written.and_then(|()| shared.disk.sync_dir()).map_err(store_error)
     }
 
-    fn move_index(
-        &self,
-        records: &[Rewritten],
-        moved: &mut Vec<Rewritten>,
-    ) -> Result<(), StoreError> {
+    fn move_index(&self, records: &[Rewritten]) -> Result<(), StoreError> {
         let _pass = self.pass()?;
         let mut ledger = self.claim.shared.ledger.lock();
-        let swaps =
-            |r: &&Rewritten| ledger.swap(Move { group: r.to.group, from: r.from, to: r.to.entry });
-        moved.extend(records.iter().filter(swaps));
+        records.iter().for_each(|r| ledger.swap(r.to.group, r.from, r.to.entry));
         Ok(())
     }
 }

@@ -2,12 +2,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use keyfall_disk::{Access, BLOCK_BYTES, File, Queue};
 use keyfall_proto::chunk::{Record, RecordHeader};
 use keyfall_proto::store::StoreError;
+use keyfall_sched::Class;
 use keyfall_types::{ChunkId, GroupId};
 use tokio::time::Instant;
 
@@ -76,6 +78,7 @@ impl Shared {
     ) -> io::Result<BytesMut> {
         let (mut bytes, offset) = (BytesMut::zeroed(entry.bytes()), entry.offset.into());
         if self.files.get(&name.id).is_some_and(|file| file.read_if_cached(&mut bytes, offset)) {
+            self.scheduler.record_request(Duration::ZERO);
             return Ok(bytes);
         }
         let began = Instant::now();
@@ -85,7 +88,7 @@ impl Shared {
             Ok(bytes)
         });
         let read = read.await;
-        self.pacer.record_disk_wait(began.elapsed());
+        self.scheduler.record_request(began.elapsed());
         read
     }
 
@@ -95,8 +98,10 @@ impl Shared {
         offset: u32,
         len: usize,
     ) -> io::Result<BytesMut> {
-        self.pacer.take(len).await;
+        let turn = self.scheduler.turn(Class::Rebuild, len).await;
         self.run(Queue::Background, move |shared| {
+            // A single record is too small to wait for the disk to be free of blocks.
+            let _turn = turn;
             let file = shared.disk.open(&name.file_name(), Access::Direct)?;
             let mut bytes = aligned_bytes(len + 2 * BLOCK_BYTES);
             let read = read_aligned(&*file, &mut bytes, offset.into(), len)?.len();
@@ -196,6 +201,7 @@ impl Store {
         if self.0.ledger.lock().mark(group, chunk, place, Some(damage)) {
             tracing::warn!(%chunk, %group, ?place, ?damage, "a copy is damaged; asking peers for it");
             self.0.damage.notify_one();
+            self.0.health.note_failure();
         }
     }
 }

@@ -8,6 +8,7 @@ use keyfall_disk::{Access, Disk, File, Queue};
 use keyfall_member::Member;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{ClusterView, Group};
+use keyfall_sched::Scheduler;
 use keyfall_types::{FormatVersion, Start};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
@@ -20,13 +21,14 @@ use crate::drops::DropLog;
 use crate::fence_file::{self, FenceFile};
 use crate::fencing::Keeper;
 use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
+use crate::health::Health;
 use crate::ledger::{Ledger, Phase};
 use crate::load::load;
-use crate::pace::Pacer;
 use crate::reload::keep_reloading;
 use crate::space::SpaceKeeper;
 
-const MAX_OPEN_FILES: usize = 256;
+/// Half of what Linux lets any process have.
+const MAX_OPEN_FILES: usize = 2048;
 const TEND_EVERY: Duration = Duration::from_secs(1);
 
 /// The copies on this node's disk.
@@ -41,7 +43,8 @@ pub(crate) struct Shared {
     pub appenders: Mutex<Appenders>,
     pub files: Cache<SegmentId, Arc<dyn File>>,
     pub space: SpaceKeeper,
-    pub pacer: Pacer,
+    pub scheduler: Scheduler,
+    pub health: Health,
     pub damage: Notify,
     drop_log: DropLog,
     pub fence_file: Mutex<FenceFile>,
@@ -92,7 +95,8 @@ impl Store {
             appenders: Mutex::default(),
             files: Cache::new(MAX_OPEN_FILES),
             space,
-            pacer: Pacer::new(member.clone()),
+            scheduler: member.scheduler().clone(),
+            health: Health::default(),
             damage: Notify::new(),
             drop_log: DropLog::default(),
             fence_file: Mutex::new(fence_file),
@@ -100,6 +104,7 @@ impl Store {
             fenced_view: watch::Sender::default(),
             member: member.clone(),
         });
+        shared.scheduler.register_metrics(&mut member.metrics().lock());
         let store = Self(shared.clone());
         for id in contested {
             // What fails here stays unread, and is tried again.
@@ -120,8 +125,8 @@ impl Store {
         Ok(store)
     }
 
-    pub fn pacer(&self) -> &Pacer {
-        &self.0.pacer
+    pub fn scheduler(&self) -> &Scheduler {
+        &self.0.scheduler
     }
 
     pub fn disk(&self) -> &Arc<dyn Disk> {
@@ -155,7 +160,7 @@ impl Shared {
     }
 
     pub fn save_drops(&self) {
-        if let Err(error) = self.drop_log.save(&*self.disk, &self.ledger) {
+        if let Err(error) = self.drop_log.save(&*self.disk, &self.ledger, &self.member.view()) {
             tracing::warn!(%error, "cannot log dropped copies; a restart would drop them again");
         }
     }
@@ -165,6 +170,10 @@ impl Shared {
         let tended = self.run(Queue::Writes, move |shared| {
             let free_bytes = shared.space.tend(stored_bytes);
             shared.save_drops();
+            if free_bytes.is_err() {
+                shared.health.note_failure();
+            }
+            shared.report_health(*free_bytes.as_ref().unwrap_or(&u64::MAX));
             // Freed here, once the lock is released.
             let _unused_buffers = shared.appenders.lock().shrink();
             free_bytes

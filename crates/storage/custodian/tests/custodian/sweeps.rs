@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_disk::{Disk, MemoryDisk, Queue};
+use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_key_client::FakeKeyService;
 use keyfall_proto::keys::{Bulk, Keys, Mint, Purpose};
 use keyfall_proto::view::ClusterView;
 use keyfall_store::all_records;
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_types::{FormatVersion, KeyVersion, TenantId};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -44,21 +44,24 @@ async fn a_sweep_leaves_nothing_that_the_old_keys_open_and_no_plaintext() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sweep_on_spare_threads_keeps_every_chunk() {
-    let node = Node::start(MemoryDisk::new(256 << 20), view(1)).await;
-    let (chunks, member) = (node.fill(200, 200_000).await, node.member.clone());
-    tokio::spawn(async move {
-        loop {
-            member.foreground().record(Duration::from_millis(1));
-            sleep(Duration::from_millis(100)).await;
+async fn a14_a_sweeps_totals_are_exact_after_a_crash_at_any_step() {
+    let view = |active| ClusterView { format: FormatVersion::NEWEST, ..view(active) };
+    let node = Node::start(MemoryDisk::new(DISK_BYTES), view(1)).await;
+    node.fill(60, 20_000).await;
+    let bytes = node.store.segment_infos().iter().map(|segment| segment.live_bytes).sum();
+    for steps in 0.. {
+        let node = Node::start(node.disk.image(), view(1)).await;
+        node.disk.stop_after(steps);
+        node.control.set_view(view(2)).await.ok();
+        until(|| node.disk.has_stopped() || node.is_clean(TENANT, 2)).await;
+        let next = Node::start(node.disk.crash(), view(2)).await;
+        next.swept(2).await;
+        let totals = next.control.clean_reports()[0].totals;
+        assert_eq!((totals.copies, totals.bytes), (60, bytes), "after {steps} steps");
+        if node.is_clean(TENANT, 2) {
+            return assert!(steps > 15);
         }
-    });
-    // Uses up the floor's share.
-    while node.store.pacer().take(1 << 20).await != Queue::Spare {}
-    node.set_view(view(2)).await;
-    node.swept(2).await;
-    node.assert_holds(&chunks).await;
-    assert_only_under(&node.disk, 2);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -321,21 +324,4 @@ async fn small_jobs_finish_while_a_large_one_fills_its_lane() {
     until(|| node.control.clean_reports().len() == 300).await;
     assert!(!node.is_clean(TENANT, 2));
     node.assert_holds(&small).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_large_sweep_gives_way_to_small_jobs_only_if_the_disk_is_slow() {
-    for (fence_ms, gives_way) in [(10, false), (200, true)] {
-        let (node, _) = beside_a_large_sweep().await;
-        node.disk.hold_jobs();
-        tokio::join!(node.set_view(with_small(steered(2, false, Some(1)), 2)), async {
-            sleep(Duration::from_millis(fence_ms)).await;
-            node.disk.release_jobs();
-        });
-        node.set_view(with_small(view(2), 2)).await;
-        sleep(Duration::from_millis(500)).await;
-        assert!(small_tenants().all(|tenant| node.is_clean(tenant, 2)));
-        assert_eq!(node.is_clean(TENANT, 2), !gives_way);
-        node.swept(2).await;
-    }
 }

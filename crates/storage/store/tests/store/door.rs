@@ -21,7 +21,8 @@ async fn rule_1_writes_repairs_and_rewrites_alike_are_refused_under_a_fenced_ver
         assert_eq!(node.store.admit(record(0, 1, 9), admission).await.err(), fenced);
     }
     let mut block = keyfall_disk::AlignedBuffer::new(4096);
-    assert_eq!(output.write(&mut block, output.first_offset()..999).err(), fenced);
+    let turn = node.store.scheduler().turn(keyfall_sched::Class::Sweep, 999).await;
+    assert_eq!(output.write(&mut block, output.first_offset()..999, &turn).err(), fenced);
     assert_eq!(output.swap(Vec::new()).await.err(), fenced);
     assert_eq!(node.store.create_output(OLD_KEY, 8192, 1).await.err(), fenced);
     node.put(&record(0, 2, 9)).await.unwrap();

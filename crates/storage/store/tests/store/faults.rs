@@ -7,6 +7,7 @@ use futures::future::join_all;
 use keyfall_disk::{Access, Disk, MemoryDisk};
 use keyfall_key_client::FakeKeyService;
 use keyfall_member::Member;
+use keyfall_proto::standing::Work;
 use keyfall_proto::store::StoreError;
 use keyfall_store::{Admission, Phase, SegmentKey, Store};
 use keyfall_types::{KeyVersion, Start};
@@ -364,4 +365,28 @@ async fn rule_11_a_witness_that_has_lost_only_its_segments_does_not_start_as_one
     assert!(open(Node::new().await.disk.power_loss(0)).await.is_ok(), "it had no copies");
     let refusal = open(MemoryDisk::new(DISK_BYTES)).await.err().unwrap();
     assert_eq!(refusal.kind(), std::io::ErrorKind::Interrupted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn e2_the_store_says_what_it_cannot_do_and_finds_out_when_it_can_again() {
+    let (disk, (member, _control)) = (MemoryDisk::new(DISK_BYTES), Member::fake(ME, view(1)));
+    let store = Store::open(Arc::new(disk.clone()), member.clone()).await.unwrap();
+    let troubles = async || {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        Vec::from_iter(member.troubles().into_keys())
+    };
+    store.admit(record(0, 1, 500), WRITE).await.unwrap();
+    disk.fail_syncs(1000);
+    store.admit(record(1, 1, 500), WRITE).await.unwrap_err();
+    assert_eq!(troubles().await, [Work::Store]);
+    disk.fail_syncs(0);
+    assert_eq!(troubles().await, []);
+    disk.fail_reads(true);
+    store.read(GROUP, id(0)).await.unwrap_err();
+    assert_eq!(troubles().await, [Work::Store]);
+    disk.fail_reads(false);
+    disk.set_capacity(0);
+    assert_eq!(troubles().await, [Work::Space]);
+    disk.set_capacity(DISK_BYTES);
+    assert_eq!(troubles().await, []);
 }

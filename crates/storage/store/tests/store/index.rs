@@ -61,7 +61,7 @@ async fn thousands_of_tenants_write_through_a_bounded_number_of_descriptors() {
     }
     node.assert_holds(&records).await;
     assert_eq!(node.store.segments().len(), 3000);
-    assert!(node.disk.open_files() <= 256);
+    assert!(node.disk.open_files() <= 2048);
     node.store.erase_all().await.unwrap();
     assert_eq!(node.disk.power_loss(0).files().keys().filter(|n| n.ends_with(".seg")).count(), 0);
 }

@@ -1,17 +1,14 @@
-//! The real pacer against models of a capped disk, on a paused clock, under a node's reference load.
+//! The scheduler against models of a capped disk, on a paused clock, under a node's reference load.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_member::Member;
-use keyfall_proto::view::ClusterView;
-use keyfall_types::NodeId;
+use futures::future::join_all;
+use keyfall_sched::{Class, Scheduler};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::{Instant, sleep, sleep_until};
-
-use super::Pacer;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const CAP_BYTES_PER_S: f64 = 150.0 * 1024.0 * 1024.0;
 const REQUESTS_PER_S: f64 = 400.0;
@@ -23,7 +20,7 @@ const PERIOD_S: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug)]
 enum Cap {
-    /// One queue, served at the cap.
+    /// One queue for reads and writes, served at their two caps together.
     Steady,
     /// Fast until a period's budget is spent, then stopped until the next period.
     Periods,
@@ -45,7 +42,7 @@ impl Direction {
         let period = |time_s: f64| (time_s / PERIOD_S + 1e-9).floor();
         let mut took_s = 0.0;
         match self.cap {
-            Cap::Steady => took_s = bytes / CAP_BYTES_PER_S,
+            Cap::Steady => took_s = bytes / (2.0 * CAP_BYTES_PER_S),
             Cap::Periods if period(start_s) > period(self.free_at_s) => self.budget_bytes = full,
             Cap::Periods if self.budget_bytes < bytes => {
                 (start_s, self.budget_bytes) = ((period(start_s) + 1.0) * PERIOD_S, full);
@@ -66,26 +63,31 @@ impl Direction {
 }
 
 struct Node {
-    pacer: Pacer,
+    scheduler: Scheduler,
     began: Instant,
-    directions: [Mutex<Direction>; 2],
+    directions: Vec<Mutex<Direction>>,
+    one_at_a_time: tokio::sync::Mutex<()>,
     swept_bytes: Mutex<f64>,
     waits: Mutex<[Vec<Duration>; WINDOWS]>,
 }
 
 impl Node {
     async fn transfer(&self, direction: usize, bytes: f64) {
-        let done_s =
-            self.directions[direction].lock().serve(self.began.elapsed().as_secs_f64(), bytes);
-        sleep_until(self.began + Duration::from_secs_f64(done_s + 0.001)).await;
+        let direction = &self.directions[direction % self.directions.len()];
+        let done_s = direction.lock().serve(self.began.elapsed().as_secs_f64(), bytes);
+        // The timer rounds up to a millisecond.
+        sleep_until(self.began + Duration::from_secs_f64(done_s + 0.0001)).await;
     }
 
     async fn sweep(self: Arc<Self>) {
         loop {
-            let bytes = self.pacer.block_bytes();
-            self.pacer.take(bytes).await;
-            self.transfer(0, bytes as f64).await;
-            self.transfer(1, bytes as f64).await;
+            let bytes = self.scheduler.block_bytes();
+            let turn = self.scheduler.turn(Class::Sweep, bytes).await;
+            for direction in [0, 1] {
+                let (_disk, began) = (self.one_at_a_time.lock().await, Instant::now());
+                self.transfer(direction, bytes as f64).await;
+                turn.record_transfer(bytes, began.elapsed());
+            }
             *self.swept_bytes.lock() += bytes as f64;
         }
     }
@@ -93,21 +95,25 @@ impl Node {
     async fn request(self: Arc<Self>, direction: usize, bytes: f64) {
         let asked = Instant::now();
         self.transfer(direction, bytes).await;
-        self.pacer.record_disk_wait(asked.elapsed());
+        self.scheduler.record_request(asked.elapsed());
         let window = (asked - self.began).div_duration_f64(WINDOW) as usize;
         self.waits.lock()[window.min(WINDOWS - 1)].push(asked.elapsed());
     }
 }
 
 /// The share of the spare capacity that the sweep used, and the worst window's p99.
-async fn run(cap: Cap) -> (f64, Duration) {
+async fn run(cap: Cap, needed_bytes_per_s: f64) -> (f64, Duration) {
+    let direction = |_| Direction { cap, free_at_s: 0.0, budget_bytes: 0.0 }.into();
     let node = Arc::new(Node {
-        pacer: Pacer::new(Member::fake(NodeId(1), ClusterView::default()).0),
+        scheduler: Scheduler::default(),
         began: Instant::now(),
-        directions: [(); 2].map(|()| Direction { cap, free_at_s: 0.0, budget_bytes: 0.0 }.into()),
+        directions: (0..if matches!(cap, Cap::Steady) { 1 } else { 2 }).map(direction).collect(),
+        one_at_a_time: tokio::sync::Mutex::default(),
         swept_bytes: Mutex::default(),
         waits: Mutex::default(),
     });
+    node.scheduler.set_need(Class::Sweep, needed_bytes_per_s);
+    node.scheduler.record_request(Duration::ZERO);
     let sweeps = [(); 4].map(|()| tokio::spawn(node.clone().sweep()));
     let (mut rng, mut next) = (SmallRng::seed_from_u64(1), node.began);
     let mut draw = move |mean: f64| -mean * rng.random::<f64>().ln();
@@ -127,13 +133,58 @@ async fn run(cap: Cap) -> (f64, Duration) {
     (swept_per_s / (CAP_BYTES_PER_S - REQUESTS_PER_S / 2.0 * MEAN_REQUEST_BYTES), worst)
 }
 
-#[tokio::test(start_paused = true)]
-async fn rule_12_on_a_capped_disk_clients_stay_fast_and_the_sweep_takes_most_of_the_rest() {
+async fn assert_clients_stay_fast(needed_bytes_per_s: f64) {
     let mut results = Vec::new();
     for cap in [Cap::Steady, Cap::Periods, Cap::Bucket] {
-        results.push((cap, run(cap).await));
+        results.push((cap, run(cap, needed_bytes_per_s).await));
     }
     // What is left of the 50 ms is for the network and the catalog.
     let holds = |(_, (share, p99)): &(_, (f64, Duration))| *share >= 0.7 && p99.as_millis() < 40;
-    assert!(results.iter().all(holds), "{results:?}");
+    assert!(results.iter().all(holds), "{results:.2?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_12_on_a_capped_disk_clients_stay_fast_and_the_sweep_takes_most_of_the_rest() {
+    assert_clients_stay_fast(0.0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn h2_a_job_past_its_deadline_keeps_clients_fast() {
+    assert_clients_stay_fast(f64::INFINITY).await;
+}
+
+/// The MB/s that each class gets in a minute in which every request waits this long.
+async fn shares(scheduler: &Scheduler, classes: &[Class], wait: Duration) -> Vec<u64> {
+    let work = async |class| {
+        let mut bytes = 0;
+        let forever = async {
+            loop {
+                let _turn = scheduler.turn(class, 250_000).await;
+                scheduler.record_request(wait);
+                sleep(Duration::from_millis(1)).await;
+                bytes += 250_000;
+            }
+        };
+        timeout(Duration::from_mins(1), forever).await.ok();
+        bytes
+    };
+    let of_class = async |class: &Class| join_all([*class; 4].map(work)).await.iter().sum::<u64>();
+    join_all(classes.iter().map(of_class)).await.iter().map(|bytes| bytes / 60_000_000).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_12_each_class_keeps_its_least_share_however_slow_clients_are() {
+    let shares = shares(&Scheduler::default(), &Class::ALL, Duration::from_secs(1)).await;
+    for (share, least) in shares.iter().zip([48, 24, 24, 12, 12, 2]) {
+        assert!((least..least + least / 5 + 1).contains(share), "{shares:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_12_a_deadline_raises_the_sweeps_share_and_compaction_does_not_eat_it() {
+    let (scheduler, classes) = (Scheduler::default(), [Class::Sweep, Class::Compaction]);
+    assert_eq!(shares(&scheduler, &classes, Duration::ZERO).await.iter().sum::<u64>() / 100, 7);
+    scheduler.set_need(Class::Sweep, 100e6);
+    let shares = shares(&scheduler, &classes, Duration::from_secs(1)).await;
+    assert!((100..115).contains(&shares[0]) && (12..15).contains(&shares[1]), "{shares:?}");
 }

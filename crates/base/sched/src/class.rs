@@ -1,0 +1,41 @@
+//! The kinds of background work.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// A sweep that will be over in a moment, and so should not wait for a large one.
+    SmallJob,
+    /// Copies that some node lacks.
+    Rebuild,
+    Sweep,
+    Compaction,
+    /// A survey of the catalog.
+    Proof,
+    Scrub,
+}
+
+impl Class {
+    pub const ALL: [Self; 6] =
+        [Self::SmallJob, Self::Rebuild, Self::Sweep, Self::Compaction, Self::Proof, Self::Scrub];
+
+    /// What the class gets however clients fare, while it has work. What is left over is shared in
+    /// the same proportions.
+    pub(crate) fn least_bytes_per_s(self) -> f64 {
+        match self {
+            Self::SmallJob => 48e6,
+            Self::Rebuild | Self::Sweep => 24e6,
+            Self::Compaction | Self::Proof => 12e6,
+            Self::Scrub => 2e6,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::SmallJob => "small-job",
+            Self::Rebuild => "rebuild",
+            Self::Sweep => "sweep",
+            Self::Compaction => "compaction",
+            Self::Proof => "proof",
+            Self::Scrub => "scrub",
+        }
+    }
+}

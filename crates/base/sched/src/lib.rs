@@ -1,0 +1,21 @@
+//! Shares a node's disk and cores between its clients and its background work (rule 12).
+//!
+//! Clients never wait here; they only report how long the disk kept them. Background work takes a
+//! [`Turn`] for each block, and three things bound it:
+//!
+//! | Bound | Decided by | Keeps |
+//! |---|---|---|
+//! | One read or write at a time, of a few milliseconds | `scheduler`, `pace` | The disk's queue short |
+//! | A rate that falls with the harm that clients come to | `pace` | Clear of caps on the disk and the cores |
+//! | A share of that rate for each [`Class`] | `queue` | Every class moving |
+
+mod class;
+mod metrics;
+mod pace;
+mod queue;
+mod scheduler;
+mod throttle;
+
+pub use class::Class;
+pub use scheduler::{Scheduler, Turn};
+pub use throttle::Throttle;

@@ -1,0 +1,35 @@
+//! What the scheduler shows of itself.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+type Seconds = Counter<f64, AtomicU64>;
+
+#[derive(Default)]
+pub struct Metrics {
+    pub bytes: Family<[(&'static str, &'static str); 1], Counter>,
+    pub disk: Seconds,
+    pub harm_by_disk: Seconds,
+    pub harm_by_lag: Seconds,
+    pub allowed_bytes_per_s: Gauge,
+    pub block_bytes: Gauge,
+}
+
+impl Metrics {
+    pub fn register(&self, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("background");
+        registry.register("bytes", "Bytes that each class has worked on", self.bytes.clone());
+        registry.register("disk_seconds", "Time in its reads and writes", self.disk.clone());
+        let help = "Seconds' worth of requests that waited too long for the disk beside it";
+        registry.register("harm_by_disk_seconds", help, self.harm_by_disk.clone());
+        let help = "Time for which the node was kept from running beside it";
+        registry.register("harm_by_lag_seconds", help, self.harm_by_lag.clone());
+        let help = "Its limit beside clients, or 0 without any";
+        registry.register("allowed_bytes_per_second", help, self.allowed_bytes_per_s.clone());
+        registry.register("block_bytes", "How much it reads at once", self.block_bytes.clone());
+    }
+}

@@ -1,0 +1,238 @@
+//! How fast background work may go beside clients, and in what blocks. No clock and no I/O.
+//!
+//! p99 allows one request in a hundred to be slow. So harm is counted as the seconds' worth of
+//! requests that were slow because of this node, and each such second cuts the rate, which otherwise
+//! climbs in a straight line. Harm that the rate causes settles at a third of what p99 allows. Harm
+//! that it does not cause lowers the rate in proportion, and not to nothing.
+
+use std::f64::consts::LN_2;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// A wait for the disk counts as slow from the first of these, and fully at the second.
+pub const SLOW_WAIT: RangeInclusive<Duration> = ms(20)..=ms(50);
+/// A request waits for a core several times, on several nodes.
+const HARMLESS_LAG: Duration = ms(10);
+/// A second's harm divides the rate by e to this power.
+const CUT_PER_HARM_S: f64 = 8.0;
+/// A cut by this much was for a stall, which shows that the allowance was above what the disk gives.
+const STALL_CUT: f64 = 0.05;
+/// From nothing to the peak.
+const CLIMB_TAKES: Duration = Duration::from_secs(40);
+/// Above the peak, where nothing is known.
+const DOUBLES_IN: Duration = ms(700);
+/// After a stall there is no doubling for this long, as the peak may be a cap.
+const STALL_WARNS_FOR: Duration = Duration::from_secs(30);
+/// Any disk is taken to give this much, so half of it is always there for a deadline.
+const FIRST_BYTES_PER_S: f64 = 100e6;
+/// What takes a tenth of a core. Below that, lag is not the background's doing, and it yields to
+/// every other thread anyway.
+const BYTES_PER_S_PER_CORE: f64 = 140e6;
+const MEAN_OVER: Duration = ms(500);
+const CLIENTS_STAY_FOR: Duration = Duration::from_secs(2);
+
+const BLOCK_BYTES: RangeInclusive<f64> = 262_144.0..=4_194_304.0;
+/// A synced append waits behind two or three blocks. But each block costs a fixed number of wake-ups.
+const BLOCK_TAKES: Duration = ms(5);
+const BLOCK_TAKES_WITHOUT_CLIENTS: Duration = ms(20);
+/// Or a disk whose cap allows bursts would be asked for all of one at once.
+const BLOCKS_PER_S: f64 = 120.0;
+
+/// What happened since the last one.
+#[derive(Clone, Debug, Default)]
+pub struct Observation {
+    pub elapsed: Duration,
+    pub background_bytes: u64,
+    /// Clients' reads and writes.
+    pub requests: u64,
+    /// Those that may count as slow.
+    pub long_waits: Vec<Duration>,
+    /// How late the observer ran: for want of a core, or because the host had stopped the machine.
+    pub lag: Duration,
+}
+
+/// In seconds' worth of requests.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Harm {
+    pub by_disk_s: f64,
+    pub by_lag_s: f64,
+}
+
+#[derive(Debug)]
+pub struct Pace {
+    cores: usize,
+    bytes_per_s: f64,
+    mean_bytes_per_s: f64,
+    /// The highest mean so far.
+    peak_bytes_per_s: f64,
+    since_stall: Duration,
+    requests_per_s: f64,
+    since_request: Duration,
+    /// The longest of late, which fades as fast as time passes.
+    recent_lag: Duration,
+    block_bytes: f64,
+}
+
+impl Pace {
+    pub fn new(cores: usize) -> Self {
+        Self {
+            cores,
+            bytes_per_s: FIRST_BYTES_PER_S,
+            mean_bytes_per_s: 0.0,
+            peak_bytes_per_s: FIRST_BYTES_PER_S,
+            since_stall: STALL_WARNS_FOR,
+            requests_per_s: 0.0,
+            since_request: CLIENTS_STAY_FOR,
+            recent_lag: Duration::ZERO,
+            block_bytes: *BLOCK_BYTES.end(),
+        }
+    }
+
+    pub fn has_clients(&self) -> bool {
+        self.since_request < CLIENTS_STAY_FOR
+    }
+
+    pub fn bytes_per_s(&self) -> f64 {
+        if self.has_clients() { self.bytes_per_s } else { f64::INFINITY }
+    }
+
+    /// As much as a deadline may claim: what clients are known to leave, with a wide margin.
+    pub fn safe_bytes_per_s(&self) -> f64 {
+        self.peak_bytes_per_s / 2.0
+    }
+
+    pub fn block_bytes(&self) -> usize {
+        self.block_bytes.min(self.bytes_per_s() / BLOCKS_PER_S).max(*BLOCK_BYTES.start()) as usize
+    }
+
+    /// The time includes the wait behind others, so nodes that share a disk use smaller blocks.
+    pub fn observe_transfer(&mut self, bytes: usize, took: Duration) {
+        let limit = if self.has_clients() { BLOCK_TAKES } else { BLOCK_TAKES_WITHOUT_CLIENTS };
+        if bytes >= self.block_bytes() / 2 {
+            // Settles where three in four are quick enough, whatever the slowest take.
+            let bytes = self.block_bytes * if took <= limit { 1.05 } else { 0.86 };
+            self.block_bytes = bytes.clamp(*BLOCK_BYTES.start(), *BLOCK_BYTES.end());
+        }
+    }
+
+    /// The rate stays at `least_bytes_per_s` or above.
+    pub fn observe(&mut self, seen: &Observation, least_bytes_per_s: f64) -> Harm {
+        let elapsed_s = seen.elapsed.as_secs_f64().max(1e-6);
+        let weight = 1.0 - (-seen.elapsed.div_duration_f64(MEAN_OVER)).exp();
+        let follow = |mean: &mut f64, count| *mean += weight * (count as f64 / elapsed_s - *mean);
+        follow(&mut self.mean_bytes_per_s, seen.background_bytes);
+        follow(&mut self.requests_per_s, seen.requests);
+        self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.mean_bytes_per_s);
+        self.since_request =
+            if seen.requests > 0 { Duration::ZERO } else { self.since_request + seen.elapsed };
+        let harm = self.harm_in(seen);
+        self.since_stall += seen.elapsed;
+        let rate = if self.has_clients() {
+            self.bytes_per_s - self.cut_for(harm)
+                + self.climb_per_s() * elapsed_s.min(MEAN_OVER.as_secs_f64())
+        } else {
+            self.bytes_per_s.max(self.mean_bytes_per_s)
+        };
+        self.bytes_per_s = rate.max(least_bytes_per_s);
+        harm
+    }
+
+    fn harm_in(&mut self, seen: &Observation) -> Harm {
+        self.recent_lag = self.recent_lag.saturating_sub(seen.elapsed / 4).max(seen.lag);
+        // While the whole machine stands still, every wait for the disk looks long.
+        let slowness = |wait: &Duration| {
+            let over = wait.saturating_sub(self.recent_lag + *SLOW_WAIT.start());
+            over.div_duration_f64(*SLOW_WAIT.end() - *SLOW_WAIT.start()).min(1.0)
+        };
+        let slow: f64 = seen.long_waits.iter().map(slowness).sum();
+        let longest = seen.long_waits.iter().max().copied().unwrap_or_default();
+        Harm {
+            by_disk_s: (slow / self.requests_per_s.max(1.0)).min(longest.as_secs_f64()),
+            by_lag_s: seen.lag.saturating_sub(HARMLESS_LAG).as_secs_f64(),
+        }
+    }
+
+    /// Only what is in use can have done harm.
+    fn cut_for(&mut self, harm: Harm) -> f64 {
+        let (rate, used) = (self.bytes_per_s, self.mean_bytes_per_s.min(self.bytes_per_s));
+        let [disk, lag] =
+            [harm.by_disk_s, harm.by_lag_s].map(|s| 1.0 - (-CUT_PER_HARM_S * s).exp());
+        let over_share_of_cores = (used - self.cores as f64 * BYTES_PER_S_PER_CORE).max(0.0);
+        let cut = (disk * used).max((lag * used).min(over_share_of_cores));
+        if cut > STALL_CUT * used && used > rate / 3.0 {
+            self.since_stall = Duration::ZERO;
+            return rate - used + cut;
+        }
+        cut
+    }
+
+    fn climb_per_s(&self) -> f64 {
+        if self.bytes_per_s > 1.5 * self.mean_bytes_per_s {
+            0.0
+        } else if self.bytes_per_s >= self.peak_bytes_per_s && self.since_stall > STALL_WARNS_FOR {
+            self.bytes_per_s * LN_2 / DOUBLES_IN.as_secs_f64()
+        } else {
+            self.peak_bytes_per_s / CLIMB_TAKES.as_secs_f64()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MOST: f64 = 900e6;
+
+    /// The mean rate over five minutes on four cores. `waits` gives one request's wait for the disk
+    /// and the lag, in ms, from the tick and the rate. Four requests come in a tick.
+    fn mean_rate(waits: impl Fn(u64, f64) -> (u64, u64)) -> f64 {
+        let (mut pace, mut bytes, mut total) = (Pace::new(4), 0.0, Duration::ZERO);
+        for tick in 0..30_000 {
+            let rate = pace.bytes_per_s().min(MOST);
+            let (wait, lag) = waits(tick, rate);
+            let elapsed = ms(10 + lag);
+            let seen = Observation {
+                elapsed,
+                background_bytes: (rate * elapsed.as_secs_f64()) as u64,
+                requests: 4,
+                long_waits: vec![ms(wait); 4],
+                lag: ms(lag),
+            };
+            pace.observe(&seen, 24e6);
+            (bytes, total) = (bytes + seen.background_bytes as f64, total + elapsed);
+        }
+        bytes / total.as_secs_f64()
+    }
+
+    #[test]
+    fn waits_that_clients_can_bear_cost_nothing() {
+        assert!(mean_rate(|tick, _| (12 + tick * 7 % 9, 2 + tick * 7 % 8)) > 0.98 * MOST);
+    }
+
+    #[test]
+    fn rule_12_the_background_backs_off_before_clients_suffer_from_its_queue() {
+        for spare in [60e6, 600e6] {
+            let rate = mean_rate(|_, rate| (if rate > spare { 45 } else { 5 }, 0));
+            assert!((0.8 * spare..spare).contains(&rate), "{rate} of {spare}");
+        }
+    }
+
+    #[test]
+    fn rule_12_a_host_that_stops_the_machine_cuts_the_background_to_its_share_of_the_cores() {
+        let rate = mean_rate(|tick, _| if tick % 50 == 0 { (65, 60) } else { (3, 0) });
+        assert!((500e6..680e6).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn stalls_that_come_by_chance_slow_the_background_only_in_proportion() {
+        let rate = |every| {
+            mean_rate(move |tick, _| (if tick > 300 && tick % every == 0 { 90 } else { 3 }, 0))
+        };
+        assert!(rate(400) > 0.85 * MOST, "{}", rate(400));
+        assert!(rate(100) > 0.2 * MOST, "{}", rate(100));
+    }
+}

@@ -1,0 +1,231 @@
+//! Hands out turns, and watches how clients fare meanwhile.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use crate::metrics::Metrics;
+use crate::pace::{Observation, Pace, SLOW_WAIT};
+use crate::queue::{FairQueue, Ticket};
+use crate::{Class, Throttle};
+
+/// One block is at the disk while the others are with the ciphers.
+const TURNS_AT_ONCE: usize = 3;
+const OBSERVE_EVERY: Duration = Duration::from_millis(10);
+const OBSERVE_EVERY_WITHOUT_CLIENTS: Duration = Duration::from_millis(100);
+/// A class has work for this long after it has asked for a turn.
+const ACTIVE_FOR: Duration = Duration::from_secs(1);
+const MAX_LONG_WAITS: usize = 1024;
+
+/// One for a node. Clones share everything.
+#[derive(Clone)]
+pub struct Scheduler(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+    /// Held for each background read and write.
+    disk: Mutex<()>,
+    metrics: Metrics,
+}
+
+struct State {
+    queue: FairQueue<Arc<Notify>>,
+    turns: usize,
+    throttle: Throttle,
+    pace: Pace,
+    classes: [ClassState; Class::ALL.len()],
+    seen: Observation,
+    observed_at: Instant,
+    has_observer: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ClassState {
+    needed_bytes_per_s: f64,
+    asked_at: Option<Instant>,
+}
+
+/// Leave to read a block, compute on it and write it. Others wait until it is dropped.
+pub struct Turn {
+    shared: Arc<Shared>,
+    /// Until it is served.
+    ticket: Option<Ticket>,
+}
+
+impl State {
+    fn weight(&self, class: Class) -> f64 {
+        let needed = self.classes[class as usize].needed_bytes_per_s;
+        class.least_bytes_per_s().max(needed.min(self.pace.safe_bytes_per_s()))
+    }
+
+    /// For all the classes that have work, and so zero if none has.
+    fn least_bytes_per_s(&self, now: Instant) -> f64 {
+        let asked_at = |class: &Class| self.classes[*class as usize].asked_at;
+        let active =
+            Class::ALL.iter().filter(|c| asked_at(c).is_some_and(|at| now < at + ACTIVE_FOR));
+        let least: f64 = active.clone().map(|class| class.least_bytes_per_s()).sum();
+        let wanted: f64 = active.map(|class| self.weight(*class)).sum();
+        least.max(wanted.min(self.pace.safe_bytes_per_s()))
+    }
+
+    fn wake_first(&self) {
+        if let Some((_, waiter)) = self.queue.first().filter(|_| self.turns < TURNS_AT_ONCE) {
+            waiter.notify_one();
+        }
+    }
+}
+
+impl Default for Scheduler {
+    fn default() -> Self {
+        let state = State {
+            queue: FairQueue::default(),
+            turns: 0,
+            throttle: Throttle::default(),
+            pace: Pace::new(std::thread::available_parallelism().map_or(1, usize::from)),
+            classes: Default::default(),
+            seen: Observation::default(),
+            observed_at: Instant::now(),
+            has_observer: false,
+        };
+        Self(Arc::new(Shared {
+            state: state.into(),
+            disk: Mutex::new(()),
+            metrics: Metrics::default(),
+        }))
+    }
+}
+
+impl Scheduler {
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.0.metrics.register(registry);
+    }
+
+    /// For each read and write of a client, with how long the disk kept it.
+    pub fn record_request(&self, wait: Duration) {
+        let seen = &mut self.0.state.lock().seen;
+        seen.requests += 1;
+        if wait > *SLOW_WAIT.start() && seen.long_waits.len() < MAX_LONG_WAITS {
+            seen.long_waits.push(wait);
+        }
+    }
+
+    /// Raises the class's least share to what its work needs, as far as that is known to be safe.
+    pub fn set_need(&self, class: Class, bytes_per_s: f64) {
+        self.0.state.lock().classes[class as usize].needed_bytes_per_s = bytes_per_s;
+    }
+
+    /// How much to read or write at once.
+    pub fn block_bytes(&self) -> usize {
+        self.0.state.lock().pace.block_bytes()
+    }
+
+    pub async fn turn(&self, class: Class, bytes: usize) -> Turn {
+        let waiter = Arc::new(Notify::new());
+        let ticket = self.join(class, bytes, waiter.clone());
+        let mut turn = Turn { shared: self.0.clone(), ticket: Some(ticket) };
+        loop {
+            match self.try_start(ticket, bytes) {
+                Ok(()) => break,
+                Err(Some(free_at)) => sleep_until(free_at).await,
+                Err(None) => waiter.notified().await,
+            }
+        }
+        turn.ticket = None;
+        self.0.metrics.bytes.get_or_create(&[("class", class.name())]).inc_by(bytes as u64);
+        turn
+    }
+
+    fn join(&self, class: Class, bytes: usize, waiter: Arc<Notify>) -> Ticket {
+        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        state.classes[class as usize].asked_at = Some(now);
+        if !std::mem::replace(&mut state.has_observer, true) {
+            // Waits without background work were none of its doing.
+            state.seen.long_waits.clear();
+            self.0.observe(&mut state, now, Duration::ZERO);
+            tokio::spawn(keep_observing(Arc::downgrade(&self.0)));
+        }
+        let weight = state.weight(class);
+        state.queue.join(class, bytes, weight, waiter)
+    }
+
+    /// Or says until when to wait. With no time, the waiter will be woken.
+    fn try_start(&self, ticket: Ticket, bytes: usize) -> Result<(), Option<Instant>> {
+        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        if state.turns == TURNS_AT_ONCE || state.queue.first().is_none_or(|it| it.0 != ticket) {
+            return Err(None);
+        } else if state.throttle.free_at(now) > now {
+            return Err(Some(state.throttle.free_at(now)));
+        }
+        let bytes_per_s = state.pace.bytes_per_s();
+        state.throttle.book(now, bytes, bytes_per_s);
+        state.queue.serve(ticket);
+        state.turns += 1;
+        state.seen.background_bytes += bytes as u64;
+        state.wake_first();
+        Ok(())
+    }
+}
+
+impl Shared {
+    fn observe(&self, state: &mut State, now: Instant, lag: Duration) {
+        let elapsed = now - std::mem::replace(&mut state.observed_at, now);
+        let seen = Observation { elapsed, lag, ..std::mem::take(&mut state.seen) };
+        let harm = state.pace.observe(&seen, state.least_bytes_per_s(now));
+        self.metrics.harm_by_disk.inc_by(harm.by_disk_s);
+        self.metrics.harm_by_lag.inc_by(harm.by_lag_s);
+        let allowed = Some(state.pace.bytes_per_s()).filter(|rate| rate.is_finite());
+        self.metrics.allowed_bytes_per_s.set(allowed.unwrap_or(0.0) as i64);
+        self.metrics.block_bytes.set(state.pace.block_bytes() as i64);
+    }
+}
+
+/// Only while there is background work, so that an idle node runs no timer.
+async fn keep_observing(shared: Weak<Shared>) {
+    let mut due = Instant::now() + OBSERVE_EVERY;
+    loop {
+        sleep_until(due).await;
+        let Some(shared) = shared.upgrade() else { return };
+        let (mut state, now) = (shared.state.lock(), Instant::now());
+        shared.observe(&mut state, now, now - due);
+        if state.least_bytes_per_s(now) == 0.0 && state.queue.first().is_none() {
+            state.has_observer = false;
+            return;
+        }
+        let has_clients = state.pace.has_clients();
+        due = now + if has_clients { OBSERVE_EVERY } else { OBSERVE_EVERY_WITHOUT_CLIENTS };
+    }
+}
+
+impl Turn {
+    /// Runs a read or write of a block, once no other is at the disk. Blocks.
+    pub fn transfer<T>(&self, bytes: usize, read_or_write: impl FnOnce() -> T) -> T {
+        let disk = self.shared.disk.lock();
+        let began = Instant::now();
+        let outcome = read_or_write();
+        let took = began.elapsed();
+        drop(disk);
+        self.record_transfer(bytes, took);
+        outcome
+    }
+
+    /// The part of [`Self::transfer`] that a model needs, whose disk takes time without blocking.
+    pub fn record_transfer(&self, bytes: usize, took: Duration) {
+        self.shared.metrics.disk.inc_by(took.as_secs_f64());
+        self.shared.state.lock().pace.observe_transfer(bytes, took);
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock();
+        match self.ticket {
+            Some(ticket) => state.queue.leave(ticket),
+            None => state.turns -= 1,
+        }
+        state.wake_first();
+    }
+}

@@ -1,0 +1,62 @@
+//! Tells control what the store cannot do, so that other nodes pass this one over.
+
+use std::io;
+
+use keyfall_disk::{Access, BLOCK_BYTES, Disk};
+use keyfall_proto::standing::Work;
+use parking_lot::Mutex;
+
+use crate::format::window::aligned_bytes;
+use crate::store::Shared;
+
+pub const PROBE: &str = "probe";
+
+#[derive(Default)]
+pub struct Health(Mutex<Failures>);
+
+/// Since the last report.
+#[derive(Default)]
+struct Failures {
+    append: Option<String>,
+    /// It may have been one block's, so it only calls for a probe.
+    other: bool,
+}
+
+impl Health {
+    pub fn note_failed_append(&self, file_name: &str, error: &io::Error) {
+        if error.kind() != io::ErrorKind::StorageFull {
+            self.0.lock().append = Some(format!("{file_name}: {error}"));
+        }
+    }
+
+    pub fn note_failure(&self) {
+        self.0.lock().other = true;
+    }
+}
+
+/// A node that is passed over gets no writes, and so must find out by itself when they would work.
+fn probe(disk: &dyn Disk) -> io::Result<()> {
+    let mut block = aligned_bytes(BLOCK_BYTES);
+    disk.remove(PROBE)?;
+    let file = disk.create(PROBE, Access::Direct)?;
+    file.write_at(&block, 0)?;
+    file.sync()?;
+    file.read_at(&mut block, 0)?;
+    disk.remove(PROBE)
+}
+
+impl Shared {
+    /// `free_bytes` are those for new records. Blocks.
+    pub fn report_health(&self, free_bytes: u64) {
+        let Failures { append, other } = std::mem::take(&mut *self.health.0.lock());
+        let folder = self.disk.path().display();
+        let failure = append.or_else(|| {
+            let error = other.then(|| probe(&*self.disk).err())??;
+            (error.kind() != io::ErrorKind::StorageFull).then(|| format!("{PROBE}: {error}"))
+        });
+        self.health.0.lock().other |= failure.is_some();
+        self.member.report_trouble(Work::Store, failure.map(|cause| format!("{folder}/{cause}")));
+        let is_full = free_bytes < self.space.segment_bytes() / 64;
+        self.member.report_trouble(Work::Space, is_full.then(|| format!("{folder} is full")));
+    }
+}
