@@ -27,6 +27,8 @@ pub struct HostConfig {
     /// Some machine has state, so a missing log is damage.
     pub log_must_exist: bool,
     pub vote_gate: Option<VoteGate>,
+    /// While it returns false, the replica takes no entries and no snapshot, and falls behind.
+    pub entry_gate: Option<VoteGate>,
     /// A machine is made durable, and its log purged, after this many entries at most.
     pub checkpoint_entries: u64,
     /// Whether a leader tells its followers of each commit at once. Otherwise they learn of it with
@@ -46,6 +48,7 @@ impl HostConfig {
             age_is_checked: role == Role::Storage,
             log_must_exist: false,
             vote_gate: None,
+            entry_gate: None,
             checkpoint_entries: 20_000,
             announce_commits: role == Role::Key,
             timing: Timing::default(),

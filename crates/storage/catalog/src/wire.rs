@@ -14,6 +14,8 @@ use keyfall_raft::{RaftError, ReplicaId};
 use keyfall_types::{NodeId, RangeId, Revision, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::machine::merge::Offer;
+
 /// For values that begin with a varint, as all that the catalog encodes do.
 pub fn encode(value: &impl Serialize) -> Bytes {
     keyfall_types::to_marked(value).into()
@@ -22,7 +24,7 @@ pub fn encode(value: &impl Serialize) -> Bytes {
 pub use keyfall_types::from_marked as decode;
 
 /// The range that a call is for, as the caller knows it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target {
     pub range: RangeId,
     pub generation: u64,
@@ -197,11 +199,21 @@ pub struct AskMembership {
 
 /// From a node that looks for another to hand a leadership to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskBurden;
+pub struct AskLeaderLoad;
 
-/// Whether the receiver's calls to this node go unanswered.
+/// From a small, idle range to the one before it. Answered with what to freeze for, if they may merge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskIfSuspect(pub NodeId);
+pub struct AskToMerge {
+    pub left: Target,
+    pub right: RangeDescriptor,
+}
+
+/// Answered with the outcome of [`crate::machine::Order::Absorb`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Absorb {
+    pub left: Target,
+    pub offer: Box<Offer>,
+}
 
 /// How much of its headroom a disk has left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -220,16 +232,25 @@ pub struct ShortOfSpace(pub Room);
 
 /// What a node leads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Burden {
+pub struct LeaderLoad {
     pub ranges: u32,
     pub busy_ranges: u32,
     pub requests_per_s: u64,
     /// It has a range that is too new to have been measured, so its load may be higher.
     pub uncertain: bool,
-    /// How long its own clients usually wait, which shows a machine that cannot keep up.
-    pub client_p50: Duration,
-    /// It lately gave up a range for that reason, and wants no busy one back.
-    pub resting: bool,
+    /// Format 1 has a place for these.
+    unused: (Duration, bool),
+}
+
+impl LeaderLoad {
+    pub const BUSY_REQUESTS_PER_S: u64 = 40;
+
+    pub fn add(&mut self, requests_per_s: Option<u64>) {
+        self.ranges += 1;
+        self.busy_ranges += u32::from(requests_per_s >= Some(Self::BUSY_REQUESTS_PER_S));
+        self.requests_per_s += requests_per_s.unwrap_or(0);
+        self.uncertain |= requests_per_s.is_none();
+    }
 }
 
 requests! {
@@ -238,7 +259,8 @@ requests! {
     Judge => RangeReply<Vec<Option<bool>>>, "catalog.judge", Background, [Storage];
     AskProgress => Progress, "catalog.progress", Foreground, [Storage];
     AskMembership => Option<bool>, "catalog.membership", Foreground, [Storage];
-    AskIfSuspect => bool, "catalog.suspect", Foreground, [Storage];
+    AskToMerge => RangeReply<Option<Target>>, "catalog.may-merge", Background, [Storage];
+    Absorb => RangeReply<Vec<Outcome>>, "catalog.absorb", Foreground, [Storage];
     ShortOfSpace => Vec<RangeId>, "catalog.short-of-space", Foreground, [Storage];
-    AskBurden => Burden, "catalog.burden", Foreground, [Storage];
+    AskLeaderLoad => LeaderLoad, "catalog.burden", Foreground, [Storage];
 }

@@ -141,3 +141,12 @@ pub fn prepare_split(rows: &mut dyn RowsMut, bounds: &Span, at: &Position) {
         store(rows, Table::Buckets, at.0.to_vec(), &state);
     }
 }
+
+/// Undoes [`prepare_split`], once `bounds` has grown past `at`. A change of the bucket reaches the
+/// left half first, and looks at all of a range's rows when it arrives for the right one.
+pub fn finish_merge(rows: &mut dyn RowsMut, bounds: &Span, at: &Position) {
+    let cut = ObjectName::from_row(&at.0).map(|(name, _)| BucketName::of(&name));
+    if cut.is_some_and(|bucket| copy_key(bounds, &bucket) != *at) {
+        rows.delete(Table::Buckets, &at.0);
+    }
+}

@@ -17,7 +17,7 @@ mod rows;
 mod uploads;
 mod writes;
 
-pub use buckets::prepare_split;
+pub use buckets::{finish_merge, prepare_split};
 pub use growth::{Growth, growth};
 pub use model::*;
 pub use rows::{MemoryRows, Rows, RowsMut, Scan, Table, split_point};

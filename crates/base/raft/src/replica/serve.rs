@@ -81,7 +81,9 @@ impl Replica {
             }
             Message::CanLead => yes_if(self.may_campaign()),
             Message::TransferLeader(request) => self.accept_transfer(request).await,
-            Message::SnapshotOffer => yes_if(self.incoming_snapshot.try_lock().is_ok()),
+            Message::SnapshotOffer => {
+                yes_if(self.has_room() && self.incoming_snapshot.try_lock().is_ok())
+            }
             Message::SnapshotPieces { transfer, first, pieces } => {
                 self.spool(transfer, first, pieces).await
             }
@@ -98,6 +100,10 @@ impl Replica {
         yes_if(self.standing() != Standing::Recovering && self.vote().leader_id.term <= term)
     }
 
+    fn has_room(&self) -> bool {
+        self.context.config.entry_gate.as_ref().is_none_or(|gate| gate(self.key))
+    }
+
     async fn append(
         &self,
         from: ReplicaId,
@@ -108,7 +114,9 @@ impl Replica {
         if term >= self.vote().leader_id.term {
             self.handle_leader_heard(from, term, true);
         }
-        yes_if(request.entries.is_empty() || self.log.read().bytes < MAX_LOG_BYTES)?;
+        yes_if(
+            request.entries.is_empty() || self.log.read().bytes < MAX_LOG_BYTES && self.has_room(),
+        )?;
         if pipelined {
             self.await_log(request.prev_log_id.next_index()).await;
         }

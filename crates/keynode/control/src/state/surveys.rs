@@ -32,7 +32,7 @@ pub enum SurveyPurpose {
 pub struct SurveyRecord {
     pub purpose: SurveyPurpose,
     span: Span,
-    /// By where they start. Ranges only split, so any two spans are apart or one inside the other.
+    /// By where they start. They overlap only if a range merged and split again during the survey.
     findings: OrdMap<Position, SurveyFinding>,
     /// When it began or a range last passed, by control's uptime.
     #[serde(default, with = "keyfall_types::since_v2")]
@@ -55,10 +55,17 @@ impl SurveyRecord {
         let undoes = |old: &&SurveyFinding| {
             old.lacking.is_empty() && !(finding.lacking.is_empty() && encloses(&span, &old.span))
         };
-        if overlapping.iter().any(undoes) {
+        let adds_to =
+            |old: &SurveyFinding| finding.lacking.is_empty() && !encloses(&old.span, &span);
+        if overlapping.iter().any(|old| undoes(old) && !adds_to(old)) {
             return;
         }
-        for start in overlapping.iter().map(|old| old.span.start.clone()).collect::<Vec<_>>() {
+        for start in overlapping
+            .iter()
+            .filter(|old| !undoes(old))
+            .map(|old| old.span.start.clone())
+            .collect::<Vec<_>>()
+        {
             self.findings.remove(&start);
         }
         finding.lacking.truncate(MAX_LACKING_PER_RANGE);
@@ -69,7 +76,7 @@ impl SurveyRecord {
     pub fn has_passed(&self) -> bool {
         let mut reached = Some(&self.span.start);
         for finding in self.findings.values() {
-            if reached != Some(&finding.span.start) || !finding.lacking.is_empty() {
+            if reached.is_some_and(|end| *end < finding.span.start) || !finding.lacking.is_empty() {
                 return false;
             }
             reached = finding.span.end.as_ref();

@@ -1,10 +1,11 @@
 //! The client's cache of where ranges are.
 //!
-//! Ranges never merge, so a range keeps its start for ever, and the nearest known start at or before
-//! a position is always a safe guess: that range either holds the position or names its neighbours
-//! to the right. Control only shortens the walk, and requests go on while it is down.
+//! A range keeps its start, so the nearest known start at or before a position is a good guess: that
+//! range holds the position, or names its neighbours to the right, or has merged into the one before
+//! it. Only then is control needed; otherwise it just shortens the walk.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ struct Known {
     written: Option<Instant>,
     used: Instant,
     trouble: String,
+    /// Another range has taken its place.
+    is_retired: bool,
 }
 
 impl Route {
@@ -64,12 +67,17 @@ impl Route {
             written: None,
             used: Instant::now(),
             trouble: "no replica replied".into(),
+            is_retired: false,
         };
         Arc::new(Self { known: Mutex::new(known), founding, queues: Queues::default() })
     }
 
     pub fn descriptor(&self) -> RangeDescriptor {
         self.known.lock().descriptor.clone()
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.known.lock().is_retired
     }
 
     pub fn target(&self) -> Target {
@@ -163,6 +171,24 @@ impl Directory {
     fn learn(&self, ranges: Vec<RangeDescriptor>) {
         for range in ranges {
             let mut routes = self.by_start.write();
+            let holder =
+                routes.range(..=&range.span.start).next_back().map(|(_, route)| route.descriptor());
+            if holder.is_some_and(|at| {
+                at.span.contains(&range.span.start) && at.generation > range.generation
+            }) {
+                continue;
+            }
+            let end = range.span.end.clone().map_or(Bound::Unbounded, Bound::Excluded);
+            let is_replaced = |start: &Position, route: &mut Arc<Route>| {
+                let mut known = route.known.lock();
+                let is_same = known.descriptor.id == range.id && *start == range.span.start;
+                known.is_retired =
+                    !is_same && !route.founding && known.descriptor.generation < range.generation;
+                known.is_retired
+            };
+            routes
+                .extract_if((Bound::Included(range.span.start.clone()), end), is_replaced)
+                .for_each(drop);
             if let Some(route) = routes.get(&range.span.start) {
                 route.known.lock().update(&range);
                 continue;

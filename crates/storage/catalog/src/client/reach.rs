@@ -65,9 +65,10 @@ impl RangeCall for Read {
         if self.spread { Asked::AnyVoter } else { Asked::Leader }
     }
 
-    /// That spares a hop, unless the replica must first be sent new entries.
+    /// Of three voters this one and the leader are a majority, so a read is one call, unless the
+    /// replica must first be sent new entries.
     fn starts_here(&self, route: &Route) -> bool {
-        route.is_quiet()
+        route.is_quiet() && route.voters().len() <= 3
     }
 }
 
@@ -107,7 +108,7 @@ impl Client {
         voters
     }
 
-    /// `None` if no replica answered within the question's limit.
+    /// `None` if no replica answered within the question's limit, or the range is no more.
     pub(super) async fn reach<R: RangeCall>(
         self: &Arc<Self>,
         route: &Route,
@@ -127,6 +128,9 @@ impl Client {
                 request.go_around_leader();
             }
             async move {
+                if route.is_retired() {
+                    return Ok(None);
+                }
                 let missed = |cause: &dyn std::fmt::Display| {
                     route.note_trouble(node, cause);
                     Miss::Elsewhere(())
@@ -137,9 +141,9 @@ impl Client {
                 if matches!(result, Err(Declined::NoReplica)) {
                     self.doubt(route, true);
                 }
-                result.map_err(|cause| missed(&cause))
+                result.map(Some).map_err(|cause| missed(&cause))
             }
         };
-        self.net.ask(ask, replicas, attempt).await.ok()
+        self.net.ask(ask, replicas, attempt).await.ok()?
     }
 }

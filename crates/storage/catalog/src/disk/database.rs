@@ -85,8 +85,8 @@ impl Database {
         Ok(())
     }
 
-    pub fn is_calm(&self) -> bool {
-        self.store.is_calm()
+    pub fn is_in_memory(&self) -> bool {
+        self.store.is_in_memory()
     }
 
     pub async fn until_write_back_is_due(&self) {

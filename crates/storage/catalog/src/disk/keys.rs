@@ -7,7 +7,7 @@
 //! | `m` | The number of the latest sync |
 //! | `r`, shelf (8), table (1), row key | A row of the object model |
 //! | `s`, range (8) | The replica's header |
-//! | `x`, shelf (8), start of span | [`Litter`] |
+//! | `x`, shelf (8), start of span | [`Abandoned`] |
 
 use keyfall_disk::Format;
 use keyfall_objects::Table;
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub const FOUNDED: &[u8] = b"f";
 pub const MARK: &[u8] = b"m";
 pub const HEADERS: &[u8] = b"s";
-pub const LITTER: &[u8] = b"x";
+pub const ABANDONED: &[u8] = b"x";
 pub const ROW_PREFIX_BYTES: usize = 10;
 
 /// A private key space for rows, on one node.
@@ -54,19 +54,19 @@ impl Shelf {
 
 /// Rows that no replica owns any more, or yet. They are deleted in the background.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Litter {
+pub struct Abandoned {
     pub shelf: Shelf,
     pub span: Span,
 }
 
-impl Format for Litter {
+impl Format for Abandoned {
     const MAGIC: [u8; 4] = *b"KFCX";
     const VERSION: u16 = 1;
 }
 
-impl Litter {
+impl Abandoned {
     pub fn key(&self) -> Vec<u8> {
-        [LITTER, &self.shelf.0.to_be_bytes(), &self.span.start.0].concat()
+        [ABANDONED, &self.shelf.0.to_be_bytes(), &self.span.start.0].concat()
     }
 }
 
@@ -86,9 +86,9 @@ mod tests {
 
     /// A cluster at rest has none, so the fixtures of `old_formats` lack it.
     #[test]
-    fn litter_of_format_1_is_still_read() {
+    fn abandoned_rows_of_format_1_are_still_read() {
         let span = Span { start: Position(b"a"[..].into()), end: Some(Position(b"b"[..].into())) };
-        let litter = Litter::decode(b"KFCX\x01\x00\xac\x02\x01a\x01\x01b\xb1t\xbc;").unwrap();
-        assert_eq!((litter.shelf, litter.span), (Shelf(300), span));
+        let abandoned = Abandoned::decode(b"KFCX\x01\x00\xac\x02\x01a\x01\x01b\xb1t\xbc;").unwrap();
+        assert_eq!((abandoned.shelf, abandoned.span), (Shelf(300), span));
     }
 }

@@ -4,25 +4,28 @@
 //! Commits are applied in memory, and written to the database some hundreds at a time, behind the
 //! machine's back. Until then the Raft log has them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use keyfall_disk::Format;
+use keyfall_disk::{Format, Queue};
 use keyfall_objects::Rows;
 use keyfall_proto::catalog::Span;
 use keyfall_raft::{Applied, Entry, Founding, GroupKey, Machine, ReplicaId, SnapshotStream};
 use keyfall_types::{NodeId, RangeId};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::database::{Batch, View};
-use super::keys::{self, Litter, Shelf};
+use super::keys::{self, Abandoned, Shelf};
 use super::rows::{Overlay, ShelfRows};
 use super::{Replicas, damage, snapshot};
 use crate::machine::ledger::{self, Ledger};
+use crate::machine::merge::Offer;
 use crate::machine::{Child, Order, Range, Shape};
 use crate::wire::{Progress, decode, encode};
 
@@ -61,8 +64,8 @@ impl Header {
         self.shape.descriptor.id
     }
 
-    pub fn litter(&self) -> Litter {
-        Litter { shelf: self.shelf, span: self.shape.descriptor.span.clone() }
+    pub fn abandoned(&self) -> Abandoned {
+        Abandoned { shelf: self.shelf, span: self.shape.descriptor.span.clone() }
     }
 
     /// Adds this header, and what has changed in its ledger.
@@ -106,6 +109,8 @@ struct Inner {
     applying: Mutex<Applying>,
     published: Mutex<Published>,
     erased: CancellationToken,
+    grown: Notify,
+    frozen: Notify,
 }
 
 /// A replica's state at one moment.
@@ -132,12 +137,12 @@ impl Reader {
         self.home.watch_over(rows.check()).map(|()| seen)
     }
 
-    /// For a row or two, which are nearly always in memory and cost less than a change of threads.
+    /// For a row or two, which in memory cost less than a change of threads.
     pub async fn look_up<T: Send + 'static>(
         &self,
         look: impl FnOnce(&dyn Rows) -> T + Send + 'static,
     ) -> io::Result<T> {
-        if self.home.database.is_calm() { self.read(look) } else { self.scan(look).await }
+        if self.home.database.is_in_memory() { self.read(look) } else { self.scan(look).await }
     }
 
     /// Reads off the async threads.
@@ -149,12 +154,27 @@ impl Reader {
         self.home.promptly(move || reader.read(look)).await
     }
 
+    /// The same at a low priority, for scans that no client waits for (rule 12).
+    pub async fn scan_in_background<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&dyn Rows) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let reader = self.clone();
+        self.home.run_on(Queue::Background, move || reader.read(look)).await
+    }
+
     /// Floors that the range has committed for a gateway (rule 7): those of the latest
     /// [`Order::Condemn`], or higher ones. They are never ahead of the rows.
-    pub fn progress_of(&self, node: NodeId) -> io::Result<Progress> {
-        let row = self.view.get(&keys::ledger(self.header.id(), &ledger::progress_key(node)));
-        let row = self.home.watch_over(row)?;
-        row.map_or(Ok(Progress::default()), |row| decode(&row).map_err(damage))
+    pub async fn progress_of(
+        &self,
+        nodes: BTreeSet<NodeId>,
+    ) -> io::Result<BTreeMap<NodeId, Progress>> {
+        let (view, range) = (self.view.clone(), self.header.id());
+        let read = move |node| {
+            let row = view.get(&keys::ledger(range, &ledger::progress_key(node)))?;
+            Ok((node, row.map_or(Ok(Progress::default()), |row| decode(&row).map_err(damage))?))
+        };
+        self.home.promptly(move || nodes.into_iter().map(read).collect()).await
     }
 
     pub fn applied(&self) -> &Applied {
@@ -178,6 +198,8 @@ impl Replica {
                 ..Published::default()
             }),
             erased: CancellationToken::new(),
+            grown: Notify::new(),
+            frozen: Notify::new(),
         }))
     }
 
@@ -211,8 +233,31 @@ impl Replica {
         self.0.erased.cancelled().await;
     }
 
-    /// Applies in memory. Also returns the children of splits.
-    fn apply_now(&self, work: Work) -> io::Result<(Vec<Bytes>, Vec<Child>)> {
+    /// For one waiter: the range has absorbed another since the last call.
+    pub async fn until_grown(&self) {
+        self.0.grown.notified().await;
+    }
+
+    /// For one waiter: the range has frozen since the last call.
+    pub async fn until_frozen(&self) {
+        self.0.frozen.notified().await;
+    }
+
+    /// The whole range, if it is frozen.
+    pub async fn offer(&self) -> io::Result<Option<Offer>> {
+        let replica = self.clone();
+        let read = move || {
+            let state = replica.0.applying.lock();
+            let reader = replica.reader().filter(|at| at.shape().is_frozen() && !state.is_torn);
+            reader
+                .map(|at| at.read(|rows| Offer::of(at.shape().clone(), &state.ledger, rows)))
+                .transpose()
+        };
+        self.0.home.promptly(read).await
+    }
+
+    /// Applies in memory.
+    fn apply_now(&self, work: Work) -> io::Result<(Vec<Bytes>, Reshaped)> {
         let Work { orders, bytes, applied } = work;
         let mut state = self.0.applying.lock();
         let Some(Reader { header, view, overlay, .. }) = self.reader() else {
@@ -222,21 +267,26 @@ impl Replica {
         state.is_torn = true;
         let mut range = Range { shape: header.shape.clone(), ledger };
         let mut rows = ShelfRows::new(view, header.shelf, overlay);
-        let (mut replies, mut children) = (Vec::with_capacity(orders.len()), Vec::new());
+        let (mut replies, mut reshaped) = (Vec::with_capacity(orders.len()), Reshaped::default());
         let mut unwritten_bytes = state.unwritten_bytes + bytes.max(1);
         // A change of members comes before the entries that are applied with it.
         if applied.voters() != header.applied.voters() {
             range.change_voters(applied.voters_since(), &applied.voters());
         }
         for (index, order) in orders {
+            // This shelf may still hold an earlier life of the rows that come, or be losing them.
+            if matches!(&order, Order::Absorb(offer) if range.shape.takes(offer)) {
+                reshaped.abandoned.push(rows.move_to_fresh_shelf(&range.shape.descriptor.span));
+            }
             let (outcomes, child) = range.apply(&mut rows, index, order);
             let bytes_put = rows.take_bytes_put();
             range.shape.bytes += bytes_put;
             unwritten_bytes += bytes_put;
             replies.push(encode(&outcomes));
-            children.extend(child);
+            reshaped.children.extend(child.map(|child| (child, rows.shelf())));
         }
-        let header = Header { shape: range.shape, applied, shelf: header.shelf, birth: None };
+        let has_frozen = range.shape.is_frozen() && !header.shape.is_frozen();
+        let header = Header { shape: range.shape, applied, shelf: rows.shelf(), birth: None };
         let overlay = rows.into_overlay()?;
         *self.0.published.lock() =
             Published { header: Some(Arc::new(header)), overlay, before_replace: None };
@@ -244,22 +294,28 @@ impl Replica {
             self.0.home.write_out_soon(self.clone());
         }
         *state = Applying { ledger: range.ledger, unwritten_bytes, is_torn: false };
-        Ok((replies, children))
+        if has_frozen {
+            self.0.frozen.notify_one();
+        }
+        if !reshaped.abandoned.is_empty() {
+            self.0.grown.notify_one();
+        }
+        Ok((replies, reshaped))
     }
 
     fn apply_and_write(&self, work: Work) -> io::Result<Vec<Bytes>> {
         // Taken first, so that a split's parent is never written without its child.
         let writing = self.0.writing.lock();
-        let (replies, children) = self.apply_now(work)?;
-        self.write_with(&writing, children).map(|()| replies)
+        let (replies, reshaped) = self.apply_now(work)?;
+        self.write_with(&writing, reshaped).map(|()| replies)
     }
 
     /// Gives the database all that has been applied.
     pub(super) fn write_out(&self) -> io::Result<()> {
-        self.write_with(&self.0.writing.lock(), Vec::new())
+        self.write_with(&self.0.writing.lock(), Reshaped::default())
     }
 
-    fn write_with(&self, _writing: &MutexGuard<()>, children: Vec<Child>) -> io::Result<()> {
+    fn write_with(&self, _writing: &MutexGuard<()>, reshaped: Reshaped) -> io::Result<()> {
         let mut state = self.0.applying.lock();
         if state.is_torn {
             return Err(io::Error::other(format!("range {} failed to apply", self.0.id)));
@@ -273,10 +329,10 @@ impl Replica {
         let mut batch = Batch::default();
         overlay.write_to(&mut batch);
         header.write_to(&mut batch, ledger);
-        if children.is_empty() {
+        if reshaped.children.is_empty() && reshaped.abandoned.is_empty() {
             home.database.commit(batch)?;
         } else {
-            home.bear((self.0.id, header.shelf), children, batch)?;
+            home.commit_reshaped(self.0.id, reshaped, batch)?;
         }
         let _state = self.0.applying.lock();
         let mut rest = self.0.published.lock().overlay.clone();
@@ -290,7 +346,7 @@ impl Replica {
         let (id, home) = (self.0.id, &self.0.home);
         let writing = self.0.writing.lock();
         // So that the ledger in memory names the rows to delete.
-        self.write_with(&writing, Vec::new())?;
+        self.write_with(&writing, Reshaped::default())?;
         let ledger = &mut self.0.applying.lock().ledger;
         let (header, new_ledger) = new.unzip();
         let new_ledger = new_ledger.unwrap_or_default();
@@ -301,11 +357,11 @@ impl Replica {
         rows.into_iter().for_each(|(key, value)| batch.set(keys::ledger(id, &key), value));
         batch.set(keys::header(id), header.as_ref().map(|header| header.encode().into()));
         if let Some(header) = &header {
-            batch.delete(&header.litter().key());
+            batch.delete(&header.abandoned().key());
         }
-        let litter = self.header().map(|old| old.litter());
-        if let Some(litter) = &litter {
-            batch.put(&litter.key(), &litter.encode());
+        let abandoned = self.header().map(|old| old.abandoned());
+        if let Some(abandoned) = &abandoned {
+            batch.put(&abandoned.key(), &abandoned.encode());
         }
         self.0.published.lock().before_replace = Some(home.database.view());
         home.database.commit(batch)?;
@@ -313,7 +369,7 @@ impl Replica {
             Published { header: header.map(Arc::new), ..Published::default() };
         *ledger = new_ledger;
         home.database.sync()?;
-        litter.into_iter().for_each(|litter| home.clear_away(litter));
+        abandoned.into_iter().for_each(|abandoned| home.clear_away(abandoned));
         Ok(())
     }
 
@@ -324,6 +380,13 @@ impl Replica {
     pub(super) fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }
+}
+
+/// What splits and merges have left to write.
+#[derive(Default)]
+pub(super) struct Reshaped {
+    pub children: Vec<(Child, Shelf)>,
+    pub abandoned: Vec<Abandoned>,
 }
 
 struct Work {
@@ -349,7 +412,7 @@ impl Machine for Replica {
         let (replica, work) = (self.clone(), Work { orders, bytes, applied });
         if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
             home.promptly(move || replica.apply_and_write(work)).await
-        } else if bytes <= INLINE_BYTES && home.database.is_calm() {
+        } else if bytes <= INLINE_BYTES && home.database.is_in_memory() {
             Ok(home.watch_over(self.apply_now(work))?.0)
         } else {
             Ok(home.promptly(move || replica.apply_now(work)).await?.0)

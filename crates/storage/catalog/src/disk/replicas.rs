@@ -16,8 +16,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::database::Batch;
-use super::keys::{self, Litter, Shelf};
-use super::replica::{Birth, Header};
+use super::keys::{self, Abandoned, Shelf};
+use super::replica::{Birth, Header, Reshaped};
 use super::{Database, Replica, damage, is_damage};
 use crate::machine::ledger::Ledger;
 use crate::machine::{Child, Range};
@@ -54,9 +54,10 @@ impl Replicas {
             let ledger = Ledger::from_rows(view.under(&keys::ledger(header.id(), &[]))?);
             stored.push((header, ledger.ok_or_else(|| damage("a range's ledger"))?));
         }
-        let litter = view.under(keys::LITTER)?;
-        let litter: Result<Vec<_>, _> = litter.iter().map(|(_, row)| Litter::decode(row)).collect();
-        let litter = litter?;
+        let abandoned = view.under(keys::ABANDONED)?;
+        let abandoned: Result<Vec<_>, _> =
+            abandoned.iter().map(|(_, row)| Abandoned::decode(row)).collect();
+        let abandoned = abandoned?;
         let (arrivals, announced) = mpsc::unbounded_channel();
         let home = Arc::new(Self {
             database,
@@ -71,7 +72,7 @@ impl Replicas {
             closed: CancellationToken::new(),
         });
         stored.into_iter().for_each(|state| _ = home.add(state.0.id(), Some(state)));
-        litter.into_iter().for_each(|litter| home.clear_away(litter));
+        abandoned.into_iter().for_each(|abandoned| home.clear_away(abandoned));
         let write_back = home.closed.clone().run_until_cancelled_owned(home.clone().write_back());
         home.tasks.spawn_on(write_back, &home.runtime);
         Ok((home, announced))
@@ -124,31 +125,30 @@ impl Replicas {
         .await
     }
 
-    /// Adds the children of a split to the parent's `batch`, and writes it.
-    pub(super) fn bear(
+    /// Adds what splits and merges have made to the parent's `batch`, and writes it.
+    pub(super) fn commit_reshaped(
         self: &Arc<Self>,
-        (parent, shelf): (RangeId, Shelf),
-        children: Vec<Child>,
+        parent: RangeId,
+        reshaped: Reshaped,
         mut batch: Batch,
     ) -> io::Result<()> {
         let _births = self.births.lock();
-        let (mut born, mut unwanted) = (Vec::new(), Vec::new());
-        for Child { range, founders, split_index } in children {
+        let (mut born, mut unwanted) = (Vec::new(), reshaped.abandoned);
+        for (Child { range, founders, split_index }, shelf) in reshaped.children {
             // A learner applies splits too, and so does a leader that has just removed itself. Or the
             // child's leader got here before this replica caught up with the split.
             if !founders.contains(&self.me)
                 || self.all.lock().contains_key(&range.shape.descriptor.id)
             {
-                let litter = Litter { shelf, span: range.shape.descriptor.span };
-                batch.put(&litter.key(), &litter.encode());
-                unwanted.push(litter);
+                unwanted.push(Abandoned { shelf, span: range.shape.descriptor.span });
             } else {
                 let birth = Birth { founders, parent: Some((parent, split_index)) };
                 born.push(newborn(&mut batch, range, shelf, birth));
             }
         }
+        unwanted.iter().for_each(|rows| batch.put(&rows.key(), &rows.encode()));
         self.database.commit(batch)?;
-        unwanted.into_iter().for_each(|litter| self.clear_away(litter));
+        unwanted.into_iter().for_each(|abandoned| self.clear_away(abandoned));
         self.announce_durably(born)
     }
 
@@ -169,20 +169,20 @@ impl Replicas {
         self.all.lock().retain(|_, replica| !replica.is(erased));
     }
 
-    /// Deletes `litter`'s rows a batch at a time, then the row that lists it.
-    pub(super) fn clear_away(self: &Arc<Self>, litter: Litter) {
+    /// Deletes `abandoned`'s rows a batch at a time, then the row that lists it.
+    pub(super) fn clear_away(self: &Arc<Self>, abandoned: Abandoned) {
         let home = self.clone();
         let clear = self.closed.clone().run_until_cancelled_owned(async move {
             let _turn = home.clearing.acquire().await;
             for table in Table::ALL {
-                let mut keys = Some(litter.shelf.rows_in(table, &litter.span));
+                let mut keys = Some(abandoned.shelf.rows_in(table, &abandoned.span));
                 while let Some(left) = keys {
                     let worker = home.clone();
                     keys = home.blocking(move || worker.delete_some(left)).await?;
                 }
             }
             let mut batch = Batch::default();
-            batch.delete(&litter.key());
+            batch.delete(&abandoned.key());
             home.commit(batch).await
         });
         self.tasks.spawn_on(clear, &self.runtime);
@@ -214,7 +214,7 @@ impl Replicas {
         self.run_on(Queue::Reads, work).await
     }
 
-    async fn run_on<T: Send + 'static>(
+    pub(super) async fn run_on<T: Send + 'static>(
         &self,
         queue: Queue,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -301,11 +301,11 @@ mod tests {
                 voters,
                 incarnations: Vec::new(),
             });
-            Child { range, founders, split_index: id }
+            (Child { range, founders, split_index: id }, Shelf::fresh())
         };
         let children = vec![child(2, vec![founder(2)]), child(3, vec![founder(2), founder(1)])];
-        let (parent, batch) = ((RangeId(1), Shelf::fresh()), Batch::default());
-        home.bear(parent, children, batch).unwrap();
+        let reshaped = Reshaped { children, abandoned: Vec::new() };
+        home.commit_reshaped(RangeId(1), reshaped, Batch::default()).unwrap();
         assert_eq!(arrivals.try_recv().unwrap().id(), RangeId(3));
         assert!(arrivals.is_empty());
 

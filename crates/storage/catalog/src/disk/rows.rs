@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keyfall_objects::{Rows, RowsMut, Scan, Table};
+use keyfall_proto::catalog::Span;
 use parking_lot::Mutex;
 
 use super::database::{Batch, View};
-use super::keys::{ROW_PREFIX_BYTES, Shelf};
+use super::keys::{Abandoned, ROW_PREFIX_BYTES, Shelf};
 
 type Row = (Vec<u8>, Bytes);
 
@@ -56,6 +57,24 @@ impl ShelfRows {
 
     pub fn take_bytes_put(&mut self) -> u64 {
         std::mem::take(&mut self.bytes_put)
+    }
+
+    pub fn shelf(&self) -> Shelf {
+        self.shelf
+    }
+
+    /// Copies the rows of `span` to a fresh shelf, and carries on there. Returns what is left behind.
+    pub fn move_to_fresh_shelf(&mut self, span: &Span) -> Abandoned {
+        let (fresh, mut copies) = (Shelf::fresh(), Vec::new());
+        for table in Table::ALL {
+            let rows = self.scan(table, &span.start.0, span.end.as_ref().map(|end| &end.0[..]));
+            let copy = |(key, value): (Bytes, Bytes)| {
+                (Bytes::from(fresh.row(table, &key)), Some(Bytes::copy_from_slice(&value)))
+            };
+            copies.extend(rows.map(copy));
+        }
+        self.overlay.changes.extend(copies);
+        Abandoned { shelf: std::mem::replace(&mut self.shelf, fresh), span: span.clone() }
     }
 
     pub fn into_overlay(self) -> io::Result<Overlay> {

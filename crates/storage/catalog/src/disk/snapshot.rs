@@ -68,7 +68,7 @@ fn in_pieces(
     })
 }
 
-/// Fills a new shelf, which counts as litter until the last step makes it the replica's.
+/// Fills a new shelf, which counts as abandoned until the last step makes it the replica's.
 pub async fn install(
     replica: &Replica,
     applied: Applied,
@@ -81,7 +81,7 @@ pub async fn install(
     };
     let header = Header { shape, applied, shelf: Shelf::fresh(), birth: None };
     let mut batch = Batch::default();
-    batch.put(&header.litter().key(), &header.litter().encode());
+    batch.put(&header.abandoned().key(), &header.abandoned().encode());
     home.commit(batch).await?;
 
     let mut ledger_rows = Vec::new();

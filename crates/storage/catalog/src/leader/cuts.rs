@@ -44,11 +44,6 @@ impl History {
         self.0.iter().all(fair).then_some(cut)
     }
 
-    /// Whether it has been watched for long enough to say that no cut shares its load.
-    pub fn is_uncuttable(&self) -> bool {
-        self.0.len() == WINDOWS && self.load_cut().is_none()
-    }
-
     /// Where new names are being appended, if most writes lie beyond all those of a moment ago.
     pub fn tail(&self) -> Option<Position> {
         fn written(window: &Window) -> impl Iterator<Item = &Position> {

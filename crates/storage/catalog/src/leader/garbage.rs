@@ -18,7 +18,7 @@ use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::store::DropCopies;
 use keyfall_proto::view::Membership;
-use keyfall_raft::{Machine, RaftError};
+use keyfall_raft::Machine;
 use keyfall_types::{ChunkId, FormatVersion, GroupId, NodeId, Timestamp};
 use tokio::time::sleep;
 
@@ -65,14 +65,12 @@ async fn collect_once(server: &Server, hosted: &Hosted, grace: Duration) -> Resu
     while let Some(start) = from {
         let reader = hosted.replica.reader().ok_or(Declined::NoReplica)?;
         let Some(span) = reader.span().intersect(&Span { start, end: None }) else { break };
-        let turn = server.office.long_scans.acquire().await;
-        let scan = reader.scan(move |rows| {
+        let scan = reader.scan_in_background(move |rows| {
             let end = span.end.as_ref().map(|end| &end.0[..]);
             let any = rows.scan(Table::Garbage, &span.start.0, end).next().is_some();
             (any, extents::expired(rows, &span, before, ROWS_PER_ROUND))
         });
         let (any, expired) = scan.await?;
-        drop(turn);
         (from, found) = (expired.resume, found || any);
         forget(server, hosted, &reader, expired.extents).await?;
     }
@@ -85,7 +83,8 @@ async fn forget(
     reader: &Reader,
     mut expired: Vec<Extent>,
 ) -> Result<(), Declined> {
-    let open = open_writes(reader, expired.iter().map(|extent| extent.owner.write))?;
+    let open =
+        open_writes(reader, expired.iter().map(|extent| extent.owner.write).collect()).await?;
     let floors = higher_floors(&server.net, &server.member, &open).await;
     expired.retain(|Extent { owner, .. }| {
         !open.contains(&owner.write) || closes(&floors, owner.write)
@@ -137,9 +136,7 @@ pub async fn judge(
     hosted: &Hosted,
     chunks: Vec<(ChunkRef, Owner)>,
 ) -> Result<Vec<Option<bool>>, Declined> {
-    if !hosted.group.is_leader() {
-        return Err(RaftError::NotLeader { leader: None }.into());
-    }
+    hosted.ensure_leader()?;
     let chunks = Arc::new(chunks);
     let (verdicts, open) = verdicts_of(hosted.current().await?, chunks.clone()).await?;
     let floors = higher_floors(&server.net, &server.member, &open).await;
@@ -177,23 +174,19 @@ async fn verdicts_of(
     let unlisted = scan.await?;
     let writes = || unlisted.iter().zip(chunks.iter().map(|(_, owner)| owner.write));
     let doubtful = writes().filter(|(unlisted, _)| **unlisted == Some(true));
-    let open = open_writes(&reader, doubtful.map(|(_, write)| write))?;
+    let open = open_writes(&reader, doubtful.map(|(_, write)| write).collect()).await?;
     let verdicts =
         writes().map(|(unlisted, write)| unlisted.map(|no| no && !open.contains(&write)));
     Ok((verdicts.collect(), open))
 }
 
 /// Those of `writes` that could still commit in this range.
-fn open_writes(
+async fn open_writes(
     reader: &Reader,
-    writes: impl Iterator<Item = WriteId>,
+    mut writes: BTreeSet<WriteId>,
 ) -> std::io::Result<BTreeSet<WriteId>> {
-    let mut writes: BTreeSet<WriteId> = writes.collect();
-    let nodes: BTreeSet<NodeId> = writes.iter().map(|write| write.node).collect();
-    for node in nodes {
-        let progress = reader.progress_of(node)?;
-        writes.retain(|write| write.node != node || !progress.has_closed(*write));
-    }
+    let floors = reader.progress_of(writes.iter().map(|write| write.node).collect()).await?;
+    writes.retain(|write| !closes(&floors, *write));
     Ok(writes)
 }
 

@@ -4,7 +4,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::wire::Burden;
+use crate::wire::LeaderLoad;
 
 #[derive(Default)]
 pub struct Metrics {
@@ -24,7 +24,7 @@ impl Metrics {
         registry.register("splits", "Splits that this node made", self.splits.clone());
     }
 
-    pub fn observe(&self, replicas: usize, led: Burden) {
+    pub fn observe(&self, replicas: usize, led: LeaderLoad) {
         self.replicas.set(replicas as i64);
         self.leaders.set(led.ranges.into());
         self.requests_per_s.set(led.requests_per_s as i64);

@@ -3,8 +3,8 @@
 
 mod balance;
 mod cuts;
-mod deafness;
 mod garbage;
+mod merging;
 mod metrics;
 mod reports;
 mod shaping;
@@ -24,53 +24,45 @@ use keyfall_types::{RangeId, SurveyId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-pub use self::balance::burden;
+pub use self::balance::leader_load;
 pub use self::garbage::{drop_copies, higher_floors, judge};
-use self::reports::Outbox;
+pub use self::merging::{absorb, may_merge};
+use self::reports::Reports;
 pub use self::witnesses::find_lacking;
 use crate::server::{Hosted, Server};
 
-const MOST_LONG_SCANS: usize = 2;
-
 /// What the leaders on one node share.
-pub struct Office {
-    descriptors: Outbox<RangeId, RangeDescriptor>,
-    findings: Outbox<(SurveyId, RangeId), SurveyFinding>,
+pub struct Leaders {
+    descriptors: Reports<RangeId, RangeDescriptor>,
+    findings: Reports<(SurveyId, RangeId), SurveyFinding>,
     /// Ranges that are splitting or changing voters, whose leadership is best left alone.
     reshaping: Mutex<BTreeSet<RangeId>>,
-    resting_until: Mutex<Option<tokio::time::Instant>>,
     members: voters::MemberCount,
     metrics: metrics::Metrics,
     moves: Semaphore,
-    /// Long scans take turns, so that they leave half the cores to the foreground (rule 12).
-    long_scans: Semaphore,
     /// Surveys of a few rows have their own queue, so no small tenant waits for a large one.
     small_batches: Semaphore,
     large_batches: Semaphore,
 }
 
-impl Default for Office {
+impl Default for Leaders {
     fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let scans = (cores / 2).clamp(1, MOST_LONG_SCANS);
         Self {
-            descriptors: Outbox::default(),
-            findings: Outbox::default(),
+            descriptors: Reports::default(),
+            findings: Reports::default(),
             reshaping: Mutex::default(),
-            resting_until: Mutex::default(),
             members: voters::MemberCount::default(),
             metrics: metrics::Metrics::default(),
             moves: Semaphore::new(4),
-            long_scans: Semaphore::new(scans),
             small_batches: Semaphore::new(16),
-            large_batches: Semaphore::new(scans + 1),
+            large_batches: Semaphore::new(2),
         }
     }
 }
 
 impl Server {
     pub fn member_count(&self) -> usize {
-        self.office.members.count(&self.member.view())
+        self.leaders.members.count(&self.member.view())
     }
 
     /// In a small cluster, each of the few gateways batches well by itself.
@@ -80,15 +72,14 @@ impl Server {
     }
 }
 
-pub async fn run_office(server: Arc<Server>) {
-    let (office, member) = (&server.office, &server.member);
-    office.metrics.register(&mut member.metrics().lock());
+pub async fn run_shared_duties(server: Arc<Server>) {
+    let (leaders, member) = (&server.leaders, &server.member);
+    leaders.metrics.register(&mut member.metrics().lock());
     tokio::join!(
-        office.descriptors.deliver(member, |ranges| ReportRanges { ranges }),
-        office.findings.deliver(member, |findings| ReportSurveys { findings }),
+        leaders.descriptors.deliver(member, |ranges| ReportRanges { ranges }),
+        leaders.findings.deliver(member, |findings| ReportSurveys { findings }),
         balance::keep_leaders_even(&server),
         report_waiting_replicas(&server),
-        deafness::hand_over_while_deaf(&server),
     );
 }
 
@@ -106,6 +97,7 @@ pub async fn lead(server: &Server, hosted: &Hosted) -> Infallible {
     hosted.meter.reset();
     let duties = [
         shaping::keep_in_shape(server, hosted).boxed(),
+        merging::merge_when_small(server, hosted).boxed(),
         garbage::collect(server, hosted).boxed(),
         survey::answer_surveys(server, hosted).boxed(),
     ];

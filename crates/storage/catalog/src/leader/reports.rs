@@ -13,18 +13,18 @@ const REPORTS_PER_CALL: usize = 256;
 const RETRY: Duration = Duration::from_millis(250);
 
 /// Holds only the newest report for each key.
-pub struct Outbox<K, V> {
+pub struct Reports<K, V> {
     waiting: Mutex<BTreeMap<K, V>>,
     posted: Notify,
 }
 
-impl<K, V> Default for Outbox<K, V> {
+impl<K, V> Default for Reports<K, V> {
     fn default() -> Self {
         Self { waiting: Mutex::default(), posted: Notify::new() }
     }
 }
 
-impl<K: Ord, V: Clone> Outbox<K, V> {
+impl<K: Ord, V: Clone> Reports<K, V> {
     pub fn post(&self, key: K, report: V) {
         self.waiting.lock().insert(key, report);
         self.posted.notify_one();

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::cuts::{History, Weights};
 use super::voters::Placer;
-use super::{Office, balance};
+use super::{Leaders, balance};
 use crate::disk::Reader;
 use crate::machine::{Order, Split};
 use crate::server::{Hosted, Server};
@@ -38,9 +38,8 @@ async fn pause(server: &Server, hosted: &Hosted) {
 async fn measure(server: &Server, hosted: &Hosted, history: &Mutex<History>) -> Infallible {
     loop {
         pause(server, hosted).await;
-        let mut history = history.lock();
-        if let Some(window) = hosted.meter.close_window(history.is_uncuttable()) {
-            history.push(window);
+        if let Some(window) = hosted.meter.close_window() {
+            history.lock().push(window);
         }
     }
 }
@@ -75,7 +74,7 @@ struct Shaper<'a> {
 
 impl Shaper<'_> {
     async fn step(&mut self) -> Result<(), Declined> {
-        let _reshaping = Reshaping::begin(&self.server.office, self.hosted.replica.id());
+        let _reshaping = Reshaping::begin(&self.server.leaders, self.hosted.replica.id());
         if self.reported.is_none() {
             self.hosted.current().await?;
             self.report();
@@ -109,9 +108,8 @@ impl Shaper<'_> {
         limit: u64,
     ) -> Result<(), Declined> {
         let (span, estimate) = (reader.span().clone(), reader.shape().bytes);
-        let turn = self.server.office.long_scans.acquire().await;
-        let weights = reader.scan(move |rows| Weights::of(rows, &span, limit)).await?;
-        drop(turn);
+        let weights =
+            reader.scan_in_background(move |rows| Weights::of(rows, &span, limit)).await?;
         let excess_bytes = estimate.saturating_sub(weights.bytes);
         if excess_bytes > 0 {
             self.hosted.commit(&Order::Weighed { excess_bytes }).await?;
@@ -140,7 +138,7 @@ impl Shaper<'_> {
         let split = Split { at, child, founders, left_bytes, right_bytes, scatter };
         self.hosted.commit(&Order::Split(split)).await?;
         tracing::info!(range = %self.hosted.replica.id(), %child, by_load = scatter, "split a range");
-        self.server.office.metrics.splits.inc();
+        self.server.leaders.metrics.splits.inc();
         *self.history.lock() = History::default();
         self.hosted.meter.reset();
         self.placer.ask_soon();
@@ -160,41 +158,42 @@ impl Shaper<'_> {
         distinct.then_some(founders)
     }
 
-    fn describe(&self) -> Option<RangeDescriptor> {
-        let header = self.hosted.replica.header()?;
-        let mut range = header.shape.descriptor.clone();
-        if self.server.member.view().format >= FormatVersion::V2 {
-            let (voters, lag) = (header.applied.voters(), self.hosted.group.lag());
-            // The log begins after a founder's state, so a replica with none lacks more than all of it.
-            let has_state = |voter: &ReplicaId| {
-                *voter == self.hosted.group.id()
-                    || lag.get(voter).is_some_and(|lag| *lag < header.applied.index())
-            };
-            let disk_of = |node: &NodeId| {
-                let mut here = voters.iter().filter(|voter| voter.node == *node);
-                let only = here.next().filter(|voter| here.next().is_none() && has_state(voter));
-                only.map_or(NO_REPLICA, |voter| voter.incarnation)
-            };
-            range.incarnations = range.voters.iter().map(disk_of).collect();
-        }
-        Some(range)
-    }
-
     fn report(&mut self) {
-        let now = self.describe();
+        let now = describe(self.server, self.hosted);
         if let Some(range) = now.as_ref().filter(|_| now != self.reported) {
-            self.server.office.descriptors.post(range.id, range.clone());
+            self.server.leaders.descriptors.post(range.id, range.clone());
         }
         self.reported = now;
     }
 }
 
-struct Reshaping<'a>(&'a Office, RangeId);
+/// The range as control should know it.
+pub fn describe(server: &Server, hosted: &Hosted) -> Option<RangeDescriptor> {
+    let header = hosted.replica.header().filter(|at| !at.shape.is_frozen())?;
+    let mut range = header.shape.descriptor.clone();
+    if server.member.view().format >= FormatVersion::V2 {
+        let (voters, lag) = (header.applied.voters(), hosted.group.lag());
+        // The log begins after a founder's state, so a replica with none lacks more than all of it.
+        let has_state = |voter: &ReplicaId| {
+            *voter == hosted.group.id()
+                || lag.get(voter).is_some_and(|lag| *lag < header.applied.index())
+        };
+        let disk_of = |node: &NodeId| {
+            let mut here = voters.iter().filter(|voter| voter.node == *node);
+            let only = here.next().filter(|voter| here.next().is_none() && has_state(voter));
+            only.map_or(NO_REPLICA, |voter| voter.incarnation)
+        };
+        range.incarnations = range.voters.iter().map(disk_of).collect();
+    }
+    Some(range)
+}
+
+struct Reshaping<'a>(&'a Leaders, RangeId);
 
 impl<'a> Reshaping<'a> {
-    fn begin(office: &'a Office, range: RangeId) -> Self {
-        office.reshaping.lock().insert(range);
-        Self(office, range)
+    fn begin(leaders: &'a Leaders, range: RangeId) -> Self {
+        leaders.reshaping.lock().insert(range);
+        Self(leaders, range)
     }
 }
 

@@ -14,16 +14,16 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
-use keyfall_objects::Clock;
 use keyfall_objects::extents::{self, Census, Extent};
+use keyfall_objects::{Clock, Rows};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::view::{Survey, changes};
 use keyfall_types::{Backoff, FormatVersion, Revision, SurveyId, Timestamp};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::witnesses::{find_lacking, give_way};
+use super::witnesses::find_lacking;
 use crate::disk::Reader;
 use crate::machine::Order;
 use crate::server::{Hosted, Server};
@@ -34,8 +34,8 @@ const FIRST_SLICE_CHUNKS: usize = 512;
 /// Read in one go: a few milliseconds of a core.
 const SLICE_CHUNKS: usize = 2048;
 /// A batch costs a call to nearly every node, so it grows with the cluster.
-const BATCH_CHUNKS_PER_NODE: usize = 256;
-const BATCH_CHUNKS: RangeInclusive<usize> = 4096..=32_768;
+const BATCH_CHUNKS_PER_NODE: usize = 1024;
+const BATCH_CHUNKS: RangeInclusive<usize> = 4096..=131_072;
 /// With more lacking chunks than this, the range is scanned again once these are settled.
 const MAX_DOUBTS: usize = 8192;
 const LACKING_REPORTED: usize = 16;
@@ -52,7 +52,6 @@ pub async fn answer_surveys(server: &Server, hosted: &Hosted) -> Infallible {
         let (surveys, revision) = (view.surveys.clone(), view.revision);
         for (id, survey) in changes(&known, &surveys) {
             handles.remove(id).iter().for_each(AbortHandle::abort);
-            // A range only shrinks, so a survey that misses it now always will.
             if let Some(survey) = survey.filter(|survey| overlap(hosted, survey).is_some()) {
                 let surveyor = Surveyor {
                     server,
@@ -71,7 +70,10 @@ pub async fn answer_surveys(server: &Server, hosted: &Hosted) -> Infallible {
         tokio::select! {
             Ok(()) = views.changed() => {}
             Some(_) = running.next() => {}
-            else => std::future::pending().await,
+            () = hosted.replica.until_grown() => {
+                std::mem::take(&mut handles).values().for_each(AbortHandle::abort);
+                known = Default::default();
+            }
         }
     }
 }
@@ -172,15 +174,15 @@ impl Surveyor<'_> {
             doubts: Vec::new(),
             overflowed: false,
         };
-        let office = &self.server.office;
-        let mut turn = office.small_batches.acquire().await;
+        let leaders = &self.server.leaders;
+        let mut turn = leaders.small_batches.acquire().await;
         let (mut start, mut batch) = (span.start.clone(), Census::default());
         self.read_into(&mut batch, &reader, span, FIRST_SLICE_CHUNKS).await?;
         loop {
             if batch.rest.is_some() {
                 // The permits bound the batches in memory on this node.
                 drop(turn);
-                turn = office.large_batches.acquire().await;
+                turn = leaders.large_batches.acquire().await;
                 self.fill(&mut batch, &reader).await?;
             }
             let Census { chunks, counts, rest } = batch;
@@ -200,10 +202,7 @@ impl Surveyor<'_> {
         while batch.chunks.len() < full
             && let Some(span) = batch.rest.take()
         {
-            let _core = self.server.office.long_scans.acquire().await;
-            let began = Instant::now();
             self.read_into(batch, reader, span, SLICE_CHUNKS).await?;
-            give_way(&self.server.member, began).await;
         }
         Ok(())
     }
@@ -218,8 +217,12 @@ impl Surveyor<'_> {
     ) -> Result<(), Declined> {
         let (now, steady) = (Timestamp::now(), self.server.member.steady_clock());
         let clock = Clock { now, retention_now: now, steady };
-        let read = reader.scan(move |rows| extents::census(rows, &span, clock, enough));
-        let Census { chunks, counts, rest } = read.await?;
+        let read = move |rows: &dyn Rows| extents::census(rows, &span, clock, enough);
+        let Census { chunks, counts, rest } = match enough {
+            // A small tenant's survey does not wait behind other background work.
+            FIRST_SLICE_CHUNKS => reader.scan(read).await?,
+            _ => reader.scan_in_background(read).await?,
+        };
         let Survey { groups, copies_needed, .. } = &*self.survey;
         let is_asked = |chunk: &ChunkRef| {
             *copies_needed > 0 && groups.as_ref().is_none_or(|groups| groups.contains(&chunk.group))
@@ -298,7 +301,7 @@ impl Surveyor<'_> {
             counts: scanned.counts,
             lacking: scanned.doubts.iter().take(LACKING_REPORTED).map(describe).collect(),
         };
-        self.server.office.findings.post((self.id, range), finding);
+        self.server.leaders.findings.post((self.id, range), finding);
     }
 }
 

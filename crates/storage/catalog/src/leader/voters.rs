@@ -40,7 +40,7 @@ impl Placer {
 
     pub fn is_due(&mut self, server: &Server, hosted: &Hosted) -> bool {
         let (view, status) = (server.member.view(), hosted.group.status());
-        let members = server.office.members.count(&view);
+        let members = server.leaders.members.count(&view);
         if std::mem::replace(&mut self.members, members) != members {
             let soon = Instant::now() + ASK_AFTER_CHANGE.mul_f64(rand::random());
             self.ask_at = self.ask_at.map(|planned| planned.min(soon));
@@ -52,7 +52,7 @@ impl Placer {
     }
 
     pub async fn place(&mut self, server: &Server, hosted: &Hosted) -> Result<(), Declined> {
-        let _turn = server.office.moves.acquire().await;
+        let _turn = server.leaders.moves.acquire().await;
         self.asked_at = Some(Instant::now());
         self.ask_at = Some(Instant::now() + RETRY);
         // A new leader may not have applied the move that made it one, and would ask to move back.

@@ -10,16 +10,12 @@ use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ConfirmCopies, MendCopies};
 use keyfall_proto::view::{COPIES, ClusterView, Survey};
 use keyfall_types::NodeId;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const CHECK_PEER_EVERY: Duration = Duration::from_millis(150);
-/// Beside clients, a batch's calls go out in up to this many steps. All at once, every node calls
-/// every other in the same moment, and clients queue behind that (rule 12).
-const STEPS_BESIDE_CLIENTS: usize = 150;
-/// A small tenant's few calls are not worth delaying.
-const PACED_FROM_CHUNKS: usize = 1024;
-const LONGEST_REST: Duration = Duration::from_millis(50);
+/// With more, every node calls every other in the same moment, and clients queue behind that.
+const CALLS_AT_ONCE: usize = 8;
 
 /// What is known about one chunk. Bit `n` stands for member `n` of its group.
 #[derive(Clone, Copy, Default)]
@@ -47,7 +43,7 @@ pub async fn find_lacking(
     // One view throughout, so that a chunk's confirmations all come from one set of members.
     let view = member.view();
     let tallies = vec![Tally::default(); chunks.len()];
-    let mut poll = Poll { net, member, view: &view, survey, chunks, tallies };
+    let mut poll = Poll { net, view: &view, survey, chunks, tallies };
     poll.confirm().await;
     if poll.mend().await {
         poll.confirm().await;
@@ -57,7 +53,6 @@ pub async fn find_lacking(
 
 struct Poll<'a> {
     net: &'a Net,
-    member: &'a Member,
     view: &'a ClusterView,
     survey: &'a Survey,
     chunks: &'a [ChunkRef],
@@ -118,7 +113,7 @@ impl Poll<'_> {
         let witnesses = members.filter(|(member, _)| member.filled && is_up(&member.node));
         let mut order: Vec<_> = witnesses.map(|(member, bit)| (member.node, bit)).collect();
         let net = self.net;
-        order.sort_by_cached_key(|(node, _)| (net.is_suspect(*node), *node != net.me()));
+        order.sort_by_cached_key(|(node, _)| (net.score(*node), *node != net.me()));
         order
     }
 
@@ -144,33 +139,16 @@ impl Poll<'_> {
         questions: &Questions,
         request: impl Fn(Vec<ChunkRef>) -> R,
     ) -> Vec<Option<R::Reply>> {
-        let steps = if has_clients(self.member) { STEPS_BESIDE_CLIENTS } else { 1 };
-        let at_once = questions.len().div_ceil(steps).max(1);
         let mut calls = Vec::new();
-        for (node, asked) in questions {
+        for (nth, (node, asked)) in questions.iter().enumerate() {
             let request = request(asked.iter().map(|(index, _)| self.chunks[*index]).collect());
-            calls.push(async move {
-                let began = Instant::now();
-                let reply = call_while_alive(self.net, *node, request).await;
-                if self.chunks.len() >= PACED_FROM_CHUNKS {
-                    give_way(self.member, began).await;
-                }
-                reply
-            });
+            calls.push(async move { (nth, call_while_alive(self.net, *node, request).await) });
         }
-        stream::iter(calls).buffered(at_once).collect().await
-    }
-}
-
-fn has_clients(member: &Member) -> bool {
-    member.foreground().recent(Duration::from_secs(1)).samples > 0
-}
-
-/// Beside clients, rests for as long as the step that `began` took. So a survey's share of a
-/// machine falls as that gets busier (rule 12).
-pub async fn give_way(member: &Member, began: Instant) {
-    if has_clients(member) {
-        sleep(began.elapsed().min(LONGEST_REST)).await;
+        // Each node begins with another peer, and no slow one holds up the calls behind it.
+        calls.rotate_left(questions.range(..self.net.me()).count());
+        let replies: BTreeMap<_, _> =
+            stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).collect().await;
+        replies.into_values().collect()
     }
 }
 
@@ -179,7 +157,7 @@ async fn call_while_alive<R: Request>(net: &Net, node: NodeId, request: R) -> Op
     let silent = async {
         loop {
             sleep(CHECK_PEER_EVERY).await;
-            if net.is_suspect(node) {
+            if net.is_silent(node) {
                 return;
             }
         }

@@ -79,6 +79,17 @@ impl Ledger {
         Self { accounts: self.accounts.clone(), written }
     }
 
+    /// Takes in the ledger of a range that merges into this one.
+    pub fn absorb(&mut self, other: Self) {
+        for (node, Account { progress, replies }) in other.accounts {
+            let start = progress.start;
+            self.advance(node, progress);
+            let mine = self.change(node);
+            let floor = (mine.progress.start, mine.progress.commit_floor);
+            mine.replies.extend(replies.into_iter().filter(|(at, _)| (start, *at) >= floor));
+        }
+    }
+
     pub fn take_changes(&mut self) -> Changes {
         let mut changes = Changes::new();
         for (node, written) in std::mem::take(&mut self.written) {

@@ -1,6 +1,7 @@
 //! What a log entry does to a range. Every replica computes the same from the same entries.
 
 pub mod ledger;
+pub mod merge;
 #[cfg(test)]
 mod tests;
 
@@ -15,7 +16,8 @@ use keyfall_types::{NodeId, RangeId, Revision, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::ledger::{Ledger, Seen};
-use crate::wire::{Commit, Outcome, Progress, Submission, decode, encode};
+use self::merge::Offer;
+use crate::wire::{Commit, Outcome, Progress, Submission, Target, decode, encode};
 
 const NEIGHBOURS_KEPT: usize = 8;
 
@@ -48,6 +50,13 @@ pub enum Order {
     /// The surveys of this view are about to read the rows, and will not see later commits.
     #[serde(with = "keyfall_types::only_v2")]
     Surveying(Revision),
+    /// The range is to become part of this one, and changes no more unless it thaws.
+    #[serde(with = "keyfall_types::only_v2")]
+    Freeze(Target),
+    #[serde(with = "keyfall_types::only_v2")]
+    Thaw(Target),
+    #[serde(with = "keyfall_types::only_v2")]
+    Absorb(Box<Offer>),
 }
 
 impl Order {
@@ -111,6 +120,9 @@ pub struct Shape {
     /// No chunks are adopted that were stored before this view and not confirmed since (rule 4).
     #[serde(default, with = "keyfall_types::since_v2")]
     pub surveyed: Revision,
+    /// It has offered its rows to this range, which may already serve them.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub frozen_for: Option<Target>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -136,6 +148,7 @@ impl Range {
             scatter: false,
             first_generation,
             surveyed: Revision::default(),
+            frozen_for: None,
         };
         Self { shape, ledger: Ledger::default() }
     }
@@ -150,7 +163,9 @@ impl Range {
         index: u64,
         order: Order,
     ) -> (Vec<Outcome>, Option<Child>) {
+        let is_frozen = self.shape.is_frozen();
         let outcomes = match order {
+            Order::Commit { commits, .. } if is_frozen => vec![Outcome::Elsewhere; commits.len()],
             Order::Commit { from, progress, stamp, commits } => {
                 let start = progress.start;
                 self.ledger.advance(from, progress);
@@ -159,6 +174,16 @@ impl Range {
             Order::Relayed { stamp, submissions } => (submissions.into_iter())
                 .flat_map(|one| self.apply(rows, index, Order::of_one(one, stamp)).0)
                 .collect(),
+            Order::Absorb(offer) => vec![self.absorb(rows, index, *offer)],
+            Order::Thaw(left) => {
+                self.thaw(index, left);
+                Vec::new()
+            }
+            _ if is_frozen => Vec::new(),
+            Order::Freeze(left) => {
+                self.freeze(index, left);
+                Vec::new()
+            }
             Order::Condemn { floors, released } => {
                 floors.into_iter().for_each(|(node, progress)| self.ledger.advance(node, progress));
                 released.iter().map(|owner| self.forget(rows, owner)).collect()
@@ -183,9 +208,10 @@ impl Range {
             return;
         }
         self.shape.descriptor.voters = voters.iter().map(|voter| voter.node).collect();
-        // Release 0.1.0 could count from a later entry than the change.
-        self.shape.descriptor.generation =
-            (self.shape.first_generation + index).max(self.shape.descriptor.generation);
+        // A frozen range must stay below the one that takes it in.
+        if !self.shape.is_frozen() {
+            self.shape.raise_generation(index, 0);
+        }
         self.shape.scatter = false;
     }
 
@@ -242,7 +268,7 @@ impl Range {
         }
         keyfall_objects::prepare_split(rows, self.span(), &split.at);
         let shape = &mut self.shape;
-        shape.descriptor.generation = shape.first_generation + index;
+        shape.raise_generation(index, 0);
         let end = shape.descriptor.span.end.replace(split.at.clone());
         let mut range = Self::new(RangeDescriptor {
             id: split.child,

@@ -16,8 +16,8 @@ use super::{Hosted, Server, space};
 use crate::leader;
 use crate::machine::{Order, Stamp};
 use crate::wire::{
-    AskBurden, AskIfSuspect, AskMembership, Declined, Hint, Judge, Outcome, RangeReply, Read,
-    ShortOfSpace, Spread, Submission, Target, Write, decode, encode,
+    Absorb, AskLeaderLoad, AskMembership, AskToMerge, Declined, Hint, Judge, Outcome, RangeReply,
+    Read, ShortOfSpace, Spread, Submission, Target, Write, decode, encode,
 };
 
 /// Once a reply has grown to this, its other queries are asked again.
@@ -48,18 +48,26 @@ pub fn serve(server: &Arc<Server>) {
             return Some(true);
         }
         // A removal counts only once it is committed, and only from a leader that still is one.
-        let applied = hosted.current().await.ok()?.applied().clone();
+        hosted.group.read_barrier().await.ok()?;
+        let applied = hosted.replica.header()?.applied.clone();
         let mut committed = applied.voters().into_iter().chain(applied.learners());
         Some(includes() || committed.any(|replica| replica == call.replica))
     });
-    handle(server, |server, AskIfSuspect(node)| async move { server.net.is_suspect(node) });
+    handle(server, |server, AskToMerge { left, right }| async move {
+        let answer = async |hosted: &Arc<Hosted>| leader::may_merge(&server, hosted, &right).await;
+        server.in_range(left, |_| false, answer).await
+    });
+    handle(server, |server, Absorb { left, offer }| async move {
+        let answer = async |hosted: &Arc<Hosted>| leader::absorb(&server, hosted, offer).await;
+        server.in_range(left, |_| false, answer).await
+    });
     let weak = Arc::downgrade(server);
     server.net.handle(move |peer, ShortOfSpace(room)| {
         ready(
             weak.upgrade().map(|server| space::spare(&server, peer.node, room)).unwrap_or_default(),
         )
     });
-    handle(server, |server, AskBurden| async move { leader::burden(&server) });
+    handle(server, |server, AskLeaderLoad| async move { leader::leader_load(&server) });
     handle(
         server,
         |server, _: SkipRecovery| async move { server.host.skip_recovery().len() as u32 },
@@ -104,7 +112,7 @@ impl Server {
         let spread =
             spread.filter(|_| leads && self.has_many_gateways(&hosted)).unwrap_or_default();
         let mut hint = Hint { leader, spread, ranges: Vec::new() };
-        if let Some(header) = hosted.replica.header()
+        if let Some(header) = hosted.replica.header().filter(|at| !at.shape.is_frozen())
             && (header.shape.descriptor.generation > target.generation
                 || result.as_ref().is_ok_and(moved))
         {

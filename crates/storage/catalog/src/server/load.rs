@@ -10,9 +10,6 @@ use crate::wire::Spread;
 
 const SAMPLES: usize = 128;
 const SHORTEST_WINDOW: Duration = Duration::from_millis(200);
-/// Going through a follower costs a further hop, so only a range this hot asks for it, and only if
-/// no cut would share its load.
-const SPREAD_PER_S: u64 = 1000;
 /// More than one small machine can take as single calls. There is no time to wait for a cut.
 const SURGE_PER_S: u64 = 2000;
 const SURGE_WINDOW: Duration = Duration::from_millis(100);
@@ -92,7 +89,6 @@ struct Metered {
     window: Window,
     opened: Instant,
     requests_per_s: Option<u64>,
-    lasting_spread: Spread,
     reads: Surge,
     writes: Surge,
 }
@@ -103,7 +99,6 @@ impl Default for Meter {
             window: Window::default(),
             opened: Instant::now(),
             requests_per_s: None,
-            lasting_spread: Spread::default(),
             reads: Surge::default(),
             writes: Surge::default(),
         }))
@@ -129,7 +124,7 @@ impl Meter {
     }
 
     /// Ends the window, unless it has only just opened, and scales its counts to one second.
-    pub fn close_window(&self, is_uncuttable: bool) -> Option<Window> {
+    pub fn close_window(&self) -> Option<Window> {
         let mut metered = self.0.lock();
         let length = Some(metered.opened.elapsed()).filter(|length| *length >= SHORTEST_WINDOW)?;
         let mut window = std::mem::take(&mut metered.window);
@@ -138,9 +133,6 @@ impl Meter {
         }
         metered.opened = Instant::now();
         metered.requests_per_s = Some(window.reads + window.writes);
-        let spreads = |per_s| is_uncuttable && per_s >= SPREAD_PER_S;
-        metered.lasting_spread =
-            Spread { reads: spreads(window.reads), writes: spreads(window.writes) };
         Some(window)
     }
 
@@ -148,7 +140,7 @@ impl Meter {
     pub fn reset(&self) {
         let mut metered = self.0.lock();
         (metered.window, metered.opened) = (Window::default(), Instant::now());
-        (metered.requests_per_s, metered.lasting_spread) = Default::default();
+        metered.requests_per_s = None;
     }
 
     /// `None` until a window has closed.
@@ -158,11 +150,8 @@ impl Meter {
 
     /// The calls that are too many for the leader alone, if there are many gateways.
     pub fn spread(&self) -> Spread {
-        let Metered { lasting_spread, reads, writes, .. } = &*self.0.lock();
-        Spread {
-            reads: lasting_spread.reads || reads.is_on(),
-            writes: lasting_spread.writes || writes.is_on(),
-        }
+        let Metered { reads, writes, .. } = &*self.0.lock();
+        Spread { reads: reads.is_on(), writes: writes.is_on() }
     }
 }
 
@@ -178,17 +167,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_surge_is_spread_at_once_and_a_lesser_load_only_if_it_cannot_be_cut() {
+    async fn a_surge_is_spread_at_once_and_a_lesser_load_is_not() {
         let (meter, writes) = (Meter::default(), Spread { reads: false, writes: true });
         write_for(&meter, 1000, 1).await;
-        meter.close_window(false);
+        meter.close_window();
         assert_eq!(meter.spread(), Spread::default());
         write_for(&meter, 100, 8).await;
         meter.reset();
         assert_eq!(meter.spread(), writes);
         write_for(&meter, 1000, 1).await;
         assert!(!meter.is_surging());
-        meter.close_window(true);
-        assert_eq!(meter.spread(), writes);
     }
 }

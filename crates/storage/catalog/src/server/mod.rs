@@ -28,8 +28,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use self::load::Meter;
+pub use self::space::can_take_entries;
 use crate::disk::{self, Database, Reader, Replica, Replicas};
-use crate::leader::{self, Office};
+use crate::leader::{self, Leaders};
 use crate::machine::Order;
 use crate::store::RowsIn;
 use crate::wire::{Declined, Outcome, Submission, decode};
@@ -47,7 +48,7 @@ pub struct Ranges {
 pub struct Server {
     pub net: Net,
     pub member: Member,
-    pub office: Office,
+    pub leaders: Leaders,
     data_dir: Arc<dyn Disk>,
     host: Host,
     spaces: space::Spaces,
@@ -98,6 +99,9 @@ impl Ranges {
         let mut config = HostConfig::on_disk(log, member.incarnation(), Role::Storage);
         config.clean_stop = member.stopped_cleanly();
         config.log_must_exist = !replicas.is_empty();
+        let spaces = space::Spaces::default();
+        let paused = spaces.paused.clone();
+        config.entry_gate = Some(Arc::new(move |group| !paused.lock().contains(&RangeId(group.0))));
         let factory = Arc::new(Opener(replicas.clone()));
         let opening = async {
             let host = Host::open(net.clone(), config, factory).await?;
@@ -118,16 +122,16 @@ impl Ranges {
         let server = Arc::new(Server {
             net,
             member,
-            office: Office::default(),
+            leaders: Leaders::default(),
             data_dir,
             host,
-            spaces: space::Spaces::default(),
+            spaces,
             hosted: RwLock::default(),
             tasks: TaskTracker::new(),
             stopping: CancellationToken::new(),
         });
         server.spawn(tending::tend_all(server.clone(), arrivals));
-        server.spawn(leader::run_office(server.clone()));
+        server.spawn(leader::run_shared_duties(server.clone()));
         server.spawn(earlier::remove_once_safe(server.clone()));
         server.spawn(space::watch(server.clone()));
         calls::serve(&server);
@@ -239,7 +243,17 @@ impl Hosted {
     /// The range's state, with everything that was committed before this call.
     pub async fn current(&self) -> Result<Reader, Declined> {
         self.group.read_barrier().await?;
-        self.replica.reader().ok_or(Declined::NoReplica)
+        self.replica
+            .reader()
+            .filter(|reader| !reader.shape().is_frozen())
+            .ok_or(Declined::NoReplica)
+    }
+
+    pub fn ensure_leader(&self) -> Result<(), keyfall_raft::RaftError> {
+        self.group
+            .is_leader()
+            .then_some(())
+            .ok_or(keyfall_raft::RaftError::NotLeader { leader: None })
     }
 
     pub async fn commit(&self, order: &Order) -> Result<Vec<Outcome>, Declined> {

@@ -105,7 +105,7 @@ pub fn spare(server: &Server, node: NodeId, room: Room) -> Vec<RangeId> {
 pub fn can_take_entries(server: &Server, node: NodeId) -> bool {
     server.spaces.of(node) < Room::Critical
         && server.member.view().is_up(node)
-        && !server.net.is_suspect(node)
+        && !server.net.is_silent(node)
 }
 
 pub async fn watch(server: Arc<Server>) {

@@ -10,7 +10,7 @@ use keyfall_proto::control::FindRanges;
 use keyfall_raft::{Group, GroupKey, Machine};
 use keyfall_types::Backoff;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Hosted, Meter, Server};
 use crate::disk::Replica;
@@ -98,27 +98,44 @@ async fn until_left_behind(server: &Server, hosted: &Hosted) {
     let mut wait = FIRST_MEMBERSHIP_CHECK;
     loop {
         let before = hosted.replica.applied();
-        sleep(jittered(wait)).await;
+        if timeout(jittered(wait), hosted.replica.until_frozen()).await.is_ok() {
+            sleep(jittered(FIRST_MEMBERSHIP_CHECK)).await;
+        }
         let quiet = !hosted.group.is_leader() && hosted.replica.applied() == before;
-        let member = if quiet { is_member(server, hosted).await } else { Some(true) };
+        let member =
+            if quiet || is_frozen(hosted) { is_member(server, hosted).await } else { Some(true) };
         wait = match member {
             Some(false) => return,
+            _ if is_frozen(hosted) => FIRST_MEMBERSHIP_CHECK,
             Some(true) => LATER_MEMBERSHIP_CHECKS,
             None => (wait * 2).min(LATER_MEMBERSHIP_CHECKS),
         };
     }
 }
 
+fn is_frozen(hosted: &Hosted) -> bool {
+    hosted.replica.header().is_some_and(|header| header.shape.is_frozen())
+}
+
 /// What the range's leader says, if it can be found.
 async fn is_member(server: &Server, hosted: &Hosted) -> Option<bool> {
     let question = AskMembership { range: hosted.replica.id(), replica: hosted.group.id() };
     let ask = |node| server.net.call(node, question.clone(), ASK_TIMEOUT);
-    if let Some(leader) = hosted.group.status().leader
+    if let Some(leader) = hosted.group.status().leader.filter(|_| !is_frozen(hosted))
         && let Ok(Some(answer)) = ask(leader.node).await
     {
         return Some(answer);
     }
-    for node in listing_of(server, hosted).await?.voters {
+    let listing = listing_of(server, hosted).await?;
+    // Only a range that has absorbed this one holds its start at a later generation.
+    if hosted.descriptor().is_some_and(|own| {
+        listing.id != own.id
+            && listing.span.contains(&own.span.start)
+            && listing.generation > own.generation
+    }) {
+        return Some(false);
+    }
+    for node in listing.voters {
         if let Ok(Some(answer)) = ask(node).await {
             return Some(answer);
         }

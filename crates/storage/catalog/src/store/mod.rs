@@ -54,8 +54,8 @@ pub trait RowStore: Send + Sync {
         Ok(())
     }
 
-    /// Whether a read will not have to wait for a write.
-    fn is_calm(&self) -> bool {
+    /// Whether a read will not have to wait for the disk.
+    fn is_in_memory(&self) -> bool {
         true
     }
 }

@@ -5,7 +5,7 @@ use keyfall_proto::view::Membership;
 use keyfall_types::NodeId;
 
 use crate::cluster::{Cluster, eventually, nodes};
-use crate::traffic::{Traffic, all_versions, newest, put_many};
+use crate::traffic::{Traffic, all_versions, delete, newest, put_many};
 
 fn drain(cluster: &mut Cluster, leaving: &[NodeId], placement: Vec<NodeId>) {
     cluster.world.lock().placement = placement;
@@ -113,5 +113,35 @@ async fn a_replica_that_was_removed_before_its_first_snapshot_is_erased() {
     cluster.start_node(newcomer).await.unwrap();
     eventually("the replica again", || cluster.replicas_on(newcomer) == 1).await;
     eventually("the erasure", || cluster.replicas_on(newcomer) == 0).await;
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn emptied_ranges_merge_and_keep_what_is_left_through_crashes() {
+    let delete_grace = Duration::from_secs(2);
+    let settings = Settings { range_split_bytes: 30_000, delete_grace, ..Settings::default() };
+    let mut cluster = Cluster::in_memory(3, 3, settings).await;
+    let stored = put_many(&cluster.catalog, 2000).await;
+    eventually("splits", || cluster.leaders().len() >= 10).await;
+    // This gateway then knows ranges that will be gone.
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 2000);
+    for (_, one) in stored.iter().enumerate().filter(|(n, _)| n % 250 != 0) {
+        delete(&cluster.catalog, one).await;
+    }
+    for round in 0..90 {
+        tokio::time::sleep(Duration::from_secs(13)).await;
+        if round < 9 {
+            cluster.kill(NodeId(round % 3 + 1)).await;
+            cluster.start_node(NodeId(round % 3 + 1)).await.unwrap();
+        }
+        let n = round as usize % 8 * 250;
+        assert_eq!(newest(&cluster.catalog, &format!("many-{n:06}")).await, stored[n].version);
+    }
+    assert_eq!(nodes(1..=3).into_iter().map(|node| cluster.replicas_on(node)).max(), Some(1));
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 8);
+    // They can split again where they did before.
+    put_many(&cluster.catalog, 2000).await;
+    eventually("splits again", || cluster.leaders().len() >= 10).await;
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 2008);
     cluster.stop().await;
 }

@@ -10,7 +10,7 @@ use keyfall_types::{ChunkId, NodeId};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, DISK_BYTES, nodes};
-use crate::traffic::{bucket, delete, newest, put, put_command};
+use crate::traffic::{all_versions, bucket, delete, newest, put, put_command, put_many};
 
 const HEADROOM_BYTES: u64 = DISK_BYTES / 16;
 
@@ -57,5 +57,20 @@ async fn a17_full_disks_stop_new_objects_and_neither_reads_nor_deletes() {
         leave_free(&cluster, node, DISK_BYTES).await;
     }
     put(catalog, "again").await;
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a17_a_voter_that_is_full_alone_falls_behind_and_later_catches_up() {
+    let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let full = cluster.a_leader().await;
+    leave_free(&cluster, full, 100_000).await;
+    put_many(&cluster.catalog, 2000).await;
+    assert!(cluster.memory_disks[&full].space().unwrap().free_bytes > 50_000);
+
+    leave_free(&cluster, full, DISK_BYTES).await;
+    cluster.kill(nodes(1..=3).into_iter().find(|node| *node != full).unwrap()).await;
+    put(&cluster.catalog, "after").await;
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 2001);
     cluster.stop().await;
 }

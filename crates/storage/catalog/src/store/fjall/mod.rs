@@ -27,6 +27,8 @@ const JOURNAL_BYTES: u64 = 64 << 20;
 /// With more, fjall's first worker spins for as long as another compacts.
 const WORKER_THREADS: usize = 1;
 const WRITE_BACK_BYTES: u64 = 1 << 20;
+/// Tables are compressed, and the cache is not.
+const CACHED_TABLE_BYTES: u64 = CACHE_BYTES / 4;
 const OPEN_FILES: usize = 256;
 
 pub struct Fjall {
@@ -55,6 +57,9 @@ impl Fjall {
             .open()
             .map_err(explain)?;
         let keyspace = engine.keyspace("catalog", options).map_err(explain)?;
+        if keyspace.disk_space() <= CACHED_TABLE_BYTES {
+            keyspace.iter().try_for_each(|row| row.key().map(drop)).map_err(explain)?;
+        }
         let (written_bytes, sealed_memtables) = Default::default();
         Ok(Self { engine, keyspace, dir: dir.into(), written_bytes, sealed_memtables })
     }
@@ -114,8 +119,11 @@ impl RowStore for Fjall {
     }
 
     /// To finish a flush or a compaction, fjall syncs under a lock that every read takes.
-    fn is_calm(&self) -> bool {
-        self.engine.write_buffer_size() < MEMTABLE_BYTES && self.engine.active_compactions() == 0
+    /// And larger tables do not fit the cache.
+    fn is_in_memory(&self) -> bool {
+        self.engine.write_buffer_size() < MEMTABLE_BYTES
+            && self.engine.active_compactions() == 0
+            && self.keyspace.disk_space() <= CACHED_TABLE_BYTES
     }
 }
 

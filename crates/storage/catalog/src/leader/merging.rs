@@ -1,0 +1,157 @@
+//! Merges a small, idle range into the one before it, if that is small and idle too. So between any
+//! two large ranges at most one small one lasts. `machine::merge` has the rules.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use keyfall_net::Request;
+use keyfall_objects::{Rows, Table};
+use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
+use keyfall_proto::control::FindRanges;
+use keyfall_types::{Backoff, FormatVersion};
+use tokio::time::sleep;
+
+use crate::jittered;
+use crate::machine::Order;
+use crate::machine::merge::{MAX_MERGED_BYTES, Offer};
+use crate::server::{Hosted, Server};
+use crate::wire::{Absorb, AskToMerge, Declined, Outcome, RangeReply, Target};
+
+const PERIOD: Duration = Duration::from_secs(10);
+/// A range that its neighbour turns down asks less and less often.
+const LONGEST_PERIOD: Duration = Duration::from_mins(5);
+/// Far below the load that splits a range.
+const IDLE_REQUESTS_PER_S: u64 = 10;
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub async fn merge_when_small(server: &Server, hosted: &Hosted) -> Infallible {
+    let (mut period, mut weighed_at) = (PERIOD, 0);
+    see_offer_through(server, hosted).await;
+    loop {
+        sleep(jittered(period)).await;
+        let may_merge = server.member.view().format >= FormatVersion::V2 && is_idle(hosted);
+        if !may_merge || !is_small(server, hosted, &mut weighed_at).await.unwrap_or(false) {
+            period = PERIOD;
+            continue;
+        }
+        let Some(right) = hosted.descriptor() else { continue };
+        let ask = |left| AskToMerge { left, right: right.clone() };
+        let Some(Some(left)) = ask_left(server, &right, ask).await else {
+            period = (period * 2).min(LONGEST_PERIOD);
+            continue;
+        };
+        // Whatever the answer, it may have committed.
+        _ = hosted.commit(&Order::Freeze(left)).await;
+        see_offer_through(server, hosted).await;
+    }
+}
+
+fn is_idle(hosted: &Hosted) -> bool {
+    hosted.meter.requests_per_s().is_some_and(|rate| rate <= IDLE_REQUESTS_PER_S)
+}
+
+/// Two of these together are still far from a split.
+fn small_bytes(server: &Server) -> u64 {
+    (server.member.view().settings.range_split_bytes / 8).min(MAX_MERGED_BYTES / 2)
+}
+
+/// Also corrects the range's estimate of its size, which leaves deletes out.
+async fn is_small(
+    server: &Server,
+    hosted: &Hosted,
+    weighed_at: &mut u64,
+) -> Result<bool, Declined> {
+    let (reader, limit) =
+        (hosted.replica.reader().ok_or(Declined::NoReplica)?, small_bytes(server));
+    let (span, estimate, index) =
+        (reader.span().clone(), reader.shape().bytes, reader.applied().index());
+    if estimate <= limit || std::mem::replace(weighed_at, index) == index {
+        return Ok(estimate <= limit);
+    }
+    let weighed = reader.scan_in_background(move |rows| weigh(rows, &span, limit)).await?;
+    let Some(bytes) = weighed else { return Ok(false) };
+    hosted.commit(&Order::Weighed { excess_bytes: estimate - bytes }).await.map(|_| true)
+}
+
+/// `None` if the rows have more than `limit` bytes.
+fn weigh(rows: &dyn Rows, span: &Span, limit: u64) -> Option<u64> {
+    let end = span.end.as_ref().map(|end| &end.0[..]);
+    let mut all = Table::ALL.into_iter().flat_map(|table| rows.scan(table, &span.start.0, end));
+    all.try_fold(0, |sum, (key, value)| {
+        Some(sum + (key.len() + value.len()) as u64).filter(|sum| *sum <= limit)
+    })
+}
+
+/// Returns once the range is known not to be frozen. One that was absorbed is erased first.
+async fn see_offer_through(server: &Server, hosted: &Hosted) {
+    let mut backoff = Backoff::between(Duration::from_millis(50), Duration::from_secs(2));
+    while offer(server, hosted).await.is_none() {
+        sleep(backoff.next_pause()).await;
+    }
+}
+
+/// `Some` if there is nothing to offer.
+async fn offer(server: &Server, hosted: &Hosted) -> Option<()> {
+    // An entry behind any freeze that is still on its way.
+    hosted.commit(&Order::Weighed { excess_bytes: 0 }).await.ok()?;
+    let Some(offer) = hosted.replica.offer().await.ok()? else { return Some(()) };
+    let (right, frozen_for) = (&offer.shape.descriptor, offer.shape.frozen_for?);
+    let outcomes =
+        ask_left(server, right, |left| Absorb { left, offer: offer.clone().into() }).await?;
+    if outcomes == [Outcome::Closed] {
+        hosted.commit(&Order::Thaw(frozen_for)).await.ok()?;
+    }
+    None
+}
+
+async fn ask_left<T, R: Request<Reply = RangeReply<T>>>(
+    server: &Server,
+    right: &RangeDescriptor,
+    request: impl Fn(Target) -> R,
+) -> Option<T> {
+    // Clients begin their search at the founding ranges, so those stay.
+    if server.member.view().first_ranges.iter().any(|first| first.id == right.id) {
+        return None;
+    }
+    // Where a range was cut, a name ends. No name lies between that and one byte less.
+    let start = &right.span.start.0;
+    let find = FindRanges { from: Position(start.slice(..start.len().checked_sub(1)?)), limit: 1 };
+    let left = server.member.call_control(find).await.ok()?.into_iter().next()?;
+    let target = Target { range: left.id, generation: left.generation };
+    for node in left.voters {
+        let reply = server.net.call(node, request(target), CALL_TIMEOUT).await;
+        if let Ok(RangeReply { result: Ok(answer), .. }) = reply {
+            return Some(answer);
+        }
+    }
+    None
+}
+
+pub async fn may_merge(
+    server: &Server,
+    hosted: &Hosted,
+    right: &RangeDescriptor,
+) -> Result<Option<Target>, Declined> {
+    hosted.ensure_leader()?;
+    let reader = hosted.current().await?;
+    let shape = reader.shape();
+    let is_willing = shape.borders(right) && shape.bytes <= small_bytes(server) && is_idle(hosted);
+    // A survey would have to read both again.
+    Ok((is_willing && server.member.view().surveys.is_empty()).then(|| shape.target()))
+}
+
+pub async fn absorb(
+    server: &Server,
+    hosted: &Hosted,
+    offer: Box<Offer>,
+) -> Result<Vec<Outcome>, Declined> {
+    let outcomes = hosted.commit(&Order::Absorb(offer)).await?;
+    // Clients of the frozen range wait until control knows.
+    if let (Some(range), [Outcome::Done(_)]) =
+        (super::shaping::describe(server, hosted), &outcomes[..])
+    {
+        tracing::info!(range = %range.id, "merged the next range into this one");
+        server.leaders.descriptors.post(range.id, range);
+    }
+    Ok(outcomes)
+}

@@ -1,0 +1,112 @@
+//! How a small range becomes part of its small neighbour to the left.
+//!
+//! The right one freezes, naming the left one and its generation, and sends it all its rows. The left
+//! one takes them only at that generation, and leaves it whether it takes them or not. So the offer is
+//! decided once, however often and late it arrives, and a refusal lets the right one thaw.
+
+use bytes::Bytes;
+use keyfall_objects::{Rows, RowsMut, Table};
+use keyfall_proto::catalog::RangeDescriptor;
+use serde::{Deserialize, Serialize};
+
+use super::ledger::Ledger;
+use super::{Range, Shape};
+use crate::wire::{Outcome, Target};
+
+/// Of each range's rows, and of the right one's ledger. The offer must fit in one log entry.
+pub const MAX_MERGED_BYTES: u64 = 1 << 20;
+
+/// A frozen range, whole.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub shape: Shape,
+    pub ledger: Vec<(Bytes, Bytes)>,
+    pub rows: Vec<(Table, Bytes, Bytes)>,
+}
+
+impl Offer {
+    pub fn of(shape: Shape, ledger: &Ledger, rows: &dyn Rows) -> Self {
+        let span = &shape.descriptor.span;
+        let of_table = |table| {
+            let scan = rows.scan(table, &span.start.0, span.end.as_ref().map(|end| &end.0[..]));
+            scan.map(move |(key, value)| (table, key, value))
+        };
+        let ledger = ledger.rows().map(|(key, value)| (key.into(), value)).collect();
+        Self { rows: Table::ALL.into_iter().flat_map(of_table).collect(), shape, ledger }
+    }
+}
+
+impl Shape {
+    pub fn target(&self) -> Target {
+        Target { range: self.descriptor.id, generation: self.descriptor.generation }
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.frozen_for.is_some()
+    }
+
+    /// Whether `right` is the very range that comes next, and not an earlier one that began there.
+    pub fn borders(&self, right: &RangeDescriptor) -> bool {
+        self.descriptor.span.end.as_ref() == Some(&right.span.start)
+            && self.neighbours.first().is_some_and(|next| next.id == right.id)
+    }
+
+    pub fn takes(&self, offer: &Offer) -> bool {
+        offer.shape.frozen_for == Some(self.target())
+            && !self.is_frozen()
+            && self.borders(&offer.shape.descriptor)
+            && self.bytes <= MAX_MERGED_BYTES
+    }
+
+    /// Moves to a later generation that is also above `floor`, for the entry at `index`.
+    pub fn raise_generation(&mut self, index: u64, floor: u64) {
+        let least = floor.max(self.descriptor.generation) + 1;
+        self.first_generation = self.first_generation.max(least.saturating_sub(index));
+        self.descriptor.generation = self.first_generation + index;
+    }
+}
+
+impl Range {
+    pub(super) fn freeze(&mut self, index: u64, left: Target) {
+        let ledger_bytes: usize =
+            self.ledger.rows().map(|(key, value)| key.len() + value.len()).sum();
+        if self.shape.bytes.max(ledger_bytes as u64) <= MAX_MERGED_BYTES {
+            self.shape.frozen_for = Some(left);
+            self.shape.raise_generation(index, 0);
+        }
+    }
+
+    pub(super) fn thaw(&mut self, index: u64, left: Target) {
+        if self.shape.frozen_for.take_if(|frozen_for| *frozen_for == left).is_some() {
+            self.shape.raise_generation(index, 0);
+        }
+    }
+
+    /// `Closed` if no range has taken the offer, or ever will.
+    pub(super) fn absorb(&mut self, rows: &mut dyn RowsMut, index: u64, offer: Offer) -> Outcome {
+        let ledger = Ledger::from_rows(offer.ledger.iter().cloned());
+        let (Some(left), Some(ledger)) = (offer.shape.frozen_for, ledger) else {
+            return Outcome::Malformed;
+        };
+        let (shape, right) = (&mut self.shape, &offer.shape.descriptor);
+        if !shape.takes(&offer) {
+            if left == shape.target() && !shape.is_frozen() {
+                shape.raise_generation(index, 0);
+            }
+            // Generations only grow along the ranges that have ended at this border.
+            let is_refused = shape.borders(right) && shape.descriptor.generation > left.generation;
+            return if is_refused { Outcome::Closed } else { Outcome::Elsewhere };
+        }
+        offer
+            .rows
+            .iter()
+            .for_each(|(table, key, value)| rows.put(*table, key.to_vec(), value.to_vec()));
+        shape.descriptor.span.end.clone_from(&right.span.end);
+        keyfall_objects::finish_merge(rows, &shape.descriptor.span, &right.span.start);
+        shape.raise_generation(index, right.generation);
+        shape.neighbours = offer.shape.neighbours;
+        shape.surveyed = shape.surveyed.max(offer.shape.surveyed);
+        self.ledger.absorb(ledger);
+        Outcome::Done(Bytes::new())
+    }
+}
