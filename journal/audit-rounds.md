@@ -53,3 +53,25 @@ These checks were taken out together, in one run.
 | The second audit copy | `a_release_waits_for_any_two_disks_and_no_third` |
 | The lease | `nothing_leaves_without_a_lease` |
 | The last look at the view, on a key node and in the cache | `a_call_that_is_under_way_at_the_fence_gives_nothing`, `keys_that_were_on_their_way_at_the_fence_are_dropped` |
+
+## A majority, and no timers
+
+Two syncs are no majority of five voters, so an entry now needs a majority. The author also lost its own hedger and its timed gap:
+every voter gets every round at once, and rounds run back to back.
+
+`key_speed` on 4 threads of the shared 32-core machine while others built on it, two runs each, taken by turns:
+
+| | With the hedger and the gap | Without |
+|---|---|---|
+| Audited reads a second, 512 readers | 32,700; 33,000 | 47,000; 41,600 |
+| Their p99 | 29 ms; 29 ms | 23 ms; 24 ms |
+| Sweep alone, copies a second | 565,000; 594,000 | 589,000; 539,000 |
+| CPU of the whole run, with more reads done without | 101 s; 96 s | 110 s; 100 s |
+
+Without them a voter makes more calls and syncs, which these closed loops on one machine may undervalue. It was not measured on real machines.
+
+**A damaged copy.** Setting it aside and fetching it again would stall reads for as long as the chain takes to copy, and would let
+`audit verify` pass after tampering. The author begins a new chain instead, which takes one round, and the copy stays where it is.
+
+**Archiving** takes whole chains, so that what stays on a key node still verifies from its first byte. The view names the archived
+heads, so a node that was down erases its copies too, and no node fetches them back.

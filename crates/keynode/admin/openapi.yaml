@@ -269,8 +269,46 @@ paths:
   /v1/backup:
     post:
       summary: Control's state, for `keyfall backup create`. It holds no key and no secret
+      requestBody: { content: { application/json: { schema: { type: [object, "null"], properties: { place: { type: string, description: "NODE:FOLDER, to register the backup" } } } } } }
       responses:
-        "200": { description: The state, content: { application/json: { schema: { type: object, properties: { control: { type: string, contentEncoding: base64 } } } } } }
+        "200": { description: The state, content: { application/json: { schema: { type: object, properties: { control: { type: string, contentEncoding: base64 }, registered: { type: boolean } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/backups:
+    get:
+      summary: The registered backups
+      responses:
+        "200": { description: One for each place, content: { application/json: { schema: { type: array, items: { type: object, properties: { place: { type: string }, finished_at: { type: [string, "null"] }, lacks_keys: { type: boolean }, holds_destroyed_keys: { type: boolean } } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Record that a backup is finished, or with `null` forget it
+      requestBody: { content: { application/json: { schema: { type: object, required: [place, finished_at_revision], properties: { place: { type: string }, finished_at_revision: { type: [integer, "null"] } } } } } }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/keys/{fingerprint}:
+    get:
+      summary: The tenant and version of a key, destroyed or not
+      parameters: [{ name: fingerprint, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200": { description: The key, content: { application/json: { schema: { type: object, properties: { tenant: { type: string }, key: { $ref: "#/components/schemas/Key" } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/audit/close:
+    post:
+      summary: Have every key node begin a new chain, for `keyfall audit archive`
+      responses:
+        "200": { description: "The new chains, and the names of tenants and nodes by id", content: { application/json: { schema: { type: object, properties: { open_chains: { type: array, items: { type: string } }, names: { type: object, additionalProperties: { type: object, additionalProperties: { type: string } } } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/audit/archived:
+    get:
+      summary: How far each chain is archived
+      responses:
+        "200": { description: The heads, content: { application/json: { schema: { type: array, items: { type: object, properties: { chain: { type: string }, entries: { type: integer }, hash: { type: string } } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Record that chains are in an archive. The key nodes then erase them
+      requestBody: { content: { application/json: { schema: { type: object, required: [place, heads], properties: { place: { type: string }, heads: { type: array, items: { type: object } } } } } } }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/settings:
@@ -577,6 +615,7 @@ components:
           type: object
           properties:
             certificate: { type: string, description: "The signing key node's, in PEM" }
+            cosignatures: { type: array, items: { type: object, properties: { certificate: { type: string }, value: { type: string } } }, description: "Further voters' `certificate` and `value`, over the same bytes" }
             value: { type: string, description: "ECDSA P-256, in hexadecimal" }
     AuditEntry:
       type: object

@@ -113,7 +113,9 @@ async fn a_backup_brings_back_lost_keys_but_no_destroyed_one() {
     let has_first_version = |node: &Node| {
         let is_it = |file: &PathBuf| {
             let name = file.file_name().unwrap().to_string_lossy();
-            name.contains("-1-") && !name.starts_with("0000000000000000")
+            name.contains("-1-")
+                && !name.starts_with("0000000000000000")
+                && !name.starts_with("ffffffffffffffff")
         };
         files_under(&node.data_dir.join("keys")).iter().any(is_it)
     };

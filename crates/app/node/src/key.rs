@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use keyfall_audit::{Audit, Reserve};
-use keyfall_control::{Control, ControlConfig};
+use keyfall_control::{Control, ControlConfig, StartError};
 use keyfall_keys::{KeyRing, KeyService};
-use keyfall_member::{Member, MemberConfig};
+use keyfall_member::{JoinError, Member, MemberConfig};
 use keyfall_net::Net;
+use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -26,19 +27,14 @@ impl KeyParts {
         let (data, root_key) = (host.data, host.root_key.context("a key node needs `root_key`")?);
         let mut reserve = Reserve::start(data.clone()).await;
         let ring = KeyRing::open(net.clone(), data.clone(), root_key).await?;
-        let (control, member) = if config.kind == NodeKind::KeyVoter {
-            let gate = ring.clone();
-            let control_config = ControlConfig {
-                member: config,
-                genesis: host.genesis,
-                may_vote: Arc::new(move || gate.may_vote()),
-            };
-            let control = Control::start(net.clone(), control_config).await?;
-            ring.follow(control.view());
-            let member = control.join().await?;
-            (Some(control), member)
-        } else {
-            (None, Member::join(net.clone(), config).await?)
+        let voters: Vec<_> = config.key_nodes.iter().map(|(id, _)| *id).collect();
+        let (control, member) = match join(&net, config, host.genesis, &ring).await {
+            Err(error) if is_refusal(&error) && ring.erase_if_it_has_left(&voters).await? => {
+                bail!(
+                    "this key node has left the cluster, and has erased its keys and its root key"
+                )
+            }
+            joined => joined?,
         };
         let audit = Audit::start(net.clone(), member.clone(), data).await?;
         let keys = KeyService::start(net.clone(), member.clone(), ring, audit);
@@ -54,6 +50,29 @@ impl KeyParts {
             control.stop().await;
         }
     }
+}
+
+async fn join(
+    net: &Net,
+    config: MemberConfig,
+    genesis: Option<Genesis>,
+    ring: &KeyRing,
+) -> Result<(Option<Control>, Member)> {
+    if config.kind != NodeKind::KeyVoter {
+        return Ok((None, Member::join(net.clone(), config).await?));
+    }
+    let gate = ring.clone();
+    let may_vote = Arc::new(move || gate.may_vote());
+    let control =
+        Control::start(net.clone(), ControlConfig { member: config, genesis, may_vote }).await?;
+    ring.follow(control.view());
+    let member = control.join().await?;
+    Ok((Some(control), member))
+}
+
+fn is_refusal(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(JoinError::Refused(_)))
+        || matches!(error.downcast_ref(), Some(StartError::Join(JoinError::Refused(_))))
 }
 
 /// Where key calls are served. On the node's other threads, every step of a renewal or an election

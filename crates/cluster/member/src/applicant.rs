@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::known_keys::KeyMemory;
 use crate::leader::LeaderFinder;
 use crate::mark_file::{MarkFile, read_disk_mark};
 use crate::member::{CALL_PATIENCE, Member, Shared};
@@ -145,6 +146,12 @@ impl Applicant {
         member.shared.want(registered.revision);
         _ = member.watch().wait_for(|view| view.revision >= registered.revision).await;
         member.spawn(|shared| self.known.clone().remember(disk, shared.views.subscribe()));
+        if self.config.kind == NodeKind::Storage {
+            let memory =
+                Arc::new(KeyMemory::recall(self.config.disk.clone(), &member.view()).await?);
+            member.add_fence_keeper(memory.clone());
+            member.spawn(|shared| memory.tell_control(shared));
+        }
         Ok(member)
     }
 

@@ -23,9 +23,10 @@ pub trait FenceKeeper: Send + Sync + 'static {
 }
 
 fn keys_changed(old: &ClusterView, new: &ClusterView) -> bool {
-    changes(&old.tenants, &new.tenants).any(|(id, tenant)| {
-        old.tenants.get(id).map(|old| &old.live_keys) != tenant.map(|new| &new.live_keys)
-    })
+    old.cluster_keys != new.cluster_keys
+        || changes(&old.tenants, &new.tenants).any(|(id, tenant)| {
+            old.tenants.get(id).map(|old| &old.live_keys) != tenant.map(|new| &new.live_keys)
+        })
 }
 
 impl Shared {

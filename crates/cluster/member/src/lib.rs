@@ -8,6 +8,7 @@ mod fake;
 mod fences;
 mod follow;
 mod foreground;
+mod known_keys;
 mod leader;
 mod lease;
 mod mark_file;

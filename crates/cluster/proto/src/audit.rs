@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::{KeyError, Purpose};
 
-/// Adds operator actions to the audit. Answered once they are synced on two key nodes.
+/// Adds operator actions to the audit. Answered once they are synced on most voters.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordActions {
     pub actions: Vec<OperatorAction>,
@@ -27,7 +27,7 @@ pub struct OperatorAction {
     pub detail: String,
 }
 
-/// The newest entry of each audit chain that two key nodes hold, for a certificate.
+/// The newest entry of each audit chain that most voters hold, for a certificate.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AuditHeads;
 
@@ -38,6 +38,10 @@ pub struct ChainHead {
     /// In hexadecimal.
     pub hash: String,
 }
+
+/// The asked node begins a new chain, and replies with its name. Needs format 2.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseChain;
 
 /// One page of all chains' entries, merged by time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,6 +168,7 @@ impl fmt::Display for AuditProblem {
 }
 
 requests! {
+    CloseChain => Result<String, KeyError>, "audit.close", Background, [Key];
     RecordActions => Result<(), KeyError>, "audit.record", Foreground, [Key];
     AuditHeads => Result<Vec<ChainHead>, KeyError>, "audit.heads", Foreground, [Key];
     ListAudit => Result<AuditPage, KeyError>, "audit.list", Background, [Key];

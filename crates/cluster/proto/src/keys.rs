@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use keyfall_net::requests;
-use keyfall_types::{ChunkId, Fingerprint, Incarnation, KeyVersion, NodeId, Revision, TenantId};
+use keyfall_types::{
+    ChunkId, Fingerprint, Incarnation, KeyVersion, NodeId, Revision, Start, TenantId,
+};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 pub use crate::audit::{AuditHeads, ChainHead, OperatorAction, RecordActions};
+use crate::control::ControlResult;
 use crate::view::{ClusterView, KeyState, LiveKey, Membership, Node, NodeKind, Tenant};
 
 /// The most keys that one call may mint or unwrap.
@@ -16,6 +19,9 @@ pub const MAX_KEYS_PER_CALL: usize = 16_384;
 
 /// The name under which the key that S3 secrets derive from is kept. No tenant has id zero.
 pub const CREDENTIAL_KEY: (TenantId, KeyVersion) = (TenantId(0), KeyVersion::FIRST);
+
+/// The name of the key that storage nodes' own sealing keys derive from. No tenant has this id.
+pub const SEALING_KEY: (TenantId, KeyVersion) = (TenantId(u64::MAX), KeyVersion::FIRST);
 
 /// Seals one chunk.
 #[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
@@ -27,7 +33,7 @@ impl fmt::Debug for DataKey {
     }
 }
 
-/// The bytes of a tenant key or a root key. Only key nodes ever hold them.
+/// The bytes of a tenant key or a root key. Only key nodes ever hold those. Also a storage node's sealing key.
 #[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 pub struct KeyMaterial(pub [u8; 32]);
 
@@ -132,6 +138,12 @@ impl KnownKeys {
         Self { name: tenant.name.clone(), active: tenant.active, live: tenant.live_keys.clone() }
     }
 
+    /// The cluster's sealing key, as if it were a tenant's.
+    pub fn of_sealing_key(fingerprint: Fingerprint) -> Self {
+        let live = [(SEALING_KEY.1, LiveKey { fingerprint, revoked: false })].into();
+        Self { name: String::new(), active: SEALING_KEY.1, live }
+    }
+
     /// Whether the version may no longer take writes.
     pub fn fences(&self, version: KeyVersion) -> bool {
         version <= self.active && self.live.get(&version).is_none_or(|key| key.revoked)
@@ -157,6 +169,26 @@ impl KnownKeys {
 }
 
 impl ClusterView {
+    /// The fingerprint of a version of the credential key, or of the sealing key.
+    pub fn cluster_key(&self, name: (TenantId, KeyVersion)) -> Option<Fingerprint> {
+        if name == CREDENTIAL_KEY {
+            self.credential_key
+        } else {
+            self.cluster_keys.get(&name).copied()
+        }
+    }
+
+    /// The version that new access keys' secrets derive from.
+    pub fn credential_version(&self) -> KeyVersion {
+        let mut names = self.cluster_keys.keys();
+        names.rfind(|name| name.0 == CREDENTIAL_KEY.0).unwrap_or(&CREDENTIAL_KEY).1
+    }
+
+    /// Whether the chain's first `entries` have been moved to an archive.
+    pub fn has_archived(&self, chain: &str, entries: u64) -> bool {
+        self.archived_chains.get(chain).is_some_and(|head| head.entries >= entries)
+    }
+
     pub fn key_holders(&self) -> Vec<KeyHolder> {
         let holder = |(node, Node { kind, incarnation, .. }): (NodeId, &Node)| KeyHolder {
             node,
@@ -224,7 +256,7 @@ pub struct Unwrap {
     pub revision: Revision,
 }
 
-/// Data keys of revoked versions. Answered once the audit entry is synced on two key nodes.
+/// Data keys of revoked versions. Answered once the audit entry is synced on most voters.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CustodianUnwrap {
     pub unwrap: Unwrap,
@@ -252,6 +284,28 @@ pub struct AccessSecret {
     pub revision: Revision,
 }
 
+/// The caller's own key for what it keeps beside the chunks. Needs format 2, and no lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeSealingKey {
+    /// Of the cluster's sealing key.
+    pub fingerprint: Fingerprint,
+}
+
+/// Once in each start: what the disk knows beyond the view. The reply is a revision that has
+/// whatever control took from it. Needs format 2.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportKnownKeys {
+    pub start: Start,
+    pub ahead: BTreeMap<TenantId, KnownKeys>,
+}
+
+/// From a key node that control has turned away: must it erase its keys? `Blocked` until the voters
+/// hold them all. The node asks again with `has_erased`, for the audit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MustEraseKeys {
+    pub has_erased: bool,
+}
+
 /// The asked key node draws a new root key, seals its key files under it and erases the old ones.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RotateRootKey;
@@ -264,6 +318,9 @@ pub struct RootKeyRotated {
 }
 
 requests! {
+    MustEraseKeys => ControlResult<bool>, "control.must-erase-keys", Consensus, [Key], OPEN_TO_EVICTED;
+    NodeSealingKey => Result<KeyMaterial, KeyError>, "keys.sealing-key", Foreground, [Storage], OPEN_TO_EVICTED;
+    ReportKnownKeys => ControlResult<Revision>, "control.known-keys", Foreground, [Storage];
     RotateRootKey => Result<RootKeyRotated, KeyError>, "keys.rotate-root", Background, [Key];
     PrepareKeys => Result<Vec<Fingerprint>, KeyError>, "keys.prepare", Foreground, [Key];
     Mint => MintReply, "keys.mint", Foreground, [Storage, Custodian];

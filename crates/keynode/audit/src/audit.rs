@@ -9,10 +9,11 @@ use keyfall_disk::{Disk, Queue};
 use keyfall_member::Member;
 use keyfall_net::{Net, Request, RpcError};
 use keyfall_proto::audit::{
-    AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, ListAudit, NewestAudit,
+    AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, CloseChain, ListAudit, NewestAudit,
     OperatorAction, RecordActions, VerifyAudit,
 };
 use keyfall_proto::keys::{KeyError, Purpose};
+use keyfall_proto::operator::Names;
 use keyfall_proto::view::{ClusterView, KeyState};
 use keyfall_types::NodeId;
 use parking_lot::Mutex;
@@ -181,15 +182,15 @@ impl Audit {
         if asked.cursor.0.is_empty() {
             library.fetch_missing().await;
         }
-        let (copies, view) = (library.copies(), library.member.view());
-        let page = library.disk.run(Queue::Reads, move || list::page(&copies, &view, asked));
+        let (copies, names) = (library.copies(), Names::of(&library.member.view()));
+        let page = library.disk.run(Queue::Reads, move || list::page(&copies, &names, asked));
         page.await.map_err(|error| error.to_string())
     }
 
     async fn newest_copies(&self, asked: NewestAudit) -> Answer<Vec<AuditLine>> {
         let library = &self.0.library;
-        let (copies, view) = (library.copies(), library.member.view());
-        let lines = library.disk.run(Queue::Reads, move || list::newest(&copies, &view, &asked));
+        let (copies, names) = (library.copies(), Names::of(&library.member.view()));
+        let lines = library.disk.run(Queue::Reads, move || list::newest(&copies, &names, &asked));
         lines.await.map_err(|error| error.to_string())
     }
 
@@ -208,11 +209,18 @@ impl Audit {
 
     fn serve(&self) {
         self.on(async |audit, RecordActions { actions }| audit.record_actions(actions).await);
+        self.on(async |audit, CloseChain| {
+            let author = &audit.0.author;
+            // On a full disk this fails, and the entries go into the next chain.
+            _ = author.commit(Vec::new()).await;
+            author.close(&author.chain(), "closed for an archive");
+            Ok(author.chain())
+        });
         self.on(async |audit, AuditHeads| audit.heads().await);
         self.on(async |audit, asked: ListAudit| audit.list(FromCopies(asked)).await);
         self.on(async |audit, asked: NewestAudit| audit.list(FromCopies(asked)).await);
         self.on(async |audit, asked: VerifyAudit| audit.verify(asked).await);
-        self.on(async |audit, asked: Append| audit.0.library.append(asked).await);
+        self.on(async |audit, asked: Append| audit.0.library.take(asked).await);
         self.on(async |audit, Tips| Ok(audit.0.library.tips()));
         self.on(async |audit, FromCopies(asked): FromCopies<ListAudit>| {
             audit.list_copies(asked).await

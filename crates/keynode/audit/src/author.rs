@@ -152,6 +152,10 @@ impl Author {
         synced.map(drop).map_err(|_| KeyError::unavailable(why))
     }
 
+    pub fn chain(&self) -> String {
+        self.tail.lock().chain.clone()
+    }
+
     /// Leaves `chain` as it is on every disk, and goes on in a new one. Entries that were not yet
     /// committed may end up in both.
     pub fn close(&self, chain: &str, why: &str) {

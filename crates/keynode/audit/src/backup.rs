@@ -24,7 +24,7 @@ pub async fn wait_for_heads(dir: &Path, heads: impl Iterator<Item = &ChainHead>)
     let disk = Arc::new(RealDisk::read_only(&audit_dir(dir))?);
     let entries = |chain: &str| match ChainCopy::peek(disk.clone(), chain.into()) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
-        tip => tip.map(|tip| tip.entries),
+        copy => copy.map(|copy| copy.tip().entries),
     };
     for head in heads {
         while entries(&head.chain)? < head.entries {
@@ -43,11 +43,15 @@ pub fn copy_chains(from: &Path, to: &Path) -> io::Result<BTreeMap<String, u64>> 
     let (mut entries, mut piece) = (BTreeMap::new(), vec![0; PIECE_BYTES]);
     for name in source.list()? {
         let Some(chain) = name.strip_suffix(CHAIN_SUFFIX) else { continue };
+        let file = match source.open(&name, Access::Cached) {
+            // It has just been archived.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            opened => opened?,
+        };
         let copy = match present.contains(&name) {
             true => ChainCopy::open(target.clone(), chain.into())?,
             false => ChainCopy::empty(target.clone(), chain.into()),
         };
-        let file = source.open(&name, Access::Cached)?;
         loop {
             let offset = copy.tip().bytes;
             let read = file.read_at(&mut piece, offset)?;
@@ -61,5 +65,6 @@ pub fn copy_chains(from: &Path, to: &Path) -> io::Result<BTreeMap<String, u64>> 
         }
         entries.insert(chain.to_owned(), copy.tip().entries);
     }
+    target.sync_dir()?;
     Ok(entries)
 }

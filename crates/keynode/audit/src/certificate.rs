@@ -2,12 +2,14 @@
 //!
 //! The signature covers every field but `signature`, as compact JSON with each object's keys in
 //! order. So a certificate survives being reformatted, and no change to what it says.
+//! Further voters sign the same bytes. How many must is written in each one's identity.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use keyfall_net::pki::{Identity, PkiError, Signature, Trust};
 use keyfall_net::{Peer, Role};
+use keyfall_types::NodeId;
 use serde::de::{self, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -23,20 +25,39 @@ pub enum CertificateError {
     Signature(#[from] PkiError),
     #[error("the certificate was signed by {} node {}, not by a key node", .0.role.name(), .0.node)]
     NotAKeyNode(Peer),
+    #[error("it takes the signatures of {needed} voting key nodes, and has {found}")]
+    TooFewSigners { needed: usize, found: usize },
 }
 
 #[derive(Debug)]
 pub struct Verified {
     /// Without the signature.
     pub contents: Value,
+    /// The key node that served it.
     pub signer: Peer,
+    /// The voters that signed it.
+    pub signers: BTreeSet<NodeId>,
 }
 
-/// The fields of `contents`, which must be a JSON object without fractions, and a `signature`.
-pub fn sign(contents: &impl Serialize, identity: &Identity) -> Value {
+#[derive(Serialize, Deserialize)]
+struct Signatures {
+    #[serde(flatten)]
+    first: Signature,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    cosignatures: Vec<Signature>,
+}
+
+/// `contents` must be a JSON object without fractions.
+pub fn signature(contents: &impl Serialize, identity: &Identity) -> Signature {
+    let json = serde_json::to_value(contents).expect("a certificate is JSON");
+    identity.sign(&Canonical::deserialize(&json).expect("a certificate has no fractions").message())
+}
+
+/// The fields of `contents`, and a `signature`.
+pub fn sign(contents: &impl Serialize, identity: &Identity, cosignatures: Vec<Signature>) -> Value {
     let mut json = serde_json::to_value(contents).expect("a certificate is JSON");
-    let canonical = Canonical::deserialize(&json).expect("a certificate has no fractions");
-    json[SIGNATURE_FIELD] = serde_json::json!(identity.sign(&canonical.message()));
+    let first = signature(contents, identity);
+    json[SIGNATURE_FIELD] = serde_json::json!(Signatures { first, cosignatures });
     json
 }
 
@@ -49,17 +70,28 @@ pub fn verify(json: &str, trust: &Trust) -> Result<Verified, CertificateError> {
     let written =
         fields.remove(SIGNATURE_FIELD).ok_or_else(|| malformed(&"it has no signature"))?;
     let written = serde_json::json!(written);
-    let signature = Signature::deserialize(&written).map_err(|e| malformed(&e))?;
+    let signatures = Signatures::deserialize(&written).map_err(|e| malformed(&e))?;
     // The signature does not cover itself, so nothing may hide in it.
-    if serde_json::json!(signature) != written {
+    if serde_json::json!(signatures) != written {
         return Err(PkiError::BadSignature.into());
     }
     let contents = Canonical::Object(fields);
-    let signer = trust.verify(&contents.message(), &signature)?;
-    if signer.role != Role::Key {
-        return Err(CertificateError::NotAKeyNode(signer));
+    let (message, mut needed) = (contents.message(), 1);
+    let (mut peers, mut signers) = (Vec::new(), BTreeSet::new());
+    for signature in [&signatures.first].into_iter().chain(&signatures.cosignatures) {
+        let peer = trust.verify(&message, signature)?;
+        if peer.role != Role::Key {
+            return Err(CertificateError::NotAKeyNode(peer));
+        }
+        let quorum = signature.quorum();
+        needed = needed.max(quorum.map_or(1, |quorum| quorum.signers));
+        signers.extend(quorum.is_none_or(|quorum| quorum.votes).then_some(peer.node));
+        peers.push(peer);
     }
-    Ok(Verified { contents: serde_json::json!(contents), signer })
+    if signers.len() < needed {
+        return Err(CertificateError::TooFewSigners { needed, found: signers.len() });
+    }
+    Ok(Verified { contents: serde_json::json!(contents), signer: peers[0], signers })
 }
 
 /// JSON that can be read in only one way: no key twice, and no fractions.
@@ -126,15 +158,14 @@ impl<'de> Visitor<'de> for CanonicalVisitor {
 
 #[cfg(test)]
 mod tests {
-    use keyfall_net::pki::Authority;
-    use keyfall_types::NodeId;
+    use keyfall_net::pki::{Authority, Quorum};
     use serde_json::json;
 
     use super::*;
 
     fn signed(authority: &Authority, role: Role) -> Value {
         let contents = json!({"tenant": "acme", "versions": [{"version": 1}], "fenced_at": null});
-        sign(&contents, &authority.issue(NodeId(2), role).unwrap())
+        sign(&contents, &authority.issue(NodeId(2), role).unwrap(), Vec::new())
     }
 
     #[test]
@@ -190,6 +221,29 @@ mod tests {
             certificate["signature"]["certificate"] = json!(respelled);
             assert!(verify(&certificate.to_string(), authority.trust()).is_err(), "{respelled}");
         }
+    }
+
+    #[test]
+    fn b3_a_certificate_takes_as_many_voters_as_their_identities_say() {
+        let authority = Authority::generate().unwrap();
+        let issue = |node, votes| {
+            authority.issue_for_key_node(NodeId(node), &[], Quorum { signers: 2, votes }).unwrap()
+        };
+        let (one, renewed, two, learner) =
+            (issue(1, true), issue(1, true), issue(2, true), issue(3, false));
+        let (contents, other) = (json!({"tenant": "acme"}), json!({"tenant": "other"}));
+        let signers = |first: &Identity, further: &[(&Identity, &Value)]| {
+            let further = further.iter().map(|(by, what)| signature(what, by)).collect();
+            let signed = sign(&contents, first, further).to_string();
+            verify(&signed, authority.trust()).map(|verified| verified.signers.len()).ok()
+        };
+        assert_eq!(signers(&one, &[(&two, &contents)]), Some(2));
+        assert_eq!(signers(&learner, &[(&one, &contents), (&two, &contents)]), Some(2));
+        assert_eq!(signers(&one, &[]), None);
+        assert_eq!(signers(&one, &[(&renewed, &contents)]), None);
+        assert_eq!(signers(&one, &[(&learner, &contents)]), None);
+        assert_eq!(signers(&one, &[(&two, &other)]), None);
+        assert_eq!(signers(&authority.issue(NodeId(1), Role::Key).unwrap(), &[]), Some(1));
     }
 
     #[test]

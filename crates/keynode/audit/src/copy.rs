@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyfall_disk::{Access, Disk, File, Format, frame, unframe};
-use keyfall_proto::audit::ChainFault;
+use keyfall_proto::audit::{ChainFault, ChainHead};
 use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -130,12 +130,15 @@ impl ChainCopy {
         Ok(copy)
     }
 
-    /// Where the sound entries of a copy end. Changes nothing, so its node may be writing to it.
-    pub fn peek(disk: Arc<dyn Disk>, name: String) -> io::Result<Tip> {
+    /// As far as its entries are sound. Changes nothing, so its node may be writing to it.
+    pub fn peek(disk: Arc<dyn Disk>, name: String) -> io::Result<Self> {
         let copy = Self::empty(disk, name);
         let file = copy.file()?;
         let size = file.size()?;
-        Ok(copy.read_index(file, size)?.0.tip())
+        let (index, fault) = copy.read_index(file, size)?;
+        *copy.index.lock() = index;
+        copy.stuck.store(fault.is_some(), Ordering::Relaxed);
+        Ok(copy)
     }
 
     /// From the saved marks and the entries after them. Also says what ended those, if not the file.
@@ -233,6 +236,19 @@ impl ChainCopy {
         }
         self.stuck.store(false, Ordering::Relaxed);
         self.disk.sync_dir()
+    }
+
+    /// Erases the copy if `archived` has all of it. A copy that differs or is damaged is evidence.
+    pub fn erase_if_within(&self, archived: &ChainHead) -> io::Result<bool> {
+        let mut writer = self.writer.lock();
+        let head = self.tip().head_of(&self.name);
+        if self.is_stuck() || head.entries >= archived.entries && head != *archived {
+            return Ok(false);
+        }
+        self.disk.remove(&self.index_file())?;
+        self.disk.remove(&self.chain_file())?;
+        (*writer, *self.index.lock()) = (Writer::default(), Index::new(&self.name));
+        Ok(true)
     }
 
     fn write(&self, writer: &mut Writer, offset: u64, frames: &[u8]) -> io::Result<()> {

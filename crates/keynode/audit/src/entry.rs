@@ -4,6 +4,7 @@ use keyfall_member::Member;
 use keyfall_net::Peer;
 use keyfall_proto::audit::{AuditLine, OperatorAction};
 use keyfall_proto::keys::Purpose;
+use keyfall_proto::operator::Names;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{ChunkId, Digest, KeyVersion, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -101,9 +102,12 @@ pub(crate) fn node_name(view: &ClusterView, node: NodeId) -> String {
 
 impl Entry {
     /// The line, but for its tenant and its place in a chain.
-    pub fn describe(self, view: &ClusterView) -> AuditLine {
+    pub fn describe(self, names: &Names) -> AuditLine {
         let Self { time, version, count, event } = self;
-        let by = |role: &str, node| format!("{role}:{}", node_name(view, node));
+        let by = |role: &str, node| match names.nodes.get(&node) {
+            Some(name) => format!("{role}:{name}"),
+            None => format!("{role}:node-{node}"),
+        };
         let line = |actor, action: &str| AuditLine {
             time,
             actor,

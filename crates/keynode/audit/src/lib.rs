@@ -3,6 +3,7 @@
 //! Each start of a key node begins a chain (`author`). Every voter keeps a copy of every chain
 //! (`library`): the author pushes new entries, and voters fetch from each other what they missed.
 
+mod archive;
 mod audit;
 mod author;
 mod backup;
@@ -17,6 +18,7 @@ mod peers;
 mod reserve;
 mod verify;
 
+pub use archive::Archive;
 pub use audit::Audit;
 pub use backup::{copy_chains, wait_for_heads};
 pub use entry::{Counted, Release};

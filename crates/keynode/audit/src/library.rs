@@ -8,13 +8,14 @@ use std::time::Duration;
 use keyfall_disk::{Disk, Queue};
 use keyfall_member::Member;
 use keyfall_net::Net;
+use keyfall_proto::standing::Work;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{Backoff, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
-use crate::copy::{CHAIN_SUFFIX, ChainCopy};
+use crate::copy::{CANNOT_GROW, CHAIN_SUFFIX, ChainCopy};
 use crate::frame::Tip;
 use crate::peers::{Answer, Append, ReadPiece, ask, gather_tips};
 use crate::reserve::check_room;
@@ -66,8 +67,10 @@ impl Library {
     }
 
     pub fn tips(&self) -> BTreeMap<String, Tip> {
+        let view = self.member.view();
         let tips = self.copies().into_iter().map(|copy| (copy.name.clone(), copy.tip()));
-        tips.filter(|(_, tip)| tip.entries > 0).collect()
+        tips.filter(|(chain, tip)| tip.entries > 0 && !view.has_archived(chain, tip.entries))
+            .collect()
     }
 
     /// An empty copy if the chain is new here.
@@ -94,13 +97,25 @@ impl Library {
             .map_err(|error| format!("chain {chain}: {error}"))
     }
 
-    pub async fn append(&self, Append { chain, offset, piece }: Append) -> Answer<u64> {
+    /// From a chain's author.
+    pub async fn take(&self, append: Append) -> Answer<u64> {
+        if self.member.view().archived_chains.contains_key(&append.chain) {
+            return Err(format!("{CANNOT_GROW} is archived"));
+        }
+        self.append(append).await
+    }
+
+    async fn append(&self, Append { chain, offset, piece }: Append) -> Answer<u64> {
         let disk = self.disk.clone();
         let append = move |copy: &ChainCopy| {
             check_room(&*disk)?;
             copy.append(offset, &piece)
         };
-        let length = self.with_copy(&chain, Queue::Writes, append).await?;
+        let length = self.with_copy(&chain, Queue::Writes, append).await;
+        // A damaged copy does not keep the node from its work: the chain's author begins another.
+        let trouble = length.clone().err().filter(|cause| !cause.contains(CANNOT_GROW));
+        self.member.report_trouble(Work::Audit, trouble);
+        let length = length?;
         if length < offset {
             self.gap_found.notify_one();
         }
@@ -121,7 +136,7 @@ impl Library {
             tokio::select! {
                 biased;
                 () = self.gap_found.notified() => {}
-                Ok(_) = views.wait_for(|new| voters(new) != voters(&view)) => retry = RETRY,
+                Ok(_) = views.wait_for(|new| voters(new) != voters(&view) || new.archived_chains != view.archived_chains) => retry = RETRY,
                 () = sleep(if is_done { FETCH_EVERY } else { retry.next_pause() }) => {}
             }
         }
@@ -131,11 +146,15 @@ impl Library {
     pub async fn fetch_missing(&self) {
         let _alone = self.fetching.lock().await;
         let view = self.member.view();
+        self.erase_archived(&view).await;
         let is_voter = self.is_voter(&view);
         let others = view.key_nodes().map(|(id, _)| id);
         let peers: Vec<_> =
             others.filter(|id| *id != self.net.me() && !self.net.is_suspect(*id)).collect();
-        let answers = gather_tips(&self.net, peers, TIPS_TIMEOUT).await;
+        let mut answers = gather_tips(&self.net, peers, TIPS_TIMEOUT).await;
+        for tips in answers.values_mut() {
+            tips.retain(|chain, tip| !view.has_archived(chain, tip.entries));
+        }
         for (&peer, tips) in &answers {
             for (chain, tip) in tips {
                 let wanted = is_voter || self.copies.lock().contains_key(chain);
@@ -154,6 +173,18 @@ impl Library {
             };
             if answers.get(&voter).is_some_and(|tips| tips.iter().all(has)) {
                 self.level_with.send_if_modified(|voters| voters.insert(voter));
+            }
+        }
+    }
+
+    async fn erase_archived(&self, view: &ClusterView) {
+        for copy in self.copies() {
+            let Some(head) = view.archived_chains.get(&copy.name).cloned() else { continue };
+            let erase = move |copy: &ChainCopy| copy.erase_if_within(&head);
+            match self.with_copy(&copy.name, Queue::Writes, erase).await {
+                Ok(true) => drop(self.copies.lock().remove(&copy.name)),
+                Ok(false) => {}
+                Err(cause) => tracing::warn!(cause, "cannot erase an archived chain"),
             }
         }
     }

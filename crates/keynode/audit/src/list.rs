@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use keyfall_proto::audit::{AuditLine, AuditPage, ListAudit, NewestAudit};
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::operator::Names;
 use keyfall_types::TenantId;
 
 use crate::copy::ChainCopy;
@@ -27,7 +27,7 @@ impl Source<'_> {
     fn next_line(
         &mut self,
         tenant: Option<TenantId>,
-        view: &ClusterView,
+        names: &Names,
     ) -> io::Result<Option<AuditLine>> {
         let chain = &self.copy.name;
         let damaged =
@@ -47,13 +47,12 @@ impl Source<'_> {
             match walk.next().map_err(|_| damaged())? {
                 None => self.walk = None,
                 Some(frame) if tenant.is_none() || frame.label.tenant == tenant => {
-                    let name =
-                        |id| view.tenants.get(&id).map_or(format!("{id}"), |t| t.name.clone());
+                    let name = |id| names.tenants.get(&id).map_or(format!("{id}"), String::clone);
                     return Ok(Some(AuditLine {
                         tenant: frame.label.tenant.map(name),
                         chain: chain.clone(),
                         entry: frame.label.number,
-                        ..frame.entry()?.describe(view)
+                        ..frame.entry()?.describe(names)
                     }));
                 }
                 Some(_) => {}
@@ -64,7 +63,7 @@ impl Source<'_> {
 
 pub(crate) fn page(
     copies: &[Arc<ChainCopy>],
-    view: &ClusterView,
+    names: &Names,
     asked: ListAudit,
 ) -> io::Result<AuditPage> {
     let ListAudit { tenant, mut cursor, limit } = asked;
@@ -73,7 +72,7 @@ pub(crate) fn page(
         copies.iter().map(|copy| Source { copy, offset: offset(copy), walk: None }).collect();
     let mut upcoming = BTreeMap::new();
     for (place, source) in sources.iter_mut().enumerate() {
-        upcoming.extend(source.next_line(tenant, view)?.map(|line| ((line.time, place), line)));
+        upcoming.extend(source.next_line(tenant, names)?.map(|line| ((line.time, place), line)));
     }
     let (mut lines, mut chunks) = (Vec::new(), 0);
     while lines.len() < (limit as usize).clamp(1, MAX_LINES)
@@ -82,8 +81,9 @@ pub(crate) fn page(
     {
         chunks += line.chunks.len();
         lines.push(line);
-        upcoming
-            .extend(sources[place].next_line(tenant, view)?.map(|line| ((line.time, place), line)));
+        upcoming.extend(
+            sources[place].next_line(tenant, names)?.map(|line| ((line.time, place), line)),
+        );
     }
     let moved = sources.iter().filter(|source| source.offset > 0);
     cursor.0.extend(moved.map(|source| (source.copy.name.clone(), source.offset)));
@@ -92,7 +92,7 @@ pub(crate) fn page(
 
 pub(crate) fn newest(
     copies: &[Arc<ChainCopy>],
-    view: &ClusterView,
+    names: &Names,
     asked: &NewestAudit,
 ) -> io::Result<Vec<AuditLine>> {
     let limit = (asked.limit as usize).clamp(1, MAX_NEWEST);
@@ -101,7 +101,7 @@ pub(crate) fn newest(
         let mut source =
             Source { copy, offset: start_of_last(copy, asked.tenant, limit)?, walk: None };
         for line in
-            std::iter::from_fn(|| source.next_line(asked.tenant, view).transpose()).take(limit)
+            std::iter::from_fn(|| source.next_line(asked.tenant, names).transpose()).take(limit)
         {
             lines.push(line?);
         }

@@ -84,6 +84,15 @@ fn check_copy(copy: &ChainCopy, mut claims: Vec<Claim>) -> Finding {
     finding
 }
 
+/// The first flaw of a copy that has no peer to be compared with. Blocks.
+pub(crate) fn check_against(copy: &ChainCopy, heads: &[ChainHead]) -> Option<Flaw> {
+    let heads = heads.iter().filter(|head| head.chain == copy.name);
+    let claim =
+        |head: &ChainHead| Claim { entries: head.entries, hash: head.hash.clone(), by: None };
+    let finding = check_copy(copy, heads.map(claim).collect());
+    finding.damage.or(finding.unmet.first().map(|(_, flaw)| *flaw))
+}
+
 /// Which voters' copies of one chain are at fault. Where copies differ, a majority is believed.
 fn judge(findings: &BTreeMap<NodeId, Finding>, voters: usize) -> BTreeMap<NodeId, Flaw> {
     let mut disputes: BTreeMap<NodeId, BTreeMap<NodeId, Flaw>> = BTreeMap::new();
@@ -164,7 +173,9 @@ impl Library {
         let mut claim = |chain: &String, entries, hash, by| {
             claims.entry(chain.clone()).or_default().push(Claim { entries, hash, by });
         };
-        heads.iter().for_each(|head| claim(&head.chain, head.entries, head.hash.clone(), None));
+        for head in heads.iter().filter(|head| !view.has_archived(&head.chain, head.entries)) {
+            claim(&head.chain, head.entries, head.hash.clone(), None);
+        }
         for (node, tips) in &tips {
             let kept = |chain| !replace.get(node).is_some_and(|chains| chains.contains(chain));
             for (chain, tip) in tips.iter().filter(|(chain, _)| kept(*chain)) {

@@ -43,6 +43,11 @@ pub fn read_key_file(
     Ok((name, roots.all().iter().find_map(unseal).ok_or(FormatError::Damaged)?))
 }
 
+/// Which key a key file holds. That needs no root key.
+pub fn name_in_key_file(bytes: &[u8]) -> Option<KeyName> {
+    Some(KeyFile::decode(bytes).ok()?.name)
+}
+
 /// How a file's name shows which root key sealed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RootId([u8; 8]);

@@ -6,6 +6,7 @@
 mod backup;
 mod exchange;
 mod files;
+mod leaving;
 mod ring;
 mod root;
 mod roster;
@@ -14,7 +15,7 @@ mod tending;
 mod upkeep;
 
 pub use backup::{BackedUp, KeyPlace, Restored, back_up_keys, restore_keys};
-pub use files::read_key_file;
+pub use files::{name_in_key_file, read_key_file};
 pub use ring::KeyRing;
 pub use root::{RootKeyFile, RootKeys, create_root_key};
 pub use roster::{KeyName, live_keys};

@@ -52,6 +52,8 @@ pub(crate) struct Inner {
     /// The roster or the files have changed.
     pub changed: Notify,
     pub report: watch::Sender<KeyReport>,
+    /// Why the last try to erase or store a key failed.
+    pub trouble: watch::Sender<Option<String>>,
     may_vote: AtomicBool,
     stopped: CancellationToken,
 }
@@ -103,6 +105,7 @@ impl KeyRing {
             state: RwLock::new(state),
             changed: Notify::new(),
             report: watch::Sender::default(),
+            trouble: watch::Sender::default(),
             stopped: CancellationToken::new(),
         }));
         ring.change(|_| {});
@@ -122,6 +125,7 @@ impl KeyRing {
                 let view = views.borrow_and_update().clone();
                 let same = view.tenants.ptr_eq(&seen.tenants)
                     && view.credential_key == seen.credential_key
+                    && view.cluster_keys == seen.cluster_keys
                     && view.key_holders() == seen.key_holders();
                 if !same {
                     ring.adopt(Roster::of(&view));

@@ -145,6 +145,19 @@ impl RootKeys {
         self.replaced_by(self.materials[..1].to_vec())
     }
 
+    /// Overwrites before it unlinks, so that the key does not linger in free blocks.
+    pub(crate) fn erase(&self) -> io::Result<()> {
+        let RootKeyFile { writer, name, .. } = &self.file;
+        let erase = || {
+            let file = writer.open(name, Access::Cached)?;
+            file.write_at(&vec![0; file.size()? as usize], 0)?;
+            file.sync()?;
+            writer.remove(name)?;
+            writer.sync_dir()
+        };
+        erase().map_err(|error| self.file.explain("erase", error))
+    }
+
     fn replaced_by(&self, materials: Vec<KeyMaterial>) -> io::Result<Self> {
         self.file.save(&materials)?;
         Ok(Self::new(self.file.clone(), materials))

@@ -45,20 +45,19 @@ impl Roster {
         let versions = |tenant: &Tenant| {
             tenant.live_keys.iter().map(|(version, key)| (*version, key.fingerprint)).collect()
         };
-        let (credential_owner, credential_version) = CREDENTIAL_KEY;
-        let credential =
-            view.credential_key.map(|key| (credential_owner, vec![(credential_version, key)]));
+        let mut live: BTreeMap<_, Vec<_>> =
+            view.tenants.iter().map(|(id, tenant)| (*id, versions(tenant))).collect();
+        let first = view.credential_key.map(|key| (CREDENTIAL_KEY, key));
+        let later = view.cluster_keys.iter().map(|(name, key)| (*name, *key));
+        for ((owner, version), key) in first.into_iter().chain(later) {
+            live.entry(owner).or_default().push((version, key));
+        }
         Self {
             revision: view.revision,
             key_nodes: view.key_nodes().map(|(id, _)| id).collect(),
             voters: view.key_voters().collect(),
             evicted: view.former_key_nodes().collect(),
-            live: view
-                .tenants
-                .iter()
-                .map(|(id, tenant)| (*id, versions(tenant)))
-                .chain(credential)
-                .collect(),
+            live,
         }
     }
 

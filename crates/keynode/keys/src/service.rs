@@ -10,14 +10,16 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use keyfall_audit::{Audit, Counted, Release};
-use keyfall_crypto::derive_secret;
+use keyfall_crypto::{derive_secret, node_sealing_key};
 use keyfall_member::{FenceKeeper, Member};
 use keyfall_net::{Net, Peer, Request};
 use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::{
     AccessSecret, Bulk, CREDENTIAL_KEY, CustodianUnwrap, DataKey, Envelope, KeyError, Keys,
-    MAX_KEYS_PER_CALL, Mint, MintReply, RotateRootKey, Secret, Unwrap, UnwrapPath, UnwrapReply,
+    MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, RotateRootKey, SEALING_KEY, Secret, Unwrap,
+    UnwrapPath, UnwrapReply,
 };
+use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, KeyState};
 use keyfall_types::{KeyVersion, TenantId};
 use prometheus_client::metrics::counter::Counter;
@@ -28,6 +30,8 @@ use crate::roster::KeyName;
 
 /// About 100 us of work. A larger call yields between slices, so control's tasks keep running.
 const SLICE: usize = 128;
+
+const DENIED: &str = "a node that is being evicted gets no keys";
 
 type Unwrapped = Vec<Result<DataKey, KeyError>>;
 
@@ -93,20 +97,36 @@ impl KeyService {
             keys.unwrap(caller, unwrap, Custodian(purpose)).await
         });
         self.on(net, async |keys, _, asked: AccessSecret| keys.secret(asked).await);
+        // Even for an evicted node, which cannot offer its copies or erase its disk without it.
+        let keys = self.clone();
+        net.handle(move |caller: Peer, NodeSealingKey { fingerprint }| {
+            let (tenant, version) = SEALING_KEY;
+            let held = keys.key(&KeyName { tenant, version, fingerprint });
+            std::future::ready(held.map(|held| node_sealing_key(&held.material, caller.node)))
+        });
         self.on(net, async |keys, _, RotateRootKey| {
             keys.0.ring.rotate_root_key().await.map_err(KeyError::unavailable)
         });
     }
 
-    fn on<R: Request, Fut: Future<Output = R::Reply> + Send + 'static>(
+    fn on<T, R, Fut>(
         &self,
         net: &Net,
         answer: impl Fn(Self, Peer, R) -> Fut + Send + Sync + 'static,
-    ) {
+    ) where
+        R: Request<Reply = Result<T, KeyError>>,
+        Fut: Future<Output = R::Reply> + Send + 'static,
+    {
         let service = self.clone();
-        net.handle(move |caller, request| {
+        net.handle(move |caller: Peer, request| {
             service.0.metrics.calls.inc();
-            answer(service.clone(), caller, request)
+            let is_denied = service.0.member.view().is_denied_keys(caller.node);
+            if is_denied {
+                let reason = DENIED.into();
+                service.0.audit.count(Counted::Refusal { caller, key: None, reason }, 1);
+            }
+            let answer = (!is_denied).then(|| answer(service.clone(), caller, request));
+            async move { answer.ok_or_else(|| KeyError::unavailable(DENIED))?.await }
         });
     }
 
@@ -203,9 +223,11 @@ impl KeyService {
             return Err(behind());
         }
         let view = self.leased_view()?;
-        let known = view.access_keys.get(&asked.access_key).zip(view.credential_key);
-        let (access_key, fingerprint) = known.ok_or(KeyError::NoSuchAccessKey)?;
-        let (tenant, version) = CREDENTIAL_KEY;
+        let access_key =
+            view.access_keys.get(&asked.access_key).ok_or(KeyError::NoSuchAccessKey)?;
+        let (tenant, first) = CREDENTIAL_KEY;
+        let version = access_key.credential_version.unwrap_or(first);
+        let fingerprint = view.cluster_key((tenant, version)).ok_or(KeyError::NoSuchAccessKey)?;
         let held = self.key(&KeyName { tenant, version, fingerprint })?;
         Ok(Secret(derive_secret(&held.material, &asked.access_key, &access_key.salt)))
     }
@@ -289,11 +311,14 @@ fn releases(envelopes: &[Envelope], keys: &Unwrapped) -> Vec<Release> {
 async fn forward_reports(ring: KeyRing, audit: Audit, member: Member) {
     let (mut files, mut level, mut views) =
         (ring.0.report.subscribe(), audit.level_with(), member.watch());
+    let mut trouble = ring.0.trouble.subscribe();
     loop {
         let (format, audit_level_with) = (member.view().format, level.borrow_and_update().clone());
         member.report_keys(KeyReport { audit_level_with, ..files.borrow_and_update().clone() });
+        member.report_trouble(Work::Keys, trouble.borrow_and_update().clone());
         tokio::select! {
             biased;
+            _ = trouble.changed() => {}
             _ = files.changed() => {}
             _ = level.changed() => {}
             // Control kept only those fields that the older format has.

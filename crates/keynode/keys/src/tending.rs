@@ -10,6 +10,7 @@ use keyfall_proto::control::{KeyGaps, KeyReport};
 use keyfall_types::{Backoff, Revision, TenantId};
 use tokio::time::timeout;
 
+use crate::files::Failures;
 use crate::ring::KeyRing;
 use crate::roster::Roster;
 
@@ -24,15 +25,18 @@ impl KeyRing {
         let mut retry = RETRY;
         loop {
             let roster = self.roster();
-            let unerased = self.erase_dead(&roster, &mut saved).await;
-            let unerased = unerased
-                .inspect_err(|error| tracing::error!(%error, "cannot erase destroyed keys"))
-                .ok();
+            let erased = self.erase_dead(&roster, &mut saved).await;
+            let tenants =
+                |failed: &Failures| failed.0.iter().map(|(file, _)| file.key.tenant).collect();
+            let unerased = erased.as_ref().ok().map(tenants);
+            let mut outcome = erased.and_then(Failures::check);
             if !self.missing().is_empty() {
                 self.report(&roster, &unerased);
-                if let Err(error) = self.fetch_missing().await {
-                    tracing::error!(%error, "cannot store a key");
-                }
+                outcome = outcome.and(self.fetch_missing().await);
+            }
+            let trouble = outcome.err().map(|error| error.to_string());
+            if trouble != *self.0.trouble.borrow() {
+                self.0.trouble.send_replace(trouble);
             }
             let pause = if self.report(&roster, &unerased) {
                 retry = RETRY;
@@ -50,7 +54,7 @@ impl KeyRing {
         &self,
         roster: &Arc<Roster>,
         saved: &mut Arc<Roster>,
-    ) -> io::Result<BTreeSet<TenantId>> {
+    ) -> io::Result<Failures> {
         let files = &self.0.files;
         drop(self.0.roots.write().await);
         self.change(|state| {
@@ -64,13 +68,10 @@ impl KeyRing {
             saving = files.save_roster(roster.clone()).await.inspect(|()| *saved = roster.clone());
         }
         // A full disk must not keep a destroyed key alive, so erase even if that failed.
-        let failures = files.erase(dead).await?.0;
+        let failures = files.erase(dead).await?;
         // An earlier try may have unlinked a file without syncing that.
         files.sync_dir().await?;
-        for (file, error) in &failures {
-            tracing::error!(%file, %error, "cannot erase a destroyed key");
-        }
-        saving.map(|()| failures.iter().map(|(file, _)| file.key.tenant).collect())
+        saving.map(|()| failures)
     }
 
     /// True if nothing is left to do.

@@ -1,10 +1,12 @@
 //! `keyfall audit`.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use keyfall_admin::bodies::{AuditEntries, VerifyAudit};
 use keyfall_proto::audit::{AuditLine, AuditReport};
 
-use super::Session;
+use super::{Session, audit_archive};
 use crate::client::{Api, escaped};
 use crate::output;
 
@@ -14,13 +16,21 @@ pub enum Command {
     List {
         /// [default: every tenant, and entries that concern none]
         tenant: Option<String>,
+        /// From this archive, and not from the cluster
+        #[arg(long, value_name = "DIR")]
+        archive: Option<PathBuf>,
     },
     /// Check every chain on every voter, and name an altered or missing entry
     Verify {
         /// Set a damaged copy aside, and fetch a sound one from another voter
         #[arg(long)]
         repair: bool,
+        /// Check this archive instead, against what the cluster recorded of it
+        #[arg(long, value_name = "DIR", conflicts_with = "repair")]
+        archive: Option<PathBuf>,
     },
+    /// Move the entries so far to a folder, and free their space. Run on a voter's host
+    Archive(audit_archive::Args),
 }
 
 pub async fn each_entry(
@@ -44,13 +54,28 @@ pub async fn verify(api: &Api, repair: bool) -> Result<AuditReport> {
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
-    let (api, out) = (session.api()?, session.out);
+    let out = session.out;
+    let print = |entry: AuditLine| out.report(&entry, || line(&entry));
     match command {
-        Command::List { tenant } => {
-            each_entry(&api, tenant.as_deref(), |entry| out.report(&entry, || line(&entry))).await
+        Command::Archive(args) => audit_archive::run(args, session).await,
+        Command::List { tenant, archive: Some(dir) } => {
+            audit_archive::each_entry(&dir, tenant.as_deref(), print)
         }
-        Command::Verify { repair } => {
-            let report = verify(&api, repair).await?;
+        Command::List { tenant, .. } => each_entry(&session.api()?, tenant.as_deref(), print).await,
+        Command::Verify { archive: Some(dir), .. } => {
+            let (report, absent) = audit_archive::verify(&dir, session).await?;
+            out.report(&report, || summary(&report))?;
+            ensure!(report.problems.is_empty(), "the archive is damaged; use another copy of it");
+            ensure!(
+                absent.is_empty(),
+                "these archived chains are not in that folder: {}; their `audit-archive` entries \
+                 say where they went",
+                output::list(absent)
+            );
+            Ok(())
+        }
+        Command::Verify { repair, .. } => {
+            let report = verify(&session.api()?, repair).await?;
             out.report(&report, || summary(&report))?;
             ensure!(
                 report.problems.is_empty(),

@@ -8,19 +8,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use keyfall_admin::bodies::ControlBackup;
+use keyfall_admin::bodies::{BeginBackup, ControlBackup, Done, EndBackup};
 use keyfall_audit::{copy_chains, wait_for_heads};
 use keyfall_control::state::{Backup, VersionRecord};
 use keyfall_disk::Format;
 use keyfall_keys::{KeyName, KeyPlace, back_up_keys, live_keys, restore_keys};
 use keyfall_node::NodeConfig;
+use keyfall_proto::audit::ChainHead;
+use keyfall_proto::operator::BackupInfo;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Fingerprint;
 use serde_json::json;
 use tokio::time::timeout;
 
 use super::Session;
-use crate::exit;
+use crate::{exit, output};
 
 const CONTROL_FILE: &str = "control.state";
 /// A voter that missed audit entries fetches them within 10 s.
@@ -38,6 +40,13 @@ pub enum Command {
         #[arg(long)]
         control: bool,
     },
+    /// List the backups that were made, and say which lack a key or hold a destroyed one
+    List,
+    /// Stop naming a backup that you have destroyed, or whose backup key you have destroyed
+    Forget {
+        /// As `backup list` shows it
+        place: String,
+    },
 }
 
 #[derive(clap::Args)]
@@ -52,16 +61,30 @@ pub struct Places {
     backup_key: PathBuf,
 }
 
-impl Places {
-    /// The node's data directory and root key.
-    fn of_node(&self) -> Result<(PathBuf, PathBuf)> {
-        let config = NodeConfig::load(&self.node)?;
-        let root_key = config.root_key.filter(|_| config.kind == NodeKind::KeyVoter);
-        let wrong =
-            || exit::usage(format!("{} is no voting key node; give one's config", config.name));
-        Ok((config.data_dir, root_key.ok_or_else(wrong)?))
+pub fn voter_config(path: &Path) -> Result<NodeConfig> {
+    let config = NodeConfig::load(path)?;
+    if config.kind != NodeKind::KeyVoter || config.root_key.is_none() {
+        return Err(exit::usage(format!(
+            "{} is no voting key node; give one's config",
+            config.name
+        )));
     }
+    Ok(config)
+}
 
+/// How the cluster names a folder on a node's host.
+pub fn place(node: &NodeConfig, dir: &Path) -> String {
+    format!("{}:{}", node.name, dir.components().as_path().display())
+}
+
+fn keys_of(node: &NodeConfig) -> KeyPlace<'_> {
+    KeyPlace {
+        dir: &node.data_dir,
+        sealing_key: node.root_key.as_deref().expect("a voter has one"),
+    }
+}
+
+impl Places {
     fn backup(&self) -> KeyPlace<'_> {
         KeyPlace { dir: &self.dir, sealing_key: &self.backup_key }
     }
@@ -71,17 +94,41 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     match command {
         Command::Create(places) => create(&places, session).await,
         Command::Restore { places, control } => restore(&places, control, session).await,
+        Command::List => list(session).await,
+        Command::Forget { place } => {
+            let forget = EndBackup { place, finished_at_revision: None };
+            let done: Done = session.api()?.post("/backups", &forget).await?;
+            session.out.report(&done, || "Certificates and `keyfall status` no longer name it.")
+        }
     }
 }
 
+async fn list(session: &Session) -> Result<()> {
+    let backups: Vec<BackupInfo> = session.api()?.get("/backups").await?;
+    let row = |backup: &BackupInfo| {
+        let state = match (backup.holds_destroyed_keys, backup.lacks_keys) {
+            (true, true) => "HOLDS A DESTROYED KEY, and lacks a live one",
+            (true, false) => "HOLDS A DESTROYED KEY",
+            (false, true) => "LACKS A LIVE KEY",
+            (false, false) => "current",
+        };
+        [backup.place.clone(), output::list(backup.finished_at), state.into()]
+    };
+    session
+        .out
+        .report(&backups, || output::table(["PLACE", "MADE", "KEYS"], backups.iter().map(row)))
+}
+
 async fn create(places: &Places, session: &Session) -> Result<()> {
-    let (data_dir, root_key) = places.of_node()?;
+    let (api, config) = (session.api()?, voter_config(&places.node)?);
+    let data_dir = config.data_dir.clone();
     let dir = std::path::absolute(&places.dir)?;
     if std::path::absolute(&places.backup_key)?.starts_with(&dir) || dir.starts_with(&data_dir) {
         return Err(exit::usage("keep the backup key, the backup and the data directory apart"));
     }
     // Control's state comes first, so that the keys and the audit are no older than it.
-    let answer: ControlBackup = session.api()?.post("/backup", &()).await?;
+    let place = place(&config, &dir);
+    let answer: ControlBackup = api.post("/backup", &BeginBackup { place: place.clone() }).await?;
     let backup = Backup::decode(&BASE64_STANDARD.decode(answer.control)?)?;
     if let Some(earlier) = load_control(&dir)? {
         ensure!(
@@ -91,19 +138,21 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
         );
         check_not_newer(&earlier, &backup, &dir)?;
     }
-    let node = KeyPlace { dir: &data_dir, sealing_key: &root_key };
     let live = live_keys(&backup.0.view);
-    let keys = back_up_keys(node, places.backup(), &live, &destroyed(&backup)).await?;
+    let keys = back_up_keys(keys_of(&config), places.backup(), &live, &destroyed(&backup)).await?;
     if let Some(KeyName { version, fingerprint, .. }) = keys.lacking.first() {
         bail!(
             "this node lacks a key (version {version}, fingerprint {fingerprint}), or it was destroyed \
              just now; check that the node is up, see `keyfall status`, and run this again"
         );
     }
-    let entries = copy_certified_audit(&data_dir, &dir, &backup).await?;
-    // Saved in any case: a gap in the audit must not stand in the way of backing up the keys.
+    // A gap in the audit must not stand in the way of backing up the keys.
     backup.save(&dir.join(CONTROL_FILE))?;
-    let entries = entries.context(
+    if answer.registered {
+        let finish = EndBackup { place, finished_at_revision: Some(backup.0.view.revision) };
+        api.post::<Done>("/backups", &finish).await?;
+    }
+    let entries = copy_certified_audit(&data_dir, &dir, &backup).await?.context(
         "the backup has the keys and control's state, but this node lacks audit entries that a certificate names; \
          check that it is a voter and is up, run `keyfall audit verify`, and run this again",
     )?;
@@ -141,7 +190,8 @@ fn check_not_newer(earlier: &Backup, now: &Backup, dir: &Path) -> Result<()> {
 /// An entry is committed on any two key nodes, so this one may get it later. Waits for all that the
 /// backup's certificates name, and returns how many entries the backup has, or `None` if some never came.
 async fn copy_certified_audit(data_dir: &Path, dir: &Path, backup: &Backup) -> Result<Option<u64>> {
-    let heads = || backup.0.certified_heads.values();
+    let is_kept = |head: &&ChainHead| !backup.0.view.has_archived(&head.chain, head.entries);
+    let heads = || backup.0.certified_heads.values().filter(is_kept);
     timeout(AUDIT_PATIENCE, wait_for_heads(data_dir, heads())).await.ok().transpose()?;
     let entries = copy_chains(data_dir, dir)?;
     let is_whole =
@@ -150,7 +200,8 @@ async fn copy_certified_audit(data_dir: &Path, dir: &Path, backup: &Backup) -> R
 }
 
 async fn restore(places: &Places, control: bool, session: &Session) -> Result<()> {
-    let (data_dir, root_key) = places.of_node()?;
+    let config = voter_config(&places.node)?;
+    let data_dir = config.data_dir.clone();
     let unfinished =
         || format!("{} holds no finished backup; check the path", places.dir.display());
     let backup = load_control(&places.dir)?.with_context(unfinished)?;
@@ -167,11 +218,10 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         );
     }
     // A node that runs would go on writing to the same audit files.
-    let listen = NodeConfig::load(&places.node)?.listen;
+    let listen = config.listen;
     let _port = std::net::TcpListener::bind(listen)
         .with_context(|| format!("cannot use the node's address {listen}; stop the node first"))?;
-    let node = KeyPlace { dir: &data_dir, sealing_key: &root_key };
-    let keys = restore_keys(places.backup(), node, &destroyed(&backup)).await?;
+    let keys = restore_keys(places.backup(), keys_of(&config), &destroyed(&backup)).await?;
     let entries: u64 = copy_chains(&places.dir, &data_dir)?.values().sum();
     if control {
         keyfall_control::stage_restore(&disk, &backup)?;

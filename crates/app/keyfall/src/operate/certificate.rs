@@ -96,12 +96,16 @@ fn verify(file: &Path, ca: &Path, out: Output) -> Result<()> {
         keyfall_audit::certificate::verify(&json, &Trust::load(ca)?)
             .map_err(|cause| anyhow!("{} is NOT a valid certificate: {cause}. Check --ca, and use the file just as `keyfall certificate show --json` printed it", file.display()))?;
     let text = text(&verified.contents)?;
-    let signer = verified.signer.node;
+    let (signer, signers) = (verified.signer.node, &verified.signers);
+    let by = match signers.len() {
+        1 => format!("ONE SIGNER only, the key node with id {}", output::list(signers)),
+        _ => format!("the voting key nodes with ids {}", output::list(signers)),
+    };
     out.report(
-        &json!({ "valid": true, "signer": signer, "certificate": verified.contents }),
+        &json!({ "valid": true, "signer": signer, "signers": signers, "certificate": verified.contents }),
         || {
             format!(
-                "Valid: signed by the key node with id {signer}, under a CA in {}.\n\n{text}",
+                "Valid: signed by {by}, under a CA in {}.\n\n{text}",
                 ca.display()
             )
         },

@@ -20,6 +20,8 @@ pub enum Command {
         #[arg(value_parser = tenant_name())]
         tenant: String,
     },
+    /// Find the tenant and version of a leaked key. A key in a file is not sent anywhere
+    Find(super::find_key::Args),
     /// Make a new active version. Rewrites nothing, so it is no answer to a leak
     Rotate {
         #[command(flatten)]
@@ -121,6 +123,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 },
             )
         }
+        Command::Find(args) => super::find_key::run(&api, args, out).await,
         Command::Destroy(args) => destroy(&api, args, session).await,
     }
 }

@@ -1,11 +1,13 @@
 //! Commands that go through the admin API.
 
 pub mod audit;
+mod audit_archive;
 pub mod backup;
 pub mod bench;
 pub mod blockers;
 pub mod certificate;
 mod dry_run;
+mod find_key;
 pub mod key;
 pub mod node;
 mod progress;

@@ -12,7 +12,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keyfall_net::pki::{Authority, Trust};
+use keyfall_net::pki::{Authority, Quorum, Trust};
 use keyfall_node::{TRUST_FILE, identity_file, read_toml};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
@@ -179,9 +179,31 @@ impl ClusterDir {
         if node.listen(node.port).ip().is_loopback() {
             hosts.push("localhost".into());
         }
+        if !node.is_storage() {
+            let quorum =
+                Quorum { signers: self.signers()?, votes: node.kind == NodeKind::KeyVoter };
+            return Ok(vec![
+                authority.issue_for_key_node(node.id, &hosts, quorum)?.secret_pem().into(),
+            ]);
+        }
         let issue =
             |role| Ok(authority.issue_for_hosts(node.id, role, &hosts)?.secret_pem().into());
         bundle::roles(node).iter().copied().map(issue).collect()
+    }
+
+    /// A majority of the voters. The list keeps those that have left, so later ones count as
+    /// replacements once there are three.
+    fn signers(&self) -> Result<usize> {
+        let voters: Vec<_> = self.inventory.of_kind(NodeKind::KeyVoter).collect();
+        let mut genesis = voters.iter().map(|node| self.node_dir(&node.name).join(GENESIS_FILE));
+        let founders = match genesis.find(|path| path.exists()) {
+            Some(path) => {
+                let nodes = read_toml::<Genesis>(&path)?.nodes;
+                nodes.iter().filter(|node| node.kind == NodeKind::KeyVoter).count()
+            }
+            None => voters.len(),
+        };
+        Ok(voters.len().min(founders.max(3)) / 2 + 1)
     }
 
     fn bundle(

@@ -84,6 +84,11 @@ fn assert_conforms(document: &Value, schema: &Value, value: &Value, at: &str) {
             items.iter().for_each(|item| assert_conforms(document, &schema["items"], item, at));
             "array"
         }
+        Value::Object(fields) if schema["additionalProperties"].is_object() => {
+            let each = &schema["additionalProperties"];
+            fields.values().for_each(|field| assert_conforms(document, each, field, at));
+            "object"
+        }
         Value::Object(fields) => {
             let described = schema["properties"].as_object().into_iter().flatten();
             for name in fields.keys().chain(described.map(|(name, _)| name)) {
@@ -116,6 +121,7 @@ fn path_for(route: &str) -> String {
         .replace("{tenant}", "acme")
         .replace("{node}", "storage-1")
         .replace("{access_key}", "NONE")
+        .replace("{fingerprint}", "0")
         .replace("{name}", "dana")
 }
 
@@ -185,7 +191,16 @@ async fn answers_match_the_description() {
     check("POST", "/v1/pki-steps", json!({ "step": "renew", "trust": "0".repeat(16) }), 200);
     check("POST", "/v1/rotate-root-keys", Value::Null, 200);
     check("POST", "/v1/backup", Value::Null, 200);
-    for (method, route) in operations(&document).filter(|(method, _)| method == "GET") {
+    check("POST", "/v1/backup", json!({ "place": "key-1:/b" }), 200);
+    check("POST", "/v1/backups", json!({ "place": "key-1:/b", "finished_at_revision": 1 }), 200);
+    check("POST", "/v1/backups", json!({ "place": "key-1:/b" }), 422);
+    check("POST", "/v1/audit/close", Value::Null, 200);
+    let heads = json!([{ "chain": "gone", "entries": 1, "hash": "00" }]);
+    check("POST", "/v1/audit/archived", json!({ "place": "key-1:/a", "heads": heads }), 200);
+    check("GET", "/v1/keys/{fingerprint}", Value::Null, 400);
+    let is_plain_get =
+        |(method, route): &(String, &String)| method == "GET" && !route.contains("{fing");
+    for (method, route) in operations(&document).filter(is_plain_get) {
         check(&method, route, Value::Null, 200);
     }
     assert_eq!(unchecked, []);

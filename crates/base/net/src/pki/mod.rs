@@ -45,6 +45,31 @@ pub(crate) fn server_name(node: NodeId) -> ServerName<'static> {
     ServerName::try_from(format!("{node}{DOMAIN}")).expect("a valid DNS name")
 }
 
+/// What a key node's identity says about signing certificates of destruction. Only the CA can say it,
+/// so one stolen identity cannot claim to be enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quorum {
+    /// How many voters must sign.
+    pub signers: usize,
+    /// Whether the holder is one.
+    pub votes: bool,
+}
+
+impl Quorum {
+    fn name(self) -> String {
+        format!("{}.quorum-{}{DOMAIN}", if self.votes { "voter" } else { "learner" }, self.signers)
+    }
+
+    /// `None` for an identity that release 0.1.0 issued.
+    fn of(certificate: &CertificateDer<'_>) -> Option<Self> {
+        let parse = |name: &str| {
+            let (kind, signers) = name.strip_suffix(DOMAIN)?.split_once(".quorum-")?;
+            Some(Self { signers: signers.parse().ok()?, votes: kind == "voter" })
+        };
+        webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().find_map(parse)
+    }
+}
+
 fn holder_name(holder: Peer) -> String {
     format!("{}.{}{DOMAIN}", holder.role.name(), holder.node)
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use webpki::aws_lc_rs::ECDSA_P256_SHA256;
 use webpki::{EndEntityCert, KeyUsage};
 
-use super::{PkiError, files, holder, invalid};
+use super::{PkiError, Quorum, files, holder, invalid};
 use crate::Peer;
 
 /// Keeps a signed message from ever being a valid part of a TLS handshake.
@@ -25,6 +25,13 @@ pub struct Signature {
     /// ECDSA P-256 with SHA-256, in ASN.1 form.
     #[serde(with = "hex")]
     pub value: Vec<u8>,
+}
+
+impl Signature {
+    /// What the signer's identity says. It counts only once the signature is verified.
+    pub fn quorum(&self) -> Option<Quorum> {
+        Quorum::of(&files::certificate(&self.certificate).ok()?)
+    }
 }
 
 /// One or more CA certificates. There are two while the CA is being replaced.

@@ -1,5 +1,6 @@
 //! Certificates of destruction.
 
+use keyfall_net::pki::Signature;
 use keyfall_net::requests;
 use keyfall_types::{KeyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,12 @@ pub struct GetCertificate {
     pub tenant: String,
     /// `None` for the newest.
     pub serial: Option<u64>,
+}
+
+/// Asks a voter to sign the certificate as its own replica of control has it. Needs no leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignCertificate {
+    pub serial: u64,
 }
 
 /// Newest first.
@@ -37,6 +44,7 @@ pub struct CertificateSummary {
 pub struct CertifiedHeads;
 
 requests! {
+    SignCertificate => Option<Signature>, "operator.sign-certificate", Background, [Key];
     GetCertificate => ControlResult<Certificate>, "operator.certificate", Background, [Key];
     ListCertificates => ControlResult<Vec<CertificateSummary>>, "operator.certificates", Background, [Key];
     CertifiedHeads => ControlResult<Vec<ChainHead>>, "operator.certified-heads", Background, [Key];

@@ -4,6 +4,7 @@
 
 mod administration;
 mod evidence;
+mod key_nodes;
 mod keys;
 mod nodes;
 mod status;
@@ -11,6 +12,7 @@ mod tenants;
 
 pub use administration::*;
 pub use evidence::*;
+pub use key_nodes::*;
 pub use keys::*;
 pub use nodes::*;
 use serde::{Deserialize, Serialize};

@@ -33,6 +33,10 @@ pub struct ViewDelta {
     #[serde(default, with = "keyfall_types::since_v2")]
     admins: Changes<String, Option<String>>,
     #[serde(default, with = "keyfall_types::since_v2")]
+    cluster_keys: Changes<(TenantId, keyfall_types::KeyVersion), Fingerprint>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    archived_chains: Changes<String, crate::audit::ChainHead>,
+    #[serde(default, with = "keyfall_types::since_v2")]
     settings: Option<Settings>,
     #[serde(default, with = "keyfall_types::since_v2")]
     format: FormatVersion,
@@ -81,6 +85,8 @@ impl ClusterView {
             tenants: collect_changes(&old.tenants, &self.tenants),
             access_keys: collect_changes(&old.access_keys, &self.access_keys),
             surveys: collect_changes(&old.surveys, &self.surveys),
+            cluster_keys: collect_changes(&old.cluster_keys, &self.cluster_keys),
+            archived_chains: collect_changes(&old.archived_chains, &self.archived_chains),
             admins: collect_changes(&old.admins, &self.admins),
             settings: (self.settings != old.settings).then(|| self.settings.clone()),
             format: self.format,
@@ -101,6 +107,8 @@ impl ClusterView {
                 apply_changes(&mut view.access_keys, &delta.access_keys);
                 apply_changes(&mut view.surveys, &delta.surveys);
                 apply_changes(&mut view.conditions, &delta.conditions);
+                apply_changes(&mut view.cluster_keys, &delta.cluster_keys);
+                apply_changes(&mut view.archived_chains, &delta.archived_chains);
                 apply_changes(&mut view.admins, &delta.admins);
                 view.settings = delta.settings.clone().unwrap_or(view.settings);
                 view

@@ -42,6 +42,12 @@ pub struct ClusterView {
     /// By name, the hash of an admin's token, or `None` once it is withdrawn. Outranks key nodes' files.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub admins: OrdMap<String, Option<String>>,
+    /// The sealing key, and the versions of the credential key after the first.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub cluster_keys: OrdMap<(TenantId, KeyVersion), Fingerprint>,
+    /// How far each audit chain has been moved out of the cluster.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub archived_chains: OrdMap<String, crate::audit::ChainHead>,
     /// Only of the nodes of which there is something to say.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub conditions: OrdMap<NodeId, Condition>,
@@ -285,6 +291,9 @@ pub struct AccessKey {
     /// Random, and goes into the secret. So whoever once copied the credential key cannot work out
     /// the secrets of later access keys, whose ids are in every request.
     pub salt: [u8; 16],
+    /// The version of the credential key that the secret derives from, unless it is the first.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub credential_version: Option<KeyVersion>,
 }
 
 /// Every key may read.

@@ -160,6 +160,37 @@ pub struct Skipped {
 pub struct ControlBackup {
     /// In base64. It holds no key and no secret.
     pub control: String,
+    /// Whether the cluster now knows the backup's place, and awaits its end.
+    #[serde(default)]
+    pub registered: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BeginBackup {
+    pub place: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EndBackup {
+    pub place: String,
+    /// `null` to forget the backup. It may not be left out.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub finished_at_revision: Option<keyfall_types::Revision>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ClosedAudit {
+    pub open_chains: Vec<String>,
+    pub names: keyfall_proto::operator::Names,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveAudit {
+    pub place: String,
+    pub heads: Vec<keyfall_proto::audit::ChainHead>,
 }
 
 /// Has either `rotated` or `error`.

@@ -5,11 +5,15 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::response::Html;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use keyfall_audit::certificate::{CertificateError, sign, verify};
 use keyfall_proto::audit::{AuditReport, ListAudit, NewestAudit, VerifyAudit};
 use keyfall_proto::operator::{
-    CertificateSummary, CertifiedHeads, GetCertificate, ListCertificates, ListKeys, Tenants,
+    CertificateSummary, CertifiedHeads, GetCertificate, ListCertificates, ListKeys,
+    SignCertificate, Tenants,
 };
-use keyfall_types::TenantId;
+use keyfall_types::{FormatVersion, TenantId};
 use serde::Deserialize;
 
 use super::bodies::{self, ApiError, AuditEntries, ErrorCode};
@@ -18,6 +22,7 @@ use super::error::Answer;
 use crate::printable;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);
+const SIGN_TIMEOUT: Duration = Duration::from_secs(10);
 const VERIFY_TIMEOUT: Duration = Duration::from_mins(10);
 const MAX_PAGE_ENTRIES: u32 = 5000;
 
@@ -48,7 +53,32 @@ pub async fn certificate(
     Query(Serial { serial }): Query<Serial>,
 ) -> Answer<serde_json::Value> {
     let Json(contents) = caller.control(GetCertificate { tenant, serial }).await?;
-    Ok(Json(keyfall_audit::certificate::sign(&contents, &caller.node.identity())))
+    let (identity, view, net) = (caller.node.identity(), caller.member()?.view(), &caller.node.net);
+    // Release 0.1.0 neither gives nor reads further signatures.
+    let majority =
+        if view.format >= FormatVersion::V2 { view.key_voters().count() / 2 + 1 } else { 1 };
+    let ask = |voter| net.call(voter, SignCertificate { serial: contents.serial }, SIGN_TIMEOUT);
+    let others = view.key_voters().filter(|voter| *voter != net.me());
+    let mut answers: FuturesUnordered<_> = others.map(ask).collect();
+    let mut cosignatures = Vec::new();
+    loop {
+        let signed = sign(&contents, &identity, cosignatures.clone());
+        let found = match verify(&signed.to_string(), identity.trust()) {
+            Ok(verified) if verified.signers.len() >= majority => return Ok(Json(signed)),
+            Ok(verified) => verified.signers.len(),
+            Err(CertificateError::TooFewSigners { found, .. }) => found,
+            // That voter has other contents, or an identity that this node does not trust.
+            Err(_) if cosignatures.pop().is_some() => continue,
+            Err(cause) => return Err(ApiError::new(ErrorCode::Unavailable, cause)),
+        };
+        let Some(answer) = answers.next().await else {
+            let why = format!(
+                "only {found} of the voting key nodes could sign the certificate; start the others"
+            );
+            return Err(ApiError::new(ErrorCode::Unavailable, why));
+        };
+        cosignatures.extend(answer.ok().flatten());
+    }
 }
 
 pub async fn printable_certificate(

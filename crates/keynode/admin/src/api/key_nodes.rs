@@ -1,21 +1,25 @@
-//! Looking after the key nodes: root keys and backups.
+//! Looking after the key nodes: root keys, backups and archives of the audit.
 
 use std::time::Duration;
 
 use axum::Json;
+use axum::extract::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::join_all;
-use keyfall_proto::audit::{OperatorAction, RecordActions};
+use keyfall_proto::audit::{ChainHead, CloseChain, OperatorAction, RecordActions};
 use keyfall_proto::keys::{KeyError, RotateRootKey};
-use keyfall_proto::operator::BackUpControl;
+use keyfall_proto::operator::*;
 use keyfall_proto::view::Node;
-use keyfall_types::Timestamp;
+use keyfall_types::{FormatVersion, Timestamp};
 
-use super::bodies::{ApiError, ControlBackup, ErrorCode, RootKeyRotation};
+use super::bodies::{
+    self, ApiError, BeginBackup, ClosedAudit, ControlBackup, Done, EndBackup, ErrorCode,
+    RootKeyRotation,
+};
 use super::caller::Caller;
 use super::error::Answer;
 
-const ROTATE_TIMEOUT: Duration = Duration::from_mins(1);
+const ROTATE_TIMEOUT: Duration = Duration::from_mins(10);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// In a task of its own: a handler is dropped when its client hangs up, but the keys rotate anyway.
@@ -51,10 +55,84 @@ async fn rotate_and_record(caller: Caller) -> Answer<Vec<RootKeyRotation>> {
     Ok(Json(rotations))
 }
 
-pub async fn back_up_control(caller: Caller) -> Answer<ControlBackup> {
-    let Json(state) = caller.control(BackUpControl).await?;
-    record(&caller, "backup", vec![String::new()]).await?;
-    Ok(Json(ControlBackup { control: BASE64_STANDARD.encode(state) }))
+/// A caller that sends no body, or `null`, is not registered.
+pub async fn back_up_control(caller: Caller, body: axum::body::Bytes) -> Answer<ControlBackup> {
+    let is_upgraded = caller.member()?.view().format >= FormatVersion::V2;
+    let body = if body.is_empty() {
+        Ok(None)
+    } else {
+        serde_json::from_slice::<Option<BeginBackup>>(&body)
+    };
+    let body = body.map_err(|cause| ApiError::new(ErrorCode::Invalid, cause))?;
+    let place = body.map(|body| body.place).filter(|_| is_upgraded);
+    if let Some(place) = place.clone() {
+        let begin = RecordBackup { order: caller.order(), place, step: BackupStep::Begin };
+        let Json(()) = caller.control(begin).await?;
+    }
+    let state = if is_upgraded {
+        read_state(&caller).await?
+    } else {
+        caller.control(BackUpControl).await?.0.into()
+    };
+    let registered = place.is_some();
+    // A full audit disk must not stand in the way of backing up the keys.
+    let note = Administration::Note { action: "backup".into(), detail: place.unwrap_or_default() };
+    match is_upgraded {
+        true => caller.control(Administer { order: caller.order(), change: note }).await?.0,
+        false => record(&caller, "backup", vec![String::new()]).await?,
+    }
+    Ok(Json(ControlBackup { control: BASE64_STANDARD.encode(state), registered }))
+}
+
+async fn read_state(caller: &Caller) -> Result<Vec<u8>, ApiError> {
+    let (id, mut state) = (Order::by("").id, Vec::new());
+    loop {
+        let Json(piece) =
+            caller.control(ReadControlState { id, offset: state.len() as u64 }).await?;
+        state.extend(piece.bytes);
+        if state.len() as u64 >= piece.total_bytes {
+            return Ok(state);
+        }
+    }
+}
+
+pub async fn backups(caller: Caller) -> Answer<Vec<BackupInfo>> {
+    caller.control(ListBackups).await
+}
+
+pub async fn end_backup(caller: Caller, Json(body): Json<EndBackup>) -> Answer<Done> {
+    let step = body.finished_at_revision.map_or(BackupStep::Forget, BackupStep::Finish);
+    let Json(()) =
+        caller.control(RecordBackup { order: caller.order(), place: body.place, step }).await?;
+    Ok(Json(Done {}))
+}
+
+pub async fn find_key(caller: Caller, Path(fingerprint): Path<String>) -> Answer<FoundKey> {
+    let invalid = |_| ApiError::new(ErrorCode::Invalid, "a fingerprint has 32 hexadecimal digits");
+    caller.control(FindKey { fingerprint: fingerprint.parse().map_err(invalid)? }).await
+}
+
+pub async fn close_audit(caller: Caller) -> Answer<ClosedAudit> {
+    let view = caller.member()?.view();
+    if view.format < FormatVersion::V2 {
+        return Err(ApiError::new(ErrorCode::Invalid, "first upgrade every node to this release"));
+    }
+    let up = view.key_nodes().filter(|(_, node)| node.up);
+    let calls: Vec<_> =
+        up.map(|(id, _)| caller.node.net.call(id, CloseChain, RECORD_TIMEOUT)).collect();
+    // A node that does not answer begins a new chain once it finds its own archived.
+    let open_chains = join_all(calls).await.into_iter().flatten().flatten().collect();
+    Ok(Json(ClosedAudit { open_chains, names: Names::of(&view) }))
+}
+
+pub async fn archived_chains(caller: Caller) -> Answer<Vec<ChainHead>> {
+    caller.control(ListArchived).await
+}
+
+pub async fn archive_audit(caller: Caller, Json(body): Json<bodies::ArchiveAudit>) -> Answer<Done> {
+    let bodies::ArchiveAudit { place, heads } = body;
+    let Json(()) = caller.control(ArchiveAudit { order: caller.order(), place, heads }).await?;
+    Ok(Json(Done {}))
 }
 
 async fn record(caller: &Caller, action: &str, details: Vec<String>) -> Result<(), ApiError> {

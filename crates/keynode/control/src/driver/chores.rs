@@ -107,6 +107,7 @@ impl Service {
             repeat("leases", || self.expire_leases()),
             repeat("audit", || self.record_actions()),
             repeat("certificates", || self.issue_certificates()),
+            repeat("cluster keys", || self.make_cluster_keys()),
             repeat("schedules", || self.keep_schedules()),
             repeat("placement", || self.plan(&planning)),
             repeat("finish line", || self.mark_nodes_behind()),

@@ -10,6 +10,7 @@ mod directories;
 mod format;
 #[cfg(feature = "inspect")]
 mod inspect;
+mod key_nodes;
 mod leases;
 mod node_calls;
 mod orders;

@@ -8,16 +8,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_net::Peer;
 use keyfall_proto::audit::OperatorAction;
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::keys::{CREDENTIAL_KEY, PrepareKeys};
+use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::operator::*;
-use keyfall_types::{Fingerprint, KeyVersion, TenantId, Timestamp};
+use keyfall_types::{KeyVersion, TenantId, Timestamp};
 use tokio::time::timeout;
 
 use super::service::Service;
 use crate::report;
 use crate::state::{Command, FreshKey, KeyOrder, NewTenant, State};
 
-const PREPARE_TIMEOUT: Duration = Duration::from_secs(90);
 const COMMITS_AT_ONCE: usize = 256;
 const OVERRIDE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An order waits this long for its audit entry, which is committed and so cannot be lost.
@@ -54,7 +53,12 @@ fn access_key_id(tenant: TenantId, order: &Order) -> String {
     format!("KF{:08X}{:016X}", tenant.0 >> 32, order.id ^ tenant.0)
 }
 
-fn audit_entry(actor: String, action: &str, tenant: Option<TenantId>, detail: String) -> Command {
+pub(super) fn audit_entry(
+    actor: String,
+    action: &str,
+    tenant: Option<TenantId>,
+    detail: String,
+) -> Command {
     let (time, action) = (Timestamp::now(), action.into());
     Command::Audit(OperatorAction { time, actor, action, tenant, version: None, detail })
 }
@@ -134,24 +138,6 @@ impl Service {
         _ = tokio::join!(timeout(SPREAD_WAIT, self.fence()), self.await_audit());
     }
 
-    /// Has the key service make these keys, and store them on a majority of voters (rule 5).
-    async fn prepare(
-        &self,
-        versions: Vec<(TenantId, KeyVersion)>,
-    ) -> ControlResult<Vec<Fingerprint>> {
-        if versions.is_empty() {
-            return Ok(Vec::new());
-        }
-        let holders = self.replica.with(|state| state.view.key_holders());
-        let why = match self.ask_own_node(PrepareKeys { versions, holders }, PREPARE_TIMEOUT).await
-        {
-            Ok(fingerprints) => return Ok(fingerprints),
-            Err(why) => why,
-        };
-        self.check_leader().await?;
-        Err(ControlError::Unavailable(format!("cannot store the new keys: {why}")))
-    }
-
     async fn create_tenants(
         self: Arc<Self>,
         _: Peer,
@@ -162,11 +148,12 @@ impl Service {
         let turn = self.making_keys.lock().await;
         let state = self.read().await?;
         let new = state.new_tenant_names(&names)?;
-        let ids: Vec<_> = new.iter().map(|_| TenantId(rand::random_range(1..=u64::MAX))).collect();
+        let ids: Vec<_> = new.iter().map(|_| TenantId(rand::random_range(1..u64::MAX))).collect();
         let lacks_credential_key = state.view.credential_key.is_none() && !new.is_empty();
         let versions = ids.iter().map(|id| (*id, KeyVersion::FIRST));
         let versions = versions.chain(lacks_credential_key.then_some(CREDENTIAL_KEY)).collect();
-        let fingerprints = self.prepare(versions).await?;
+        let keys = self.prepare(versions).await?;
+        let fingerprints = keys.fingerprints.clone();
         let credential_key = fingerprints.get(ids.len()).copied();
         let tenants =
             new.into_iter().zip(ids).zip(fingerprints).map(|((name, id), fingerprint)| NewTenant {
@@ -177,8 +164,11 @@ impl Service {
                 salt: rand::random(),
             });
         let tenants = tenants.collect();
-        self.commit(Command::CreateTenants { order: order.clone(), credential_key, tenants })
-            .await?;
+        self.commit_with(
+            &keys,
+            Command::CreateTenants { order: order.clone(), credential_key, tenants },
+        )
+        .await?;
         drop(turn);
         let state = self.replica.state();
         let mut shown_again = Vec::new();
@@ -250,12 +240,13 @@ impl Service {
             let needed = needed.collect::<ControlResult<Vec<_>>>()?;
             let versions =
                 needed.iter().filter_map(|(id, version)| Some((*id, (*version)?))).collect();
-            let mut fingerprints = self.prepare(versions).await?.into_iter();
+            let keys = self.prepare(versions).await?;
+            let mut fingerprints = keys.fingerprints.iter().copied();
             let mut fresh = |version| Some(FreshKey { version, fingerprint: fingerprints.next()? });
             let tenants =
                 needed.into_iter().map(|(id, version)| (id, version.and_then(&mut fresh)));
             let (order, change, tenants) = (order.clone(), change.clone(), tenants.collect());
-            self.commit(Command::ChangeKeys { order, change, tenants }).await?;
+            self.commit_with(&keys, Command::ChangeKeys { order, change, tenants }).await?;
         }
         Ok(())
     }
@@ -266,6 +257,7 @@ impl Service {
         tenants: &Tenants,
         change: KeyOrder,
     ) -> ControlResult<Vec<KeyChange>> {
+        let is_incident = *tenants == Tenants::All && change != KeyOrder::Rotate;
         let tenants = tenant_ids(&self.read().await?, tenants)?;
         self.commit_key_change(&order, &tenants, &change).await?;
         let state = self.replica.state();
@@ -281,6 +273,9 @@ impl Service {
                 });
             };
             tokio::join!(fence, self.await_audit());
+        }
+        if is_incident {
+            self.replace_credential_key().await?;
         }
         Ok(changes)
     }

@@ -48,6 +48,8 @@ pub(super) struct Service {
     pub placements: Mutex<Placements>,
     /// Held from preparing a key to committing it, so that orders do not spoil each other's.
     pub making_keys: tokio::sync::Mutex<()>,
+    /// The encoded state that each running backup reads.
+    pub state_copies: Mutex<BTreeMap<u64, bytes::Bytes>>,
 }
 
 struct OneReplica {
@@ -109,10 +111,12 @@ impl Service {
             loads,
             placements,
             making_keys,
+            state_copies: Mutex::default(),
         });
         service.serve_leases();
         service.serve_nodes();
         service.serve_orders();
+        service.serve_key_nodes();
         service.serve_questions();
         service.serve_peers();
         service.spawn(service.clone().commit_renewals(queue));

@@ -43,6 +43,9 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         former_disks.chain(facts.former_disks.iter().map(|node| {
             format!("The disk that {} had before it came back with another.", name(node))
         }));
+    let backups = facts.backups.iter().map(|place| {
+        format!("The backup at {place}: it holds a destroyed key until it is brought up to date.")
+    });
     Some(Certificate {
         format: FORMAT,
         serial,
@@ -66,8 +69,8 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         nodes: nodes.collect(),
         key_nodes_erased: issued.erased_on.iter().map(name).collect(),
         disks_outstanding: outstanding(state, facts, issued),
-        audit_heads: issued.heads.to_vec(),
-        not_scanned: former_disks.chain(NEVER_SCANNED.map(String::from)).collect(),
+        audit_heads: state.heads_of(issued).to_vec(),
+        not_scanned: former_disks.chain(backups).chain(NEVER_SCANNED.map(String::from)).collect(),
     })
 }
 

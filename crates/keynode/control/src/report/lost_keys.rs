@@ -1,11 +1,76 @@
-//! Keys that no key node has, and the backup that would bring them back.
+//! Keys that no key node has or that control has forgotten, and keys that turn up elsewhere.
 
-use keyfall_proto::operator::quoted;
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
+use keyfall_proto::operator::{Blocker, FoundKey, quoted};
+use keyfall_types::{Fingerprint, KeyVersion, NodeId, TenantId};
 
-use super::Reporter;
+use super::{Reporter, keys};
+use crate::state::State;
+
+const MAX_LOST: usize = 20;
+/// Ten million audited reads.
+const LOW_BYTES: u64 = 1 << 30;
+
+pub fn find_key(state: &State, fingerprint: Fingerprint) -> ControlResult<FoundKey> {
+    let found = state.tenants.iter().find_map(|(id, record)| {
+        let (version, _) =
+            record.versions.iter().find(|(_, key)| key.fingerprint == fingerprint)?;
+        let key = keys(state, *id).into_iter().find(|key| key.version == *version)?;
+        Some(FoundKey { tenant: state.view.tenants.get(id)?.name.clone(), key })
+    });
+    let view = &state.view;
+    let is_own =
+        view.cluster_keys.values().chain(&view.credential_key).any(|key| *key == fingerprint);
+    found.ok_or_else(|| match is_own {
+        true => ControlError::Invalid(format!(
+            "{fingerprint} is one of the cluster's own keys, so a key node or a backup was read; run \
+             `keyfall root-key rotate` and `keyfall reprotect --all`, and replace every access key"
+        )),
+        false => ControlError::NotFound(format!("this cluster has never had the key {fingerprint}")),
+    })
+}
 
 impl Reporter {
+    /// What the operator must do about keys, backups and the key nodes' disks.
+    pub(super) fn key_problems(&self) -> Vec<Blocker> {
+        let (state, view) = (&self.state, &self.state.view);
+        let problem =
+            |kind: &str, advice| Blocker { kind: kind.into(), node: None, object: None, advice };
+        let lost = view.tenants.keys().filter_map(|tenant| self.lost_key(*tenant));
+        let mut problems: Vec<_> =
+            lost.take(MAX_LOST).map(|advice| problem("key-lost", advice)).collect();
+        for backup in state.backup_infos() {
+            let fault = match (backup.holds_destroyed_keys, backup.lacks_keys) {
+                (true, _) => "holds a destroyed key",
+                (false, true) => "lacks a live key",
+                (false, false) => continue,
+            };
+            let place = quoted(&backup.place);
+            problems.push(problem("backup-stale", format!(
+                "The backup at {place} {fault}. Run `keyfall backup create` on it again, or if it \
+                 is destroyed, `keyfall backup forget {place}`."
+            )));
+        }
+        for (id, _) in view.key_nodes().filter(|(_, node)| node.up) {
+            let is_low = |load: &&std::sync::Arc<NodeLoad>| {
+                load.stored_bytes > 0 && load.free_bytes < LOW_BYTES.min(load.stored_bytes / 9)
+            };
+            if self.loads.get(&id).filter(is_low).is_some() {
+                let advice = "This key node's disk is nearly full. Once its reserve is used up, it \
+                              takes no audit entries, which reads under a revoked key need. Free some \
+                              space, or run `keyfall audit archive`.";
+                problems.push(self.on_node(id, "disk-filling", advice));
+            }
+        }
+        problems
+    }
+
+    pub fn unheard_keys(&self, nodes: &[NodeId]) -> Vec<Blocker> {
+        let advice = "Control was restored from a backup, and this node may know of later keys. \
+                      Start it. If it is gone for good, evict it.";
+        nodes.iter().map(|node| self.on_node(*node, "node-down", advice)).collect()
+    }
+
     /// Advice, if the tenant has a live key that every voter that is up has looked for in vain.
     pub(super) fn lost_key(&self, tenant: TenantId) -> Option<String> {
         let state = &self.state;

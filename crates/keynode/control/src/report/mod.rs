@@ -15,6 +15,7 @@ use keyfall_proto::control::{NodeLoad, SweepProgress};
 use keyfall_types::{Incarnation, NodeId, TenantId, Timestamp};
 
 pub use certificate::{certificate, certificate_summaries};
+pub use lost_keys::find_key;
 pub use tenants::{access_keys, key_change, keys};
 
 use crate::state::State;

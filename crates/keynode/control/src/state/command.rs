@@ -103,6 +103,8 @@ pub enum Command {
     RaiseFormat(super::RaiseFormat),
     #[serde(with = "keyfall_types::only_v2")]
     Administer(Administer),
+    #[serde(with = "keyfall_types::only_v2")]
+    Keys(super::KeyCommand),
 }
 
 impl Command {

@@ -33,6 +33,9 @@ pub struct Destroyed {
     /// Came back with an empty disk in that time, as version 1 or a restore noted it.
     pub disks_replaced: Vec<NodeId>,
     pub issued: Option<Issued>,
+    /// The places of the backups that held one of the versions.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub backups: Vec<String>,
     /// Had another disk in that time, which has not come back to be cleaned.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub former_disks: Vec<NodeId>,
@@ -43,7 +46,11 @@ pub struct Issued {
     pub time: Timestamp,
     pub erased_on: Vec<NodeId>,
     pub unconfirmed: Vec<NodeId>,
-    pub heads: Arc<Vec<ChainHead>>,
+    /// Version 1 stores them once for each certificate.
+    heads: Arc<Vec<ChainHead>>,
+    /// Where they are in `issued_heads` instead.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    shared_heads: Option<u64>,
 }
 
 impl State {
@@ -115,14 +122,23 @@ impl State {
         Ok(tenant.revoked_versions().filter(is_chosen).collect())
     }
 
-    /// Leaves alone a destruction that is scheduled already.
     pub(super) fn destroy_on_proof(&mut self, order: &Order, id: TenantId) {
         for version in self.view.tenants[&id].revoked_versions().collect::<Vec<_>>() {
-            if self.tenants[&id].versions[&version].destroy.is_none() {
-                self.audit(&order.actor, "reprotect", About::Key(id, version), "destroy on proof");
-                let destroy = DestroyOrder { ordered: self.act(order), not_before: Timestamp(0) };
-                self.record_mut(id).versions[&version].destroy = Some(destroy);
-            }
+            self.destroy_version_on_proof(order, id, version);
+        }
+    }
+
+    /// Leaves alone a destruction that is scheduled already.
+    pub(super) fn destroy_version_on_proof(
+        &mut self,
+        order: &Order,
+        id: TenantId,
+        version: KeyVersion,
+    ) {
+        if self.tenants[&id].versions[&version].destroy.is_none() {
+            self.audit(&order.actor, "reprotect", About::Key(id, version), "destroy on proof");
+            let destroy = DestroyOrder { ordered: self.act(order), not_before: Timestamp(0) };
+            self.record_mut(id).versions[&version].destroy = Some(destroy);
         }
     }
 
@@ -158,6 +174,8 @@ impl State {
     }
 
     fn keep_facts(&mut self, id: TenantId, versions: &[KeyVersion], proof: Proof) -> u64 {
+        let backups = self
+            .note_destruction_in_backups(self.tenants[&id].versions[&versions[0]].created_revision);
         let job = &self.jobs[&id];
         let since = self.tenants[&id].versions[&versions[0]].created_revision;
         let made = Some(since);
@@ -180,6 +198,7 @@ impl State {
             evicted: evicted.map(|(node, _)| *node).collect(),
             disks_replaced: disks_replaced.map(|(node, _)| *node).collect(),
             issued: None,
+            backups,
             former_disks: swapped.map(|(node, _)| *node).collect(),
         };
         self.last_serial += 1;
@@ -210,16 +229,28 @@ impl State {
                 self.certified_heads.insert(head.chain.clone(), head.clone());
             }
         }
-        let heads = Arc::new(heads);
-        for serial in serials {
-            if self.uncertified.remove(serial).is_some() {
-                self.issue(*serial, heads.clone());
-            }
+        let mut serials = serials.to_vec();
+        serials.retain(|serial| self.uncertified.remove(serial).is_some());
+        let mut heads = Arc::new(heads);
+        let shared =
+            serials.first().copied().filter(|_| self.format() >= keyfall_types::FormatVersion::V2);
+        if let Some(first) = shared {
+            let issued = self.destructions.values().filter_map(|facts| facts.issued.as_ref());
+            let in_use: imbl::OrdSet<u64> =
+                issued.filter_map(|issued| issued.shared_heads).collect();
+            let kept =
+                self.issued_heads.clone().into_iter().filter(|(key, _)| in_use.contains(key));
+            self.issued_heads = kept.chain([(first, std::mem::take(&mut heads))]).collect();
         }
+        serials.into_iter().for_each(|serial| self.issue(serial, heads.clone(), shared));
+    }
+
+    pub fn heads_of<'a>(&'a self, issued: &'a Issued) -> &'a [ChainHead] {
+        issued.shared_heads.map_or(&issued.heads, |key| &self.issued_heads[&key])
     }
 
     /// A key node erases only after the destruction, and may be evicted or lose its disk first.
-    fn issue(&mut self, serial: u64, heads: Arc<Vec<ChainHead>>) {
+    fn issue(&mut self, serial: u64, heads: Arc<Vec<ChainHead>>, shared_heads: Option<u64>) {
         let facts = Arc::make_mut(&mut self.destructions[&serial]);
         let (mut erased_on, mut unconfirmed) = (Vec::new(), Vec::new());
         let is_key_node = |id: &NodeId| self.view.nodes[id].kind != NodeKind::Storage;
@@ -237,6 +268,6 @@ impl State {
                 facts.former_disks.push(*id);
             }
         }
-        facts.issued = Some(Issued { time: self.now, erased_on, unconfirmed, heads });
+        facts.issued = Some(Issued { time: self.now, erased_on, unconfirmed, heads, shared_heads });
     }
 }

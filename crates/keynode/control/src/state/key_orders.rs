@@ -114,15 +114,25 @@ impl State {
             .partition(|version| chosen.is_empty() || chosen.contains(version));
         for version in revoked {
             let detail = format!("version {} is now active", fresh.version);
-            self.audit(&order.actor, "revoke", About::Key(id, version), detail);
-            self.record_mut(id).versions[&version].revoked = Some(self.act(order));
-            self.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.revoked = true);
+            self.mark_revoked(order, id, version, &detail);
         }
         let record = self.record_mut(id);
         (record.clean_start, record.reprotected) =
             (spared.is_empty().then_some(fresh.version), false);
         self.add_version(order, id, fresh);
         self.open_job(id);
+    }
+
+    pub(super) fn mark_revoked(
+        &mut self,
+        order: &Order,
+        id: TenantId,
+        version: KeyVersion,
+        detail: &str,
+    ) {
+        self.audit(&order.actor, "revoke", About::Key(id, version), detail);
+        self.record_mut(id).versions[&version].revoked = Some(self.act(order));
+        self.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.revoked = true);
     }
 
     pub(super) fn schedule_rotation(

@@ -4,6 +4,7 @@
 //! and says when a schedule is due, but never makes anything safe.
 
 mod administration;
+mod backups;
 mod command;
 mod departures;
 mod destruction;
@@ -14,7 +15,9 @@ mod genesis;
 mod groups;
 mod health;
 mod jobs;
+mod key_nodes;
 mod key_orders;
+mod known_keys;
 mod nodes;
 mod repeats;
 mod restore;
@@ -40,6 +43,7 @@ pub use directory::Directory;
 pub use format::RaiseFormat;
 pub use genesis::check_genesis;
 pub use jobs::{DiskReport, JobRecord, Proof, Stage};
+pub use key_nodes::KeyCommand;
 pub use nodes::NodeRecord;
 pub use restore::{Backup, BackupPiece};
 pub use safety::{Gap, Without};
@@ -81,6 +85,14 @@ pub struct State {
     obeyed: Obeyed,
     #[serde(default, with = "keyfall_types::since_v2")]
     keys_used: KeysUsed,
+    /// By place.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    backups: OrdMap<String, backups::BackupRecord>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    cluster_keys: key_nodes::ClusterKeyRecord,
+    /// The audit's heads in certificates, by the first serial that they were issued with.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    issued_heads: OrdMap<u64, Arc<Vec<ChainHead>>>,
     last_job: u64,
     last_survey: u64,
     last_serial: u64,
@@ -113,6 +125,8 @@ impl State {
             || view.format != before.format
             || !view.nodes.ptr_eq(&before.nodes)
             || !view.groups.ptr_eq(&before.groups)
+            || !view.cluster_keys.ptr_eq(&before.cluster_keys)
+            || !view.archived_chains.ptr_eq(&before.archived_chains)
             || !view.surveys.ptr_eq(&before.surveys)
             || !view.conditions.ptr_eq(&before.conditions)
         {
@@ -175,6 +189,7 @@ impl State {
             Command::EndCount(survey) => self.end_count(survey),
             Command::Audit(action) => self.unrecorded.push_back(action),
             Command::Recorded(count) => self.forget_recorded(count),
+            Command::Keys(command) => return self.key_command(command),
             Command::RaiseFormat(raise) => self.raise_format(&raise),
         }
         Ok(Outcome::Done)

@@ -41,6 +41,9 @@ pub struct NodeRecord {
     /// An operator sent it away. Whoever holds its certificate can claim to have erased its disk,
     /// so that alone does not make it a member again.
     pub stays_out: bool,
+    /// The start that last told a restored control which keys its disk knows.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub(super) told_known_keys: Start,
     #[serde(default, with = "keyfall_types::since_v2")]
     pub former_disks: FormerDisks,
     /// Every group that its disk may have copies of, though it is no member. `None` if that is not known.

@@ -89,6 +89,10 @@ impl State {
             Without::Member(id) => match self.view.nodes[&id].kind {
                 NodeKind::Storage => gaps.extend(self.rebuild_gaps(id)),
                 NodeKind::KeyVoter => gaps.extend(self.remaining_voter_gaps(id)),
+                // It is about to erase its keys.
+                NodeKind::KeyLearner if self.view.is_evicted(id) => {
+                    gaps.extend(self.remaining_voter_gaps(id));
+                }
                 NodeKind::KeyLearner => {}
             },
             Without::Disk(id) => {

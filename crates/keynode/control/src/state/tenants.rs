@@ -99,8 +99,7 @@ impl State {
         self.tenants
             .values()
             .map(|record| record.active().created_revision)
-            .max()
-            .unwrap_or_default()
+            .fold(self.cluster_keys.made, Revision::max)
     }
 
     /// Those of `names` that no tenant has yet.
@@ -130,12 +129,8 @@ impl State {
             }
             self.view.credential_key = self.view.credential_key.or(credential_key);
             self.audit(&order.actor, "create-tenant", About::Key(id, KeyVersion::FIRST), "");
-            self.tenant_names.insert(name.clone(), id);
-            let (active, steering) = (KeyVersion::FIRST, Steering::default());
-            let tenant = Tenant { name, active, live_keys: BTreeMap::new(), job: None, steering };
-            self.view.tenants.insert(id, Arc::new(tenant));
-            self.tenants.insert(id, Arc::default());
-            self.add_version(order, id, FreshKey { version: active, fingerprint });
+            self.insert_tenant(id, name);
+            self.add_version(order, id, FreshKey { version: KeyVersion::FIRST, fingerprint });
             self.add_access_key(
                 order,
                 id,
@@ -145,6 +140,15 @@ impl State {
             )?;
         }
         Ok(())
+    }
+
+    /// The caller gives it a key version.
+    pub(super) fn insert_tenant(&mut self, id: TenantId, name: String) {
+        self.tenant_names.insert(name.clone(), id);
+        let (active, steering) = (KeyVersion::FIRST, Steering::default());
+        let tenant = Tenant { name, active, live_keys: BTreeMap::new(), job: None, steering };
+        self.view.tenants.insert(id, Arc::new(tenant));
+        self.tenants.insert(id, Arc::default());
     }
 
     pub(super) fn add_access_key(
@@ -169,7 +173,11 @@ impl State {
         let now = self.now;
         self.audit(&order.actor, "add-access-key", About::Tenant(tenant), &access_key);
         self.record_mut(tenant).access_keys.push((access_key.clone(), now));
-        self.view.access_keys.insert(access_key, AccessKey { tenant, rights, salt });
+        let credential_version =
+            Some(self.view.credential_version()).filter(|v| *v > KeyVersion::FIRST);
+        self.view
+            .access_keys
+            .insert(access_key, AccessKey { tenant, rights, salt, credential_version });
         Ok(())
     }
 

@@ -37,7 +37,16 @@ async fn a_job_runs_to_its_certificate_without_waiting_for_any_timer() {
     let actions: Vec<_> = cluster.audit.lock().iter().map(|entry| entry.action.clone()).collect();
     assert_eq!(
         actions,
-        ["format-raise", "create-tenant", "add-access-key", "revoke", "reprotect", "destroy"]
+        [
+            "format-raise",
+            "add-sealing-key",
+            "create-tenant",
+            "add-access-key",
+            "revoke",
+            "reprotect",
+            "replace-credential-key",
+            "destroy"
+        ]
     );
 }
 

@@ -174,7 +174,7 @@ fn only_the_few_nodes_that_would_finish_much_later_are_behind() {
     };
     assert_eq!(behind([1000, 1200, 1000, 2000, 900, 1000, 1000, 1000]), [14]);
     assert_eq!(behind([500, 600, 700, 0, 0, 0, 0, 0]), [12, 13]);
-    assert_eq!(behind([0, 0, 50, 0, 0, 0, 0, 0]), []);
+    assert_eq!(behind([0, 0, 50, 0, 0, 0, 0, 0]), [0; 0]);
 }
 
 #[test]

@@ -1,0 +1,77 @@
+//! `keyfall key find`: whose key has leaked. Only its fingerprint leaves this process.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use keyfall_proto::keys::KeyMaterial;
+use keyfall_proto::operator::{FoundKey, quoted};
+use keyfall_proto::view::KeyState;
+use keyfall_types::Fingerprint;
+
+use crate::client::Api;
+use crate::exit;
+use crate::output::{self, Output};
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Args {
+    /// 32 hexadecimal digits, as `key list` and certificates show it
+    fingerprint: Option<String>,
+    /// A file with the key: 32 bytes, raw, in hexadecimal or in base64; or a key node's key file
+    #[arg(long, value_name = "FILE")]
+    file: Option<PathBuf>,
+}
+
+pub async fn run(api: &Api, args: Args, out: Output) -> Result<()> {
+    let fingerprint = match args.file {
+        Some(path) => of_file(&path)?,
+        // The text is not echoed, since it may be the key itself.
+        None => args.fingerprint.unwrap_or_default().trim().parse().map_err(|_| {
+            exit::usage("a fingerprint has 32 hexadecimal digits; give a key itself with --file")
+        })?,
+    };
+    let found: FoundKey = api.get(&format!("/keys/{fingerprint}")).await?;
+    out.report(&found, || {
+        let (tenant, key) = (quoted(&found.tenant), &found.key);
+        let next = match key.state {
+            KeyState::Active | KeyState::Retired => format!("Next: keyfall reprotect {tenant}"),
+            KeyState::Revoked => format!("Follow its job: keyfall status {tenant}"),
+            KeyState::Destroyed => format!("See: keyfall certificate list {tenant}"),
+        };
+        let (version, state) = (key.version, output::word(&key.state));
+        format!("{fingerprint} is version {version} of the key of {tenant}. It is {state}.\n{next}")
+    })
+}
+
+fn of_file(path: &Path) -> Result<Fingerprint> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    fingerprint_in(&bytes).with_context(|| {
+        format!("{} holds no key: 32 bytes, raw, in hexadecimal or in base64", path.display())
+    })
+}
+
+fn fingerprint_in(bytes: &[u8]) -> Option<Fingerprint> {
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii();
+    let decoded = [hex::decode(text).ok(), BASE64_STANDARD.decode(text).ok(), Some(bytes.into())];
+    let key = decoded.into_iter().flatten().find_map(|key: Vec<u8>| key.try_into().ok());
+    let of_key = key.map(|key| keyfall_crypto::fingerprint(&KeyMaterial(key)));
+    of_key.or_else(|| Some(keyfall_keys::name_in_key_file(bytes)?.fingerprint))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_found_in_each_spelling_and_nothing_else_is() {
+        let key = keyfall_crypto::random_material();
+        let (hex, base64) = (hex::encode_upper(key.0), BASE64_STANDARD.encode(key.0));
+        for bytes in [key.0.into(), format!("\u{feff}{hex}\r\n").into_bytes(), base64.into_bytes()]
+        {
+            assert_eq!(fingerprint_in(&bytes), Some(keyfall_crypto::fingerprint(&key)));
+        }
+        assert_eq!(fingerprint_in(&key.0[1..]), None);
+        assert_eq!(fingerprint_in(b""), None);
+    }
+}

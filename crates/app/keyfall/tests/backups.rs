@@ -1,0 +1,249 @@
+//! The procedures of `docs/backup.md` and `docs/audit.md`, and the slips that they must survive.
+
+mod common;
+
+use std::fs;
+use std::path::PathBuf;
+
+use common::{Cluster, Node, eventually};
+use keyfall_keys::{RootKeys, read_key_file};
+use keyfall_node::NodeConfig;
+use keyfall_s3_client::Client;
+use keyfall_testing::files_under;
+use serde_json::Value;
+
+async fn with_an_object() -> (Cluster, Vec<Client>, Vec<Node>) {
+    let cluster = Cluster::up(3);
+    let s3 = cluster.tenant("acme");
+    s3[0].create_bucket("data").await.unwrap();
+    write(&s3[0], "first").await;
+    let nodes = cluster.key_nodes();
+    (cluster, s3, nodes)
+}
+
+async fn write(s3: &Client, key: &str) {
+    s3.put("data", key, key.repeat(1000).into()).await.unwrap();
+}
+
+async fn read(s3: &Client, key: &str) {
+    assert_eq!(s3.get("data", key, None).await.unwrap().body, key.repeat(1000));
+}
+
+fn root_key(node: &Node) -> PathBuf {
+    NodeConfig::load(&node.config_path()).unwrap().root_key.unwrap()
+}
+
+fn backup(verb: &str, dir: &str, node: &Node) -> String {
+    format!("backup {verb} {dir} --node {} --backup-key backup.key", node.config_path().display())
+}
+
+/// A voter may lag behind the newest key for a moment.
+fn create(cluster: &Cluster, dir: &str, node: &Node) {
+    let line = backup("create", dir, node);
+    eventually("the backup", || (cluster.try_run(&line).0 == 0).then_some(()));
+}
+
+fn contents(dir: PathBuf) -> Vec<Vec<u8>> {
+    files_under(&dir).into_iter().map(|file| fs::read(file).unwrap()).collect()
+}
+
+fn problems(cluster: &Cluster, kind: &str) -> Vec<String> {
+    let said = cluster.command("status --json").output().unwrap().stdout;
+    let status: Value = serde_json::from_slice(&said).unwrap();
+    let all = status["problems"].as_array().unwrap().iter();
+    all.filter(|problem| problem["kind"] == kind)
+        .map(|problem| problem["advice"].to_string())
+        .collect()
+}
+
+fn restore_every_key_node(cluster: &Cluster, dir: &str, nodes: &[Node]) {
+    cluster.dev("down");
+    for node in nodes {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::remove_file(root_key(node)).unwrap();
+        cluster.run(&format!("{} --control", backup("restore", dir, node)));
+    }
+    cluster.dev("up");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a2_an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup_that_is_needed() {
+    let (cluster, s3, nodes) = with_an_object().await;
+    create(&cluster, "old", &nodes[0]);
+    cluster.run("reprotect acme --yes");
+    let later = cluster.tenant("later");
+    later[0].create_bucket("data").await.unwrap();
+    write(&later[0], "theirs").await;
+    create(&cluster, "new", &nodes[0]);
+    let real = cluster.json("key list acme")[1]["fingerprint"].as_str().unwrap().to_owned();
+
+    restore_every_key_node(&cluster, "old", &nodes);
+    let names_it = |advice: &String| advice.contains(&real);
+    eventually("the advice", || problems(&cluster, "key-lost").into_iter().find(names_it));
+    assert_eq!(cluster.key_states("acme"), ["revoked", "active"]);
+    eventually("the revocation", || {
+        (cluster.try_run("key revoke acme --yes").0 == 0).then_some(())
+    });
+    let keys = cluster.json("key list acme");
+    assert_eq!((&keys[1]["fingerprint"], &keys[2]["version"]), (&real.clone().into(), &3.into()));
+    let (code, said) = cluster.try_run("key destroy acme --yes");
+    assert!(code == 3 && said.contains(&real), "{code}: {said}");
+    cluster.try_run(&backup("create", "new", &nodes[0]));
+
+    cluster.dev(&format!("stop {}", nodes[1].name));
+    cluster.run(&backup("restore", "new", &nodes[1]));
+    cluster.dev(&format!("start {}", nodes[1].name));
+    cluster.run("key destroy acme --wait --yes");
+    assert_eq!(cluster.key_states("acme"), ["destroyed", "destroyed", "active"]);
+    read(&s3[1], "first").await;
+    cluster.run("access-key add later");
+    read(&cluster.tenant("later")[1], "theirs").await;
+    assert_eq!(problems(&cluster, "key-lost"), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a3_a_backup_is_left_alone_without_its_key() {
+    let (cluster, _, nodes) = with_an_object().await;
+    create(&cluster, "backup", &nodes[0]);
+    let (key, before) = (cluster.dir().join("backup.key"), contents(cluster.dir().join("backup")));
+    fs::remove_file(&key).unwrap();
+    for has_another_key in [false, true] {
+        let (code, said) = cluster.try_run(&backup("create", "backup", &nodes[0]));
+        assert!(code == 1 && said.contains("opens no key"), "{code}: {said}");
+        assert_eq!(key.exists(), has_another_key);
+        assert!(contents(cluster.dir().join("backup")) == before);
+        keyfall_keys::create_root_key(&key).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn b6_a_stale_backup_is_named_until_it_is_brought_up_to_date_or_forgotten() {
+    let (cluster, _, nodes) = with_an_object().await;
+    for dir in ["disk", "tape"] {
+        create(&cluster, dir, &nodes[0]);
+    }
+    assert_eq!(problems(&cluster, "backup-stale"), [""; 0]);
+    cluster.run("key rotate acme");
+    assert!(problems(&cluster, "backup-stale")[0].contains("lacks a live key"));
+    let not_scanned = cluster.json("reprotect acme --yes").to_string();
+    assert!(not_scanned.contains("/disk: it holds") && not_scanned.contains("/tape: it holds"));
+    create(&cluster, "disk", &nodes[0]);
+    let stale = problems(&cluster, "backup-stale");
+    assert!(stale.len() == 1 && stale[0].contains("tape' holds a destroyed key"), "{stale:?}");
+    let tape = cluster.json("backup list")[1]["place"].as_str().unwrap().to_owned();
+    cluster.run(&format!("backup forget {tape}"));
+    assert_eq!(problems(&cluster, "backup-stale"), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_root_key_is_lost_gets_a_new_one_and_fetches_the_keys_again() {
+    let (cluster, s3, nodes) = with_an_object().await;
+    for node in &nodes {
+        cluster.dev(&format!("stop {}", node.name));
+        fs::write(root_key(node), format!("keyfall-root-key-1 {}\n", "7e".repeat(32))).unwrap();
+        cluster.dev(&format!("start {}", node.name));
+        cluster.wait_until_settled();
+    }
+    cluster.dev("down");
+    cluster.dev("up");
+    read(&s3[1], "first").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a19_archived_entries_leave_the_key_nodes_and_can_still_be_read_and_checked() {
+    let (cluster, _, nodes) = with_an_object().await;
+    cluster.run("reprotect acme --yes");
+    let before = cluster.json_lines("audit list acme");
+    let chain = format!("{}.chain", before[0]["chain"].as_str().unwrap());
+    cluster.dev(&format!("stop {}", nodes[2].name));
+    cluster.run(&format!("audit archive old --node {} --yes", nodes[0].config_path().display()));
+    cluster.dev(&format!("start {}", nodes[2].name));
+    let has_it = |node: &Node| node.data_dir.join("audit").join(&chain).exists();
+    eventually("the erasure", || (!nodes.iter().any(has_it)).then_some(()));
+    let archived = cluster.json_lines("audit list acme --archive old");
+    assert!(before.iter().all(|line| archived.contains(line)), "{archived:?}");
+    cluster.run("audit verify --archive old");
+    cluster.run("reprotect acme --yes");
+    cluster.run("audit verify");
+    create(&cluster, "backup", &nodes[0]);
+    assert!(cluster.json_lines("audit list").iter().any(|line| line["action"] == "audit-archive"));
+
+    let file = cluster.dir().join("old/audit").join(&chain);
+    let bytes = fs::read(&file).unwrap();
+    let first_entry = u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize + 40;
+    fs::write(&file, &bytes[..first_entry]).unwrap();
+    let (code, said) = cluster.try_run("audit verify --archive old");
+    assert!(code == 1 && said.contains("entry 2"), "{code}: {said}");
+    fs::remove_file(file).unwrap();
+    assert_eq!(cluster.try_run("audit verify --archive old").0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leaked_key_is_traced_to_its_tenant_before_and_after_its_destruction() {
+    let (cluster, _, nodes) = with_an_object().await;
+    cluster.tenant("other");
+    let fingerprint = cluster.json("key list acme")[0]["fingerprint"].as_str().unwrap().to_owned();
+    let is_it = |file: &PathBuf| file.to_string_lossy().contains(&fingerprint);
+    let files = || files_under(&nodes[0].data_dir.join("keys")).into_iter().find(is_it);
+    let roots = RootKeys::load(&root_key(&nodes[0])).unwrap();
+    let (_, key) =
+        read_key_file(&fs::read(eventually("the file", files)).unwrap(), &roots).unwrap();
+    fs::write(cluster.dir().join("leak"), hex::encode(key.0)).unwrap();
+    for state in ["active", "destroyed"] {
+        for how in [&fingerprint[..], "--file leak"] {
+            let found = cluster.json(&format!("key find {how}"));
+            let said = (&found["tenant"], &found["key"]["version"], &found["key"]["state"]);
+            assert_eq!(said, (&"acme".into(), &1.into(), &state.into()));
+        }
+        cluster.run("reprotect acme --yes");
+    }
+    assert_eq!(cluster.try_run(&format!("key find {}", "0".repeat(32))).0, 1);
+    assert_eq!(cluster.try_run("key find acme").0, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn b2_b3_after_an_incident_new_secrets_need_a_new_key_and_certificates_two_voters() {
+    let (cluster, s3, nodes) = with_an_object().await;
+    let roots = RootKeys::load(&root_key(&nodes[0])).unwrap();
+    let keys = contents(nodes[0].data_dir.join("keys"));
+    let copied: Vec<_> = keys.iter().filter_map(|file| read_key_file(file, &roots).ok()).collect();
+    let first = cluster.json("tenant create acme");
+    cluster.run("reprotect --all --yes");
+    let later = cluster.json("access-key add acme");
+    create(&cluster, "backup", &nodes[0]);
+    let state = fs::read(cluster.dir().join("backup/control.state")).unwrap();
+    let state = <keyfall_control::state::Backup as keyfall_disk::Format>::decode(&state).unwrap().0;
+    let follows_from_the_copy = |credentials: &Value| {
+        let id = credentials["access_key"].as_str().unwrap();
+        let secret = |key| keyfall_crypto::derive_secret(key, id, &state.view.access_keys[id].salt);
+        copied.iter().any(|(_, key)| secret(key) == credentials["secret_key"])
+    };
+    assert_eq!([first, later].each_ref().map(follows_from_the_copy), [true, false]);
+    read(&s3[1], "first").await;
+
+    cluster.dev(&format!("stop {}", nodes[2].name));
+    let mut certificate = cluster.json("certificate show acme");
+    let verify = |certificate: &Value| {
+        fs::write(cluster.dir().join("certificate.json"), certificate.to_string()).unwrap();
+        cluster.try_run("certificate verify certificate.json --ca ca.pem")
+    };
+    assert!(verify(&certificate).1.contains("voting key nodes with ids"));
+    certificate["signature"].as_object_mut().unwrap().remove("cosignatures").unwrap();
+    let (code, said) = verify(&certificate);
+    assert!(code == 1 && said.contains("signatures of 2"), "{code}: {said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn b2_a_key_node_that_is_drained_erases_its_keys_and_its_root_key() {
+    let (cluster, s3, nodes) = with_an_object().await;
+    cluster.wait_until_settled();
+    cluster.run(&format!("node drain {} --yes", nodes[2].name));
+    let has =
+        |action: &str| cluster.json_lines("audit list").iter().any(|line| line["action"] == action);
+    eventually("the erasure", || {
+        (has("keys-erased") && has("replace-credential-key")).then_some(())
+    });
+    let left = files_under(&nodes[2].data_dir.join("keys"));
+    assert!(left.iter().all(|file| file.ends_with("roster")) && !root_key(&nodes[2]).exists());
+    read(&s3[1], "first").await;
+}

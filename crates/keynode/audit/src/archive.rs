@@ -1,0 +1,63 @@
+//! Reading chains that were moved out of the cluster. An archive is laid out like a backup.
+//! Everything here blocks, and changes nothing.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use keyfall_disk::{Disk, RealDisk};
+use keyfall_proto::audit::{AuditCursor, AuditLine, AuditProblem, ChainHead, ListAudit};
+use keyfall_proto::operator::Names;
+use keyfall_types::TenantId;
+
+use crate::copy::{CHAIN_SUFFIX, ChainCopy};
+use crate::library::FOLDER;
+use crate::list;
+use crate::verify::check_against;
+
+pub struct Archive(Vec<Arc<ChainCopy>>);
+
+impl Archive {
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let disk: Arc<dyn Disk> = RealDisk::read_only(dir)?.folder(FOLDER)?;
+        let names = disk.list()?;
+        let chains = names.iter().filter_map(|name| name.strip_suffix(CHAIN_SUFFIX));
+        let open = |chain: &str| ChainCopy::peek(disk.clone(), chain.into()).map(Arc::new);
+        chains.map(open).collect::<io::Result<_>>().map(Self)
+    }
+
+    /// Where each chain's sound entries end.
+    pub fn heads(&self) -> Vec<ChainHead> {
+        self.0.iter().map(|copy| copy.tip().head_of(&copy.name)).collect()
+    }
+
+    /// Reads every chain in full, and compares it with those of `heads` that name it.
+    pub fn check(&self, heads: &[ChainHead]) -> Vec<AuditProblem> {
+        let check = |copy: &Arc<ChainCopy>| {
+            let (entry, fault) = check_against(copy, heads)?;
+            Some(AuditProblem {
+                node: "the archive".into(),
+                chain: copy.name.clone(),
+                entry,
+                fault,
+            })
+        };
+        self.0.iter().filter_map(check).collect()
+    }
+
+    /// Oldest first.
+    pub fn lines(
+        &self,
+        names: &Names,
+        tenant: Option<TenantId>,
+    ) -> impl Iterator<Item = io::Result<Vec<AuditLine>>> {
+        let mut next = Some(AuditCursor::default());
+        std::iter::from_fn(move || {
+            let asked = ListAudit { tenant, cursor: next.take()?, limit: u32::MAX };
+            Some(list::page(&self.0, names, asked).map(|page| {
+                next = page.next;
+                page.lines
+            }))
+        })
+    }
+}

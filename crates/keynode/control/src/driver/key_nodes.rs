@@ -1,0 +1,184 @@
+//! Making new keys, and serving the calls about signatures, backups, archives and forgotten keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyfall_disk::Format;
+use keyfall_net::Peer;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::keys::{KeyHolder, MustEraseKeys, PrepareKeys, ReportKnownKeys};
+use keyfall_proto::operator::{
+    ArchiveAudit, FindKey, ListArchived, ListBackups, ReadControlState, RecordBackup,
+    SignCertificate, StatePiece,
+};
+use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, Revision, TenantId};
+use tokio::time::{sleep, timeout};
+
+use super::service::Service;
+use crate::report;
+use crate::state::{Backup, Command, KeyCommand, State, Without};
+
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(90);
+const CATCH_UP_WAIT: Duration = Duration::from_secs(5);
+const PIECE_BYTES: usize = 4 << 20;
+const KEEP_COPY_FOR: Duration = Duration::from_mins(2);
+
+/// Keys that a majority of voters holds, and that nothing uses yet.
+pub(super) struct Prepared {
+    pub fingerprints: Vec<Fingerprint>,
+    holders: Vec<KeyHolder>,
+}
+
+impl Service {
+    pub fn serve_key_nodes(self: &Arc<Self>) {
+        self.handle(Self::read_state);
+        self.handle(Self::learn_keys);
+        self.handle(Self::must_erase_keys);
+        self.handle(|service, _, SignCertificate { serial }| async move {
+            let is_issued = |state: &State| {
+                state.destructions.get(&serial).is_some_and(|facts| facts.issued.is_some())
+            };
+            timeout(CATCH_UP_WAIT, service.replica.wait_until(is_issued)).await.ok()?;
+            let contents = report::certificate(&service.replica.state(), serial)?;
+            Some(keyfall_audit::certificate::signature(&contents, &service.net.identity()?))
+        });
+        self.handle(|service, _, record: RecordBackup| async move {
+            service.commit_keys(KeyCommand::Backup(record)).await
+        });
+        self.handle(|service, _, order: ArchiveAudit| async move {
+            service.commit_keys(KeyCommand::ArchiveAudit(order)).await
+        });
+        self.handle(
+            |service, _, ListBackups| async move { Ok(service.read().await?.backup_infos()) },
+        );
+        self.handle(|service, _, ListArchived| async move {
+            Ok(service.read().await?.view.archived_chains.values().cloned().collect())
+        });
+        self.handle(|service, _, FindKey { fingerprint }| async move {
+            report::find_key(&service.read().await?, fingerprint)
+        });
+    }
+
+    fn has_format_2(&self) -> bool {
+        self.replica.with(|state| state.format() >= FormatVersion::V2)
+    }
+
+    async fn commit_keys(&self, command: KeyCommand) -> ControlResult<()> {
+        if !self.has_format_2() {
+            self.read().await?;
+        }
+        if !self.has_format_2() {
+            return Err(ControlError::Invalid("first upgrade every node to this release".into()));
+        }
+        self.commit(Command::Keys(command)).await
+    }
+
+    /// Has the key service make these keys, and store them on a majority of voters (rule 5).
+    pub(super) async fn prepare(
+        &self,
+        versions: Vec<(TenantId, KeyVersion)>,
+    ) -> ControlResult<Prepared> {
+        let state = self.replica.state();
+        let holders = state.view.key_holders();
+        if versions.is_empty() {
+            return Ok(Prepared { fingerprints: Vec::new(), holders });
+        }
+        let unheard = state.nodes_with_unheard_keys();
+        let follows_others = |(tenant, _): &(TenantId, _)| state.tenants.contains_key(tenant);
+        if self.has_format_2() && !unheard.is_empty() && versions.iter().any(follows_others) {
+            return Err(ControlError::Blocked(self.reporter().unheard_keys(&unheard)));
+        }
+        let asked = PrepareKeys { versions, holders: holders.clone() };
+        let why = match self.ask_own_node(asked, PREPARE_TIMEOUT).await {
+            Ok(fingerprints) => return Ok(Prepared { fingerprints, holders }),
+            Err(why) => why,
+        };
+        self.check_leader().await?;
+        Err(ControlError::Unavailable(format!("cannot store the new keys: {why}")))
+    }
+
+    /// Commits a command that brings prepared keys into use.
+    pub(super) async fn commit_with(&self, keys: &Prepared, command: Command) -> ControlResult<()> {
+        if !self.has_format_2() {
+            return self.commit(command).await;
+        }
+        self.commit_keys(KeyCommand::WithNewKeys(keys.holders.clone(), Box::new(command))).await
+    }
+
+    /// A chore.
+    pub async fn make_cluster_keys(&self) -> ControlResult<()> {
+        let due =
+            |state: &State| state.due_cluster_key().filter(|_| state.format() >= FormatVersion::V2);
+        self.replica.wait_until(|state| due(state).is_some()).await;
+        self.make_cluster_key(self.replica.with(due)).await
+    }
+
+    /// When every tenant's key is revoked, a key node may have been read.
+    pub(super) async fn replace_credential_key(&self) -> ControlResult<()> {
+        let next = self.replica.with(|state| state.next_credential_key());
+        self.make_cluster_key(next.filter(|_| self.has_format_2())).await
+    }
+
+    async fn make_cluster_key(&self, name: Option<(TenantId, KeyVersion)>) -> ControlResult<()> {
+        let Some(name) = name else { return Ok(()) };
+        let keys = self.prepare(vec![name]).await?;
+        let add = KeyCommand::AddClusterKey(name, keys.fingerprints[0]);
+        self.commit_with(&keys, Command::Keys(add)).await
+    }
+
+    async fn learn_keys(
+        self: Arc<Self>,
+        peer: Peer,
+        ReportKnownKeys { start, ahead }: ReportKnownKeys,
+    ) -> ControlResult<Revision> {
+        if self.read().await?.awaits_known_keys(peer.node) {
+            self.commit_keys(KeyCommand::KnownKeys(peer.node, start, ahead)).await?;
+        }
+        Ok(self.replica.with(|state| state.view.revision))
+    }
+
+    async fn must_erase_keys(
+        self: Arc<Self>,
+        peer: Peer,
+        asked: MustEraseKeys,
+    ) -> ControlResult<bool> {
+        let state = self.read().await?;
+        if !state.view.is_former_key_node(peer.node) {
+            return Ok(false);
+        }
+        if asked.has_erased {
+            let name = state.view.nodes[&peer.node].name.clone();
+            let entry =
+                super::orders::audit_entry(format!("key:{name}"), "keys-erased", None, name);
+            self.commit(entry).await?;
+        } else if !state.is_safe(Without::Member(peer.node)) {
+            return Err(ControlError::Blocked(Vec::new()));
+        }
+        Ok(true)
+    }
+
+    async fn read_state(
+        self: Arc<Self>,
+        _: Peer,
+        ReadControlState { id, offset }: ReadControlState,
+    ) -> ControlResult<StatePiece> {
+        if offset == 0 {
+            let backup = Backup(self.read().await?);
+            let encoded = self.replica.compute(move || Bytes::from(backup.encode())).await;
+            self.state_copies.lock().entry(id).or_insert(encoded);
+            let service = self.clone();
+            self.spawn(async move {
+                sleep(KEEP_COPY_FOR).await;
+                service.state_copies.lock().remove(&id);
+            });
+        }
+        let copy = self.state_copies.lock().get(&id).cloned();
+        let Some(copy) = copy.filter(|copy| offset <= copy.len() as u64) else {
+            self.check_leader().await?;
+            return Err(ControlError::Unavailable("control's leader has changed".into()));
+        };
+        let bytes = copy.slice(offset as usize..copy.len().min(offset as usize + PIECE_BYTES));
+        Ok(StatePiece { bytes, total_bytes: copy.len() as u64 })
+    }
+}

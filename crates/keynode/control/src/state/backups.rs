@@ -1,0 +1,76 @@
+//! Which backups exist, and whether each lacks a key or still holds a destroyed one.
+
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{BackupInfo, BackupStep, RecordBackup};
+use keyfall_types::{Revision, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{About, State, invalid};
+
+const MAX_BACKUPS: usize = 1000;
+const MAX_PLACE_BYTES: usize = 1024;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupRecord {
+    finished_at: Option<Timestamp>,
+    /// Of the state that the last finished run copied.
+    revision: Revision,
+    /// A run has begun and not finished, so the backup may hold any key.
+    is_open: bool,
+    /// The latest destruction of a key that it may hold.
+    destruction: Revision,
+}
+
+impl State {
+    pub fn backup_infos(&self) -> Vec<BackupInfo> {
+        let newest_key = self.newest_key_revision();
+        let info = |(place, record): (&String, &BackupRecord)| BackupInfo {
+            place: place.clone(),
+            finished_at: record.finished_at,
+            lacks_keys: record.revision < newest_key,
+            holds_destroyed_keys: record.revision < record.destruction,
+        };
+        self.backups.iter().map(info).collect()
+    }
+
+    pub(super) fn record_backup(&mut self, record: RecordBackup) -> ControlResult<()> {
+        let RecordBackup { order, place, step } = record;
+        match (step, self.backups.get_mut(&place)) {
+            (BackupStep::Begin, Some(record)) => record.is_open = true,
+            (BackupStep::Begin, None) => {
+                if place.len() > MAX_PLACE_BYTES || place.chars().any(char::is_control) {
+                    return invalid("give the backup a shorter path, with no control character");
+                }
+                if self.backups.len() >= MAX_BACKUPS {
+                    return invalid("too many backups are known; see `keyfall backup forget`");
+                }
+                self.backups.insert(place, BackupRecord { is_open: true, ..Default::default() });
+            }
+            (BackupStep::Finish(revision), Some(record)) => {
+                if record.revision <= revision && revision <= self.view.revision {
+                    (record.revision, record.finished_at) = (revision, Some(self.now));
+                    record.is_open = false;
+                }
+            }
+            (BackupStep::Forget, Some(_)) => {
+                self.backups.remove(&place);
+                self.audit(&order.actor, "forget-backup", About::Cluster, place);
+            }
+            (BackupStep::Finish(_) | BackupStep::Forget, None) => {
+                let why = format!("no backup is known at {place:?}; see `keyfall backup list`");
+                return Err(ControlError::NotFound(why));
+            }
+        }
+        Ok(())
+    }
+
+    /// Keys are being destroyed, of which the oldest was `made` then. Returns the backups with any.
+    pub(super) fn note_destruction_in_backups(&mut self, made: Revision) -> Vec<String> {
+        let holding = self.backups.iter().filter(|(_, b)| b.is_open || b.revision >= made);
+        let places: Vec<_> = holding.map(|(place, _)| place.clone()).collect();
+        for place in &places {
+            self.backups[place].destruction = self.next_revision();
+        }
+        places
+    }
+}

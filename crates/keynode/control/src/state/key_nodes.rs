@@ -1,0 +1,93 @@
+//! The commands of format 2 that concern the key nodes' own keys and files.
+
+use std::collections::BTreeMap;
+
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::keys::{CREDENTIAL_KEY, KeyHolder, KnownKeys, SEALING_KEY};
+use keyfall_proto::operator::{ArchiveAudit, RecordBackup};
+use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, Start, TenantId};
+use serde::{Deserialize, Serialize};
+
+use super::{About, CLUSTER_ACTOR, Command, Outcome, State};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum KeyCommand {
+    /// The command's new keys were spread to these disks.
+    WithNewKeys(Vec<KeyHolder>, Box<Command>),
+    AddClusterKey((TenantId, KeyVersion), Fingerprint),
+    KnownKeys(NodeId, Start, BTreeMap<TenantId, KnownKeys>),
+    Backup(RecordBackup),
+    ArchiveAudit(ArchiveAudit),
+}
+
+/// What control knows of the cluster's own keys beyond the view.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterKeyRecord {
+    /// When the newest was made.
+    pub made: Revision,
+    /// How many key nodes had left when the present credential key was made.
+    former_key_nodes: usize,
+}
+
+impl State {
+    pub(super) fn key_command(&mut self, command: KeyCommand) -> ControlResult<Outcome> {
+        match command {
+            // A disk that was replaced or left meanwhile may have been counted toward the majority,
+            // and no certificate would name it. The caller starts again, with other keys.
+            KeyCommand::WithNewKeys(holders, _) if holders != self.view.key_holders() => {
+                return Err(ControlError::NotLeader(None));
+            }
+            KeyCommand::WithNewKeys(_, command) => return self.dispatch_once(*command),
+            KeyCommand::AddClusterKey(name, fingerprint) => self.add_cluster_key(name, fingerprint),
+            KeyCommand::KnownKeys(node, start, known) => self.learn_keys(node, start, known),
+            KeyCommand::Backup(record) => self.record_backup(record)?,
+            KeyCommand::ArchiveAudit(order) => self.archive_audit(order),
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// The next version of the key that S3 secrets derive from. `None` before the first tenant.
+    pub fn next_credential_key(&self) -> Option<(TenantId, KeyVersion)> {
+        self.view.credential_key?;
+        Some((CREDENTIAL_KEY.0, self.view.credential_version().next()))
+    }
+
+    /// A key of its own that the cluster should make now.
+    pub fn due_cluster_key(&self) -> Option<(TenantId, KeyVersion)> {
+        if self.view.cluster_key(SEALING_KEY).is_none() {
+            return self.nodes_with_unheard_keys().is_empty().then_some(SEALING_KEY);
+        }
+        // A key node that has left may have kept the credential key.
+        let has_left = self.view.former_key_nodes().count() > self.cluster_keys.former_key_nodes;
+        self.next_credential_key().filter(|_| has_left)
+    }
+
+    pub(super) fn add_cluster_key(
+        &mut self,
+        name: (TenantId, KeyVersion),
+        fingerprint: Fingerprint,
+    ) {
+        let action = if Some(name) == self.next_credential_key() {
+            self.cluster_keys.former_key_nodes = self.view.former_key_nodes().count();
+            "replace-credential-key"
+        } else if name == SEALING_KEY && self.view.cluster_key(name).is_none() {
+            "add-sealing-key"
+        } else {
+            return;
+        };
+        self.cluster_keys.made = self.next_revision();
+        self.view.cluster_keys.insert(name, fingerprint);
+        self.audit(CLUSTER_ACTOR, action, About::Cluster, fingerprint.to_string());
+    }
+
+    fn archive_audit(&mut self, ArchiveAudit { order, place, heads }: ArchiveAudit) {
+        for head in heads {
+            if !self.view.has_archived(&head.chain, head.entries) {
+                let (chain, entries, hash) = (&head.chain, head.entries, &head.hash);
+                let detail = format!("{entries} entries of {chain}, ending in {hash}, to {place}");
+                self.audit(&order.actor, "audit-archive", About::Cluster, detail);
+                self.view.archived_chains.insert(chain.clone(), head);
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! What the storage nodes know of keys outranks a control that was restored from an older backup.
+//!
+//! Each reports once after a restore. Control takes over the versions and revocations that it had
+//! forgotten, so a leaked key stays out of use, and no version's number goes to a second key. The
+//! keys themselves come back only from a newer backup.
+
+use std::collections::BTreeMap;
+
+use keyfall_proto::keys::{KnownKeys, SEALING_KEY};
+use keyfall_proto::operator::Order;
+use keyfall_types::{KeyVersion, NodeId, Start, TenantId};
+
+use super::{About, CLUSTER_ACTOR, FreshKey, State};
+
+impl State {
+    /// Whether control was restored, and the node has not yet said which keys it knows.
+    pub fn awaits_known_keys(&self, node: NodeId) -> bool {
+        let is_news = |told: Start| self.least_start > Start(0) && told <= self.least_start;
+        self.nodes.get(&node).is_some_and(|record| is_news(record.told_known_keys))
+    }
+
+    /// The nodes that a new key version must wait for, since only they may know its number. Two
+    /// nodes know the version of every acknowledged write, so one may stay silent.
+    pub fn nodes_with_unheard_keys(&self) -> Vec<NodeId> {
+        let members = self.storage_members().map(|(id, _)| id);
+        let unheard: Vec<_> = members.filter(|id| self.awaits_known_keys(*id)).collect();
+        if unheard.len() > 1 { unheard } else { Vec::new() }
+    }
+
+    pub(super) fn learn_keys(
+        &mut self,
+        node: NodeId,
+        start: Start,
+        known: BTreeMap<TenantId, KnownKeys>,
+    ) {
+        if !self.awaits_known_keys(node) || self.view.nodes[&node].start != start {
+            return;
+        }
+        self.nodes[&node].told_known_keys = start;
+        let source = format!("as {} remembers", self.view.nodes[&node].name);
+        for (id, known) in known {
+            match known.live.get(&known.active).filter(|key| !key.revoked) {
+                Some(key) if id == SEALING_KEY.0 => {
+                    self.add_cluster_key(SEALING_KEY, key.fingerprint)
+                }
+                Some(_) => self.learn_tenants_keys(id, &known, &source),
+                None => {}
+            }
+        }
+    }
+
+    fn learn_tenants_keys(&mut self, id: TenantId, known: &KnownKeys, source: &str) {
+        let order = Order { actor: CLUSTER_ACTOR.into(), id: 0, key: None };
+        let forgotten_from = match self.view.tenants.get(&id) {
+            Some(tenant) => tenant.active.next(),
+            None => {
+                let is_taken = self.tenant_names.contains_key(&known.name);
+                let suffix = if is_taken { format!("-{id}") } else { String::new() };
+                self.insert_tenant(id, format!("{}{suffix}", known.name));
+                KeyVersion::FIRST
+            }
+        };
+        for (&version, key) in known.live.range(forgotten_from..) {
+            let detail = format!("fingerprint {}, {source}", key.fingerprint);
+            self.audit(CLUSTER_ACTOR, "recall-key", About::Key(id, version), detail);
+            self.add_version(&order, id, FreshKey { version, fingerprint: key.fingerprint });
+        }
+        let unrevoked = self.view.tenants[&id].live_keys.iter().filter(|(_, key)| !key.revoked);
+        let fenced: Vec<_> = unrevoked.map(|(v, _)| *v).filter(|v| known.fences(*v)).collect();
+        for &version in &fenced {
+            self.mark_revoked(&order, id, version, source);
+        }
+        if !fenced.is_empty() {
+            self.open_job(id);
+        }
+        let revoked: Vec<_> = self.view.tenants[&id].revoked_versions().collect();
+        for version in revoked {
+            if version < known.active && !known.live.contains_key(&version) {
+                self.destroy_version_on_proof(&order, id, version);
+            }
+        }
+    }
+}

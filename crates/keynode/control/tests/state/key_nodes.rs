@@ -1,0 +1,89 @@
+//! New keys on their way, a control that has forgotten some, and the size of its backup.
+
+use keyfall_control::state::{Backup, BackupPiece, Command, FreshKey, KeyCommand, KeyOrder, State};
+use keyfall_disk::Format;
+use keyfall_proto::audit::ChainHead;
+use keyfall_proto::control::ControlError;
+use keyfall_proto::keys::KnownKeys;
+use keyfall_proto::operator::NodeChange;
+use keyfall_proto::view::KeyState::{Active, Revoked};
+use keyfall_types::*;
+
+use crate::world::*;
+
+#[test]
+fn d15_d26_a_key_is_not_used_if_a_key_node_changed_its_disk_or_left_while_it_spread() {
+    type Change = fn(&mut World);
+    let changes: [(Change, bool); 3] = [
+        (|world| _ = world.start(2), true),
+        (|world| _ = world.wipe(2), false),
+        (|world| _ = world.change_node(2, NodeChange::Evict).unwrap(), false),
+    ];
+    for (change, is_used) in changes {
+        let mut world = World::new(3);
+        let holders = world.state.view.key_holders();
+        change(&mut world);
+        let fresh = FreshKey { version: KeyVersion(2), fingerprint: Fingerprint([2; 16]) };
+        let tenants = vec![(TENANT, Some(fresh))];
+        let rotate = Command::ChangeKeys { order: order(), change: KeyOrder::Rotate, tenants };
+        let outcome = world.apply(Command::Keys(KeyCommand::WithNewKeys(holders, rotate.into())));
+        assert_eq!(outcome.err(), (!is_used).then_some(ControlError::NotLeader(None)));
+        assert_eq!(world.key_states().len(), 1 + usize::from(is_used));
+    }
+}
+
+fn tell(state: &mut State, node: u32, known: &KnownKeys) {
+    let (node, known) = (NodeId(node), [(TENANT, known.clone())].into());
+    let start = state.view.nodes[&node].start;
+    state.apply(state.now, Command::Keys(KeyCommand::KnownKeys(node, start, known))).unwrap();
+}
+
+#[test]
+fn a2_a_restored_control_takes_over_what_nodes_know_in_any_order_and_only_then() {
+    let mut world = World::new(3);
+    let (backup, mut known) = (Backup(world.state.clone()).encode(), Vec::new());
+    let mut unrestored = world.state.clone();
+    for _ in 0..2 {
+        world.revoke();
+        known.push(KnownKeys::of(&world.state.view.tenants[&TENANT]));
+    }
+    tell(&mut unrestored, 11, &known[1]);
+    assert_eq!(unrestored.view.tenants[&TENANT].active, KeyVersion(1));
+
+    for order in [[0, 1], [1, 0]] {
+        let mut state = State::default();
+        let piece = BackupPiece { is_first: true, is_last: true, bytes: backup.clone() };
+        state.apply(Timestamp(1 << 40), Command::Restore(piece)).unwrap();
+        for (node, which) in [11, 12].into_iter().zip(order) {
+            assert!(!state.nodes_with_unheard_keys().is_empty());
+            let register = Command::Register(NodeId(node), world.registration(node));
+            state.apply(state.now, register).unwrap();
+            tell(&mut state, node, &known[which]);
+        }
+        assert_eq!(state.nodes_with_unheard_keys(), []);
+        let keys = keyfall_control::report::keys(&state, TENANT);
+        assert_eq!(
+            keys.iter().map(|key| key.state).collect::<Vec<_>>(),
+            [Revoked, Revoked, Active]
+        );
+        assert!(state.jobs.contains_key(&TENANT));
+    }
+}
+
+#[test]
+fn d19_certificates_that_are_issued_together_store_the_audits_heads_once() {
+    let mut world = World::new(3);
+    for _ in 0..50 {
+        world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+        world.prove();
+    }
+    let head =
+        |chain| ChainHead { chain: format!("chain-{chain}"), entries: 1, hash: "0".repeat(64) };
+    let (heads, before): (Vec<_>, _) =
+        ((0..100).map(head).collect(), Backup(world.state.clone()).encode());
+    world.apply(Command::Certify { serials: (1..=50).collect(), heads: heads.clone() }).unwrap();
+    let after = Backup(world.state).encode();
+    assert!(after.len() - before.len() < 3 * 100 * 100, "{}", after.len() - before.len());
+    let state = Backup::decode(&after).unwrap().0;
+    assert_eq!(keyfall_control::report::certificate(&state, 50).unwrap().audit_heads, heads);
+}

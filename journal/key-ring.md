@@ -1,0 +1,29 @@
+# What a key node may say it holds
+
+**Problem.** Tests with one failing sync, one failing read or one full disk each lost a key, or brought a destroyed one
+back. The ring judged its files by what a listing or the page cache showed, and did all upkeep in one pass under one lock.
+So one file's error ended the pass for every tenant, and a new key waited for a whole rotation of the root key.
+
+**Decision.** The ring records for each key the root key under which *this start* has synced a file of it. Reports, the
+erasure of older files and the dropping of an old root key all go by that record. A file is sound, damaged or unknown, and
+an unknown one keeps the old root key. Erasing and fetching are one task; reading and rewriting every file is another, on
+the background threads, which holds the root keys for 256 files at a time. A report lists its exceptions by tenant.
+
+| Option | Why not |
+|---|---|
+| Drop the cache before the retry of a rotation | Mends one order of events, and still trusts a read for a sync |
+| Ask the holders again before a new key is committed | Leaves the time between the second answer and the commit. The commit now names the disks, and is refused if they changed |
+| One file for all keys | Quicker to start, but a new format for the one thing that cannot be made again, and no way back to 0.1.0 |
+
+## A control that is older than its nodes
+
+After a restore, control gave a forgotten version's number to a new key, and everything that went by numbers then mixed the two.
+
+| Option | Why not |
+|---|---|
+| Fingerprints in every envelope and message | Changes every hot path, and control would still call a leaked key active |
+| Jump the numbers, as revisions do | Skipped numbers count as destroyed, so stores would delete the segments under them |
+| **Storage nodes tell control what they know, once after a restore** | Chosen. A number keeps its fingerprint, and the missing key has a name to look for in backups |
+
+A new version waits for all storage nodes but one. Behind that, a key node keeps a rival for a number until that number is
+destroyed, and a backup loses a key only when control has destroyed that fingerprint.
