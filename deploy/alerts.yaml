@@ -57,6 +57,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under a tenth of its disk free"
           advice: Add storage nodes with `keyfall node add`.
+      - alert: KeyfallS3CertificateExpiring
+        expr: keyfall_s3_certificate_seconds_left < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate that {{ $labels.instance }} shows S3 clients expires within 14 days"
+          advice: Renew the file that `s3.certificate` names, and send the node SIGHUP.
       - alert: KeyfallCaExpiring
         expr: min(keyfall_ca_seconds_left) < 90 * 86400
         labels: { severity: warning }

@@ -5,7 +5,7 @@ from __future__ import annotations
 import http.client
 import re
 import ssl
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
 from botocore.auth import SigV4Auth
@@ -21,6 +21,7 @@ Headers = dict[str, str]
 class Answer:
     status: int
     body: bytes
+    headers: Headers = field(default_factory=dict)
 
     @property
     def code(self) -> str | None:
@@ -36,12 +37,16 @@ def connect(tenant: Tenant) -> http.client.HTTPConnection:
     return http.client.HTTPSConnection(address, timeout=60, context=trust)
 
 
-def sign(tenant: Tenant, method: str, target: str, headers: Headers | None = None) -> Headers:
+def sign(
+    tenant: Tenant,
+    method: str,
+    target: str,
+    headers: Headers | None = None,
+    region: str = "us-east-1",
+) -> Headers:
     defaults = {"Host": urlsplit(tenant.url).netloc, "X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"}
     request = AWSRequest(method, tenant.url + target, defaults | (headers or {}))
-    SigV4Auth(Credentials(tenant.access_key, tenant.secret_key), "s3", "us-east-1").add_auth(
-        request
-    )
+    SigV4Auth(Credentials(tenant.access_key, tenant.secret_key), "s3", region).add_auth(request)
     return dict(request.headers.items())
 
 
@@ -51,9 +56,11 @@ def send(
     """`target` may be a whole URL of the tenant's endpoint, such as a presigned one."""
     connection = connect(tenant)
     try:
-        connection.request(method, target.removeprefix(tenant.url), body, headers or {})
+        encoded = {name: value.encode() for name, value in (headers or {}).items()}
+        connection.request(method, target.removeprefix(tenant.url), body, encoded)
         response = connection.getresponse()
-        return Answer(response.status, response.read())
+        decoded = {name: value.encode("latin-1").decode() for name, value in response.getheaders()}
+        return Answer(response.status, response.read(), decoded)
     finally:
         connection.close()
 

@@ -67,7 +67,7 @@ REFUSALS: list[tuple[str, str, raw.Headers, bytes]] = [
     ("EntityTooLarge", NEW, {"Content-Length": str((5 << 30) + 1)}, b""),
     ("MaxMessageLengthExceeded", "POST /data?delete", {"Content-Length": str(5 * MIB)}, b""),
     (
-        "InvalidRequest",
+        "IncompleteBody",
         NEW,
         SIGNED_CHUNKS | {"Content-Length": "9999"},
         b"200000" + CHUNK_SIGNATURE,
@@ -77,8 +77,6 @@ REFUSALS: list[tuple[str, str, raw.Headers, bytes]] = [
     ("RequestHeaderSectionTooLarge", NEW, {"x-padding": "v" * 33_000}, b""),
     ("InvalidArgument", f"{NEW}?partNumber=10001&uploadId={'0' * 32}", {}, b""),
     ("MalformedXML", "POST /data?delete", {}, b"<Delete>" * 50_000),
-    ("InvalidArgument", NEW, {"x-amz-meta-a": "=?="}, b""),
-    ("InvalidArgument", NEW, {"x-amz-meta-a": "=?UTF-8?Q?a?= =?="}, b""),
     ("PreconditionFailed", "PUT /data/kept", {"If-None-Match": '"*"'}, b"other"),
     # What Keyfall lacks.
     ("NotImplemented", "PUT /data/kept", {"If-Unmodified-Since": LONG_AGO}, b"other"),
@@ -115,16 +113,12 @@ def test_unsigned_and_version_2_requests_are_refused(tenant: Tenant, s3: S3Clien
     assert b"signature_version=" in raw.send(tenant, "GET", version_2).body
 
 
-def test_a_panic_in_s3s_fails_only_its_request(tenant: Tenant, s3: S3Client) -> None:
-    """s3s overflows on this date: a panic in a debug build, and an error in a release."""
+def test_a_malformed_date_fails_only_its_request(tenant: Tenant, s3: S3Client) -> None:
     with closing(raw.connect(tenant)) as connection:
         headers = raw.sign(tenant, "GET", "/data")
         connection.request("GET", "/data", b"", headers | {"X-Amz-Date": "!0270105T000000Z"})
         response = connection.getresponse()
-        assert raw.Answer(response.status, response.read()).code in {
-            "InternalError",
-            "InvalidRequest",
-        }
+        assert raw.Answer(response.status, response.read()).code == "AccessDenied"
         connection.request("GET", "/data", b"", headers)
         assert connection.getresponse().status == 200
     assert s3.list_objects_v2(Bucket="data")["KeyCount"] == 0

@@ -1,4 +1,4 @@
-"""The AWS CLI, rclone, restic and boto3's transfer manager, given only an endpoint and keys."""
+"""The AWS CLI, s3cmd, rclone, restic and boto3's transfer manager, with their defaults."""
 
 from __future__ import annotations
 
@@ -67,6 +67,24 @@ def test_aws_cli(tenant: Tenant, source: Path, tmp_path: Path) -> None:
     assert aws("ls") == ""
 
 
+def test_c1_s3cmd_with_its_defaults(tenant: Tenant, source: Path, tmp_path: Path) -> None:
+    def s3cmd(*arguments: str | Path) -> str:
+        host = tenant.url.split("//")[1]
+        options = ["--config", os.devnull, "--host", host, "--host-bucket", host]
+        options += ["--ca-certs", tenant.ca] if tenant.cluster.tls else ["--no-ssl"]
+        return run("s3cmd", *options, *arguments, env=credentials(tenant))
+
+    s3cmd("mb", "s3://files")
+    s3cmd("sync", f"{source}/", "s3://files/first/")
+    tenant.reprotect()
+    s3cmd("mv", "--recursive", "s3://files/first/", "s3://files/second/")
+    assert "100" in s3cmd("info", "s3://files/second/small.txt")
+    s3cmd("sync", "s3://files/second/", f"{tmp_path}/back/")
+    assert contents(tmp_path / "back") == contents(source)
+    s3cmd("rb", "--recursive", "--force", "s3://files")
+    assert s3cmd("ls") == ""
+
+
 def test_rclone(tenant: Tenant, source: Path, tmp_path: Path) -> None:
     def rclone(*arguments: str | Path) -> str:
         remote = {
@@ -105,5 +123,5 @@ def test_a_restic_backup_checks_out_after_a_job(
     restic("backup", source)
     tenant.reprotect()
     assert "no errors were found" in restic("check", "--read-data")
-    restic("restore", f"latest:{source}", "--target", tmp_path / "back")
-    assert contents(tmp_path / "back") == contents(source)
+    restic("restore", "latest", "--target", tmp_path / "back")
+    assert contents(tmp_path / "back" / source.relative_to("/")) == contents(source)

@@ -37,16 +37,20 @@ pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
     // A core dump would put keys and plaintext on a disk, where no destruction reaches them. A
     // limit on its size does not bind a system that pipes dumps to a program.
     set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot forbid core dumps")?;
-    let config = NodeConfig::load(&path)?;
-    let _pid_file = args.pid_file.as_deref().map(pid_file::claim).transpose()?;
-    let log = start_logging()?;
-
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let Some(threads) = args.threads {
         runtime.worker_threads(threads.get());
     }
     let runtime = runtime.enable_all().build()?;
-    let exit = runtime.block_on(async { keyfall_node::run(config, stop_signal()?).await });
+    // First of all, since a SIGHUP that nothing handles ends the process.
+    let (_hangups, stop) = {
+        let _inside = runtime.enter();
+        (signal(SignalKind::hangup())?, stop_signal()?)
+    };
+    let config = NodeConfig::load(&path)?;
+    let _pid_file = args.pid_file.as_deref().map(pid_file::claim).transpose()?;
+    let log = start_logging()?;
+    let exit = runtime.block_on(keyfall_node::run(config, stop));
     runtime.shutdown_background();
     match exit? {
         Exit::Stopped => Ok(()),

@@ -1,6 +1,7 @@
 //! A node's certificates: loaded at the start, and again on SIGHUP.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +10,7 @@ use keyfall_net::{Net, Role};
 use keyfall_proto::view::NodeKind;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::NodeConfig;
@@ -23,11 +25,18 @@ pub const fn identity_file(role: Role) -> &'static str {
     }
 }
 
+pub struct HttpsCertificate {
+    pub config: Arc<rustls::ServerConfig>,
+    pub expires: SystemTime,
+}
+
 /// Reloading ends when this is dropped, and so do the threads for key calls.
 pub struct Identities {
     pub net: Net,
     /// Storage nodes only.
     pub custodian: Option<Net>,
+    /// `s3.certificate`, if that is set.
+    pub s3: Option<watch::Receiver<HttpsCertificate>>,
     _reloading: AbortOnDropHandle<()>,
     _key_threads: Option<KeyThreads>,
 }
@@ -47,22 +56,40 @@ impl Identities {
             Net::listen_apart(listener, identity, key_threads.as_ref().map(KeyThreads::handle));
         let custodian = custodian.map(|identity| net.with_identity(identity));
 
+        let s3_path = config.s3.as_ref().filter(|s3| s3.tls).and_then(|s3| s3.certificate.clone());
+        let (s3_sender, s3) =
+            s3_path.as_deref().map(load_for_s3).transpose()?.map(watch::channel).unzip();
+
         let nets: Vec<Net> = custodian.iter().chain([&net]).cloned().collect();
         let reloading = tokio::spawn(async move {
             while hangups.recv().await.is_some() {
-                match nets.iter().try_for_each(|net| Ok(net.reload(load(&dir, net.role())?)?)) {
-                    Ok::<_, anyhow::Error>(()) => tracing::info!("reloaded the certificates"),
-                    Err(cause) => tracing::error!("keeping the old certificate: {cause:#}"),
+                let own = nets.iter().map(|net| Ok(net.reload(load(&dir, net.role())?)?));
+                let for_s3 = s3_path.iter().zip(&s3_sender).map(|(path, sender)| {
+                    load_for_s3(path).map(|loaded| drop(sender.send_replace(loaded)))
+                });
+                let causes: Vec<_> = own.chain(for_s3).filter_map(Result::err).collect();
+                causes
+                    .iter()
+                    .for_each(|cause| tracing::error!("keeping the old certificate: {cause:#}"));
+                if causes.is_empty() {
+                    tracing::info!("reloaded the certificates");
                 }
             }
         });
         Ok(Self {
             net,
             custodian,
+            s3,
             _reloading: AbortOnDropHandle::new(reloading),
             _key_threads: key_threads,
         })
     }
+}
+
+fn load_for_s3(path: &Path) -> Result<HttpsCertificate> {
+    let (config, expires) = Identity::load_for_https(path)
+        .context("`s3.certificate` should hold a chain and its private key")?;
+    Ok(HttpsCertificate { config, expires })
 }
 
 fn load(dir: &Path, role: Role) -> Result<Identity> {

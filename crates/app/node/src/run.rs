@@ -1,22 +1,17 @@
 //! A node's life in the server, from its first socket to its last.
 
-use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use keyfall_admin::Admin;
 use keyfall_catalog::RowsIn;
 use keyfall_disk::RealDisk;
 use keyfall_gateway::TlsSource;
 use keyfall_keys::RootKeyFile;
-use keyfall_net::Net;
 use keyfall_store::segments_dir;
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Host, Identities, Node, NodeConfig, S3Config, data_dir};
+use crate::{Host, Identities, Node, NodeConfig, data_dir};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -31,8 +26,11 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     let net = &identities.net;
     let _data_dir = data_dir::claim(&config)?;
     let admin = Admin::start(&config.name, config.admin.clone(), net.clone()).await?;
+    if let Some(certificate) = identities.s3.clone() {
+        admin.watch_s3_certificate(move || certificate.borrow().expires);
+    }
     let host = host(&config, &identities)?;
-    let tls = config.s3.as_ref().filter(|s3| s3.tls).map(|s3| tls_source(s3, net)).transpose()?;
+    let tls = config.s3.as_ref().filter(|s3| s3.tls).map(|_| tls_source(&identities));
     tracing::info!(node = config.name, "starting; this needs a majority of the key nodes");
     let node = match shutdown.run_until_cancelled(Node::start(&config, host, net.clone())).await {
         None => return Ok(Exit::Stopped),
@@ -56,6 +54,7 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
             return Ok(Exit::Restart);
         }
     }
+    admin.report_stopping();
     if let Some(listener) = listener {
         listener.stop().await;
     }
@@ -81,22 +80,10 @@ fn is_interrupted(error: &std::io::Error) -> bool {
     error.kind() == std::io::ErrorKind::Interrupted
 }
 
-fn tls_source(s3: &S3Config, net: &Net) -> Result<TlsSource> {
-    if let Some(path) = &s3.certificate {
-        let fixed = load_certificate(path).with_context(|| {
-            format!("{} should hold a PEM certificate chain and its private key", path.display())
-        })?;
-        return Ok(Arc::new(move || fixed.clone()));
-    }
-    let net = net.clone();
-    Ok(Arc::new(move || net.identity().expect("a listening node has an identity").https_config()))
-}
-
-fn load_certificate(path: &Path) -> Result<Arc<ServerConfig>> {
-    let chain = CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
-    let key = PrivateKeyDer::from_pem_file(path)?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let builder =
-        ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
-    Ok(Arc::new(builder.with_no_client_auth().with_single_cert(chain, key)?))
+fn tls_source(identities: &Identities) -> TlsSource {
+    let (net, other) = (identities.net.clone(), identities.s3.clone());
+    Arc::new(move || match &other {
+        Some(other) => other.borrow().config.clone(),
+        None => net.identity().expect("a listening node has an identity").https_config(),
+    })
 }

@@ -29,7 +29,8 @@ struct Inner {
     cache: KeyCache,
     /// Whoever adds or takes a key reads the view under this lock, so a fence misses none.
     pools: Mutex<Pools>,
-    secrets: Cache<String, Secret>,
+    /// By id and salt, since an id can be made again.
+    secrets: Cache<(String, [u8; 16]), Secret>,
 }
 
 impl KeyClient {
@@ -115,11 +116,12 @@ impl KeyClient {
 
     /// The secret of an access key that this node's view has.
     pub async fn secret(&self, access_key: &str) -> Result<Secret, KeyError> {
-        if !self.member().view().access_keys.contains_key(access_key) {
-            self.0.secrets.remove(access_key);
-            return Err(KeyError::NoSuchAccessKey);
-        }
-        self.0.secrets.get_or_insert_async(access_key, self.0.router.secret(access_key)).await
+        let salt =
+            self.member().view().access_keys.get(access_key).ok_or(KeyError::NoSuchAccessKey)?.salt;
+        self.0
+            .secrets
+            .get_or_insert_async(&(access_key.to_owned(), salt), self.0.router.secret(access_key))
+            .await
     }
 
     /// How many data keys this node has in its pools and its cache.

@@ -15,7 +15,9 @@ mod tokens;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 
 use keyfall_member::Member;
 use keyfall_net::Net;
@@ -42,6 +44,8 @@ struct Node {
     net: Net,
     /// Set once the node has started.
     member: OnceLock<Member>,
+    is_stopping: AtomicBool,
+    s3_certificate_expires: OnceLock<Box<dyn Fn() -> SystemTime + Send + Sync>>,
 }
 
 impl Node {
@@ -66,8 +70,14 @@ impl Admin {
             let advice = "stop what uses it, or change `listen` under [admin]";
             io::Error::new(cause.kind(), format!("cannot listen on {listen}: {cause}; {advice}"))
         })?;
-        let node =
-            Arc::new(Node { name: name.to_owned(), net: net.clone(), member: OnceLock::new() });
+        let (member, is_stopping, s3_certificate_expires) = Default::default();
+        let node = Arc::new(Node {
+            name: name.to_owned(),
+            net: net.clone(),
+            member,
+            is_stopping,
+            s3_certificate_expires,
+        });
         let mut router = probes::routes(node.clone());
         if let Some(tokens) = tokens.clone() {
             Admins::load(&tokens)?;
@@ -81,6 +91,15 @@ impl Admin {
             _serving: AbortOnDropHandle::new(serving),
             keeping_tokens: OnceLock::new(),
         })
+    }
+
+    pub fn watch_s3_certificate(&self, expires: impl Fn() -> SystemTime + Send + Sync + 'static) {
+        self.node.s3_certificate_expires.get_or_init(|| Box::new(expires));
+    }
+
+    /// From now on the node is not ready, so that load balancers send it nothing new.
+    pub fn report_stopping(&self) {
+        self.node.is_stopping.store(true, Ordering::Relaxed);
     }
 
     /// Says that every part of the node has started. It is then ready whenever it has a lease.

@@ -57,6 +57,12 @@ fn describe_node(registry: &mut Registry, node: &Node) {
         gauge(registry, "certificate_seconds_left", help, left(identity.expires()));
         let help = "Until the first of the trusted CAs expires";
         gauge(registry, "ca_seconds_left", help, left(identity.trust().expires()));
+        if node.net.role() == keyfall_net::Role::Storage {
+            let served =
+                node.s3_certificate_expires.get().map_or(identity.expires(), |expires| expires());
+            let help = "Until the certificate for S3 clients expires";
+            gauge(registry, "s3_certificate_seconds_left", help, left(served));
+        }
     }
     let dropped = ConstCounter::new(LOG_LINES_DROPPED.get().map_or(0, |count| count()));
     registry.register("log_lines_dropped", "Because nothing read the log", dropped);

@@ -1,6 +1,7 @@
 //! Health, readiness and metrics. They need no token, and name no tenant.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -61,6 +62,9 @@ impl Node {
     }
 
     pub(crate) fn readiness(&self) -> Result<(), String> {
+        if self.is_stopping.load(Ordering::Relaxed) {
+            return Err("stopping".into());
+        }
         let member =
             self.member.get().ok_or("starting: waiting for a majority of the key nodes")?;
         let troubles = member.troubles().into_iter().filter(|(work, _)| work.turns_clients_away());

@@ -19,9 +19,9 @@ pub(crate) const MAX_HEAD_BYTES: usize = 32 << 10;
 /// Names and values of the headers that are kept with an object.
 pub(crate) const MAX_METADATA_BYTES: usize = 8 << 10;
 pub(crate) const MAX_XML_BYTES: u64 = 4 << 20;
-/// A signed `aws-chunked` chunk is held whole until its signature is checked.
-pub(crate) const MAX_SIGNED_CHUNK_BYTES: u64 = 1 << 20;
-pub(crate) const MAX_PRESIGNED_SECONDS: u32 = 7 * 24 * 3600;
+pub(crate) const MAX_PRESIGNED_SECONDS: u64 = 7 * 24 * 3600;
+/// Between a node's clock and the time of a signature that it accepts.
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
 /// Entries in a page of any listing, and keys in one `DeleteObjects`.
 pub(crate) const MAX_PAGE: i32 = 1000;
 
@@ -47,9 +47,25 @@ pub struct Limits {
     pub requests: u64,
     /// For bodies in flight, shared out in the same way.
     pub buffer_memory: ByteSize,
-    /// How long a client may take over a request's head, or over each 64 KiB of a body.
+    /// How long a client may take over its first request's head, or over each 64 KiB of a body.
     #[serde(with = "humantime_serde")]
     pub client_timeout: Duration,
+    /// How long a connection may wait for its next request. Longer than a load balancer's, or
+    /// that one would now and then send a request on a connection that is closing.
+    #[serde(with = "humantime_serde", skip_serializing_if = "is_default_idle")]
+    pub idle_timeout: Duration,
+    /// How long a stop waits for running requests.
+    #[serde(with = "humantime_serde", skip_serializing_if = "is_default_stop")]
+    pub stop_timeout: Duration,
+}
+
+// Left out of new configs, so that release 0.1.0 can still read them.
+fn is_default_idle(timeout: &Duration) -> bool {
+    *timeout == Limits::default().idle_timeout
+}
+
+fn is_default_stop(timeout: &Duration) -> bool {
+    *timeout == Limits::default().stop_timeout
 }
 
 impl Default for Limits {
@@ -59,6 +75,8 @@ impl Default for Limits {
             requests: 2048,
             buffer_memory: ByteSize::mib(192),
             client_timeout: Duration::from_secs(30),
+            idle_timeout: Duration::from_secs(620),
+            stop_timeout: Duration::from_mins(5),
         }
     }
 }
@@ -71,8 +89,8 @@ impl Limits {
             "requests must be at least 1"
         } else if self.buffer_memory < ByteSize::mib(32) {
             "buffer_memory must be at least 32 MiB"
-        } else if self.client_timeout < Duration::from_millis(100) {
-            "client_timeout must be at least 100ms"
+        } else if self.client_timeout.min(self.idle_timeout) < Duration::from_millis(100) {
+            "client_timeout and idle_timeout must be at least 100ms"
         } else {
             return Ok(());
         };

@@ -62,3 +62,7 @@ pub(crate) fn sha256_mismatch() -> S3Error {
     let message = "The body does not match x-amz-content-sha256.";
     custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", message)
 }
+
+pub(crate) fn unknown_key() -> S3Error {
+    s3_error!(InvalidAccessKeyId, "The access key does not exist, or has been revoked.")
+}

@@ -1,6 +1,6 @@
 //! The S3 server. A request passes through three layers:
 //!
-//! - `front`: connections, the guards that s3s lacks, authentication and admission;
+//! - `front`: connections, signatures, the guards that s3s lacks, and admission;
 //! - `api`: one function for each S3 operation, from s3s's types to the catalog's and back;
 //! - `data`: bodies to chunks and chunks to bodies, and the calls to the catalog.
 
@@ -10,6 +10,7 @@ mod budget;
 mod checksum;
 mod config;
 mod data;
+mod dates;
 mod error;
 mod front;
 mod panics;
@@ -34,17 +35,14 @@ use tokio_util::task::AbortOnDropHandle;
 pub use config::{GatewayConfig, Limits, TlsSource};
 pub use panics::abort_on_panics_outside_requests;
 
-/// How long a stop waits for running requests.
-const DRAIN: Duration = Duration::from_secs(5);
-
 #[derive(Clone)]
 pub struct Gateway {
     front: Arc<front::Front>,
-    most_connections: usize,
 }
 
 /// Serves connections until it is stopped or dropped.
 pub struct Listener {
+    stop_timeout: Duration,
     stopping: CancellationToken,
     server: AbortOnDropHandle<()>,
 }
@@ -75,7 +73,7 @@ impl Gateway {
             region: config.region.clone(),
         });
         let front = front::Front::new(&config, member, keys, backend);
-        Ok(Self { front: Arc::new(front), most_connections: config.limits.connections })
+        Ok(Self { front: Arc::new(front) })
     }
 
     /// Answers a request that came by no socket.
@@ -94,16 +92,21 @@ impl Gateway {
             io::Error::new(error.kind(), text)
         })?;
         let (front, stopping) = (self.front.clone(), CancellationToken::new());
-        let server = front::serve(listener, tls, self.most_connections, front, stopping.clone());
-        Ok(Listener { stopping, server: AbortOnDropHandle::new(tokio::spawn(server)) })
+        let server =
+            front::serve(listener, tls, self.front.limits.connections, front, stopping.clone());
+        Ok(Listener {
+            stop_timeout: self.front.limits.stop_timeout,
+            stopping,
+            server: AbortOnDropHandle::new(tokio::spawn(server)),
+        })
     }
 }
 
 impl Listener {
-    /// Takes no new requests, and gives running ones a few seconds to finish.
+    /// Takes no new requests, and waits up to `stop_timeout` for running ones.
     pub async fn stop(self) {
         self.stopping.cancel();
-        if tokio::time::timeout(DRAIN, self.server).await.is_err() {
+        if tokio::time::timeout(self.stop_timeout, self.server).await.is_err() {
             tracing::warn!("stopped with S3 requests still running");
         }
     }

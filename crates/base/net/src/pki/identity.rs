@@ -7,8 +7,9 @@ use std::time::SystemTime;
 use aws_lc_rs::rand::SystemRandom;
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair};
 use rustls::client::Resumption;
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
 use rustls::{ClientConfig, ServerConfig};
 use zeroize::Zeroizing;
 
@@ -44,7 +45,7 @@ impl Identity {
 
         // No resumption: each connection proves its certificate against today's trust bundle.
         let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(&[&TLS13])
             .map_err(invalid)?
             .with_root_certificates(trust.roots())
             .with_client_auth_cert(chain(), key.clone_key().into())
@@ -53,22 +54,19 @@ impl Identity {
         client.resumption = Resumption::disabled();
 
         let builder = ServerConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(&[&TLS13])
             .map_err(invalid)?;
         let verifier = WebPkiClientVerifier::builder_with_provider(trust.roots(), provider)
             .build()
             .map_err(invalid)?;
         let mut server = builder
-            .clone()
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain(), key.clone_key().into())
             .map_err(invalid)?;
         server.alpn_protocols = client.alpn_protocols.clone();
         server.send_tls13_tickets = 0;
 
-        let mut https =
-            builder.with_no_client_auth().with_cert_resolver(server.cert_resolver.clone());
-        https.alpn_protocols = vec![b"http/1.1".to_vec()];
+        let https = https_config(chain(), key.clone_key().into())?;
 
         Ok(Self(Arc::new(Inner {
             peer: holder(&certificate)?,
@@ -80,7 +78,7 @@ impl Identity {
             trust,
             client: Arc::new(client),
             server: Arc::new(server),
-            https: Arc::new(https),
+            https,
         })))
     }
 
@@ -126,6 +124,15 @@ impl Identity {
         self.0.https.clone()
     }
 
+    /// The same for a file with a chain from any CA and its private key, and when that expires.
+    pub fn load_for_https(path: &Path) -> Result<(Arc<ServerConfig>, SystemTime), PkiError> {
+        files::load(path, |pem| {
+            let chain = files::certificates(pem)?;
+            let expires = SystemTime::UNIX_EPOCH + *validity(&chain[0])?.end();
+            Ok((https_config(chain, files::any_private_key(pem)?)?, expires))
+        })
+    }
+
     pub(crate) fn client_config(&self) -> Arc<ClientConfig> {
         self.0.client.clone()
     }
@@ -133,4 +140,18 @@ impl Identity {
     pub(crate) fn server_config(&self) -> Arc<ServerConfig> {
         self.0.server.clone()
     }
+}
+
+/// Unlike other nodes, S3 clients may have only TLS 1.2.
+fn https_config(
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<Arc<ServerConfig>, PkiError> {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder =
+        ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let config = builder.map_err(invalid)?.with_no_client_auth().with_single_cert(chain, key);
+    let mut config = config.map_err(invalid)?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(Arc::new(config))
 }

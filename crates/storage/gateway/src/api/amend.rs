@@ -23,6 +23,15 @@ impl Elements {
     }
 }
 
+/// Adds the request's id to an error's XML, and returns the error's code.
+pub(crate) fn amend_error(response: &mut HttpResponse, request_id: &str) -> Option<String> {
+    let xml = response.body().bytes()?;
+    let id = Elements(format!("<RequestId>{request_id}</RequestId>").into());
+    *response.body_mut() = Amendment::Append(id).apply(&xml).into();
+    let code = str::from_utf8(&xml).ok()?.split_once("<Code>")?.1.split_once('<')?.0;
+    Some(code.into())
+}
+
 pub(crate) fn amend_response(response: &mut HttpResponse) {
     // s3s ignores the status that a read asks for.
     if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {

@@ -10,7 +10,7 @@ use super::{lock, tags};
 use crate::config::MAX_METADATA_BYTES;
 use crate::error::lacking;
 
-const DESCRIPTIVE: [&str; 6] = [
+pub(super) const DESCRIPTIVE: [&str; 6] = [
     "cache-control",
     "content-disposition",
     "content-encoding",
@@ -29,6 +29,11 @@ pub(super) fn from_headers(headers: &HeaderMap, member: &Member) -> S3Result<Att
     let tags = text_header(headers, "x-amz-tagging").map(tags::from_header).transpose()?;
     let lock = lock::from_headers(headers, member)?;
     Ok(Attributes { headers: kept(headers)?, tags: tags.unwrap_or_default(), lock })
+}
+
+/// Whether the header is kept with the object and given back as it came.
+pub(super) fn describes(name: &str) -> bool {
+    DESCRIPTIVE.contains(&name) || name.starts_with("x-amz-meta-")
 }
 
 /// Whether a kept header is about encryption, and so is not copied with the object.
@@ -51,8 +56,7 @@ fn kept(headers: &HeaderMap) -> S3Result<Pairs> {
     let mut kept = Pairs::new();
     for (name, value) in headers {
         let name = name.as_str();
-        if !(DESCRIPTIVE.contains(&name) || name.starts_with("x-amz-meta-") || is_encryption(name))
-        {
+        if !(describes(name) || is_encryption(name)) {
             continue;
         }
         let value = str::from_utf8(value.as_bytes())
@@ -81,7 +85,9 @@ pub(super) fn to_headers<'a>(kept: impl IntoIterator<Item = &'a (String, String)
     let mut headers = HeaderMap::with_capacity(16);
     for (name, value) in kept {
         // Both came from a header.
-        if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), HeaderValue::try_from(value)) {
+        if let (Ok(name), Ok(value)) =
+            (HeaderName::try_from(name), HeaderValue::from_bytes(value.as_bytes()))
+        {
             headers.append(name, value);
         }
     }

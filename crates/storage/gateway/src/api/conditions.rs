@@ -1,17 +1,18 @@
 //! Preconditions. Those of a read are decided here, and those of a write by the catalog.
 
-use std::time::Duration;
-
 use http::HeaderMap;
 use keyfall_objects::{Commit, Condition, Etag};
 use keyfall_types::Timestamp;
-use s3s::dto::{self, ETagCondition};
+use s3s::S3Result;
 
 use super::Caller;
-use super::convert::{text_header, timestamp};
+use super::convert::text_header;
+use crate::config::MAX_CLOCK_SKEW;
+use crate::dates;
+use crate::error::lacking;
 
-/// How far behind a node's clock can be while it still accepts a client's signature.
-const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
+/// Stands for any ETag. Some clients quote it.
+const ANY: &str = "*";
 
 impl Caller {
     pub(super) fn commit(&self, conditions: Vec<Condition>) -> Commit {
@@ -21,11 +22,12 @@ impl Caller {
     }
 
     /// A commit under the request's `If-Match` and `If-None-Match`.
-    pub(super) fn conditional_commit(&self, headers: &HeaderMap) -> Commit {
-        let if_match = etag_condition(headers, "if-match").map(must_match);
-        let if_none_match = etag_condition(headers, "if-none-match")
-            .map(|etag| named(etag).map_or(Condition::Absent, Condition::NotEtag));
-        self.commit(if_match.into_iter().chain(if_none_match).collect())
+    pub(super) fn conditional_commit(&self, headers: &HeaderMap) -> S3Result<Commit> {
+        let excluded = etags(headers, "if-none-match", Comparison::Weak).into_iter().flatten();
+        let excluded = excluded
+            .map(|etag| if etag == ANY { Condition::Absent } else { Condition::NotEtag(etag) });
+        Ok(self
+            .commit(required_etag(headers)?.map(must_match).into_iter().chain(excluded).collect()))
     }
 }
 
@@ -40,26 +42,49 @@ fn retention_start(
     control.unwrap_or(own).clamp(own, steady.unwrap_or(own).max(own).plus(MAX_CLOCK_SKEW))
 }
 
-fn etag_condition(headers: &HeaderMap, name: &str) -> Option<ETagCondition> {
-    // What is not an ETag matches none.
-    let literal = |text: &str| ETagCondition::ETag(dto::ETag::Strong(text.to_owned()));
-    text_header(headers, name).map(|text| text.parse().unwrap_or_else(|_| literal(text)))
+#[derive(Clone, Copy, PartialEq)]
+enum Comparison {
+    /// A weak ETag matches nothing.
+    Strong,
+    Weak,
 }
 
-/// `None` for any ETag, which some clients quote.
-fn named(etag: ETagCondition) -> Option<String> {
-    etag.into_etag().map(dto::ETag::into_value).filter(|etag| etag != "*")
+/// The ETags in a header's list, with or without quotes. What is not an ETag matches none.
+fn etags(headers: &HeaderMap, name: &str, comparison: Comparison) -> Option<Vec<String>> {
+    let list =
+        String::from_utf8_lossy(headers.get(name).filter(|list| !list.is_empty())?.as_bytes());
+    let bare = |etag: &str| {
+        let strong = etag.strip_prefix("W/").filter(|_| comparison == Comparison::Weak);
+        strong.unwrap_or(etag).trim_matches('"').to_owned()
+    };
+    Some(list.split(',').map(str::trim).map(bare).collect())
 }
 
-pub(super) fn must_match(etag: ETagCondition) -> Condition {
-    named(etag).map_or(Condition::Exists, Condition::Etag)
+/// The `If-Match` of a write.
+pub(super) fn required_etag(headers: &HeaderMap) -> S3Result<Option<String>> {
+    match etags(headers, "if-match", Comparison::Strong) {
+        Some(list) if list.len() > 1 => Err(lacking("several ETags in a write's If-Match")),
+        list => Ok(list.and_then(|mut list| list.pop())),
+    }
+}
+
+pub(super) fn must_match(etag: String) -> Condition {
+    if etag == ANY { Condition::Exists } else { Condition::Etag(etag) }
+}
+
+/// Whether `If-Range`, if there is one, names this version.
+pub(super) fn range_applies(headers: &HeaderMap, etag: Etag, modified: Timestamp) -> bool {
+    text_header(headers, "if-range").is_none_or(|copy| {
+        copy.trim_matches('"') == etag.to_string()
+            || dates::parse_http(copy).is_some_and(|date| date.0 / 1000 == modified.0 / 1000)
+    })
 }
 
 pub(super) struct ReadConditions {
-    pub if_match: Option<ETagCondition>,
-    pub if_none_match: Option<ETagCondition>,
-    pub if_modified_since: Option<dto::Timestamp>,
-    pub if_unmodified_since: Option<dto::Timestamp>,
+    if_match: Option<Vec<String>>,
+    if_none_match: Option<Vec<String>>,
+    if_modified_since: Option<Timestamp>,
+    if_unmodified_since: Option<Timestamp>,
 }
 
 #[derive(PartialEq)]
@@ -70,12 +95,41 @@ pub(super) enum Verdict {
 }
 
 impl ReadConditions {
+    /// As in RFC 9110, a date that cannot be read is ignored.
+    pub fn of_read(headers: &HeaderMap) -> Self {
+        Self::named(
+            headers,
+            ["if-match", "if-none-match", "if-modified-since", "if-unmodified-since"],
+        )
+    }
+
+    pub fn of_copy_source(headers: &HeaderMap) -> Self {
+        Self::named(
+            headers,
+            [
+                "x-amz-copy-source-if-match",
+                "x-amz-copy-source-if-none-match",
+                "x-amz-copy-source-if-modified-since",
+                "x-amz-copy-source-if-unmodified-since",
+            ],
+        )
+    }
+
+    fn named(headers: &HeaderMap, [matching, differing, modified, unmodified]: [&str; 4]) -> Self {
+        let date = |name| text_header(headers, name).and_then(dates::parse_http);
+        Self {
+            if_match: etags(headers, matching, Comparison::Strong),
+            if_none_match: etags(headers, differing, Comparison::Weak),
+            if_modified_since: date(modified),
+            if_unmodified_since: date(unmodified),
+        }
+    }
+
     /// As in RFC 9110, a date counts only where no ETag is given.
     pub fn judge(self, etag: Etag, modified: Timestamp) -> Verdict {
-        let matches = |wanted: ETagCondition| {
-            wanted.as_etag().is_none_or(|wanted| wanted.value() == etag.to_string())
-        };
-        let unchanged_since = |date| modified.0 / 1000 <= timestamp(date).0 / 1000;
+        let matches =
+            |list: Vec<String>| list.iter().any(|one| one == ANY || *one == etag.to_string());
+        let unchanged_since = |date: Timestamp| modified.0 / 1000 <= date.0 / 1000;
         let as_required =
             self.if_match.map(matches).or(self.if_unmodified_since.map(unchanged_since));
         let as_cached =

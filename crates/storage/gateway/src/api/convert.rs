@@ -15,7 +15,10 @@ use crate::error::refused;
 const LAST_TIME: Timestamp = Timestamp(253_402_300_799_999);
 
 pub(super) fn text_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
-    headers.get(name).and_then(|value| value.to_str().ok()).filter(|text| !text.is_empty())
+    headers
+        .get(name)
+        .and_then(|value| str::from_utf8(value.as_bytes()).ok())
+        .filter(|text| !text.is_empty())
 }
 
 pub(crate) fn number_header(headers: &HeaderMap, name: &str) -> Option<u64> {
@@ -40,10 +43,6 @@ pub(super) fn iso_date(time: Timestamp) -> String {
     let written = date(time).map(|date| date.format(dto::TimestampFormat::DateTime, &mut text));
     debug_assert!(matches!(written, Some(Ok(()))));
     String::from_utf8_lossy(&text).into_owned()
-}
-
-pub(super) fn parse_iso_date(text: &str) -> Option<Timestamp> {
-    dto::Timestamp::parse(dto::TimestampFormat::DateTime, text).ok().map(timestamp)
 }
 
 pub(super) fn timestamp(date: dto::Timestamp) -> Timestamp {

@@ -29,17 +29,6 @@ struct Source {
     selected: Selected,
 }
 
-macro_rules! source_conditions {
-    ($input:expr) => {
-        ReadConditions {
-            if_match: $input.copy_source_if_match,
-            if_none_match: $input.copy_source_if_none_match,
-            if_modified_since: $input.copy_source_if_modified_since,
-            if_unmodified_since: $input.copy_source_if_unmodified_since,
-        }
-    };
-}
-
 impl Caller {
     pub(super) async fn copy_object(
         self,
@@ -62,7 +51,8 @@ impl Caller {
         let mut attributes = attributes::from_headers(headers, &self.backend.member)?;
         let replaces_metadata = replaces(headers, "x-amz-metadata-directive")?;
         let name = self.object(&input.bucket, &input.key);
-        let source = self.source(input.copy_source, source_conditions!(input), None).await?;
+        let source =
+            self.source(input.copy_source, ReadConditions::of_copy_source(headers), None).await?;
         let changes_something = replaces_metadata
             || source.named_version
             || input.storage_class.is_some()
@@ -87,7 +77,7 @@ impl Caller {
             input.checksum_algorithm.map(|name| checksum::parse(name.as_str())).transpose()?;
         let algorithm = asked.or(source.object.checksum.as_ref().map(|sum| sum.kind.algorithm));
         let copy_source_version_id = source.shown_version.clone();
-        let mut commit = self.conditional_commit(headers);
+        let mut commit = self.conditional_commit(headers)?;
         let read = (source.object.etag, source.modified);
         let onto_itself = source.name == name && !source.named_version;
         if onto_itself {
@@ -134,7 +124,9 @@ impl Caller {
         let range = input.copy_source_range.as_deref().map(parse_range).transpose()?;
         let name = self.object(&input.bucket, &input.key);
         let started = self.read_upload(&name, upload, 0, 0).await?.upload;
-        let source = self.source(input.copy_source, source_conditions!(input), range).await?;
+        let source = self
+            .source(input.copy_source, ReadConditions::of_copy_source(&request.headers), range)
+            .await?;
         let copy_source_version_id = source.shown_version.clone();
         let staged = self.copy(source, name, started.checksum.map(|kind| kind.algorithm)).await?;
 
@@ -192,7 +184,9 @@ impl Caller {
         check_body_size(size)?;
         let _buffers = self.buffers(2 * data::window_bytes(size)).await?;
         let bytes = data::download(&self.backend, source.name, source.selected).await?;
-        data::stage(&self.backend, to, size, algorithm.unwrap_or(checksum::DEFAULT), bytes).await
+        let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
+        let staged = data::stage(&self.backend, to, size, algorithm, bytes).await?;
+        self.confirm_access().await.map(|()| staged)
     }
 }
 

@@ -4,13 +4,14 @@ use futures::{StreamExt, stream};
 use keyfall_objects::{Changed, Condition, ObjectChange};
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
-    DeletedObject, ETagCondition, ObjectIdentifier,
+    DeletedObject, ObjectIdentifier,
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::{Caller, Reply, conditions, convert};
 use crate::config::{MAX_KEY_BYTES, MAX_PAGE};
 
+pub(super) const IF_MODIFIED_AT: &str = "x-amz-if-match-last-modified-time";
 /// Enough for a range to commit them in large batches.
 const DELETES_IN_FLIGHT: usize = 128;
 
@@ -19,13 +20,16 @@ impl Caller {
         self,
         request: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
-        let input = request.input;
-        let any = || dto::ETag::Strong("*".into());
+        let S3Request { input, headers, .. } = request;
+        let modified = convert::text_header(&headers, IF_MODIFIED_AT).map(|text| {
+            let date = crate::dates::parse_http(text).and_then(convert::date);
+            date.ok_or_else(|| s3_error!(InvalidArgument, "{IF_MODIFIED_AT} is no HTTP date."))
+        });
         let target = ObjectIdentifier {
             key: input.key,
             version_id: input.version_id,
-            e_tag: input.if_match.map(|etag| etag.into_etag().unwrap_or_else(any)),
-            last_modified_time: input.if_match_last_modified_time,
+            e_tag: conditions::required_etag(&headers)?.map(dto::ETag::Strong),
+            last_modified_time: modified.transpose()?,
             size: input.if_match_size,
         };
         let changed =
@@ -87,15 +91,15 @@ impl Caller {
             return Err(s3_error!(InvalidArgument, "A key has 1 to {MAX_KEY_BYTES} bytes."));
         }
         let conditions = [
-            target.e_tag.clone().map(ETagCondition::ETag).map(conditions::must_match),
+            target.e_tag.clone().map(dto::ETag::into_value).map(conditions::must_match),
             target.last_modified_time.clone().map(convert::timestamp).map(Condition::Modified),
             target.size.map(|size| Condition::Size(size as u64)),
         ];
-        let change = ObjectChange::Delete {
-            version: convert::parse_version(target.version_id.as_deref())?,
-            bypass_governance: self.bypasses_governance(bypass),
-            commit: self.commit(conditions.into_iter().flatten().collect()),
+        let change = |version, bypass_governance| {
+            let commit = self.commit(conditions.iter().flatten().cloned().collect());
+            ObjectChange::Delete { version, bypass_governance, commit }
         };
-        Ok(self.backend.change(self.object(bucket, &target.key), change).await?)
+        let name = self.object(bucket, &target.key);
+        self.change_bypassing(name, target.version_id.as_deref(), bypass, change).await
     }
 }

@@ -16,9 +16,10 @@ use s3s::dto::{
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::amend::Amendment;
-use super::conditions::{ReadConditions, Verdict};
+use super::conditions::{self, ReadConditions, Verdict};
 use super::convert::{self, set, text_header, with_checksum, with_headers};
 use super::{Caller, Reply, attributes, lock};
+use crate::config::MAX_OBJECT_BYTES;
 use crate::error::refused;
 use crate::{checksum, data};
 
@@ -27,35 +28,16 @@ struct Read {
     name: ObjectName,
     version: Option<String>,
     selection: Selection,
-    conditions: ReadConditions,
     with_checksum: bool,
-    overrides: [(&'static str, Option<String>); 6],
 }
 
 macro_rules! read_of {
-    ($caller:expr, $input:expr) => {
+    ($caller:expr, $request:expr) => {
         Read {
-            name: $caller.object(&$input.bucket, &$input.key),
-            version: $input.version_id,
-            selection: selection($input.range, $input.part_number)?,
-            conditions: ReadConditions {
-                if_match: $input.if_match,
-                if_none_match: $input.if_none_match,
-                if_modified_since: $input.if_modified_since,
-                if_unmodified_since: $input.if_unmodified_since,
-            },
-            with_checksum: $input.checksum_mode.is_some(),
-            overrides: [
-                ("cache-control", $input.response_cache_control),
-                ("content-disposition", $input.response_content_disposition),
-                ("content-encoding", $input.response_content_encoding),
-                ("content-language", $input.response_content_language),
-                ("content-type", $input.response_content_type),
-                (
-                    "expires",
-                    $input.response_expires.map(convert::timestamp).map(convert::http_date),
-                ),
-            ],
+            name: $caller.object(&$request.input.bucket, &$request.input.key),
+            version: $request.input.version_id,
+            selection: selection(&$request.headers, $request.input.part_number)?,
+            with_checksum: $request.input.checksum_mode.is_some(),
         }
     };
 }
@@ -65,7 +47,7 @@ impl Caller {
         self,
         request: S3Request<GetObjectInput>,
     ) -> Reply<GetObjectOutput> {
-        let read = read_of!(self, request.input);
+        let read = read_of!(self, request);
         let name = read.name.clone();
         let (headers, selected) = self.describe(read, &request.headers, Wanted::Chunks).await?;
         let bytes = data::download(&self.backend, name, selected).await?;
@@ -77,7 +59,7 @@ impl Caller {
         self,
         request: S3Request<HeadObjectInput>,
     ) -> Reply<HeadObjectOutput> {
-        let read = read_of!(self, request.input);
+        let read = read_of!(self, request);
         let (headers, _) = self.describe(read, &request.headers, Wanted::Offsets).await?;
         Ok(S3Response::with_headers(HeadObjectOutput::default(), headers))
     }
@@ -92,23 +74,27 @@ impl Caller {
         let version = read.version.as_deref();
         let (mut object, mut found) =
             self.find(read.name.clone(), version, wanted(read.selection)).await?;
-        if text_header(request, "if-range").is_some_and(|copy| !is_same(copy, &object, &found)) {
+        if matches!(read.selection, Selection::Range { .. } | Selection::Suffix(_))
+            && !conditions::range_applies(request, object.etag, found.version.modified)
+        {
             // The client has part of another version, so it gets all of this one.
             read.selection = Selection::All;
             (object, found) = self.find(read.name, version, wanted(Selection::All)).await?;
         }
         let mut headers = object_headers(&object, &found);
-        match read.conditions.judge(object.etag, found.version.modified) {
+        match ReadConditions::of_read(request).judge(object.etag, found.version.modified) {
             Verdict::Proceed => {}
             Verdict::Failed => return Err(refused(Refusal::PreconditionFailed)),
             Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
         }
         let selected = found.selected.ok_or_else(|| unsatisfiable(read.selection, object.size))?;
         describe_selection(&mut headers, &object, read.selection, &selected, read.with_checksum);
-        for (name, value) in read.overrides {
-            if let Some(value) = value {
-                let invalid = |_| s3_error!(InvalidArgument, "response-{name} is no valid header.");
-                headers.insert(name, HeaderValue::try_from(value).map_err(invalid)?);
+        for (name, value) in request {
+            let name = name.as_str().strip_prefix("response-");
+            if let Some(name) =
+                attributes::DESCRIPTIVE.into_iter().find(|known| Some(*known) == name)
+            {
+                headers.insert(name, value.clone());
             }
         }
         Ok((headers, selected))
@@ -151,19 +137,29 @@ impl Caller {
     }
 }
 
-fn selection(range: Option<dto::Range>, part_number: Option<i32>) -> S3Result<Selection> {
-    Ok(match (range, part_number) {
-        (None, None) => Selection::All,
-        (None, Some(number)) => Selection::Part(convert::parse_part_number(number)?),
-        (Some(dto::Range::Int { first, last }), None) => Selection::Range { first, last },
-        (Some(dto::Range::Suffix { length }), None) => Selection::Suffix(length),
-        _ => return Err(s3_error!(InvalidRequest, "Ask for a range or a part, not both.")),
-    })
+fn selection(headers: &HeaderMap, part_number: Option<i32>) -> S3Result<Selection> {
+    match (text_header(headers, "range").and_then(parse_range), part_number) {
+        (range, None) => Ok(range.unwrap_or(Selection::All)),
+        (None, Some(number)) => convert::parse_part_number(number).map(Selection::Part),
+        _ => Err(s3_error!(InvalidRequest, "Ask for a range or a part, not both.")),
+    }
 }
 
-fn is_same(validator: &str, object: &Object, found: &Found) -> bool {
-    validator.trim_matches('"') == object.etag.to_string()
-        || validator == convert::http_date(found.version.modified)
+/// As in S3, anything but one valid range of bytes is ignored.
+fn parse_range(text: &str) -> Option<Selection> {
+    let (_, range) = text.split_once('=').filter(|(unit, _)| unit.eq_ignore_ascii_case("bytes"))?;
+    let number = |digits: &str| {
+        let is_number = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
+        is_number.then(|| digits.parse::<u64>().unwrap_or(u64::MAX).min(MAX_OBJECT_BYTES))
+    };
+    match range.trim().split_once('-')? {
+        ("", length) => number(length).map(Selection::Suffix),
+        (first, "") => Some(Selection::Range { first: number(first)?, last: None }),
+        (first, last) => {
+            let (first, last) = (number(first)?, number(last)?);
+            (first <= last).then_some(Selection::Range { first, last: Some(last) })
+        }
+    }
 }
 
 fn unsatisfiable(selection: Selection, size: u64) -> S3Error {

@@ -22,7 +22,7 @@ use super::{Caller, Reply};
 use crate::error::{custom, refused};
 
 const MODE: &str = "x-amz-object-lock-mode";
-const UNTIL: &str = "x-amz-object-lock-retain-until-date";
+pub(super) const UNTIL: &str = "x-amz-object-lock-retain-until-date";
 const LEGAL_HOLD: &str = "x-amz-object-lock-legal-hold";
 
 impl Caller {
@@ -98,9 +98,12 @@ impl Caller {
             }
             _ => return Err(malformed()),
         };
-        let bypass_governance = self.bypasses_governance(input.bypass_governance_retention);
-        let amendment = Amendment::Retention { retention, bypass_governance };
-        self.amend(self.object(&input.bucket, &input.key), input.version_id, amendment).await?;
+        let change = |version, bypass_governance| ObjectChange::Amend {
+            version,
+            amendment: Amendment::Retention { retention, bypass_governance },
+        };
+        let (name, version) = (self.object(&input.bucket, &input.key), input.version_id.as_deref());
+        self.change_bypassing(name, version, input.bypass_governance_retention, change).await?;
         Ok(S3Response::new(PutObjectRetentionOutput::default()))
     }
 
@@ -127,7 +130,12 @@ impl Caller {
             return Err(s3_error!(AccessDenied, "This access key may not lift legal holds."));
         }
         let name = self.object(&input.bucket, &input.key);
-        self.amend(name, input.version_id, Amendment::LegalHold(on)).await?;
+        let mut version = input.version_id;
+        if !on {
+            let recorded = self.record_release(&name, version.as_deref(), false).await?;
+            version = Some(convert::version_text(recorded));
+        }
+        self.amend(name, version, Amendment::LegalHold(on)).await?;
         Ok(S3Response::new(PutObjectLegalHoldOutput::default()))
     }
 
@@ -161,7 +169,7 @@ pub(super) fn from_headers(headers: &HeaderMap, member: &Member) -> S3Result<Loc
         (None, None) => None,
         (Some(mode), Some(until)) => {
             let (mode, until) =
-                parse_mode(mode).zip(convert::parse_iso_date(until)).ok_or_else(invalid)?;
+                parse_mode(mode).zip(crate::dates::parse_iso(until)).ok_or_else(invalid)?;
             Some(retention_until(mode, until, member)?)
         }
         _ => return Err(invalid()),

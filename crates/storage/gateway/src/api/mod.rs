@@ -13,34 +13,65 @@ mod lock;
 mod multipart;
 mod private;
 mod put;
+mod release;
 mod tags;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
+use http::HeaderMap;
 use keyfall_objects::{BucketName, Found, Query, Refusal, Wanted};
 use keyfall_proto::catalog::ObjectName;
-use keyfall_proto::view::Rights;
+use keyfall_proto::view::{AccessKey, Rights};
 use keyfall_types::TenantId;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 
-pub(crate) use self::amend::amend_response;
+pub(crate) use self::amend::{amend_error, amend_response};
 pub(crate) use self::convert::number_header;
 
 use crate::budget::Share;
 use crate::data::{Backend, Failure};
+use crate::error::unknown_key;
 
 type Reply<T> = S3Result<S3Response<T>>;
+
+/// Set once the whole body has been found to be what was signed.
+pub(crate) type Trailers = Arc<OnceLock<HeaderMap>>;
+
+/// Whether the operations read this header themselves. s3s is stricter than S3, so never sees it.
+pub(crate) fn parses_header(name: &str) -> bool {
+    let condition = name.strip_prefix("x-amz-copy-source-").unwrap_or(name);
+    attributes::describes(name)
+        || condition.starts_with("if-")
+        || name.starts_with("response-")
+        || matches!(name, "range" | lock::UNTIL | delete::IF_MODIFIED_AT)
+}
 
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub backend: Arc<Backend>,
     pub tenant: TenantId,
     pub rights: Rights,
+    pub access_key: (String, AccessKey),
+    /// The headers for which [`parses_header`] holds.
+    pub withheld: HeaderMap,
+    pub trailers: Trailers,
 }
 
 impl Caller {
+    pub fn new(backend: Arc<Backend>, id: &str, key: AccessKey) -> Self {
+        let (tenant, rights, (withheld, trailers)) = (key.tenant, key.rights, Default::default());
+        Self { backend, tenant, rights, access_key: (id.into(), key), withheld, trailers }
+    }
+
+    /// A body may take any time, and the access key may have been revoked meanwhile.
+    async fn confirm_access(&self) -> S3Result {
+        let (member, (id, key)) = (&self.backend.member, &self.access_key);
+        crate::front::await_lease(member).await?;
+        if member.view().access_keys.get(id) == Some(key) { Ok(()) } else { Err(unknown_key()) }
+    }
+
     pub fn owner_id(&self) -> String {
         format!("{:016x}", self.tenant.0)
     }
@@ -59,11 +90,6 @@ impl Caller {
 
     fn object(&self, bucket: &str, key: &str) -> ObjectName {
         ObjectName { tenant: self.tenant, bucket: bucket.to_owned(), key: key.to_owned() }
-    }
-
-    /// The header alone does nothing: the access key must have the right too.
-    fn bypasses_governance(&self, asked: Option<bool>) -> bool {
-        asked == Some(true) && self.rights.release_locks
     }
 
     async fn buffers(&self, bytes: u64) -> S3Result<Share> {
@@ -100,7 +126,9 @@ macro_rules! operations {
         #[async_trait]
         impl S3 for Operations {$(
             async fn $method(&self, mut request: S3Request<$input>) -> Reply<$output> {
-                let caller: Caller = request.extensions.remove().expect("admission adds it");
+                let mut caller: Caller = request.extensions.remove().expect("admission adds it");
+                request.headers.extend(std::mem::take(&mut caller.withheld));
+                caller.confirm_access().await?;
                 caller.$method(request).await
             }
         )*}
@@ -116,9 +144,7 @@ macro_rules! operations {
 }
 
 operations! {
-    GetObject get_object(GetObjectInput) -> GetObjectOutput, "versionId partNumber \
-        response-cache-control response-content-disposition response-content-encoding \
-        response-content-language response-content-type response-expires";
+    GetObject get_object(GetObjectInput) -> GetObjectOutput, "versionId partNumber";
     HeadObject head_object(HeadObjectInput) -> HeadObjectOutput, "versionId partNumber";
     GetObjectAttributes get_object_attributes(GetObjectAttributesInput)
         -> GetObjectAttributesOutput, "attributes versionId";

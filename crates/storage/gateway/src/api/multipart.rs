@@ -104,7 +104,7 @@ impl Caller {
             let checksum = object_checksum(upload.checksum, &chosen, headers)?;
             let parts = chosen.iter().map(|part| (part.number, part.write)).collect();
             let assembly = Assembly { parts, md5: etag.md5, checksum: checksum.clone() };
-            let commit = self.conditional_commit(headers);
+            let commit = self.conditional_commit(headers)?;
             let change = ObjectChange::CompleteUpload { upload: id, assembly, commit };
             let version_id = match self.backend.change(name.clone(), change).await {
                 // A part was sent again meanwhile, perhaps with the same bytes.

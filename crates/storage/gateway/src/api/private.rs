@@ -68,9 +68,10 @@ impl Caller {
         request: S3Request<PutBucketEncryptionInput>,
     ) -> Reply<PutBucketEncryptionOutput> {
         let mut rules = request.input.server_side_encryption_configuration.rules.into_iter();
-        if rules
-            .any(|rule| rule.apply_server_side_encryption_by_default != Some(default_encryption()))
-        {
+        if rules.any(|rule| {
+            rule.apply_server_side_encryption_by_default
+                .is_some_and(|asked| asked != default_encryption())
+        }) {
             return Err(lacking("default encryption other than AES256"));
         }
         self.backend.home(&self.bucket(&request.input.bucket)).await?;

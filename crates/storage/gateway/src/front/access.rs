@@ -5,22 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use http::request::Parts;
 use http::{HeaderMap, Method};
 use keyfall_key_client::KeyClient;
-use keyfall_member::Member;
+use keyfall_types::Timestamp;
 use s3s::access::{S3Access, S3AccessContext};
-use s3s::auth::{S3Auth, SecretKey};
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{S3Result, s3_error};
 
 use super::body::{DocumentCheck, Exchange};
-use super::guards;
+use super::guards::{self, Parameters};
+use super::signature::{Chain, Claim};
 use crate::admission::Gate;
 use crate::api::{self, Caller};
 use crate::budget::Share;
 use crate::checksum::Claims;
 use crate::config::MAX_XML_BYTES;
 use crate::data::Backend;
-use crate::error::{lacking, unavailable};
+use crate::error::{lacking, unavailable, unknown_key};
 use crate::panics::uncontained;
 
 /// How long an unknown access key is waited for. It may be newer than this node's view.
@@ -28,41 +29,36 @@ const NEW_KEY_PATIENCE: Duration = Duration::from_secs(1);
 /// An XML body is held as it came, in one piece, and parsed.
 const COPIES_OF_A_DOCUMENT: u64 = 3;
 
-pub(super) struct Secrets {
-    pub member: Member,
-    pub keys: KeyClient,
-}
-
-#[async_trait]
-impl S3Auth for Secrets {
-    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
-        if !self.member.view().access_keys.contains_key(access_key) {
-            let mut views = self.member.watch();
-            let appears = views.wait_for(|view| view.access_keys.contains_key(access_key));
-            if !matches!(tokio::time::timeout(NEW_KEY_PATIENCE, appears).await, Ok(Ok(_))) {
-                return Err(unknown_key());
-            }
-        }
-        let secret = uncontained(pin!(self.keys.secret(access_key))).await;
-        Ok(secret.map_err(|error| unavailable("key service", error))?.0.as_str().into())
+/// Whose signature a request has. Every name that it goes on to use is looked up under that tenant.
+pub(super) async fn authenticate(
+    backend: &Arc<Backend>,
+    keys: &KeyClient,
+    head: &Parts,
+    parameters: &Parameters<'_>,
+) -> S3Result<(Caller, Chain)> {
+    let claim = Claim::of(head, parameters, Timestamp::now())?;
+    let (member, id) = (&backend.member, claim.access_key);
+    if !member.view().access_keys.contains_key(id) {
+        let mut views = member.watch();
+        let appears = views.wait_for(|view| view.access_keys.contains_key(id));
+        drop(tokio::time::timeout(NEW_KEY_PATIENCE, appears).await);
     }
-}
-
-fn unknown_key() -> S3Error {
-    s3_error!(InvalidAccessKeyId, "The access key does not exist, or has been revoked.")
+    let key = *member.view().access_keys.get(id).ok_or_else(unknown_key)?;
+    let secret = uncontained(pin!(keys.secret(id))).await;
+    let secret = secret.map_err(|error| unavailable("key service", error))?;
+    let chain = claim.verify(head, parameters, &secret.0)?;
+    Ok((Caller::new(backend.clone(), id, key), chain))
 }
 
 /// Runs once the signature holds, and before any of the body is read.
 pub(super) struct Admission {
-    pub member: Member,
-    pub backend: Arc<Backend>,
     pub requests: Arc<Gate>,
 }
 
 #[async_trait]
 impl S3Access for Admission {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
-        let caller = self.caller(request)?;
+        let caller: Caller = request.extensions_mut().remove().expect("the front adds it");
         check_operation(request, &caller)?;
         let pass = self.requests.admit(caller.tenant).await?;
         let operation = request.s3_op().name();
@@ -80,18 +76,6 @@ impl S3Access for Admission {
         (state.is_timed, state.document) = (is_timed, document);
         (state.pass, state.document_memory) = (Some(pass), memory);
         Ok(())
-    }
-}
-
-impl Admission {
-    /// Every name that the request goes on to use is looked up under this caller's tenant.
-    fn caller(&self, request: &S3AccessContext<'_>) -> S3Result<Caller> {
-        let credentials = request.credentials();
-        let signer =
-            credentials.ok_or_else(|| s3_error!(AccessDenied, "Requests must be signed."))?;
-        let key =
-            *self.member.view().access_keys.get(&signer.access_key).ok_or_else(unknown_key)?;
-        Ok(Caller { backend: self.backend.clone(), tenant: key.tenant, rights: key.rights })
     }
 }
 
@@ -131,9 +115,6 @@ async fn admit_document(
             return Err(s3_error!(MissingContentLength, "An XML body needs a Content-Length."));
         }
         None | Some(0) => return Ok(None),
-        Some(1..=MAX_XML_BYTES) if headers.contains_key("x-amz-decoded-content-length") => {
-            return Err(lacking("aws-chunked XML bodies"));
-        }
         Some(bytes @ 1..=MAX_XML_BYTES) => bytes,
         Some(_) => return Err(s3_error!(MaxMessageLengthExceeded, "The XML body exceeds 4 MiB.")),
     };
@@ -143,5 +124,5 @@ async fn admit_document(
         claims.checksum = None;
     }
     let memory = caller.backend.buffers.take(caller.tenant, bytes * COPIES_OF_A_DOCUMENT).await?;
-    Ok(Some((DocumentCheck::new(claims, headers), memory)))
+    Ok(Some((DocumentCheck::new(claims), memory)))
 }

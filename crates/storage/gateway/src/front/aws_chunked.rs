@@ -1,103 +1,129 @@
-//! Bounds the chunks of an `aws-chunked` body, because s3s holds each one whole in memory.
+//! Decodes an `aws-chunked` body as it arrives, so a chunk may have any size.
 //!
-//! Some SDKs send a whole object as one unsigned chunk, so unsigned chunks are cut up as they
-//! arrive. A signed chunk cannot be cut, and a long one is refused.
+//! A chunk's bytes are passed on before its signature is known to hold. That is safe because no
+//! operation takes effect before its whole body has been accepted.
 
-use std::collections::VecDeque;
-
+use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
+use http::{HeaderMap, HeaderName, HeaderValue};
 use s3s::{S3Error, S3Result, s3_error};
 
-use crate::config::MAX_SIGNED_CHUNK_BYTES;
+use super::signature::Chain;
 
-const MAX_LINE_BYTES: usize = 256;
-const LINE_END: &[u8] = b"\r\n";
+/// For a chunk's first line, and for all trailers together.
+const MAX_FRAMING_BYTES: usize = 4096;
+const TRAILER_SIGNATURE: &str = "x-amz-trailer-signature";
 
-pub(super) struct Reframer {
-    signed: bool,
+pub(super) struct Decoder {
+    /// `None` if the chunks are not signed.
+    chain: Option<Chain>,
+    left_bytes: u64,
     state: State,
-    line: Vec<u8>,
+    framing: Vec<u8>,
+    /// Of the present chunk.
+    hash: Context,
+    signature: String,
 }
 
 #[derive(Clone, Copy)]
 enum State {
     Size,
-    Data {
-        left_bytes: u64,
-    },
+    Data { left_bytes: u64 },
     EndOfData,
-    /// s3s bounds and parses these.
     Trailers,
 }
 
-impl Reframer {
-    /// `None` unless this value of `x-amz-content-sha256` announces chunks.
-    pub fn new(payload_form: &[u8]) -> Option<Self> {
-        let signed = !payload_form.strip_prefix(b"STREAMING-")?.starts_with(b"UNSIGNED-");
-        Some(Self { signed, state: State::Size, line: Vec::new() })
+impl Decoder {
+    pub fn new(chain: Option<Chain>, decoded_bytes: u64) -> Self {
+        let (framing, hash, signature) = (Vec::new(), Context::new(&SHA256), String::new());
+        Self { chain, left_bytes: decoded_bytes, state: State::Size, framing, hash, signature }
     }
 
-    pub fn push(&mut self, mut input: Bytes, output: &mut VecDeque<Bytes>) -> S3Result {
+    /// Takes from `input` up to the end of the next piece of data. `None` once it is used up.
+    pub fn next(&mut self, input: &mut Bytes) -> S3Result<Option<Bytes>> {
         while !input.is_empty() {
-            match self.state {
-                State::Trailers => output.push_back(std::mem::take(&mut input)),
-                State::Data { left_bytes } => {
-                    let data = input.split_to(left_bytes.min(input.len() as u64) as usize);
-                    self.state = match left_bytes - data.len() as u64 {
-                        0 => State::EndOfData,
-                        left_bytes => State::Data { left_bytes },
-                    };
-                    if self.signed {
-                        output.push_back(data);
-                    } else {
-                        let size = format!("{:x}\r\n", data.len()).into();
-                        output.extend([size, data, Bytes::from_static(LINE_END)]);
-                    }
+            if let State::Data { left_bytes } = self.state {
+                let data = input.split_to(left_bytes.min(input.len() as u64) as usize);
+                if self.chain.is_some() {
+                    self.hash.update(&data);
                 }
-                State::Size | State::EndOfData => {
-                    let end = input.iter().position(|byte| *byte == b'\n');
-                    self.line.extend(input.split_to(end.map_or(input.len(), |end| end + 1)));
-                    if self.line.len() > MAX_LINE_BYTES {
-                        return Err(malformed());
-                    }
-                    if end.is_some() {
-                        self.end_line(output)?;
-                    }
-                }
+                self.state = match left_bytes - data.len() as u64 {
+                    0 => State::EndOfData,
+                    left_bytes => State::Data { left_bytes },
+                };
+                return Ok(Some(data));
+            }
+            let end = input.iter().position(|byte| *byte == b'\n');
+            self.framing.extend(input.split_to(end.map_or(input.len(), |end| end + 1)));
+            if self.framing.len() > MAX_FRAMING_BYTES {
+                return Err(malformed());
+            }
+            if end.is_some() && !matches!(self.state, State::Trailers) {
+                self.state = self.end_line()?;
             }
         }
-        Ok(())
+        Ok(None)
     }
 
-    fn end_line(&mut self, output: &mut VecDeque<Bytes>) -> S3Result {
-        let line = std::mem::take(&mut self.line);
-        let text = line.strip_suffix(LINE_END).ok_or_else(malformed)?;
-        self.state = match self.state {
-            State::EndOfData if text.is_empty() => State::Size,
-            State::EndOfData => return Err(malformed()),
-            _ => match parse_size(text).ok_or_else(malformed)? {
-                0 => State::Trailers,
-                size if self.signed && size > MAX_SIGNED_CHUNK_BYTES => {
-                    return Err(s3_error!(InvalidRequest, "Send signed chunks of at most 1 MiB."));
-                }
-                left_bytes => State::Data { left_bytes },
-            },
-        };
-        if self.signed || matches!(self.state, State::Trailers) {
-            output.push_back(line.into());
+    fn end_line(&mut self) -> S3Result<State> {
+        let line = String::from_utf8(std::mem::take(&mut self.framing)).map_err(|_| malformed())?;
+        let line = line.strip_suffix("\r\n").ok_or_else(malformed)?;
+        if let State::EndOfData = self.state {
+            return if line.is_empty() {
+                self.check_chunk().map(|()| State::Size)
+            } else {
+                Err(malformed())
+            };
         }
-        Ok(())
+        let (digits, extension) = line.split_once(';').unwrap_or((line, ""));
+        let size = u64::from_str_radix(digits, 16).ok().filter(|_| !digits.starts_with('+'));
+        let size = size.ok_or_else(malformed)?;
+        self.left_bytes = self.left_bytes.checked_sub(size).ok_or_else(wrong_length)?;
+        self.signature = extension.strip_prefix("chunk-signature=").unwrap_or_default().into();
+        match size {
+            0 => self.check_chunk().map(|()| State::Trailers),
+            left_bytes => Ok(State::Data { left_bytes }),
+        }
     }
-}
 
-fn parse_size(line: &[u8]) -> Option<u64> {
-    let digits = line.split(|byte| *byte == b';').next()?;
-    let digits = Some(digits).filter(|digits| digits.iter().all(u8::is_ascii_hexdigit))?;
-    u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    fn check_chunk(&mut self) -> S3Result {
+        let Some(chain) = &mut self.chain else { return Ok(()) };
+        let hash = std::mem::replace(&mut self.hash, Context::new(&SHA256)).finish();
+        chain.check_chunk(hash.as_ref(), &self.signature)
+    }
+
+    /// At the body's end. Returns the trailers.
+    pub fn finish(&mut self) -> S3Result<HeaderMap> {
+        if self.left_bytes > 0 || !matches!(self.state, State::Trailers) {
+            return Err(wrong_length());
+        }
+        let text = str::from_utf8(&self.framing).map_err(|_| malformed())?;
+        let (mut trailers, mut signed, mut signature) = (HeaderMap::new(), Vec::new(), "");
+        for line in text.lines().filter(|line| !line.is_empty()) {
+            let (name, value) = line.split_once(':').ok_or_else(malformed)?;
+            let (name, value) =
+                (HeaderName::try_from(name).map_err(|_| malformed())?, value.trim());
+            if name == TRAILER_SIGNATURE {
+                signature = value;
+            } else {
+                signed.push(format!("{name}:{value}\n"));
+                trailers.insert(name, HeaderValue::try_from(value).map_err(|_| malformed())?);
+            }
+        }
+        if let Some(chain) = self.chain.as_mut().filter(|_| !trailers.is_empty()) {
+            signed.sort_unstable();
+            chain.check_trailers(&signed.concat(), signature)?;
+        }
+        Ok(trailers)
+    }
 }
 
 fn malformed() -> S3Error {
     s3_error!(InvalidRequest, "The body is not in the aws-chunked encoding that its headers name.")
+}
+
+fn wrong_length() -> S3Error {
+    s3_error!(IncompleteBody, "The chunks do not add up to x-amz-decoded-content-length.")
 }
 
 #[cfg(test)]
@@ -107,63 +133,48 @@ mod tests {
 
     use super::*;
 
-    const SIGNED: &str = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD";
-    const UNSIGNED: &str = "STREAMING-UNSIGNED-PAYLOAD-TRAILER";
-    const TRAILER: &[u8] = b"x-amz-checksum-crc32:AAAAAA==\r\n\r\n";
-
-    fn encode(chunks: &[Vec<u8>], extension: &str) -> Vec<u8> {
-        let size = |len: usize| format!("{len:x}{extension}\r\n").into_bytes();
-        let framed =
-            chunks.iter().flat_map(|data| [&size(data.len())[..], data, LINE_END].concat());
-        [framed.collect(), size(0), TRAILER.to_vec()].concat()
+    fn encode(chunks: &[Vec<u8>]) -> Vec<u8> {
+        let framed = chunks
+            .iter()
+            .flat_map(|data| [format!("{:x}\r\n", data.len()).as_bytes(), data, b"\r\n"].concat());
+        [framed.collect(), b"0\r\nx-amz-checksum-crc32:AAAAAA==\r\n\r\n".to_vec()].concat()
     }
 
-    fn reframe(form: &str, body: &[u8], read_bytes: usize) -> S3Result<Vec<Bytes>> {
-        let (mut reframer, mut output) = (Reframer::new(form.as_bytes()).unwrap(), VecDeque::new());
-        for read in body.chunks(read_bytes) {
-            reframer.push(Bytes::copy_from_slice(read), &mut output)?;
+    fn decode(body: &[u8], length: usize, read_bytes: usize) -> S3Result<(Vec<u8>, HeaderMap)> {
+        let (mut decoder, mut output) = (Decoder::new(None, length as u64), Vec::new());
+        for mut read in body.chunks(read_bytes).map(Bytes::copy_from_slice) {
+            while let Some(data) = decoder.next(&mut read)? {
+                output.extend(data);
+            }
         }
-        Ok(output.into())
+        Ok((output, decoder.finish()?))
     }
 
     proptest! {
         #[test]
-        fn unsigned_chunks_keep_their_data_and_none_outgrows_a_read(
-            chunks in vec(vec(any::<u8>(), 1..200), 0..5),
+        fn chunks_give_their_data_however_they_arrive_and_only_at_the_stated_length(
+            chunks in vec(vec(any::<u8>(), 1..200), 1..5),
             read_bytes in 1..64usize,
         ) {
-            let output = reframe(UNSIGNED, &encode(&chunks, ""), read_bytes).unwrap();
-            let cut: Vec<_> = (output.chunks(3))
-                .take_while(|framed| framed[0] != "0\r\n")
-                .map(|framed| framed[1].to_vec())
-                .collect();
-            prop_assert!(cut.iter().all(|data| data.len() <= read_bytes));
-            prop_assert_eq!(cut.concat(), chunks.concat());
-            prop_assert_eq!(output.concat(), encode(&cut, ""));
+            let (body, data) = (encode(&chunks), chunks.concat());
+            let (decoded, trailers) = decode(&body, data.len(), read_bytes).unwrap();
+            prop_assert_eq!(&decoded, &data);
+            prop_assert_eq!(&trailers["x-amz-checksum-crc32"], "AAAAAA==");
+            prop_assert!(decode(&body, data.len() + 1, read_bytes).is_err());
+            prop_assert!(decode(&body, data.len() - 1, read_bytes).is_err());
+            prop_assert!(decode(&body[..body.len() - 36], data.len(), read_bytes).is_err());
         }
 
         #[test]
-        fn signed_chunks_pass_unchanged(
-            chunks in vec(vec(any::<u8>(), 1..200), 0..5),
-            read_bytes in 1..64usize,
-        ) {
-            let body = encode(&chunks, ";chunk-signature=abc");
-            prop_assert_eq!(reframe(SIGNED, &body, read_bytes).unwrap().concat(), body);
-        }
-
-        #[test]
-        fn noise_is_refused_or_passed_on_as_it_came(noise in "[0-3a;+\r\n]{0,40}") {
-            if let Ok(output) = reframe(SIGNED, noise.as_bytes(), 7) {
-                prop_assert!(noise.as_bytes().starts_with(&output.concat()));
+        fn noise_is_refused_or_has_the_stated_length(noise in "[0-3a;+:\r\n]{0,40}", length in 0..3usize) {
+            if let Ok((data, _)) = decode(noise.as_bytes(), length, 7) {
+                prop_assert_eq!(data.len(), length);
             }
         }
     }
 
     #[test]
-    fn a_long_signed_chunk_is_refused_at_its_first_line() {
-        assert!(reframe(SIGNED, b"100000;chunk-signature=abc\r\n", 64).is_ok());
-        assert!(reframe(SIGNED, b"100001;chunk-signature=abc\r\n", 64).is_err());
-        assert!(reframe(UNSIGNED, b"140000000\r\n", 64).is_ok());
-        assert!(reframe(UNSIGNED, &[b'1'; 300], 64).is_err());
+    fn endless_framing_is_refused() {
+        assert!(Decoder::new(None, 1).next(&mut vec![b'0'; 5000].into()).is_err());
     }
 }

@@ -1,6 +1,5 @@
 //! A request's body on its way from hyper to s3s.
 
-use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -8,14 +7,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::HeaderMap;
-use hyper::body::{Body, Frame, SizeHint};
+use http::header::CONTENT_LENGTH;
+use hyper::body::{Body, Frame};
 use keyfall_objects::Algorithm;
 use parking_lot::{Mutex, MutexGuard};
 use s3s::{S3Error, S3Result, StdError, s3_error};
 
-use super::aws_chunked::Reframer;
+use super::aws_chunked::Decoder;
+use super::signature::{Chain, PAYLOAD_HEADER, UNSIGNED_PAYLOAD};
 use super::slow_clients::Allowance;
 use crate::admission::Pass;
+use crate::api::{Trailers, number_header};
 use crate::budget::Share;
 use crate::checksum::{self, Claims, Digests, Hasher};
 use crate::error::{lacking, sha256_mismatch};
@@ -28,6 +30,8 @@ pub(super) struct Exchange(Arc<Mutex<ExchangeState>>);
 pub(super) struct ExchangeState {
     /// Why the body failed. It replaces s3s's answer, which would be `InternalError`.
     pub failure: Option<S3Error>,
+    /// Once its signature holds.
+    pub access_key: Option<String>,
     pub body_unread: bool,
     pub received_bytes: u64,
     pub waited_for_client: Duration,
@@ -54,7 +58,6 @@ impl Exchange {
 pub(super) struct DocumentCheck {
     claims: Claims,
     digests: Digests,
-    sha256: Option<([u8; 32], Hasher)>,
     /// How much of `CDATA_START` the body ends with, or all of it once it has been seen.
     cdata_bytes: usize,
 }
@@ -63,17 +66,13 @@ pub(super) struct DocumentCheck {
 const CDATA_START: &[u8] = b"<![";
 
 impl DocumentCheck {
-    pub fn new(claims: Claims, headers: &HeaderMap) -> Self {
+    pub fn new(claims: Claims) -> Self {
         let digests = Digests::new(claims.algorithm().unwrap_or(checksum::DEFAULT));
-        let signed = headers.get("x-amz-content-sha256");
-        let signed = signed.and_then(|value| hex::FromHex::from_hex(value).ok());
-        let sha256 = signed.map(|hash| (hash, Hasher::new(Algorithm::Sha256)));
-        Self { claims, digests, sha256, cdata_bytes: 0 }
+        Self { claims, digests, cdata_bytes: 0 }
     }
 
     fn update(&mut self, bytes: &[u8]) {
         self.digests.update(bytes);
-        self.sha256.iter_mut().for_each(|(_, hasher)| hasher.update(bytes));
         for byte in bytes {
             self.cdata_bytes = match CDATA_START.get(self.cdata_bytes) {
                 None => break,
@@ -83,49 +82,119 @@ impl DocumentCheck {
         }
     }
 
-    fn finish(self) -> S3Result {
-        if self.sha256.is_some_and(|(signed, hasher)| hasher.finish() != signed) {
-            return Err(sha256_mismatch());
-        }
+    fn finish(self, trailers: &HeaderMap) -> S3Result {
         if self.cdata_bytes == CDATA_START.len() {
             return Err(lacking("CDATA sections; escape the text instead"));
         }
         let (md5, checksum) = self.digests.finish();
-        self.claims.check(md5, &checksum, None)
+        self.claims.check(md5, &checksum, Some(trailers))
     }
 }
 
+/// What the request's signature says of its body.
+pub(super) enum Payload {
+    Unsigned,
+    Hashed { sha256: [u8; 32], hasher: Hasher },
+    Chunked(Box<Decoder>),
+}
+
+impl Payload {
+    /// Leaves the headers as those of the decoded body.
+    pub fn of(headers: &mut HeaderMap, chain: Chain) -> S3Result<Self> {
+        const DECODED_LENGTH: &str = "x-amz-decoded-content-length";
+        let decoded = number_header(headers, DECODED_LENGTH);
+        let form = headers.get(PAYLOAD_HEADER).map(|form| form.to_str().unwrap_or_default());
+        let chain = match form.unwrap_or(UNSIGNED_PAYLOAD) {
+            "STREAMING-UNSIGNED-PAYLOAD-TRAILER" => None,
+            "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" | "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER" => {
+                Some(chain)
+            }
+            // The chunks' framing would be stored as part of the object.
+            _ if decoded.is_some()
+                && decoded != number_header(headers, CONTENT_LENGTH.as_str()) =>
+            {
+                return Err(s3_error!(
+                    InvalidRequest,
+                    "An aws-chunked body needs a STREAMING- value in {PAYLOAD_HEADER}."
+                ));
+            }
+            UNSIGNED_PAYLOAD => return Ok(Self::Unsigned),
+            hash => {
+                let sha256 = hex::FromHex::from_hex(hash).map_err(|_| {
+                    s3_error!(InvalidArgument, "{PAYLOAD_HEADER} is no SHA-256, and no known word.")
+                })?;
+                return Ok(Self::Hashed { sha256, hasher: Hasher::new(Algorithm::Sha256) });
+            }
+        };
+        let decoded = decoded.ok_or_else(|| {
+            s3_error!(MissingContentLength, "The {DECODED_LENGTH} header is missing.")
+        })?;
+        headers.insert(CONTENT_LENGTH, decoded.into());
+        Ok(Self::Chunked(Box::new(Decoder::new(chain, decoded))))
+    }
+
+    fn next(&mut self, input: &mut Bytes) -> S3Result<Option<Bytes>> {
+        match self {
+            Self::Chunked(decoder) => return decoder.next(input),
+            Self::Hashed { hasher, .. } => hasher.update(input),
+            Self::Unsigned => {}
+        }
+        Ok(Some(std::mem::take(input)).filter(|data| !data.is_empty()))
+    }
+
+    /// Returns the trailers.
+    fn finish(self) -> S3Result<HeaderMap> {
+        match self {
+            Self::Chunked(mut decoder) => decoder.finish(),
+            Self::Hashed { sha256, hasher } => {
+                (hasher.finish() == sha256).then(HeaderMap::new).ok_or_else(sha256_mismatch)
+            }
+            Self::Unsigned => Ok(HeaderMap::new()),
+        }
+    }
+}
+
+/// Ends without an error only if it is what was signed.
 pub(super) struct RequestBody {
     incoming: s3s::Body,
     exchange: Exchange,
     allowance: Allowance,
-    reframer: Option<Reframer>,
-    reframed: VecDeque<Bytes>,
+    /// `None` after the end.
+    payload: Option<Payload>,
+    undecoded: Bytes,
+    pub trailers: Trailers,
 }
 
 impl RequestBody {
     pub fn new(
         incoming: s3s::Body,
-        head: &HeaderMap,
+        payload: Payload,
         exchange: Exchange,
         timeout: Duration,
     ) -> Self {
-        let reframer =
-            head.get("x-amz-content-sha256").and_then(|form| Reframer::new(form.as_bytes()));
-        let allowance = Allowance::new(timeout);
-        Self { incoming, exchange, allowance, reframer, reframed: VecDeque::new() }
+        let (allowance, (undecoded, trailers)) = (Allowance::new(timeout), Default::default());
+        Self { incoming, exchange, allowance, payload: Some(payload), undecoded, trailers }
     }
 
     fn poll_bytes(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
-        loop {
-            if let Some(bytes) = self.reframed.pop_front() {
-                return Poll::Ready(Ok(Some(bytes)));
+        while let Some(payload) = &mut self.payload {
+            if let Some(data) = payload.next(&mut self.undecoded)? {
+                self.exchange.lock().document.iter_mut().for_each(|check| check.update(&data));
+                return Poll::Ready(Ok(Some(data)));
             }
-            match (ready!(self.poll_client(cx))?, &mut self.reframer) {
-                (Some(bytes), Some(reframer)) => reframer.push(bytes, &mut self.reframed)?,
-                (bytes, _) => return Poll::Ready(Ok(bytes)),
+            if let Some(received) = ready!(self.poll_client(cx))? {
+                self.undecoded = received;
+            } else if let Some(payload) = self.payload.take() {
+                let trailers = payload.finish()?;
+                self.exchange
+                    .lock()
+                    .document
+                    .take()
+                    .map_or(Ok(()), |check| check.finish(&trailers))?;
+                self.trailers.get_or_init(|| trailers);
             }
         }
+        Poll::Ready(Ok(None))
     }
 
     fn poll_client(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
@@ -142,11 +211,7 @@ impl RequestBody {
         let mut state = self.exchange.lock();
         state.received_bytes += received.len() as u64;
         state.waited_for_client += self.allowance.progress(received.len());
-        state.document.iter_mut().for_each(|document| document.update(received));
-        if bytes.is_none() || self.incoming.is_end_stream() {
-            state.body_unread = false;
-            state.document.take().map_or(Ok(()), DocumentCheck::finish)?;
-        }
+        state.body_unread = bytes.is_some() && !self.incoming.is_end_stream();
         Poll::Ready(Ok(bytes))
     }
 }
@@ -164,9 +229,5 @@ impl Body for RequestBody {
             StdError::from("the request's body was refused")
         });
         Poll::Ready(bytes.map(|bytes| bytes.map(Frame::data)).transpose())
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        if self.reframer.is_some() { SizeHint::new() } else { self.incoming.size_hint() }
     }
 }

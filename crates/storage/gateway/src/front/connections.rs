@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -80,9 +81,10 @@ impl Server {
     /// A failure is the client's affair, and ends only its connection.
     async fn connect(&self, stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let stream = Impatient::new(stream, self.front.client_timeout);
+        let stream = Impatient::new(stream, self.front.limits.client_timeout);
         let Some(tls) = &self.tls else { return self.converse(stream).await };
-        let handshake = timeout(self.front.client_timeout, TlsAcceptor::from(tls()).accept(stream));
+        let handshake =
+            timeout(self.front.limits.client_timeout, TlsAcceptor::from(tls()).accept(stream));
         tokio::select! {
             stream = handshake => self.converse(stream??).await,
             () = self.asked_to_close() => Ok(()),
@@ -90,23 +92,35 @@ impl Server {
     }
 
     async fn converse(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let has_asked = AtomicBool::new(false);
         let respond = |request: Request<Incoming>| async {
+            has_asked.store(true, Ordering::Relaxed);
             Ok::<_, Infallible>(self.front.handle(request.map(Into::into)).await)
         };
         {
             let mut connection = pin!(
                 http1::Builder::new()
                     .timer(TokioTimer::new())
-                    .header_read_timeout(self.front.client_timeout)
+                    .header_read_timeout(self.front.limits.idle_timeout)
                     .max_buf_size(BUFFER_BYTES)
                     .serve_connection(TokioIo::new(&mut stream), service_fn(respond))
             );
             // This polls it only once it is woken. Each poll takes locks that all connections share.
             let mut closing = FuturesUnordered::from_iter([self.asked_to_close()]);
+            let stays_mute = async {
+                tokio::time::sleep(self.front.limits.client_timeout).await;
+                if has_asked.load(Ordering::Relaxed) {
+                    std::future::pending().await
+                }
+            };
             let ended = tokio::select! {
                 biased;
                 ended = connection.as_mut() => ended,
+                () = stays_mute => return Ok(()),
                 _ = closing.next() => {
+                    if !has_asked.load(Ordering::Relaxed) {
+                        return Ok(());
+                    }
                     connection.as_mut().graceful_shutdown();
                     return connection.await.map_err(io::Error::other);
                 }

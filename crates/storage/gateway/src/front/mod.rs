@@ -4,7 +4,9 @@ mod access;
 mod aws_chunked;
 mod body;
 mod connections;
+mod documents;
 mod guards;
+mod signature;
 mod slow_clients;
 
 use std::pin::pin;
@@ -18,6 +20,7 @@ use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpResponse, S3Error, S3Result, s3_error};
@@ -25,10 +28,11 @@ use tokio::time::Instant;
 
 pub(crate) use self::connections::serve;
 
-use self::body::{Exchange, RequestBody};
+use self::body::{DocumentCheck, Exchange, Payload, RequestBody};
 use crate::admission::Gate;
 use crate::api::{self, Operations};
-use crate::config::{GatewayConfig, MAX_XML_BYTES};
+use crate::checksum::Claims;
+use crate::config::{GatewayConfig, Limits, MAX_XML_BYTES};
 use crate::data::Backend;
 use crate::panics::contain;
 
@@ -39,7 +43,9 @@ const SMALL_BYTES: u64 = 1 << 20;
 pub(crate) struct Front {
     s3: S3Service,
     member: Member,
-    client_timeout: Duration,
+    keys: KeyClient,
+    backend: Arc<Backend>,
+    pub limits: Limits,
     metrics: Metrics,
 }
 
@@ -55,18 +61,19 @@ impl Front {
         let requests = Gate::new(config.limits.requests);
         let mut s3 = S3ServiceBuilder::new(Operations);
         s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
-        s3.set_auth(access::Secrets { member: member.clone(), keys });
-        s3.set_access(access::Admission { member: member.clone(), backend, requests });
+        // s3s sees no signature, but checks access only if it has this.
+        s3.set_auth(SimpleAuth::new());
+        s3.set_access(access::Admission { requests });
         if let Some(domain) = &config.domain {
             s3.set_host(guards::Domain(domain.to_ascii_lowercase()));
         }
         let metrics = Metrics::register(&member);
-        Self { s3: s3.build(), member, client_timeout: config.limits.client_timeout, metrics }
+        Self { s3: s3.build(), member, keys, backend, limits: config.limits.clone(), metrics }
     }
 
     pub async fn handle(&self, request: Request<Body>) -> HttpResponse {
         let started = Instant::now();
-        let is_head = request.method() == Method::HEAD;
+        let method = request.method().clone();
         // hyper sends no `100 Continue` for an empty body. The AWS CLI then keeps this answer's status
         // for the next upload on the connection, whatever becomes of that one.
         let skips_continue =
@@ -85,8 +92,10 @@ impl Front {
         if state.body_unread || skips_continue {
             headers.insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        let sent_bytes = api::number_header(headers, CONTENT_LENGTH.as_str()).filter(|_| !is_head);
+        let sent_bytes =
+            api::number_header(headers, CONTENT_LENGTH.as_str()).filter(|_| method != Method::HEAD);
         api::amend_response(&mut response);
+        identify(&mut response, &method, state.access_key.as_deref());
         if state.is_timed && sent_bytes.unwrap_or(0).max(state.received_bytes) <= SMALL_BYTES {
             // A slow client says nothing about this node's load.
             let latency = started.elapsed().saturating_sub(state.waited_for_client);
@@ -100,7 +109,7 @@ impl Front {
 
     async fn route(&self, request: Request<Body>, exchange: &Exchange) -> S3Result<HttpResponse> {
         let (mut head, body) = request.into_parts();
-        guards::check(&mut head)?;
+        guards::check_before_signature(&head)?;
         if self.member.is_denied_keys() {
             // One that has just returned is a member again in a moment.
             let (mut views, me) = (self.member.watch(), self.member.me());
@@ -109,23 +118,56 @@ impl Front {
                 return Err(s3_error!(ServiceUnavailable, "This node was evicted. Use another."));
             }
         }
-        if !self.member.has_lease() {
-            tokio::time::timeout(LEASE_PATIENCE, self.member.wait_for_lease()).await.map_err(
-                |_| {
-                    s3_error!(
-                        ServiceUnavailable,
-                        "This node is cut off from its cluster. Use another."
-                    )
-                },
-            )?;
+        await_lease(&self.member).await?;
+        let uri = head.uri.clone();
+        let parameters = guards::parameters(&uri).collect();
+        let (mut caller, chain) =
+            access::authenticate(&self.backend, &self.keys, &head, &parameters).await?;
+        exchange.lock().access_key = Some(caller.access_key.0.clone());
+        caller.withheld = guards::prepare(&mut head, &parameters)?;
+        let payload = Payload::of(&mut head.headers, chain)?;
+        let body = RequestBody::new(body, payload, exchange.clone(), self.limits.client_timeout);
+        caller.trailers = body.trailers.clone();
+        let mut body = Body::http_body(body);
+        if head.method == Method::PUT && documents::may_need_mending(&parameters) {
+            exchange.lock().document =
+                Some(DocumentCheck::new(Claims::from_headers(&head.headers)?));
+            let document = body.store_all_limited(documents::MAX_MENDED_BYTES).await;
+            let too_long = |_| s3_error!(MaxMessageLengthExceeded, "This XML body is too long.");
+            let document = documents::mend(document.map_err(too_long)?)?;
+            head.headers.insert(CONTENT_LENGTH, document.len().into());
+            body = document.into();
         }
-        let body = RequestBody::new(body, &head.headers, exchange.clone(), self.client_timeout);
+        head.extensions.insert(caller);
         head.extensions.insert(exchange.clone());
-        let response = self.s3.call(Request::from_parts(head, Body::http_body(body))).await;
+        let response = self.s3.call(Request::from_parts(head, body)).await;
         response.map_err(|error| {
             tracing::error!(?error, "an S3 response could not be encoded");
             s3_error!(InternalError, "The response could not be encoded.")
         })
+    }
+}
+
+pub(crate) async fn await_lease(member: &Member) -> S3Result {
+    if member.has_lease() {
+        return Ok(());
+    }
+    let cut_off =
+        |_| s3_error!(ServiceUnavailable, "This node is cut off from its cluster. Use another.");
+    tokio::time::timeout(LEASE_PATIENCE, member.wait_for_lease()).await.map_err(cut_off)
+}
+
+/// Gives the answer an id, under which the log has it. The log names no bucket or object.
+fn identify(response: &mut HttpResponse, method: &Method, access_key: Option<&str>) {
+    let (request_id, status) =
+        (format!("{:016X}", rand::random::<u64>()), response.status().as_u16());
+    let id = HeaderValue::try_from(&request_id).expect("digits are valid in a header");
+    response.headers_mut().insert("x-amz-request-id", id);
+    if status < 400 {
+        tracing::debug!(request_id, %method, status, access_key, "answered an S3 request");
+    } else {
+        let code = api::amend_error(response, &request_id);
+        tracing::info!(request_id, %method, status, code, access_key, "refused an S3 request");
     }
 }
 

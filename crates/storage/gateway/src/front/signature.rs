@@ -1,0 +1,282 @@
+//! Signature Version 4, in a header or in a presigned URL.
+//!
+//! It is checked here and not by s3s, which would refuse any signed header that it cannot parse.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use aws_lc_rs::hmac;
+use http::HeaderName;
+use http::header::AUTHORIZATION;
+use http::request::Parts;
+use keyfall_types::Timestamp;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use s3s::{S3Error, S3Result, s3_error};
+
+use super::guards::Parameters;
+use crate::config::{MAX_CLOCK_SKEW, MAX_PRESIGNED_SECONDS};
+use crate::dates;
+
+const ALGORITHM: &str = "AWS4-HMAC-SHA256";
+pub(super) const PAYLOAD_HEADER: &str = "x-amz-content-sha256";
+pub(super) const SIGNATURE_PARAMETER: &str = "X-Amz-Signature";
+pub(super) const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+const ESCAPED_IN_PATH: &AsciiSet = &ESCAPED.remove(b'/');
+
+/// What a request says of its signature.
+pub(super) struct Claim<'a> {
+    pub access_key: &'a str,
+    /// `DAY/REGION/s3/aws4_request`.
+    scope: &'a str,
+    time: String,
+    signed_headers: Vec<&'a str>,
+    payload: &'a str,
+    signature: &'a str,
+}
+
+/// Checks one signature after another: the request's, and then those of its body's chunks.
+pub(super) struct Chain {
+    key: hmac::Key,
+    /// The lines of the time and the scope.
+    context: String,
+    previous: String,
+}
+
+impl<'a> Claim<'a> {
+    pub fn of(head: &'a Parts, parameters: &'a Parameters, now: Timestamp) -> S3Result<Self> {
+        let parameter = |name| parameters.iter().find(|pair| pair.0 == name).map(|pair| &*pair.1);
+        let header = |name: &str| head.headers.get(name).map(|value| value.to_str().unwrap_or(""));
+        if parameter("Signature").is_some() {
+            return Err(version_2());
+        }
+        let authorization = header(AUTHORIZATION.as_str()).filter(|text| !text.is_empty());
+        let (fields, time, payload) = match (authorization, parameter(SIGNATURE_PARAMETER)) {
+            (None, None) => return Err(s3_error!(AccessDenied, "Requests must be signed.")),
+            (Some(_), Some(_)) => {
+                return Err(s3_error!(InvalidArgument, "Sign a request only once."));
+            }
+            (None, Some(_)) if parameter("X-Amz-Algorithm") != Some(ALGORITHM) => {
+                return Err(version_2());
+            }
+            (None, signature) => {
+                let time = signing_time(parameter("X-Amz-Date"))?;
+                check_lifetime(time, parameter("X-Amz-Expires"), now)?;
+                let fields =
+                    [parameter("X-Amz-Credential"), parameter("X-Amz-SignedHeaders"), signature];
+                (fields, time, UNSIGNED_PAYLOAD)
+            }
+            (Some(authorization), None) => {
+                let fields = authorization.strip_prefix(ALGORITHM).ok_or_else(version_2)?;
+                let field =
+                    |name| fields.split(',').find_map(|field| field.trim().strip_prefix(name));
+                let time = signing_time(header("x-amz-date").or(header("date")))?;
+                if now.since(time).max(time.since(now)) > MAX_CLOCK_SKEW {
+                    return Err(s3_error!(RequestTimeTooSkewed, "This node's clock says {now}."));
+                }
+                let payload = header(PAYLOAD_HEADER).ok_or_else(|| {
+                    s3_error!(InvalidRequest, "The {PAYLOAD_HEADER} header is missing.")
+                })?;
+                (["Credential=", "SignedHeaders=", "Signature="].map(field), time, payload)
+            }
+        };
+        let malformed = || {
+            s3_error!(AuthorizationHeaderMalformed, "The signature is not one for S3 on its date.")
+        };
+        let [Some(credential), Some(signed_headers), Some(signature)] = fields else {
+            return Err(malformed());
+        };
+        let (access_key, scope) = credential.split_once('/').ok_or_else(malformed)?;
+        let time = dates::basic_iso(time);
+        if !matches!(scope.split('/').collect::<Vec<_>>()[..], [day, _region, "s3", "aws4_request"] if time.get(..8) == Some(day))
+        {
+            return Err(malformed());
+        }
+        let mut signed_headers: Vec<_> = signed_headers.split(';').collect();
+        signed_headers.sort_unstable();
+        signed_headers.dedup();
+        check_coverage(head, &signed_headers)?;
+        Ok(Self { access_key, scope, time, signed_headers, payload, signature })
+    }
+
+    pub fn verify(&self, head: &Parts, parameters: &Parameters, secret: &str) -> S3Result<Chain> {
+        let first = hmac::Key::new(hmac::HMAC_SHA256, format!("AWS4{secret}").as_bytes());
+        let key = self.scope.split('/').fold(first, |key, part| {
+            hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, part.as_bytes()).as_ref())
+        });
+        let context = format!("{}\n{}", self.time, self.scope);
+        let chain = Chain { key, context, previous: self.signature.into() };
+        let holds = |path: &str| {
+            let hash = digest(&SHA256, &self.canonical_request(head, path, parameters));
+            chain.signs(
+                &format!("{ALGORITHM}\n{}\n{}", chain.context, hex::encode(hash)),
+                self.signature,
+            )
+        };
+        let sent = head.uri.path();
+        let decoded = Cow::<[u8]>::from(percent_decode_str(sent));
+        let canonical = Cow::<str>::from(percent_encode(&decoded, ESCAPED_IN_PATH));
+        // Some clients sign the path just as they send it.
+        if holds(&canonical) || canonical != sent && holds(sent) {
+            return Ok(chain);
+        }
+        Err(s3_error!(SignatureDoesNotMatch, "The signature is wrong. Check the secret key."))
+    }
+
+    fn canonical_request(&self, head: &Parts, path: &str, parameters: &Parameters) -> Vec<u8> {
+        let escape = |text: &str| percent_encode(text.as_bytes(), ESCAPED).to_string();
+        let signed = parameters.iter().filter(|(name, _)| name != SIGNATURE_PARAMETER);
+        let mut query: Vec<_> = signed.map(|(name, value)| [escape(name), escape(value)]).collect();
+        query.sort_unstable();
+        let query: Vec<_> = query.iter().map(|pair| pair.join("=")).collect();
+        let mut text = Vec::with_capacity(512);
+        for line in [head.method.as_str(), path, &query.join("&")] {
+            text.extend_from_slice(line.as_bytes());
+            text.push(b'\n');
+        }
+        for name in &self.signed_headers {
+            text.extend_from_slice(name.as_bytes());
+            text.push(b':');
+            for (index, value) in head.headers.get_all(*name).iter().enumerate() {
+                text.extend((index > 0).then_some(b','));
+                let words = value.as_bytes().split(u8::is_ascii_whitespace);
+                for (index, word) in words.filter(|word| !word.is_empty()).enumerate() {
+                    text.extend((index > 0).then_some(b' '));
+                    text.extend_from_slice(word);
+                }
+            }
+            text.push(b'\n');
+        }
+        for part in ["\n", &self.signed_headers.join(";"), "\n", self.payload] {
+            text.extend_from_slice(part.as_bytes());
+        }
+        text
+    }
+}
+
+impl Chain {
+    fn signs(&self, text: &str, signature: &str) -> bool {
+        hex::decode(signature)
+            .is_ok_and(|tag| hmac::verify(&self.key, text.as_bytes(), &tag).is_ok())
+    }
+
+    pub fn check_chunk(&mut self, sha256: &[u8], signature: &str) -> S3Result {
+        let hashes = format!("{}\n{}", hex::encode(digest(&SHA256, b"")), hex::encode(sha256));
+        self.check_next("PAYLOAD", &hashes, signature)
+    }
+
+    /// `lines` has `name:value` and a line feed for each trailer.
+    pub fn check_trailers(&mut self, lines: &str, signature: &str) -> S3Result {
+        self.check_next("TRAILER", &hex::encode(digest(&SHA256, lines.as_bytes())), signature)
+    }
+
+    fn check_next(&mut self, kind: &str, hashes: &str, signature: &str) -> S3Result {
+        let Self { context, previous, .. } = &self;
+        if !self.signs(&format!("{ALGORITHM}-{kind}\n{context}\n{previous}\n{hashes}"), signature) {
+            return Err(s3_error!(
+                SignatureDoesNotMatch,
+                "A part of the body has a wrong signature."
+            ));
+        }
+        self.previous = signature.into();
+        Ok(())
+    }
+}
+
+fn signing_time(text: Option<&str>) -> S3Result<Timestamp> {
+    let time = text.and_then(|text| text.parse().ok().or_else(|| dates::parse_http(text)));
+    time.ok_or_else(|| {
+        s3_error!(AccessDenied, "A signed request needs a valid x-amz-date or Date.")
+    })
+}
+
+fn check_lifetime(signed_at: Timestamp, seconds: Option<&str>, now: Timestamp) -> S3Result {
+    let seconds = seconds.and_then(|text| text.parse().ok());
+    let Some(seconds @ 1..=MAX_PRESIGNED_SECONDS) = seconds else {
+        return Err(s3_error!(
+            AccessDenied,
+            "A presigned URL lasts from one second to seven days."
+        ));
+    };
+    if signed_at.since(now) > MAX_CLOCK_SKEW || now.since(signed_at) > Duration::from_secs(seconds)
+    {
+        return Err(s3_error!(
+            AccessDenied,
+            "The URL has expired, or is not valid yet. This node's clock says {now}."
+        ));
+    }
+    Ok(())
+}
+
+/// Otherwise whoever holds a presigned URL could add a copy source or a legal hold to it.
+fn check_coverage(head: &Parts, signed: &[&str]) -> S3Result {
+    let names = head.headers.keys().map(HeaderName::as_str);
+    let unsigned = (names.filter(|name| name.starts_with("x-amz-")).chain(["host"]))
+        .find(|name| *name != PAYLOAD_HEADER && !signed.contains(name));
+    unsigned.map_or(Ok(()), |name| Err(s3_error!(AccessDenied, "The {name} header is not signed.")))
+}
+
+fn version_2() -> S3Error {
+    s3_error!(
+        InvalidRequest,
+        "Sign with AWS4-HMAC-SHA256. For boto3's presigned URLs, set signature_version='s3v4'."
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::front::guards::parameters;
+
+    const NOW: Timestamp = Timestamp(1_662_166_923_000);
+    const PRESIGNED: &str = "/b/k?X-Amz-Credential=A%2F20220903%2FUS%2Fs3%2Faws4_request\
+        &X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Date=20220903T010203Z\
+        &X-Amz-SignedHeaders=host&X-Amz-Signature=0&X-Amz-Expires=";
+
+    fn refusal(uri: &str, headers: &[(&str, &str)], now: Timestamp) -> Option<String> {
+        let request = http::Request::put(uri);
+        let request = headers.iter().fold(request, |request, pair| request.header(pair.0, pair.1));
+        let head = request.body(()).unwrap().into_parts().0;
+        let error = Claim::of(&head, &parameters(&head.uri).collect(), now).err();
+        error.map(|error| error.code().as_str().to_owned())
+    }
+
+    #[test]
+    fn every_amz_header_must_be_signed() {
+        let hold = ("x-amz-object-lock-legal-hold", "ON");
+        assert_eq!(refusal(&format!("{PRESIGNED}9"), &[], NOW), None);
+        assert_eq!(refusal(&format!("{PRESIGNED}9"), &[hold], NOW).unwrap(), "AccessDenied");
+        let with = |names: &str| {
+            let scope = "A/20220903/r/s3/aws4_request";
+            let signing =
+                format!("{ALGORITHM} Credential={scope}, SignedHeaders={names}, Signature=0");
+            let date = ("date", "Sat, 3 Sep 2022 01:02:03 GMT");
+            refusal("/b/k", &[hold, date, (PAYLOAD_HEADER, "0"), ("authorization", &signing)], NOW)
+        };
+        assert_eq!(with("host;x-amz-object-lock-legal-hold"), None);
+        assert_eq!(with("host;x-amz-object-lock-legal").unwrap(), "AccessDenied");
+        assert_eq!(with("x-amz-object-lock-legal-hold").unwrap(), "AccessDenied");
+    }
+
+    #[test]
+    fn a_presigned_url_lasts_as_long_as_it_says_and_a_week_at_most() {
+        let works = |seconds, now| refusal(&format!("{PRESIGNED}{seconds}"), &[], now).is_none();
+        assert_eq!(
+            [-7, 0, 1, 604_800, 604_801].map(|s| works(s, NOW)),
+            [false, false, true, true, false]
+        );
+        let times = [NOW.0 - 901_000, NOW.0 - 899_000, NOW.0 + 9000, NOW.0 + 9001].map(Timestamp);
+        assert_eq!(times.map(|now| works(9, now)), [false, true, true, false]);
+    }
+
+    #[test]
+    fn version_2_is_refused() {
+        assert_eq!(
+            refusal("/b/k", &[("authorization", "AWS A:c2ln")], NOW).unwrap(),
+            "InvalidRequest"
+        );
+        let escaped = format!("{PRESIGNED}9&%53ignature=c2ln");
+        assert_eq!(refusal(&escaped, &[], NOW).unwrap(), "InvalidRequest");
+    }
+}
