@@ -8,6 +8,8 @@ use keyfall_s3_client::{Method, Request};
 use tokio_util::sync::CancellationToken;
 
 use crate::context::{Context, LOADED_TENANTS};
+use crate::history::now_us;
+use crate::nemesis::Kind;
 use crate::record::fresh_body;
 use crate::report::Problem;
 
@@ -94,14 +96,18 @@ async fn survives_attack(context: &Context<'_>, retained: &Retained) -> bool {
 }
 
 async fn check_default_period(context: &Context<'_>) {
-    let sent = SystemTime::now();
+    let (since_us, sent) = (now_us(), SystemTime::now());
     let Ok(written) = context.client(TENANT).send(put()).await else { return };
     let head =
         Request::new(Method::HEAD, BUCKET, KEY).version(written.meta().version_id.as_deref());
     let Ok(found) = context.client(TENANT).send(head).await else { return };
     let text = found.headers.get(UNTIL_HEADER).and_then(|value| value.to_str().ok());
     let until = text.and_then(|text| humantime::parse_rfc3339(text).ok());
-    if until < Some(sent + DEFAULT_PERIOD - DEFAULT_PERIOD_SLACK) {
+    // No node can know the date while several clocks are wrong. The retention must last all the same.
+    let nodes = context.cluster.nodes();
+    let is_wrong = |node: &&_| context.was_hit(node, since_us, Kind::falsifies_clock);
+    let shows_date = nodes.iter().filter(is_wrong).count() < 2;
+    if shows_date && until < Some(sent + DEFAULT_PERIOD - DEFAULT_PERIOD_SLACK) {
         context.find(
             Problem::RetentionEndedEarly,
             format!("a default retention of one day ends at {text:?}"),

@@ -1,0 +1,190 @@
+//! The manual's recovery procedures, step by step as it gives them. After each, every object reads
+//! back and a job finishes. Those for backups, keys and credentials are beside their other tests.
+
+mod common;
+
+use std::fs;
+
+use bytes::Bytes;
+use common::{Cluster, Node, eventually};
+use keyfall_s3_client::Client;
+use keyfall_testing::files_under;
+use serde_json::Value;
+
+const BUCKET: &str = "files";
+/// Enough to be in nearly every placement group.
+const OBJECTS: usize = 120;
+
+fn body(number: usize) -> Bytes {
+    vec![number as u8; 1000 + number].into()
+}
+
+/// Returns a client of each storage node, once every object has all its copies.
+async fn fill(cluster: &Cluster) -> Vec<Client> {
+    let clients = cluster.tenant("acme");
+    clients[0].create_locked_bucket(BUCKET).await.unwrap();
+    for (number, client) in (0..OBJECTS).zip(clients.iter().cycle()) {
+        client.put_held(BUCKET, &number.to_string(), body(number)).await.unwrap();
+    }
+    eventually("every copy", || {
+        (copies(cluster, &cluster.storage_nodes(), 1) >= 3 * OBJECTS).then_some(())
+    });
+    cluster.wait_until_settled();
+    clients
+}
+
+fn copies(cluster: &Cluster, nodes: &[Node], key_version: u32) -> usize {
+    let inspect = |node: &Node| cluster.json(&format!("inspect {}", node.data_dir.display()));
+    let lines = nodes.iter().flat_map(|node| inspect(node).as_array().unwrap().clone());
+    let wanted = lines.filter(|line| line["key_version"] == key_version);
+    wanted.map(|line| line["copies"].as_u64().unwrap() as usize).sum()
+}
+
+async fn assert_all_read(client: &Client) {
+    for number in 0..OBJECTS {
+        assert_eq!(client.get(BUCKET, &number.to_string(), None).await.unwrap().body, body(number));
+    }
+}
+
+/// A job's proof needs every range, so the reads need no second try.
+async fn assert_recovered(cluster: &Cluster, client: &Client) {
+    eventually("an order to be taken", || {
+        (cluster.try_run("reprotect acme --again --no-wait --yes").0 == 0).then_some(())
+    });
+    await_end_of_job(cluster);
+    assert_all_read(client).await;
+    cluster.run("audit verify");
+}
+
+fn await_end_of_job(cluster: &Cluster) {
+    eventually("the job to end", || (cluster.json("status acme")["phase"] == "done").then_some(()));
+}
+
+fn await_blocker(cluster: &Cluster, kind: &str) -> Value {
+    eventually(kind, || {
+        let status = cluster.json("status acme");
+        status["blockers"].as_array()?.iter().find(|blocker| blocker["kind"] == kind).cloned()
+    })
+}
+
+fn start_on_an_empty_disk(cluster: &Cluster, name: &str) {
+    fs::remove_dir_all(cluster.dir().join("nodes").join(name).join("data")).unwrap();
+    cluster.dev(&format!("start {name}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_with_no_good_copy_is_named_and_its_deletion_ends_the_job() {
+    const SIZE: usize = 200_000;
+    let cluster = Cluster::up_with("--nodes 3 --set delete_grace=1s");
+    let client = fill(&cluster).await.remove(0);
+    // So that the object has a file to itself on each node.
+    cluster.run("key rotate acme");
+    let nodes = cluster.storage_nodes();
+    let lost = loop {
+        let put = client.put_held(BUCKET, "lost", vec![7; SIZE].into()).await.unwrap();
+        if copies(&cluster, &nodes, 2) > 0 {
+            break put.version_id;
+        }
+    };
+    eventually("its copies", || (copies(&cluster, &nodes, 2) == 3).then_some(()));
+    cluster.dev("down");
+    let segments = nodes.iter().flat_map(|node| files_under(&node.data_dir.join("segments")));
+    for file in segments.filter(|file| file.to_string_lossy().contains("-v2-")) {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[SIZE / 2] ^= 1;
+        fs::write(file, bytes).unwrap();
+    }
+    cluster.dev("up");
+
+    cluster.run("reprotect acme --no-wait --yes");
+    assert_eq!(await_blocker(&cluster, "no-good-copy")["object"], "files/lost");
+    let refusal = client.get(BUCKET, "lost", lost.as_deref()).await.unwrap_err();
+    assert_eq!(refusal.code(), "ServiceUnavailable");
+    client.set_hold(BUCKET, "lost", lost.as_deref(), false).await.unwrap();
+    client.delete(BUCKET, "lost", lost.as_deref()).await.unwrap();
+    await_end_of_job(&cluster);
+    assert_all_read(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_group_that_has_lost_two_disks_refills_from_the_third() {
+    let cluster = Cluster::up_with("--nodes 5 --set lease=2s");
+    let client = fill(&cluster).await.remove(4);
+    cluster.dev("stop storage-1 --kill");
+    cluster.dev("stop storage-2 --kill");
+    start_on_an_empty_disk(&cluster, "storage-1");
+    eventually("its lease to end", || {
+        (cluster.json("status")["storage_nodes_up"] == 4).then_some(())
+    });
+    let (code, said) = cluster.try_run("node evict storage-2 --yes --json");
+    assert!(code == 3 && said.contains("data-at-risk"), "{code}: {said}");
+    start_on_an_empty_disk(&cluster, "storage-2");
+    cluster.wait_until_settled();
+    assert_recovered(&cluster, &client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_node_is_evicted_listed_as_outstanding_and_erased_when_it_returns() {
+    let cluster = Cluster::up_with("--nodes 4 --set lease=2s");
+    let client = fill(&cluster).await.remove(0);
+    let dead = &cluster.storage_nodes()[3..];
+    cluster.dev("stop storage-4 --kill");
+    cluster.run("reprotect acme --no-wait --yes");
+    assert_eq!(await_blocker(&cluster, "node-down")["node"], "storage-4");
+    cluster.run("node evict storage-4 --yes");
+    await_end_of_job(&cluster);
+    assert_eq!(cluster.json("certificate show acme")["disks_outstanding"][0]["node"], "storage-4");
+    assert!(copies(&cluster, dead, 1) > 0);
+
+    cluster.dev("start storage-4");
+    cluster.run("node resume storage-4");
+    cluster.wait_until_settled();
+    assert_eq!(copies(&cluster, dead, 1), 0);
+    assert_recovered(&cluster, &client).await;
+    assert_eq!(cluster.json("certificate show acme")["disks_outstanding"], serde_json::json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_disk_is_replaced_in_turn() {
+    let cluster = Cluster::up(3);
+    let client = fill(&cluster).await.remove(0);
+    cluster.run("reprotect acme --yes");
+    for node in cluster.nodes() {
+        cluster.dev(&format!("stop {}", node.name));
+        start_on_an_empty_disk(&cluster, &node.name);
+        cluster.wait_until_settled();
+    }
+    assert_recovered(&cluster, &client).await;
+    let audit = cluster.json_lines("audit list acme");
+    assert!(audit.iter().any(|line| line["action"] == "revoke" && line["version"] == 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_nodes_that_all_stopped_go_on_once_the_lost_one_starts_on_an_empty_disk() {
+    let cluster = Cluster::up(3);
+    let client = fill(&cluster).await.remove(0);
+    for node in cluster.key_nodes() {
+        cluster.dev(&format!("stop {} --kill", node.name));
+    }
+    cluster.dev("start key-1 --no-wait");
+    cluster.dev("start key-2 --no-wait");
+    start_on_an_empty_disk(&cluster, "key-3");
+    assert_recovered(&cluster, &client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crashed_storage_node_skips_recovery_when_another_is_lost() {
+    let cluster = Cluster::up(3);
+    let client = fill(&cluster).await.remove(0);
+    cluster.dev("stop storage-2 --kill");
+    cluster.dev("stop storage-3 --kill");
+    cluster.dev("start storage-2");
+    cluster.run("node skip-recovery storage-2 --yes");
+    let listing =
+        keyfall_testing::Polling { every_ms: 100, limit: std::time::Duration::from_secs(90) };
+    listing.until("the ranges to serve", async || client.list(BUCKET, "").await.is_ok()).await;
+    assert_all_read(&client).await;
+    start_on_an_empty_disk(&cluster, "storage-3");
+    cluster.wait_until_settled();
+    assert_recovered(&cluster, &client).await;
+}
