@@ -3,6 +3,8 @@
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use keyfall_proto::keys::{DataKey, KeyError, KeyMaterial, MintedKey, WrappedKey};
 use keyfall_types::{ChunkId, Fingerprint, KeyVersion, NodeId, TenantId};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use zeroize::Zeroizing;
 
 /// Key material under a root key.
@@ -15,9 +17,11 @@ fn random_data_keys(count: usize) -> Vec<DataKey> {
     bytes.as_chunks().0.iter().map(|key| DataKey(*key)).collect()
 }
 
-/// The bytes of a new tenant key or root key.
+/// The bytes of a new tenant key or root key, straight from the kernel.
 pub fn random_material() -> KeyMaterial {
-    KeyMaterial(random_data_keys(1)[0].0)
+    let mut material = KeyMaterial([0; 32]);
+    OsRng.try_fill_bytes(&mut material.0).expect("the system has a source of randomness");
+    material
 }
 
 pub fn fingerprint(material: &KeyMaterial) -> Fingerprint {

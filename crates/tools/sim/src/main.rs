@@ -13,6 +13,9 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const MOST_CPU_SECONDS: u64 = 120;
 
 /// Runs a Keyfall cluster in memory under seeded faults, and checks every promise.

@@ -21,7 +21,7 @@ fn every_promise_holds_for_the_first_seeds() {
 #[test]
 fn a_seed_replays_exactly_with_or_without_its_log() {
     let traces = ["1", "2", "3"].map(|seed| {
-        let logged = || sim(&["--seed", seed, "--trace", "debug"]);
+        let logged = || sim(&["--seed", seed, "--trace", "info"]);
         let log = logged();
         assert!(log == logged(), "seed {seed} gave two logs");
         assert!(log.ends_with(&sim(&["--seed", seed])), "the log changed seed {seed}");

@@ -16,7 +16,7 @@ use crate::world::Process;
 pub(super) const SEGMENTS: &str = "segments";
 /// For the segments. It makes them 32 KiB, so that a few writes seal one.
 pub const CAPACITY_BYTES: u64 = 2 << 20;
-pub const WHOLE_CAPACITY_BYTES: u64 = 4 << 30;
+pub const WHOLE_CAPACITY_BYTES: u64 = 64 << 20;
 pub const LONGEST_STALL: Duration = Duration::from_secs(5);
 
 /// A node's data directory.

@@ -61,7 +61,7 @@ fn unfinished_work(cluster: &Cluster) -> Option<String> {
         }
     }
     if let Some((tenant, job)) = state.jobs.get_min() {
-        return Some(format!("tenant {tenant} has {job:?}, {:?}", state.destruction_gaps(*tenant)));
+        return Some(format!("tenant {tenant} has a job: {:?}, {:?}", job.stage, state.destruction_gaps(*tenant)));
     }
     state.uncertified.get_min().map(|serial| format!("destruction {serial} has no certificate"))
 }
@@ -71,7 +71,7 @@ async fn unsettled_node(cluster: &Cluster) -> Option<String> {
         Ok(nodes) => {
             let unsettled =
                 nodes.into_iter().find(|node| node.state != NodeState::Evicted && !node.settled)?;
-            Some(format!("{unsettled:?} is not settled"))
+            Some(format!("{} is not settled: {:?}", unsettled.name, unsettled.blockers))
         }
         Err(error) => Some(error.to_string()),
     }
