@@ -68,6 +68,7 @@ pub trait Disk: Send + Sync + 'static {
     fn remove_tree(&self, name: &str) -> io::Result<()>;
     /// Where the folder is, for messages and for libraries that open files themselves.
     fn path(&self) -> &Path;
+    #[track_caller]
     fn sync_dir(&self) -> io::Result<()>;
     fn space(&self) -> io::Result<Space>;
 }
@@ -79,6 +80,7 @@ pub trait File: Send + Sync {
     fn read_if_cached(&self, buffer: &mut [u8], offset: u64) -> bool;
     fn write_parts_at(&self, parts: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
     /// After a failure, whatever was written since the last success may be lost for good.
+    #[track_caller]
     fn sync(&self) -> io::Result<()>;
     /// See [`crate::drop_cache`].
     fn drop_cache(&self) -> io::Result<()>;
@@ -155,7 +157,11 @@ impl dyn Disk {
         self.sync_dir()?;
         // A crash may have cut other removals short.
         let names = self.list_folders()?;
-        names.iter().filter(|name| name.ends_with(REMOVING)).try_for_each(|n| self.remove_tree(n))
+        names
+            .iter()
+            .filter(|name| name.ends_with(REMOVING))
+            .try_for_each(|n| self.remove_tree(n))?;
+        self.sync_dir()
     }
 
     /// Moves a file or folder durably into [`SET_ASIDE`], as `NAME.N`. It never replaces anything.

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice};
 use std::ops::Range;
+use std::panic::Location;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
@@ -17,6 +18,18 @@ use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space};
 const SECTOR_BYTES: usize = 512;
 /// The inode of the top folder.
 const TOP: u64 = 0;
+
+/// `tests/sync-removal` sets this to the `FILE:LINE` of one sync, which then does nothing.
+static REMOVED_SYNC: LazyLock<Option<String>> =
+    LazyLock::new(|| std::env::var("KEYFALL_REMOVED_SYNC").ok());
+
+#[track_caller]
+fn is_removed() -> bool {
+    let caller = Location::caller();
+    REMOVED_SYNC
+        .as_ref()
+        .is_some_and(|site| *site == format!("{}:{}", caller.file(), caller.line()))
+}
 
 /// One process's handle on a folder. A crash makes a new handle, and the old ones fail for good.
 /// A crash takes the whole disk. Failures and a capacity hold for the handle's folder and all below.
@@ -520,6 +533,9 @@ impl Disk for MemoryDisk {
     }
 
     fn sync_dir(&self) -> io::Result<()> {
+        if is_removed() {
+            return Ok(());
+        }
         let mut medium = self.lock_to_change()?;
         medium.failing_syncs.take(&self.path)?;
         let folder = medium.inode_of(&self.path)?;
@@ -610,6 +626,9 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        if is_removed() {
+            return Ok(());
+        }
         let mut medium = self.disk.lock_to_change()?;
         let outcome = medium.failing_syncs.take(&self.disk.path);
         let inode = medium.inode(self.inode);

@@ -53,13 +53,14 @@ fn a_power_cut_leaves_a_folder_whole_in_one_place_or_gone() {
             let folder = disk.folder(name).unwrap();
             ["a", "b"].iter().for_each(|file| folder.replace_file(file, b"bytes").unwrap());
         }
-        memory.stop_after(seed % 12);
+        memory.stop_after(seed % 14);
         let (is_aside, is_removed) =
             (disk.set_aside("kept").is_ok(), disk.remove_folder("removed"));
         let files = memory.power_loss(seed).files();
         let count = |folder: &str| files.keys().filter(|path| path.starts_with(folder)).count();
         let kept = [count("kept/"), count("set-aside/kept.1/")];
         assert!(kept == [0, 2] || (!is_aside && kept == [2, 0]), "{seed}: {kept:?}");
+        assert!(count("removed") == 0 || is_removed.is_err());
         assert!(count("removed/") == 0 || (is_removed.is_err() && count("removed/") == 2));
     }
 }

@@ -243,17 +243,21 @@ pub async fn skip_recovery(cluster: &Cluster) {
     }
 }
 
+/// A damaged copy stays until this order, since it looks like tampering.
+pub(crate) async fn repair_audit(cluster: &Cluster) {
+    if let Ok(heads) = ask(cluster, CertifiedHeads).await {
+        _ = ask_keys(cluster, VerifyAudit { heads, repair: true }).await;
+    }
+}
+
 /// The audit is sound, once copies that faults damaged are repaired, and has every revocation.
 pub(crate) async fn check_audit(cluster: &Cluster, was_damaged: bool) {
-    let heads = ask(cluster, CertifiedHeads).await.expect("control answers at rest");
-    let verify = async |repair| {
-        let report = ask_keys(cluster, VerifyAudit { heads: heads.clone(), repair }).await;
-        report.expect("the audit answers at rest")
-    };
     if was_damaged {
-        verify(true).await;
+        repair_audit(cluster).await;
     }
-    let report = verify(false).await;
+    let heads = ask(cluster, CertifiedHeads).await.expect("control answers at rest");
+    let report = ask_keys(cluster, VerifyAudit { heads, repair: false }).await;
+    let report = report.expect("the audit answers at rest");
     assert!(report.problems.is_empty() && report.unreachable.is_empty(), "the audit: {report:?}");
     let (mut missing, mut cursor) = (cluster.fences.revoked(), Some(AuditCursor::default()));
     while let Some(at) = cursor {

@@ -78,5 +78,8 @@ async fn follow_the_runbook(cluster: Arc<Cluster>) {
     while !cluster.losses.lock().is_empty() {
         sleep(TIME_BEFORE_THE_RUNBOOK).await;
         operator::skip_recovery(&cluster).await;
+        if cluster.trace.counts().contains_key("damaged-file") {
+            operator::repair_audit(&cluster).await;
+        }
     }
 }

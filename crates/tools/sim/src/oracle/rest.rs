@@ -61,7 +61,11 @@ fn unfinished_work(cluster: &Cluster) -> Option<String> {
         }
     }
     if let Some((tenant, job)) = state.jobs.get_min() {
-        return Some(format!("tenant {tenant} has a job: {:?}, {:?}", job.stage, state.destruction_gaps(*tenant)));
+        return Some(format!(
+            "tenant {tenant} has a job: {:?}, {:?}",
+            job.stage,
+            state.destruction_gaps(*tenant)
+        ));
     }
     state.uncertified.get_min().map(|serial| format!("destruction {serial} has no certificate"))
 }

@@ -4,6 +4,7 @@
 mod clock;
 
 use std::cell::{Cell, RefCell};
+use std::mem::ManuallyDrop;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -21,8 +22,11 @@ use self::clock::{ELAPSED, WALL_AHEAD_MS};
 /// A message takes at least this long, and no two running clocks differ by more.
 pub const TICK: Duration = Duration::from_millis(4);
 
+type Running = Rc<(Process, Runtime)>;
+
 thread_local! {
-    static RUNNING: RefCell<Vec<Rc<(Process, Runtime)>>> = const { RefCell::new(Vec::new()) };
+    /// A failed seed exits at once, and no runtime can be dropped then.
+    static RUNNING: ManuallyDrop<RefCell<Vec<Running>>> = const { ManuallyDrop::new(RefCell::new(Vec::new())) };
     static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -57,11 +61,11 @@ pub fn simulate<T>(story: impl Future<Output = T>) -> T {
     let mut story = pin!(story);
     loop {
         let outcome = director.block_on(async { timeout(TICK, &mut story).await });
-        for running in RUNNING.with_borrow(Vec::clone) {
+        for running in RUNNING.with(|all| all.borrow().clone()) {
             running.0.take_turn(&running.1);
         }
-        let is_dead = |running: &mut Rc<(Process, _)>| !running.0.is_alive();
-        drop(RUNNING.with_borrow_mut(|all| all.extract_if(.., is_dead).collect::<Vec<_>>()));
+        let is_dead = |running: &mut Running| !running.0.is_alive();
+        drop(RUNNING.with(|all| all.borrow_mut().extract_if(.., is_dead).collect::<Vec<_>>()));
         assert!(!HAS_PANICKED.take(), "a task panicked");
         if let Ok(output) = outcome {
             return output;
@@ -71,14 +75,14 @@ pub fn simulate<T>(story: impl Future<Output = T>) -> T {
 }
 
 pub fn kill_all() {
-    RUNNING.with_borrow(|all| all.iter().for_each(|running| running.0.set_state(State::Killed)));
+    RUNNING.with(|all| all.borrow().iter().for_each(|running| running.0.set_state(State::Killed)));
 }
 
 struct Ending;
 
 impl Drop for Ending {
     fn drop(&mut self) {
-        drop(RUNNING.take());
+        drop(RUNNING.with(|all| all.take()));
         ELAPSED.set(None);
     }
 }
@@ -124,7 +128,7 @@ impl Process {
         let (runtime, state, missed) = (runtime(), Mutex::new(State::Running), Mutex::default());
         let process =
             Self(Arc::new(Inner { handle: runtime.handle().clone(), span, wall, state, missed }));
-        RUNNING.with_borrow_mut(|all| all.push(Rc::new((process.clone(), runtime))));
+        RUNNING.with(|all| all.borrow_mut().push(Rc::new((process.clone(), runtime))));
         process
     }
 
