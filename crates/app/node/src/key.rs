@@ -66,7 +66,11 @@ async fn join(
     let control =
         Control::start(net.clone(), ControlConfig { member: config, genesis, may_vote }).await?;
     ring.follow(control.view());
-    let member = control.join().await?;
+    let member = tokio::select! {
+        member = control.join() => member?,
+        // The join may wait for this very replica's vote.
+        cause = control.failed() => anyhow::bail!(cause),
+    };
     Ok((Some(control), member))
 }
 

@@ -103,6 +103,7 @@ impl Database {
     }
 
     /// Makes every committed batch durable.
+    #[track_caller]
     pub fn sync(&self) -> io::Result<()> {
         let mut mark = self.mark.lock();
         mark.syncs += 1;

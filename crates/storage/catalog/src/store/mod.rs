@@ -47,6 +47,8 @@ pub trait RowStore: Send + Sync {
     /// True when it is time for [`Self::write_back`].
     fn commit(&self, writes: Writes) -> io::Result<bool>;
 
+    /// Rows in memory pass the caller on, so that `tests/sync-removal` can take out each call.
+    #[track_caller]
     fn sync(&self) -> io::Result<()>;
 
     /// Does the writing that would otherwise hold up a later commit.
