@@ -84,6 +84,8 @@ pub(crate) struct ChainCopy {
     writer: Mutex<Writer>,
     /// The file has something else than entries after the tip, so the copy cannot grow.
     stuck: AtomicBool,
+    /// The disk failed while the file was loaded, so it is not known how far the copy goes.
+    unread: AtomicBool,
 }
 
 #[derive(Default)]
@@ -99,35 +101,40 @@ struct Writer {
 impl ChainCopy {
     pub fn empty(disk: Arc<dyn Disk>, name: String) -> Self {
         let index = Mutex::new(Index::new(&name));
-        Self { name, disk, index, writer: Mutex::default(), stuck: AtomicBool::new(false) }
+        Self { name, disk, index, writer: Mutex::default(), stuck: false.into(), unread: false.into() }
+    }
+
+    pub fn open(disk: Arc<dyn Disk>, name: String) -> io::Result<Self> {
+        let copy = Self::empty(disk, name);
+        copy.load().map(|()| copy)
     }
 
     /// Cuts off a torn write. Any other damage is evidence and stays: the copy then takes no more
-    /// entries until an operator has it replaced.
-    pub fn open(disk: Arc<dyn Disk>, name: String) -> io::Result<Self> {
-        let copy = Self::empty(disk, name);
-        let file = copy.file()?;
+    /// entries until an operator has it replaced. After a failure it takes none until this succeeds.
+    pub fn load(&self) -> io::Result<()> {
+        self.unread.store(true, Ordering::Relaxed);
+        let file = self.file()?;
         file.drop_cache()?;
         let size = file.size()?;
-        let (index, fault) = copy.read_index(file.clone(), size)?;
-        let end = index.tip();
-        if let Some(fault) = fault {
-            let is_torn = match fault {
-                ChainFault::Truncated => true,
-                ChainFault::Unreadable => false,
-                _ => has_hole_from(&*file, end.bytes, size)?,
-            };
-            if is_torn {
-                file.truncate(end.bytes)?;
-            } else {
-                copy.get_stuck();
-            }
+        let (index, fault) = self.read_index(file.clone(), size)?;
+        let end = index.tip().bytes;
+        match fault {
+            None => {}
+            Some(ChainFault::Unreadable) => return Err(io::Error::other("a read failed")),
+            Some(ChainFault::Truncated) => file.truncate(end)?,
+            Some(_) if has_hole_from(&*file, end, size)? => file.truncate(end)?,
+            Some(_) => drop(self.get_stuck()),
         }
         // A killed process may have left entries that only the page cache holds.
         file.sync()?;
-        *copy.index.lock() = index;
-        copy.save_marks(&mut copy.writer.lock());
-        Ok(copy)
+        *self.index.lock() = index;
+        self.save_marks(&mut self.writer.lock());
+        self.unread.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub fn is_unread(&self) -> bool {
+        self.unread.load(Ordering::Relaxed)
     }
 
     /// As far as its entries are sound. Changes nothing, so its node may be writing to it.
@@ -163,7 +170,7 @@ impl ChainCopy {
     }
 
     pub fn is_stuck(&self) -> bool {
-        self.stuck.load(Ordering::Relaxed)
+        self.stuck.load(Ordering::Relaxed) || self.is_unread()
     }
 
     pub fn next_stretch(&self, offset: u64, tenant: Option<TenantId>) -> Option<(u64, u64)> {
@@ -204,6 +211,9 @@ impl ChainCopy {
     /// Checks and syncs the whole frames of `piece` that are new. Returns the copy's length, which
     /// is below `offset` if there is a gap.
     pub fn append(&self, offset: u64, piece: &[u8]) -> io::Result<u64> {
+        if self.is_unread() {
+            return Err(io::Error::other(format!("{CANNOT_GROW} could not be read")));
+        }
         let mut writer = self.writer.lock();
         let start = self.tip();
         let known = start.bytes.checked_sub(offset);
@@ -235,6 +245,7 @@ impl ChainCopy {
             _ => (*writer, *self.index.lock()) = (Writer::default(), Index::new(&self.name)),
         }
         self.stuck.store(false, Ordering::Relaxed);
+        self.unread.store(false, Ordering::Relaxed);
         self.disk.sync_dir()
     }
 

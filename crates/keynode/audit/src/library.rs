@@ -31,7 +31,7 @@ pub(crate) struct Library {
     pub member: Member,
     pub disk: Arc<dyn Disk>,
     copies: Mutex<BTreeMap<String, Arc<ChainCopy>>>,
-    fetching: tokio::sync::Mutex<()>,
+    pub fetching: tokio::sync::Mutex<()>,
     gap_found: Notify,
     /// The voters whose copies this start has once had in full.
     pub level_with: watch::Sender<BTreeSet<NodeId>>,
@@ -44,9 +44,12 @@ impl Library {
             let names = files.list()?;
             let chains = names.iter().filter_map(|name| name.strip_suffix(CHAIN_SUFFIX));
             let open = |name: &str| {
-                Ok((name.to_owned(), Arc::new(ChainCopy::open(files.clone(), name.to_owned())?)))
+                let copy = ChainCopy::empty(files.clone(), name.to_owned());
+                // A failure leaves it unread, and each round of fetching tries again.
+                _ = copy.load();
+                (name.to_owned(), Arc::new(copy))
             };
-            let copies = chains.map(open).collect::<io::Result<_>>()?;
+            let copies: BTreeMap<_, _> = chains.map(open).collect();
             // A killed process may have made a file whose name is not yet durable.
             files.sync_dir().map(|()| copies)
         };
@@ -146,6 +149,11 @@ impl Library {
     pub async fn fetch_missing(&self) {
         let _alone = self.fetching.lock().await;
         let view = self.member.view();
+        for copy in self.copies().into_iter().filter(|copy| copy.is_unread()) {
+            if let Err(cause) = self.with_copy(&copy.name, Queue::Reads, ChainCopy::load).await {
+                tracing::warn!(cause, "cannot read audit entries");
+            }
+        }
         self.erase_archived(&view).await;
         let is_voter = self.is_voter(&view);
         let others = view.key_nodes().map(|(id, _)| id);

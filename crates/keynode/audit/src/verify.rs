@@ -132,6 +132,7 @@ impl Library {
     pub async fn check_copies(&self, asked: CheckCopies) -> Answer<BTreeMap<String, Finding>> {
         let CheckCopies { mut claims, replace } = asked;
         for chain in &replace {
+            let _alone = self.fetching.lock().await;
             self.with_copy(chain, Queue::Writes, ChainCopy::set_aside).await?;
         }
         self.fetch_missing().await;
