@@ -37,8 +37,10 @@ pub async fn wait_for_heads(dir: &Path, heads: impl Iterator<Item = &ChainHead>)
 /// Adds the entries that `to` lacks, checking each, and returns how many each chain then has.
 /// Blocks. `from` is only read, so its node may be running.
 pub fn copy_chains(from: &Path, to: &Path) -> io::Result<BTreeMap<String, u64>> {
-    let source = RealDisk::read_only(&audit_dir(from))?;
-    let target: Arc<dyn Disk> = Arc::new(RealDisk::new(&audit_dir(to))?);
+    copy(&RealDisk::read_only(&audit_dir(from))?, &(Arc::new(RealDisk::new(&audit_dir(to))?) as _))
+}
+
+fn copy(source: &dyn Disk, target: &Arc<dyn Disk>) -> io::Result<BTreeMap<String, u64>> {
     let present = target.list()?;
     let (mut entries, mut piece) = (BTreeMap::new(), vec![0; PIECE_BYTES]);
     for name in source.list()? {
@@ -67,4 +69,28 @@ pub fn copy_chains(from: &Path, to: &Path) -> io::Result<BTreeMap<String, u64>> 
     }
     target.sync_dir()?;
     Ok(entries)
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_disk::MemoryDisk;
+    use keyfall_proto::keys::Purpose;
+    use keyfall_types::{KeyVersion, NodeId, TenantId};
+
+    use super::*;
+    use crate::Release;
+    use crate::frame::Tip;
+
+    #[test]
+    fn what_an_interrupted_copy_left_is_synced_by_the_next() {
+        let release = Release { tenant: TenantId(1), version: KeyVersion(1), chunks: Vec::new() };
+        let mut bytes = Vec::new();
+        Tip::origin("a").write(&release.file(NodeId(1), Purpose::Read), &mut bytes);
+        let [source, target] = [(); 2].map(|()| MemoryDisk::new(1 << 20));
+        for disk in [&source, &target] {
+            disk.create("a.chain", Access::Cached).unwrap().write_at(&bytes, 0).unwrap();
+        }
+        copy(&source, &(Arc::new(target.clone()) as _)).unwrap();
+        assert_eq!(target.synced_image().files(), source.files());
+    }
 }

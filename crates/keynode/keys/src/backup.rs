@@ -86,7 +86,6 @@ pub async fn back_up_keys(
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(backup.wrong_key()),
         loaded => Arc::new(loaded?),
     };
-    sealing_key.sync()?;
     let ours = backup.check_opened(read(&files, roots.clone(), true).await?)?;
     let (mut new, mut lacking) = (Vec::new(), Vec::new());
     for name in live.iter().filter(|name| !ours.contains_key(name)) {
@@ -118,7 +117,6 @@ pub async fn restore_keys(
     let theirs = backup.read().await?;
     let root_key = RootKeyFile::at(node.sealing_key)?;
     root_key.create()?;
-    root_key.sync()?;
     let roots = Arc::new(root_key.load()?);
     let files = KeyFiles::open(Arc::new(RealDisk::new(node.dir)?)).await?;
     let (roster, (ours, _)) =

@@ -63,6 +63,7 @@ impl RootKeyFile {
         if self.read_text()?.is_some() { Ok(()) } else { self.save(&[random_material()]) }
     }
 
+    /// What it returns outlasts a power cut, so files may be sealed under it.
     pub fn load(&self) -> io::Result<RootKeys> {
         let missing = || self.explain("read", io::ErrorKind::NotFound.into());
         let bytes = self.read_text()?.ok_or_else(missing)?;
@@ -74,22 +75,22 @@ impl RootKeyFile {
         let text = str::from_utf8(&bytes).unwrap_or_default().trim_start_matches('\u{feff}');
         let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
         match lines.map(parse).collect::<Option<Vec<_>>>() {
-            Some(materials) if !materials.is_empty() => Ok(RootKeys::new(self.clone(), materials)),
+            Some(materials) if !materials.is_empty() => self.sync().map(|()| RootKeys::new(self.clone(), materials)),
             _ => Err(self.explain("use", not_a_key())),
         }
     }
 
     /// An operator, or a process that was killed, may have left the key in the page cache alone.
-    pub(crate) fn sync(&self) -> io::Result<()> {
+    fn sync(&self) -> io::Result<()> {
         let file = self.reader.open(&self.name, Access::Cached);
         match file.and_then(|file| file.sync()).and_then(|()| self.reader.sync_dir()) {
             // File systems that cannot be written have nothing to sync, and some say so.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            Err(error) if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem) => Ok(()),
             synced => synced.map_err(|error| self.explain("sync", error)),
         }
     }
 
-    fn path(&self) -> PathBuf {
+    pub(crate) fn path(&self) -> PathBuf {
         self.reader.path().join(&self.name)
     }
 
