@@ -101,7 +101,14 @@ struct Writer {
 impl ChainCopy {
     pub fn empty(disk: Arc<dyn Disk>, name: String) -> Self {
         let index = Mutex::new(Index::new(&name));
-        Self { name, disk, index, writer: Mutex::default(), stuck: false.into(), unread: false.into() }
+        Self {
+            name,
+            disk,
+            index,
+            writer: Mutex::default(),
+            stuck: false.into(),
+            unread: false.into(),
+        }
     }
 
     pub fn open(disk: Arc<dyn Disk>, name: String) -> io::Result<Self> {

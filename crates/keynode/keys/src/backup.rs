@@ -13,7 +13,7 @@ use keyfall_disk::RealDisk;
 use keyfall_proto::keys::KeyMaterial;
 use keyfall_types::Fingerprint;
 
-use crate::files::{Contents, FOLDER, KeyFiles};
+use crate::files::{Contents, FOLDER, KeyFiles, Reading};
 use crate::root::{RootKeyFile, RootKeys};
 use crate::roster::KeyName;
 
@@ -27,8 +27,8 @@ pub struct KeyPlace<'a> {
 }
 
 /// The keys of a place, and how many files it has.
-async fn read(files: &KeyFiles, roots: Arc<RootKeys>, syncs: bool) -> io::Result<(Keys, usize)> {
-    let found = files.read_all(roots, syncs).await?;
+async fn read(files: &KeyFiles, roots: Arc<RootKeys>, how: Reading) -> io::Result<(Keys, usize)> {
+    let found = files.read_all(roots, how).await?;
     let count = found.len();
     let keys = found.into_iter().filter_map(|(file, contents)| match contents {
         Contents::Key(material) => Some((file.key, material)),
@@ -41,7 +41,7 @@ impl KeyPlace<'_> {
     /// Changes nothing, so its node may be running.
     async fn read(self) -> io::Result<Keys> {
         let files = KeyFiles::open(Arc::new(RealDisk::read_only(self.dir)?)).await?;
-        let read = read(&files, Arc::new(RootKeys::load(self.sealing_key)?), false).await;
+        let read = read(&files, Arc::new(RootKeys::load(self.sealing_key)?), Reading::Cached).await;
         let dir = self.dir.join(FOLDER);
         let explain = |e: io::Error| io::Error::new(e.kind(), format!("{}: {e}", dir.display()));
         self.check_opened(read.map_err(explain)?)
@@ -86,7 +86,7 @@ pub async fn back_up_keys(
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(backup.wrong_key()),
         loaded => Arc::new(loaded?),
     };
-    let ours = backup.check_opened(read(&files, roots.clone(), true).await?)?;
+    let ours = backup.check_opened(read(&files, roots.clone(), Reading::Synced).await?)?;
     let (mut new, mut lacking) = (Vec::new(), Vec::new());
     for name in live.iter().filter(|name| !ours.contains_key(name)) {
         match theirs.remove_entry(name) {
@@ -120,7 +120,7 @@ pub async fn restore_keys(
     let roots = Arc::new(root_key.load()?);
     let files = KeyFiles::open(Arc::new(RealDisk::new(node.dir)?)).await?;
     let (roster, (ours, _)) =
-        (files.load_roster().await?, read(&files, roots.clone(), true).await?);
+        (files.load_roster().await?, read(&files, roots.clone(), Reading::Synced).await?);
     let (dead, mut live): (Vec<_>, Vec<_>) = (theirs.into_iter())
         .partition(|(name, _)| roster.is_dead(name) || destroyed.contains(&name.fingerprint));
     let keys = live.iter().map(|(name, _)| *name).collect();

@@ -84,7 +84,15 @@ impl std::fmt::Display for FileName {
     }
 }
 
-/// What the disk, and not the page cache, has in a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reading {
+    /// Quick, but the disk itself may have something else.
+    Cached,
+    FromDisk,
+    /// What it finds also outlasts a power cut. A killed process may have left files unsynced.
+    Synced,
+}
+
 pub(crate) enum Contents {
     Key(KeyMaterial),
     /// Or sealed by another root key.
@@ -101,14 +109,16 @@ fn overwrite(file: &dyn File, bytes: &[u8]) -> io::Result<()> {
     })
 }
 
-fn read(disk: &dyn Disk, name: FileName, roots: &RootKeys, syncs: bool) -> io::Result<Contents> {
+fn read(disk: &dyn Disk, name: FileName, roots: &RootKeys, how: Reading) -> io::Result<Contents> {
     let file = disk.open(&name.to_string(), Access::Cached)?;
-    file.drop_cache()?;
+    if how != Reading::Cached {
+        file.drop_cache()?;
+    }
     let mut bytes = [0; BLOCK_BYTES];
     let length = file.read_at(&mut bytes, 0)?;
     match read_key_file(&bytes[..length], roots) {
         Ok((key, material)) if key == name.key => {
-            if syncs {
+            if how == Reading::Synced {
                 file.sync()?;
             }
             Ok(Contents::Key(material))
@@ -184,15 +194,13 @@ impl KeyFiles {
             .await
     }
 
-    /// With `syncs`, what it finds outlasts a power cut. A killed process may have left files that
-    /// only the page cache holds.
     pub async fn read_all(
         &self,
         roots: Arc<RootKeys>,
-        syncs: bool,
+        how: Reading,
     ) -> io::Result<Vec<(FileName, Contents)>> {
         let read = move |disk: &dyn Disk, name| {
-            (name, read(disk, name, &roots, syncs).unwrap_or_else(Contents::Unknown))
+            (name, read(disk, name, &roots, how).unwrap_or_else(Contents::Unknown))
         };
         let found = self.each(self.list().await?, read).await;
         for (name, contents) in &found {
@@ -202,7 +210,7 @@ impl KeyFiles {
                 return Err(about(*name, error));
             }
         }
-        if syncs {
+        if how == Reading::Synced {
             self.sync_dir().await?;
         }
         Ok(found)

@@ -16,7 +16,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::files::{Contents, Failures, FileName, KeyFiles, RootId};
+use crate::files::{Contents, Failures, FileName, KeyFiles, Reading, RootId};
 use crate::root::{RootKeyFile, RootKeys};
 use crate::roster::{KeyName, Roster};
 
@@ -47,7 +47,7 @@ pub(crate) struct Inner {
     /// has had it alone knows that no file of a dead key, or under an old root key, is on its way.
     pub roots: tokio::sync::RwLock<Arc<RootKeys>>,
     /// Held by a rotation of the root key, or a check of every file.
-    pub upkeep: tokio::sync::Mutex<()>,
+    pub upkeep: Arc<tokio::sync::Mutex<()>>,
     pub state: RwLock<State>,
     /// The roster or the files have changed.
     pub changed: Notify,
@@ -64,6 +64,8 @@ pub(crate) struct State {
     pub keys: BTreeMap<KeyName, Arc<HeldKey>>,
     /// For each of `keys` that is known to have a sound and synced file, that file's root key.
     pub filed: BTreeMap<KeyName, RootId>,
+    /// Until then, a key that is not in `filed` may well have a sound file.
+    pub has_synced_files: bool,
     /// Live keys that every other voter has said it lacks too.
     lost: BTreeSet<KeyName>,
 }
@@ -73,10 +75,9 @@ impl State {
         self.roster.live_keys().filter(|name| !self.keys.contains_key(name))
     }
 
-    fn insert(&mut self, FileName { key: name, root }: FileName, material: KeyMaterial) {
+    fn hold(&mut self, name: KeyName, material: KeyMaterial) {
         let held = || Arc::new(HeldKey { name, material, cipher: OnceLock::new() });
         self.keys.entry(name).or_insert_with(held);
-        self.filed.insert(name, root);
         self.lost.remove(&name);
     }
 }
@@ -88,11 +89,9 @@ impl KeyRing {
         let roots = Arc::new(files.run(move |_| root_key.load()).await?);
         let roster = Arc::new(files.load_roster().await?);
         let mut state = State { roster: roster.clone(), ..State::default() };
-        let mut is_tidy = roots.all().len() == 1;
-        for (file, contents) in files.read_all(roots.clone(), true).await? {
-            match contents {
-                Contents::Key(material) => state.insert(file, material),
-                Contents::Damaged | Contents::Unknown(_) => is_tidy = false,
+        for (file, contents) in files.read_all(roots.clone(), Reading::Cached).await? {
+            if let Contents::Key(material) = contents {
+                state.hold(file.key, material);
             }
         }
         let ring = Self(Arc::new(Inner {
@@ -108,9 +107,10 @@ impl KeyRing {
             stopped: CancellationToken::new(),
         }));
         ring.change(|_| {});
+        let alone = ring.0.upkeep.clone().lock_owned().await;
         ring.serve_peers();
         ring.spawn(ring.clone().keep_tending(roster));
-        ring.spawn(ring.clone().keep_files_sound(is_tidy));
+        ring.spawn(ring.clone().keep_files_sound(alone));
         Ok(ring)
     }
 
@@ -211,7 +211,8 @@ impl KeyRing {
             let (root, mut state) = (RootId::of(roots.current()), self.0.state.write());
             for (key, material) in keys {
                 if !failed.has(FileName { key, root }) {
-                    state.insert(FileName { key, root }, material);
+                    state.hold(key, material);
+                    state.filed.insert(key, root);
                 }
             }
             failures.0.extend(failed.0);

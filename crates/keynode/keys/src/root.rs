@@ -75,7 +75,9 @@ impl RootKeyFile {
         let text = str::from_utf8(&bytes).unwrap_or_default().trim_start_matches('\u{feff}');
         let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
         match lines.map(parse).collect::<Option<Vec<_>>>() {
-            Some(materials) if !materials.is_empty() => self.sync().map(|()| RootKeys::new(self.clone(), materials)),
+            Some(materials) if !materials.is_empty() => {
+                self.sync().map(|()| RootKeys::new(self.clone(), materials))
+            }
             _ => Err(self.explain("use", not_a_key())),
         }
     }
@@ -85,7 +87,14 @@ impl RootKeyFile {
         let file = self.reader.open(&self.name, Access::Cached);
         match file.and_then(|file| file.sync()).and_then(|()| self.reader.sync_dir()) {
             // File systems that cannot be written have nothing to sync, and some say so.
-            Err(error) if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem) => Ok(()),
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem
+                ) =>
+            {
+                Ok(())
+            }
             synced => synced.map_err(|error| self.explain("sync", error)),
         }
     }

@@ -77,6 +77,9 @@ impl KeyRing {
     /// True if nothing is left to do.
     fn report(&self, roster: &Roster, unerased: &Unerased) -> bool {
         let state = self.0.state.read();
+        if !state.has_synced_files {
+            return false;
+        }
         let mut lacking = BTreeMap::<_, BTreeSet<_>>::new();
         for name in roster.live_keys().filter(|name| !state.filed.contains_key(name)) {
             lacking.entry(name.tenant).or_default().insert(name.version);

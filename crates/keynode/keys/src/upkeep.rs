@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use keyfall_proto::keys::RootKeyRotated;
 use keyfall_types::Backoff;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::sleep;
 
-use crate::files::{Contents, FileName, RootId, about};
+use crate::files::{Contents, FileName, Reading, RootId, about};
 use crate::ring::KeyRing;
 
 const CHECK_EVERY: Duration = Duration::from_mins(1);
@@ -31,8 +32,12 @@ impl KeyRing {
         Ok(RootKeyRotated { fingerprint, key_files: self.0.state.read().filed.len() as u64 })
     }
 
-    pub(crate) async fn keep_files_sound(self, mut is_tidy: bool) {
+    pub(crate) async fn keep_files_sound(self, alone: OwnedMutexGuard<()>) {
         let mut retry = RETRY;
+        let mut is_tidy = self.sync_files().await.unwrap_or(false);
+        self.change(|state| state.has_synced_files = true);
+        self.0.changed.notify_one();
+        drop(alone);
         loop {
             if is_tidy {
                 retry = RETRY;
@@ -47,12 +52,26 @@ impl KeyRing {
         }
     }
 
+    /// A start serves what it reads at once, and reports only after this, which takes a sync for
+    /// each file. True if nothing is left to mend.
+    async fn sync_files(&self) -> io::Result<bool> {
+        let roots = self.0.roots.read().await.clone();
+        let found = self.0.files.read_all(roots.clone(), Reading::Synced).await?;
+        let (mut state, files) = (self.0.state.write(), found.len());
+        for (file, contents) in found {
+            if matches!(contents, Contents::Key(_)) && state.keys.contains_key(&file.key) {
+                state.filed.entry(file.key).or_insert(file.root);
+            }
+        }
+        Ok(roots.all().len() == 1 && state.filed.len() == files.max(state.keys.len()))
+    }
+
     /// A file that does not open stays until its key has another, or is dead: the disk may recover,
     /// or the operator may only have configured the wrong root key.
     async fn mend_files(&self) -> io::Result<()> {
         let (files, roots) = (self.0.files.in_background(), self.0.roots.read().await.clone());
         let (current, filed) = (RootId::of(roots.current()), self.0.state.read().filed.clone());
-        let found = files.read_all(roots.clone(), false).await?;
+        let found = files.read_all(roots.clone(), Reading::FromDisk).await?;
         let is_key = |(file, contents): &(FileName, Contents)| {
             matches!(contents, Contents::Key(_)).then_some(*file)
         };
