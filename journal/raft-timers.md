@@ -1,5 +1,7 @@
 # Followers probe; leaders send no heartbeats
 
+[Fewer Raft calls](raft-calls.md) has since removed the lease, and changed who is asked and when.
+
 **Problem.** A node holds about 30 replicas whose peers nearly all differ, so merging heartbeats per peer saves
 little. It leads six groups of five. At 100 ms that is 240 round trips a second, or 5% of a core at 200 µs each
 (arithmetic, not measured). Slower heartbeats would mean slower failover.

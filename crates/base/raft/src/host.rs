@@ -13,7 +13,6 @@ use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
 
 use crate::core::checkpoint::LogLimits;
-use crate::core::liveness::LEASE_TICKS;
 use crate::core::recovery::{LogCondition, PeerState};
 use crate::error::Failure;
 use crate::replica::{Context, Past, Replica};
@@ -25,6 +24,7 @@ use crate::{
 
 /// How long a founder has to make its own replica, before its peers' calls make an empty one.
 const FOUNDER_GRACE_TICKS: u32 = 40;
+const FIRST_VOTE_WAIT_TICKS: u32 = 5;
 
 /// A new group. Every founder must give the same.
 #[derive(Clone, Debug)]
@@ -76,7 +76,15 @@ impl Host {
         let (queues, stopped) = (PeerQueues::new(net.clone()), CancellationToken::new());
         let host = Self(Arc::new(Inner {
             node: net.me(),
-            context: Arc::new(Context { config, net: net.clone(), queues, wal, failure, stopped }),
+            context: Arc::new(Context {
+                config,
+                net: net.clone(),
+                queues,
+                wal,
+                failure,
+                started: Instant::now(),
+                stopped,
+            }),
             factory,
             replicas: RwLock::default(),
             replica_added: Notify::new(),
@@ -119,7 +127,7 @@ impl Host {
         let is_first_life =
             parent.as_ref().is_some_and(|(parent, at)| parent.standing().is_new(*at));
         // The other founders must hear of the split's commit now.
-        parent.inspect(|(parent, _)| parent.heartbeat());
+        parent.inspect(|(parent, _)| parent.announce_commit());
         let past = match is_first_life {
             true => Past::Intact { uncleared: BTreeSet::new() },
             false => Past::Unknown { contact: None },
@@ -321,7 +329,7 @@ impl Host {
                     added.await;
                 }
             };
-            _ = tokio::time::timeout(config.timing.ticks(LEASE_TICKS), founded).await;
+            _ = tokio::time::timeout(config.timing.ticks(FIRST_VOTE_WAIT_TICKS), founded).await;
         }
         find().ok_or_else(|| {
             if envelope.message.is_invitation() {

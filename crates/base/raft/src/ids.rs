@@ -32,6 +32,12 @@ impl ReplicaId {
     }
 }
 
+impl keyfall_net::Candidate for ReplicaId {
+    fn peer(self) -> Option<NodeId> {
+        Some(self.node)
+    }
+}
+
 impl fmt::Display for GroupKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)

@@ -1,21 +1,25 @@
 //! When to check on a leader, campaign or step down.
 //!
 //! Leaders send no periodic heartbeats. A follower probes its leader after a silence: a short one
-//! while the group is in use, a long one while it is idle. Time is counted in ticks that the host
+//! while the group is in use, a longer one if it gets the log in lazy batches, and a long one while
+//! the group is idle. Time is counted in ticks that the host
 //! really ran, so a process that was paused does not wake up believing that everyone else is dead.
 
-/// openraft refuses votes, and accepts writes, for this long after an acknowledged append.
-pub const LEASE_TICKS: u32 = 5;
+/// Between the appends to a follower that no quorum needs.
+pub const LAZY_APPEND_TICKS: u32 = 10;
 /// How long a leader has to answer a probe.
 pub const PROBE_TIMEOUT_TICKS: u32 = 10;
 /// How long a leader may want a quorum without getting one.
 pub const QUORUM_TIMEOUT_TICKS: u32 = 20;
-/// The silence after which a group that is in use probes its leader.
-pub const BUSY_PROBE_TICKS: u32 = 3;
+/// The silence after which a follower probes its leader, while the group is in use.
+pub const QUICK_PROBE_TICKS: u32 = 3;
+/// The same for a follower whose appends are lazy, unless it has a request.
+const LAZY_PROBE_TICKS: u32 = LAZY_APPEND_TICKS + 3;
 /// The time between the probes of an idle group.
 pub const IDLE_PROBE_TICKS: u32 = 30;
 /// How long a group counts as in use after its last append or request.
 const IN_USE_TICKS: u32 = 60;
+const APPLY_BATCH_ENTRIES: u64 = 32;
 /// The time between searches for a leader among all voters.
 const SEARCH_TICKS: u32 = 10;
 
@@ -40,6 +44,9 @@ pub struct FollowerTick {
 pub struct Follower {
     silent_ticks: u32,
     unused_ticks: u32,
+    is_lazy: bool,
+    /// Since it last applied what an append announced.
+    unapplied_ticks: u32,
     leader: Leader,
 }
 
@@ -53,7 +60,13 @@ impl Follower {
     /// A replica that knows of no leader, and waits `patience_ticks` for one.
     pub fn new(patience_ticks: u32) -> Self {
         let leader = Leader::Missing { ticks: 0, campaign_at: patience_ticks, terms_tried: 0 };
-        Self { silent_ticks: LEASE_TICKS, unused_ticks: 0, leader }
+        Self {
+            silent_ticks: QUICK_PROBE_TICKS,
+            unused_ticks: 0,
+            is_lazy: false,
+            unapplied_ticks: 0,
+            leader,
+        }
     }
 
     pub fn trusts_leader(&self) -> bool {
@@ -61,7 +74,7 @@ impl Follower {
     }
 
     pub fn heard_leader_lately(&self) -> bool {
-        self.trusts_leader() && self.silent_ticks < BUSY_PROBE_TICKS
+        self.trusts_leader() && self.silent_ticks < QUICK_PROBE_TICKS
     }
 
     /// An election that has only just begun is not given up for another.
@@ -73,6 +86,20 @@ impl Follower {
         self.unused_ticks = 0;
     }
 
+    pub fn handle_append(&mut self, is_lazy: bool) {
+        self.is_lazy = is_lazy;
+    }
+
+    /// Whether to apply the commits that an append announces. Applying in batches is cheaper, and
+    /// a reader at this replica brings the commit that it needs.
+    pub fn is_due_to_apply(&mut self, entries: u64) -> bool {
+        let is_due = self.is_lazy
+            || entries >= APPLY_BATCH_ENTRIES
+            || self.unapplied_ticks >= LAZY_APPEND_TICKS;
+        self.unapplied_ticks *= u32::from(!is_due);
+        is_due
+    }
+
     pub fn handle_leader_heard(&mut self) {
         self.silent_ticks = 0;
         self.leader = Leader::Trusted;
@@ -81,8 +108,7 @@ impl Follower {
     pub fn handle_probe_failed(&mut self) {
         // An append that came while the probe was out counts for more.
         if self.trusts_leader() && self.silent_ticks > 0 {
-            let campaign_at = (LEASE_TICKS + 1).saturating_sub(self.silent_ticks);
-            self.leader = Leader::Missing { ticks: 0, campaign_at, terms_tried: 0 };
+            self.leader = Leader::Missing { ticks: 0, campaign_at: 0, terms_tried: 0 };
         }
     }
 
@@ -98,10 +124,12 @@ impl Follower {
 
     pub fn handle_tick(&mut self, tick: FollowerTick) -> FollowerActions {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
+        self.unapplied_ticks = self.unapplied_ticks.saturating_add(1);
         self.unused_ticks = self.unused_ticks.saturating_add(1);
         let Leader::Missing { ticks, campaign_at, .. } = &mut self.leader else {
             let due = self.unused_ticks < IN_USE_TICKS || tick.idle_probe_due;
-            let probe_leader = due && self.silent_ticks >= BUSY_PROBE_TICKS;
+            let silence = if self.is_lazy { LAZY_PROBE_TICKS } else { QUICK_PROBE_TICKS };
+            let probe_leader = due && self.silent_ticks >= silence;
             return FollowerActions { probe_leader, ..FollowerActions::default() };
         };
         let search = *ticks % SEARCH_TICKS == 0;

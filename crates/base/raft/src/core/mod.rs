@@ -3,5 +3,6 @@
 pub mod checkpoint;
 pub mod liveness;
 mod quorum;
-pub mod ranking;
+
 pub mod recovery;
+pub mod spacing;

@@ -1,98 +1,136 @@
-//! Applies `core::ranking` to the calls of a leader.
+//! Which voters a replica calls first.
+//!
+//! A call costs far more than its bytes. So only the *first* followers, just enough for a quorum,
+//! get each append and each read's confirmation at once. The others get the log in later batches.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_net::{Net, Patience};
-use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use keyfall_net::Net;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::ReplicaId;
-use crate::core::ranking::Ranking;
 use crate::machine::Members;
 
-const SOONEST_DEMOTION: Duration = Duration::from_millis(20);
-const LATEST_DEMOTION: Duration = Duration::from_millis(200);
-/// A favourite that should be spared loses its place after about this many calls.
-const CALLS_TO_SPARE: f64 = 50.0;
+/// A follower that has taken this long over a call gives way to the next.
+pub const LATE: Duration = Duration::from_millis(20);
 
 pub struct Followers {
     me: ReplicaId,
     net: Net,
-    ranking: watch::Sender<Ranking>,
-    hurried: Notify,
-    pub appends: Patience,
-    pub confirmations: Patience,
+    state: Mutex<State>,
+    /// Those whose appends may wait. Every change wakes them, and so does `hurry`.
+    lazy: watch::Sender<BTreeSet<ReplicaId>>,
+}
+
+struct State {
+    members: Arc<Members>,
+    /// Their latest call was late or refused. A sound node's replica may be recovering or behind.
+    late: BTreeSet<ReplicaId>,
+    /// It is about to take over, so it must have every entry.
+    successor: Option<ReplicaId>,
 }
 
 impl Followers {
     pub fn new(me: ReplicaId, net: Net, members: Arc<Members>) -> Arc<Self> {
-        Arc::new(Self {
-            me,
-            net,
-            ranking: watch::Sender::new(Ranking::new(me, members)),
-            hurried: Notify::new(),
-            appends: Patience::between(SOONEST_DEMOTION, LATEST_DEMOTION),
-            confirmations: Patience::between(SOONEST_DEMOTION, LATEST_DEMOTION),
-        })
+        let state = Mutex::new(State { members, late: BTreeSet::new(), successor: None });
+        Arc::new(Self { me, net, state, lazy: watch::Sender::default() })
     }
 
     pub fn set_members(&self, members: Arc<Members>) {
-        self.ranking.send_replace(Ranking::new(self.me, members));
+        *self.state.lock() = State { members, late: BTreeSet::new(), successor: None };
+        self.choose();
     }
 
-    pub fn completing(&self, part: &BTreeSet<ReplicaId>) -> BTreeSet<ReplicaId> {
-        self.ranking.borrow().completing(part)
+    pub fn set_successor(&self, successor: Option<ReplicaId>) {
+        self.state.lock().successor = successor;
+        self.choose();
     }
 
-    pub fn promote(&self, follower: ReplicaId) {
-        self.ranking.send_if_modified(|ranking| ranking.promote(follower));
+    /// The others of `voters`, best first. Among equals the next nodes round the ring come first:
+    /// the work is then spread evenly, and groups with one leader tend to share calls.
+    pub fn best_first(&self, voters: &BTreeSet<ReplicaId>) -> Vec<ReplicaId> {
+        self.order(&self.state.lock(), voters)
     }
 
-    pub fn demote(&self, follower: ReplicaId) {
-        self.ranking.send_if_modified(|ranking| ranking.demote(follower));
+    fn order(&self, state: &State, voters: &BTreeSet<ReplicaId>) -> Vec<ReplicaId> {
+        let mut order = Vec::from_iter(voters.iter().copied().filter(|id| *id != self.me));
+        order.sort_by_cached_key(|id| {
+            let ring = id.node.0.wrapping_sub(self.me.node.0);
+            (state.late.contains(id), self.net.score(id.node), ring)
+        });
+        order
     }
 
-    /// Sends every follower what it lacks now, because one of them has a reader waiting.
-    pub fn hurry(&self) {
-        self.hurried.notify_waiters();
-    }
-
-    /// Waits until `follower` is due its next append: for `longest`, unless it is needed sooner.
-    pub async fn until_due(&self, follower: ReplicaId, longest: Duration) {
-        let mut ranking = self.ranking.subscribe();
-        tokio::select! {
-            biased;
-            _ = ranking.wait_for(|ranking| !ranking.can_wait(follower)) => {}
-            () = self.hurried.notified() => {}
-            () = sleep(longest) => {}
+    /// Learners never wait: they are catching up, and somebody waits for that. Nor does anyone
+    /// during a change of voters, so that those who leave have heard of those who come.
+    pub fn choose(&self) {
+        let state = self.state.lock();
+        let mut lazy = BTreeSet::new();
+        if let [voters] = &state.members.configs[..] {
+            let rest = self.order(&state, voters).into_iter().skip(voters.len() / 2);
+            lazy.extend(rest.filter(|id| Some(*id) != state.successor));
         }
+        self.lazy.send_if_modified(|before| std::mem::replace(before, lazy) != *before);
     }
 
-    /// Runs a call to `follower`, and demotes it as soon as that is late or fails, or in time
-    /// if its node is strained.
-    pub async fn watch<T, E>(
+    /// Sends every follower what it lacks now.
+    pub fn hurry(&self) {
+        self.lazy.send_modify(|_| {});
+    }
+
+    pub fn is_lazy(&self, follower: ReplicaId) -> bool {
+        self.lazy.borrow().contains(&follower)
+    }
+
+    pub fn turns(&self, follower: ReplicaId) -> Turns {
+        Turns { follower, lazy: self.lazy.subscribe() }
+    }
+
+    /// Runs a call to `follower`, and passes it over as soon as that is late or fails.
+    pub async fn watch<T>(
         &self,
         follower: ReplicaId,
-        patience: &Patience,
-        call: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, E> {
-        let (began, mut call) = (Instant::now(), std::pin::pin!(call));
-        let outcome = loop {
-            match timeout(patience.limit(), &mut call).await {
-                Ok(outcome) => break outcome,
-                Err(_late) => self.demote(follower),
+        call: impl Future<Output = T>,
+        is_success: impl Fn(&T) -> bool,
+    ) -> T {
+        let mut call = std::pin::pin!(call);
+        let timely = timeout(LATE, &mut call).await;
+        self.set_late(follower, !timely.as_ref().is_ok_and(is_success));
+        match timely {
+            Ok(outcome) => outcome,
+            Err(_late) => call.await,
+        }
+    }
+
+    fn set_late(&self, follower: ReplicaId, is_late: bool) {
+        let mut state = self.state.lock();
+        let changed =
+            if is_late { state.late.insert(follower) } else { state.late.remove(&follower) };
+        drop(state);
+        if changed {
+            self.choose();
+        }
+    }
+}
+
+/// When one follower is due its appends.
+pub struct Turns {
+    follower: ReplicaId,
+    lazy: watch::Receiver<BTreeSet<ReplicaId>>,
+}
+
+impl Turns {
+    pub async fn next(&mut self, latest: Instant) {
+        if self.lazy.borrow().contains(&self.follower) {
+            tokio::select! {
+                biased;
+                _ = self.lazy.changed() => {}
+                () = sleep_until(latest) => {}
             }
-        };
-        match outcome {
-            Ok(_) => patience.record(began.elapsed()),
-            Err(_) => self.demote(follower),
         }
-        let relief = self.net.relief(follower.node);
-        if relief > 0.0 && rand::random_bool(relief / CALLS_TO_SPARE) {
-            self.demote(follower);
-        }
-        outcome
     }
 }

@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{LogId, Snapshot, StoredMembership, Types};
+use crate::machine::Members;
 use crate::{Applied, Entry, Machine, SnapshotStream};
 
 type SnapshotMeta = alias::SnapshotMetaOf<Types>;
@@ -23,11 +24,42 @@ type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 #[derive(Default)]
 pub struct MachineIndexes {
     pub applied_index: watch::Sender<u64>,
+    pub published: watch::Sender<Published>,
     pub durable_index: AtomicU64,
     /// While it starts, openraft asks for the current snapshot but reads only its position.
     pub started: AtomicBool,
     /// Cancelled once openraft has let go of the machine.
     pub released: CancellationToken,
+}
+
+/// What a leader's reads go by. It is raised before a commit can show anywhere, which openraft's
+/// metrics are not.
+#[derive(Default)]
+pub struct Published {
+    /// The last entry that the machine has been given, and the members as of it.
+    applying: Option<LogId>,
+    members: Arc<Members>,
+    /// The latest commit that a follower has been told of.
+    announced: Option<LogId>,
+}
+
+impl Published {
+    /// The next change of members begins only once `members` has the last, so a quorum of them
+    /// overlaps any that could elect another leader.
+    pub fn in_term(&self, term: u64) -> Option<(LogId, Arc<Members>)> {
+        self.applying.filter(|id| id.leader_id.term == term)?;
+        let latest = self.applying.max(self.announced).filter(|id| id.leader_id.term == term)?;
+        Some((latest, self.members.clone()))
+    }
+}
+
+impl MachineIndexes {
+    pub fn announce(&self, commit: Option<LogId>) {
+        self.published.send_if_modified(|published| {
+            published.announced = published.announced.max(commit);
+            false
+        });
+    }
 }
 
 struct Shared {
@@ -68,6 +100,13 @@ impl MachineAdapter {
     async fn flush(&self, batch: Batch) -> io::Result<()> {
         let applied = self.applied();
         let index = applied.index();
+        self.shared.indexes.published.send_modify(|published| {
+            assert!(published.applying <= self.meta.last_log_id, "entries are applied in order");
+            published.applying = self.meta.last_log_id;
+            if published.members.since != self.meta.last_membership.log_id().map(super::position) {
+                published.members = Arc::new(super::members(&self.meta.last_membership));
+            }
+        });
         let replies = self.shared.machine.apply(batch.entries, applied).await?;
         if replies.len() != batch.responders.len() {
             return Err(io::Error::other("the machine did not give one reply for each entry"));

@@ -13,10 +13,9 @@ use openraft::impls::leader_id_std::LeaderId;
 use openraft::{EntryPayload, SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
-pub use self::followers::Followers;
+pub use self::followers::{Followers, LATE};
 pub use self::machine::{MachineAdapter, MachineIndexes};
 pub use self::network::Network;
-use crate::core::liveness::LEASE_TICKS;
 use crate::machine::{Members, Position};
 use crate::{ReplicaId, Timing};
 
@@ -52,17 +51,19 @@ impl fmt::Debug for Command {
     }
 }
 
+const ENDLESS_MILLIS: u64 = 50 * 365 * 24 * 3_600_000;
+
 /// openraft's own timers are off: `core::liveness` decides, and `core::checkpoint` purges.
 pub fn config(timing: Timing) -> Result<Arc<openraft::Config>, openraft::ConfigError> {
     let millis = |ticks| timing.ticks(ticks).as_millis() as u64;
     let config = openraft::Config {
-        heartbeat_interval: millis(LEASE_TICKS - 2),
-        election_timeout_min: millis(LEASE_TICKS - 1),
-        election_timeout_max: millis(LEASE_TICKS),
+        heartbeat_interval: millis(3),
+        election_timeout_min: millis(4),
+        // Also the lease, which `replica::elect` does without.
+        election_timeout_max: ENDLESS_MILLIS,
         enable_tick: false,
         enable_heartbeat: false,
         enable_elect: false,
-        enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),
         snapshot_policy: SnapshotPolicy::Never,

@@ -13,17 +13,16 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use tokio::time::Instant;
 
-use super::{Followers, Snapshot, Types, Vote};
-use crate::core::liveness::QUORUM_TIMEOUT_TICKS;
+use super::{Followers, MachineIndexes, Snapshot, Types, Vote};
+use crate::core::liveness::{LAZY_APPEND_TICKS, QUORUM_TIMEOUT_TICKS};
 use crate::replica::snapshot;
 use crate::wire::{Link, Message, Refusal, Reply};
 use crate::{ReplicaId, SnapshotStream, Timing};
 
 /// Enough to keep a follower's disk busy. More would only make the batches smaller.
 const APPENDS_IN_FLIGHT: usize = 2;
-/// Between the appends to a follower that no quorum needs. Short enough that it does not probe.
-const LAZY_APPEND_TICKS: u32 = 2;
 /// An append this large may have left entries behind, so the next follows at once.
 const LARGE_APPEND_BYTES: u64 = 256 << 10;
 /// For calls that wait for the peer's disk.
@@ -37,8 +36,19 @@ pub struct Network {
     pub timing: Timing,
     pub announce_commits: bool,
     pub followers: Arc<Followers>,
+    pub indexes: Arc<MachineIndexes>,
+    pub host_started: Instant,
     /// Has a subscriber for each snapshot that is being sent.
     pub snapshot_senders: tokio::sync::watch::Sender<()>,
+}
+
+impl Network {
+    /// The same moments for all of a host's groups, so that they share calls and their followers' syncs.
+    fn next_lazy_append(&self) -> Instant {
+        let every = self.timing.ticks(LAZY_APPEND_TICKS);
+        let passed = self.host_started.elapsed().as_nanos() / every.as_nanos();
+        self.host_started + every * (passed as u32 + 1)
+    }
 }
 
 pub struct Client {
@@ -65,23 +75,26 @@ impl Client {
         request: AppendEntriesRequest<Types>,
         pipelined: bool,
     ) -> Rpc<AppendResult<Types>> {
-        let is_heartbeat = request.entries.is_empty() && !pipelined;
+        self.network.indexes.announce(request.leader_commit);
+        let has_entries = !request.entries.is_empty();
+        let is_heartbeat = !has_entries && !pipelined;
         let ticks = if is_heartbeat { QUORUM_TIMEOUT_TICKS / 2 } else { SYNC_TIMEOUT_TICKS };
-        let (followers, call) =
-            (&self.network.followers, self.send(Message::Append { request, pipelined }, ticks));
-        match followers.watch(self.to, &followers.appends, call).await? {
+        let followers = &self.network.followers;
+        let is_lazy = followers.is_lazy(self.to) && !self.network.announce_commits;
+        let call = self.send(Message::Append { request, pipelined, is_lazy }, ticks);
+        // A follower that is behind, or has no room, answers heartbeats promptly too.
+        let is_appended = |answer: &Rpc<Reply>| matches!(answer, Ok(Reply::Appended(_)));
+        let answer = if has_entries {
+            followers.watch(self.to, call, is_appended).await
+        } else {
+            call.await
+        };
+        match answer? {
             Reply::Appended(last) => Ok(Ok(last)),
             Reply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
             Reply::Conflict { at, hint } => {
                 Ok(Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) }))
             }
-            _ => Err(unreachable(Refusal::No)),
-        }
-    }
-
-    async fn ask_for_vote(&self, message: Message) -> Rpc<VoteResponse<Types>> {
-        match self.send(message, SYNC_TIMEOUT_TICKS).await? {
-            Reply::Voted(response) => Ok(response),
             _ => Err(unreachable(Refusal::No)),
         }
     }
@@ -117,29 +130,24 @@ impl RaftNetworkV2<Types> for Client {
             ready(*nth == 0 || !request.entries.is_empty() || client.network.announce_commits)
         });
         // openraft fills a request when it is asked for one, so asking late makes it a batch.
-        let paced = stream::unfold((wanted, false), move |(mut wanted, may_wait)| async move {
-            let Network { followers, timing, announce_commits, .. } = &client.network;
-            if may_wait && !announce_commits {
-                followers.until_due(client.to, timing.ticks(LAZY_APPEND_TICKS)).await;
+        let start = (wanted, client.network.followers.turns(client.to), false);
+        let paced = stream::unfold(start, move |(mut wanted, mut turns, may_wait)| async move {
+            if may_wait && !client.network.announce_commits {
+                turns.next(client.network.next_lazy_append()).await;
             }
             let (nth, request) = wanted.next().await?;
             let bytes: u64 = request.entries.iter().map(super::entry_bytes).sum();
-            Some(((nth, request), (wanted, bytes < LARGE_APPEND_BYTES)))
+            Some(((nth, request), (wanted, turns, bytes < LARGE_APPEND_BYTES)))
         });
         let appends = paced.map(|(nth, request)| client.append(request, nth > 0));
         Box::pin(ready(Ok(appends.buffered(APPENDS_IN_FLIGHT).boxed())))
     }
 
     async fn vote(&mut self, ask: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
-        self.ask_for_vote(Message::Vote(ask)).await
-    }
-
-    async fn pre_vote(
-        &mut self,
-        ask: VoteRequest<Types>,
-        _: RPCOption,
-    ) -> Rpc<VoteResponse<Types>> {
-        self.ask_for_vote(Message::PreVote(ask)).await
+        match self.send(Message::Vote(ask), SYNC_TIMEOUT_TICKS).await? {
+            Reply::Voted(response) => Ok(response),
+            _ => Err(unreachable(Refusal::No)),
+        }
     }
 
     async fn full_snapshot(

@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use keyfall_types::{Incarnation, NodeId};
 use openraft::async_runtime::WatchReceiver;
-use openraft::errors::{ChangeMembershipError, ClientWriteError, ForwardReason};
-use openraft::{ChangeMembers, EntryPayload, Instant, LogIdOptionExt, Membership};
+use openraft::errors::{ChangeMembershipError, ClientWriteError};
+use openraft::{ChangeMembers, EntryPayload, LogIdOptionExt, Membership};
 use tokio::sync::MutexGuard;
 use tokio::time::{sleep, timeout};
 
 use super::Replica;
-use crate::core::liveness::{LEASE_TICKS, Leading, PROBE_TIMEOUT_TICKS, QUORUM_TIMEOUT_TICKS};
-use crate::engine::{Command, Types};
+use crate::core::liveness::{PROBE_TIMEOUT_TICKS, QUORUM_TIMEOUT_TICKS};
+use crate::engine::{self, Command, Types};
 use crate::machine::Members;
 use crate::wire::Message;
 use crate::{RaftError, ReplicaId};
@@ -30,43 +30,41 @@ impl Replica {
     pub async fn propose(self: &Arc<Self>, command: Bytes) -> Result<Bytes, RaftError> {
         let kib = command.len().div_ceil(1024).max(1) as u32;
         let _room = self.proposal_kib.try_acquire_many(kib).map_err(|_| RaftError::Busy)?;
-        let write = || self.raft.client_write(Command(command.clone()));
-        Ok(self.write(write).await?.data)
+        Ok(self.write(self.raft.client_write(Command(command))).await?.data)
     }
 
-    /// Runs an openraft write, renewing the lease that it needs if the group was idle.
-    async fn write<T, F>(self: &Arc<Self>, write: impl Fn() -> F) -> Result<T, RaftError>
-    where
-        F: Future<Output = Result<T, WriteError>>,
-    {
+    async fn write<T>(
+        self: &Arc<Self>,
+        write: impl Future<Output = Result<T, WriteError>>,
+    ) -> Result<T, RaftError> {
         let term = self.term_as_leader()?;
-        loop {
-            let error = tokio::select! {
-                biased;
-                () = self.stopped.cancelled() => None,
-                result = timeout(self.ticks(COMMIT_TIMEOUT_TICKS), write()) => match result {
-                    Ok(Ok(written)) => return Ok(written),
-                    Ok(Err(error)) => error.into_api_error(),
-                    Err(_) => None,
-                },
-                // After a handover the entry usually commits in a moment, under the next leader.
-                () = async { self.deposed(term).await; sleep(self.ticks(2)).await } => None,
-            };
-            return Err(match error {
-                Some(ClientWriteError::ForwardToLeader(forward)) => {
-                    if forward.reason == ForwardReason::LeaseExpired && self.renew_lease(term).await
-                    {
-                        continue;
-                    }
-                    RaftError::NotLeader { leader: forward.leader_id.map(|leader| leader.node) }
-                }
-                Some(ClientWriteError::ChangeMembershipError(error)) => match error {
-                    ChangeMembershipError::InProgress(_) => RaftError::Busy,
-                    error => RaftError::Invalid(error.to_string()),
-                },
-                _ => RaftError::Uncertain,
-            });
+        // openraft refuses writes until a quorum has answered.
+        if self.commit_as_leader()?.is_none() {
+            let ready = self.within_quorum_timeout(self.await_commit_as_leader()).await;
+            ready.map_err(|_| self.not_leader())?;
         }
+        self.network.followers.choose();
+        let error = tokio::select! {
+            biased;
+            () = self.stopped.cancelled() => None,
+            result = timeout(self.ticks(COMMIT_TIMEOUT_TICKS), write) => match result {
+                Ok(Ok(written)) => return Ok(written),
+                Ok(Err(error)) => error.into_api_error(),
+                Err(_) => None,
+            },
+            // After a handover the entry usually commits in a moment, under the next leader.
+            () = async { self.deposed(term).await; sleep(self.ticks(2)).await } => None,
+        };
+        Err(match error {
+            Some(ClientWriteError::ForwardToLeader(forward)) => {
+                RaftError::NotLeader { leader: forward.leader_id.map(|leader| leader.node) }
+            }
+            Some(ClientWriteError::ChangeMembershipError(error)) => match error {
+                ChangeMembershipError::InProgress(_) => RaftError::Busy,
+                error => RaftError::Invalid(error.to_string()),
+            },
+            _ => RaftError::Uncertain,
+        })
     }
 
     fn term_as_leader(self: &Arc<Self>) -> Result<u64, RaftError> {
@@ -85,48 +83,25 @@ impl Replica {
         _ = status.wait_for(|status| !status.is_leader || status.term != term).await;
     }
 
-    async fn renew_lease(&self, term: u64) -> bool {
-        self.timers.lock().leading().map(Leading::handle_quorum_needed);
-        let mut metrics = self.raft.data_metrics();
-        let fresh = self.ticks(LEASE_TICKS - 1);
-        let renewed = async {
-            let mut asked = false;
-            loop {
-                let acknowledged = metrics.borrow_and_update().last_quorum_acked;
-                if acknowledged.is_some_and(|at| at.into_inner().elapsed() < fresh) {
-                    return true;
-                }
-                if !std::mem::replace(&mut asked, true) {
-                    _ = self.raft.trigger().heartbeat().await;
-                }
-                if metrics.changed().await.is_err() {
-                    return false;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            () = self.deposed(term) => false,
-            renewed = timeout(self.ticks(QUORUM_TIMEOUT_TICKS), renewed) => renewed == Ok(true),
-        }
-    }
-
     /// The members and the commit index, if no change is under way. None can begin while the guard lives.
     async fn begin_change(
         self: &Arc<Self>,
     ) -> Result<(MutexGuard<'_, ()>, Members, u64), RaftError> {
         self.term_as_leader()?;
         let only = self.membership_change.try_lock().map_err(|_| RaftError::Busy)?;
-        let ready = timeout(self.ticks(QUORUM_TIMEOUT_TICKS), self.commit_as_leader()).await;
-        let (_, committed, members) = ready.map_err(|_| RaftError::NoQuorum)??;
-        if members.since.is_some_and(|since| since.index > committed.index) {
+        let (committed, published) =
+            self.within_quorum_timeout(self.await_commit_as_leader()).await?;
+        let members =
+            self.raft.with_raft_state(|state| engine::members(state.membership_state.effective()));
+        let members = members.await.map_err(|_| RaftError::Stopped)?;
+        if members.since != published.since {
             return Err(RaftError::Busy);
         }
         Ok((only, members, committed.index))
     }
 
     async fn commit_change(self: &Arc<Self>, change: Change) -> Result<(), RaftError> {
-        self.write(|| self.raft.change_membership(change.clone(), false)).await?;
+        self.write(self.raft.change_membership(change, false)).await?;
         // Callers look at the status next.
         let metrics = self.raft.server_metrics().borrow_watched().clone();
         self.handle_engine_change(&metrics);
@@ -191,8 +166,7 @@ impl Replica {
             [old] => {
                 let joint = vec![old.clone(), to.clone()];
                 let joint = Membership::new_with_defaults(joint, members.learners.iter().copied());
-                let append = || self.raft.append_membership(joint.clone(), EntryPayload::Blank, []);
-                self.write(append).await?;
+                self.write(self.raft.append_membership(joint, EntryPayload::Blank, [])).await?;
             }
             _ => {}
         }
@@ -215,6 +189,7 @@ impl Replica {
     ) -> Result<(), RaftError> {
         self.term_as_leader()?;
         let goal = self.log.read().last();
+        self.network.followers.hurry();
         let mut metrics = self.raft.data_metrics();
         let caught_up = async {
             loop {
@@ -243,10 +218,22 @@ impl Replica {
         if successor == self.id {
             return Ok(());
         }
-        self.network.followers.promote(successor);
+        self.network.followers.set_successor(Some(successor));
+        let outcome = self.pass_leadership(term, successor).await;
+        self.network.followers.set_successor(None);
+        outcome
+    }
+
+    async fn pass_leadership(
+        self: &Arc<Self>,
+        term: u64,
+        successor: ReplicaId,
+    ) -> Result<(), RaftError> {
         // Writes stop as soon as the transfer begins, so it must be likely to succeed.
         self.wait_caught_up(successor, self.ticks(PROBE_TIMEOUT_TICKS)).await?;
-        self.send(successor, Message::CanLead, LEASE_TICKS).await.map_err(|_| RaftError::Busy)?;
+        self.send(successor, Message::CanLead, PROBE_TIMEOUT_TICKS / 2)
+            .await
+            .map_err(|_| RaftError::Busy)?;
         self.spawn(|replica| async move {
             _ = replica.raft.trigger().transfer_leader(successor).await;
             if timeout(replica.ticks(PROBE_TIMEOUT_TICKS), replica.deposed(term)).await.is_err() {

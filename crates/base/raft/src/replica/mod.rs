@@ -1,5 +1,6 @@
 //! One replica at work: openraft, and what this crate does around it.
 
+mod elect;
 mod lead;
 mod read;
 mod recover;
@@ -14,7 +15,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyfall_net::Net;
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::VoteRequest;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
@@ -24,7 +24,7 @@ use self::timers::{Role, Timers};
 use crate::core::recovery::{Cleared, Standing};
 use crate::engine::{self, Followers, MachineAdapter, MachineIndexes, Network, Raft, Vote};
 use crate::error::Failure;
-use crate::machine::{Members, Position};
+use crate::machine::Members;
 use crate::wal::{Change, Log, Wal};
 use crate::wire::{Answer, Link, Message, PeerQueues};
 use crate::{Applied, GroupKey, HostConfig, Machine, RaftError, ReplicaId, Status};
@@ -36,6 +36,7 @@ pub struct Context {
     pub queues: Arc<PeerQueues>,
     pub wal: Arc<Wal>,
     pub failure: Failure,
+    pub started: tokio::time::Instant,
     pub stopped: CancellationToken,
 }
 
@@ -71,7 +72,6 @@ pub struct Replica {
     skip_recovery: AtomicBool,
 
     timers: Mutex<Timers>,
-    reads: Mutex<read::Rounds>,
     proposal_kib: Semaphore,
     membership_change: tokio::sync::Mutex<()>,
     incoming_snapshot: tokio::sync::Mutex<Option<snapshot::Spool>>,
@@ -99,8 +99,16 @@ impl Replica {
         let members = engine::members(&applied.membership());
         let followers = Followers::new(id, context.net.clone(), Arc::new(members.clone()));
         let snapshot_senders = watch::Sender::default();
-        let network = Network { link, timing, announce_commits, followers, snapshot_senders };
-        let indexes = Arc::new(MachineIndexes::default());
+        let (indexes, host_started) = (Arc::new(MachineIndexes::default()), context.started);
+        let network = Network {
+            link,
+            timing,
+            announce_commits,
+            followers,
+            indexes: indexes.clone(),
+            host_started,
+            snapshot_senders,
+        };
         let adapter = MachineAdapter::new(machine.clone(), &applied, indexes.clone());
         let config = engine::config(timing).map_err(io::Error::other)?;
         let raft = Raft::new(id, config, network.clone(), log.clone(), adapter).await;
@@ -138,7 +146,6 @@ impl Replica {
             is_asking: AtomicBool::new(false),
             skip_recovery: AtomicBool::new(false),
             timers: Mutex::new(Timers::new(term, members)),
-            reads: Mutex::default(),
             proposal_kib: Semaphore::new(lead::MAX_PROPOSED_KIB),
             membership_change: tokio::sync::Mutex::default(),
             incoming_snapshot: tokio::sync::Mutex::default(),
@@ -163,6 +170,12 @@ impl Replica {
         self.status.send_if_modified(|status| !std::mem::replace(&mut status.removed, true));
     }
 
+    /// Tells every follower of the latest commit now.
+    pub fn announce_commit(self: &Arc<Self>) {
+        self.network.followers.hurry();
+        self.heartbeat();
+    }
+
     /// Runs a task until it ends or the replica stops.
     fn spawn<F: Future + Send + 'static>(self: &Arc<Self>, task: impl FnOnce(Arc<Self>) -> F) {
         let (stopped, task) = (self.stopped.clone(), task(self.clone()));
@@ -184,28 +197,6 @@ impl Replica {
 
     fn members(&self) -> Arc<Members> {
         self.timers.lock().members.clone()
-    }
-
-    fn may_vote_for(&self, candidate_last: Option<Position>) -> bool {
-        let gate = self.context.config.vote_gate.as_ref();
-        let standing = *self.standing.lock();
-        standing.may_vote_for(candidate_last) && gate.is_none_or(|gate| gate(self.key))
-    }
-
-    fn may_campaign(&self) -> bool {
-        let last = self.log.read().last();
-        self.may_vote_for(last.map(engine::position)) && !self.status.borrow().removed
-    }
-
-    /// Moves up to `term` with a vote for no one, which ends any leadership or campaign.
-    /// openraft refuses while a lease runs, so this returns whether it worked.
-    async fn adopt_term(&self, term: u64) -> bool {
-        if self.vote().leader_id.term < term {
-            let longest = engine::log_id(Position { term: u64::MAX, index: 0 });
-            let request = VoteRequest::new(Vote::new(term, ReplicaId::NOBODY), Some(longest));
-            _ = self.raft.vote(request).await;
-        }
-        self.vote().leader_id.term >= term
     }
 
     fn not_leader(&self) -> RaftError {

@@ -1,20 +1,18 @@
 //! Linearizable reads.
 //!
-//! A round finds an index that covers everything committed before the round began. Readers that
-//! arrive during one share the next. openraft's own round would call every member through its
-//! log path; this one asks just enough followers, who answer from memory. A follower's round asks
-//! them itself while it asks the leader for the index, so it too takes one round trip.
+//! A reader needs an index that covers everything that anyone could have seen before it began, and
+//! a quorum's word that the index's leader had not been replaced by then. openraft's own round would
+//! call every member through its log path. This one asks just enough voters, who answer from memory,
+//! in calls that all readers share (`wire::queues`). A follower asks them itself while it asks the
+//! leader for the index, so it too takes one round trip.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use keyfall_net::hedge;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use futures::future::try_join_all;
+use keyfall_net::{Ask, Lane, Miss};
+use tokio::time::timeout;
 
 use super::Replica;
 use crate::core::liveness::{Leading, QUORUM_TIMEOUT_TICKS};
@@ -22,43 +20,6 @@ use crate::engine::{self, LogId};
 use crate::machine::Members;
 use crate::wire::{Commit, Message, Refusal, Reply};
 use crate::{RaftError, ReplicaId};
-
-/// Where round trips are slow they are costly too, so a busy leader then waits a few of them between
-/// rounds, for more readers to share each. An idle group, or one on a quick network, never waits.
-const ROUND_TRIPS_BETWEEN_ROUNDS: u32 = 8;
-const GAPS: RangeInclusive<Duration> = Duration::from_millis(4)..=Duration::from_millis(10);
-
-type Outcome = Option<Result<Commit, RaftError>>;
-
-/// Who asks the quorum in a follower's round. The leader does if this replica is behind on the
-/// term or the members, or does not reach the others.
-enum Confirmer {
-    ThisReplica,
-    Leader,
-}
-
-#[derive(Default)]
-pub struct Rounds {
-    next: Option<watch::Sender<Outcome>>,
-    running: bool,
-    /// The quickest recent round, which load on the machines does not inflate.
-    round_trip: Option<Duration>,
-    last_began: Option<Instant>,
-}
-
-impl Rounds {
-    fn record(&mut self, began: Instant) {
-        let aged = self.round_trip.map_or(Duration::MAX, |least| least.mul_f64(1.001));
-        self.round_trip = Some(began.elapsed().max(Duration::from_micros(50)).min(aged));
-        self.last_began = Some(began);
-    }
-
-    fn next_due(&self) -> Option<Instant> {
-        let gap = (self.round_trip? * ROUND_TRIPS_BETWEEN_ROUNDS).min(*GAPS.end());
-        let due = self.last_began? + gap;
-        (GAPS.contains(&gap) && due > Instant::now()).then_some(due)
-    }
-}
 
 impl Replica {
     pub async fn read_barrier(self: &Arc<Self>) -> Result<(), RaftError> {
@@ -68,49 +29,23 @@ impl Replica {
             let reached = applied.wait_for(|applied| *applied >= index).await;
             reached.map(|_| ()).map_err(|_| RaftError::Stopped)
         };
-        let limit = self.ticks(QUORUM_TIMEOUT_TICKS);
-        timeout(limit, barrier).await.unwrap_or(Err(RaftError::NoQuorum))
+        self.within_quorum_timeout(barrier).await
     }
 
     pub(super) async fn read_index_as_leader(self: &Arc<Self>) -> Result<Commit, RaftError> {
-        if !self.status.borrow().is_leader {
-            return Err(self.not_leader());
-        }
-        self.read_index().await
+        self.within_quorum_timeout(self.lead_round()).await
+    }
+
+    pub(super) async fn within_quorum_timeout<T>(
+        &self,
+        work: impl Future<Output = Result<T, RaftError>>,
+    ) -> Result<T, RaftError> {
+        let work = timeout(self.ticks(QUORUM_TIMEOUT_TICKS), work);
+        let outcome = self.stopped.run_until_cancelled(work).await.ok_or(RaftError::Stopped)?;
+        outcome.unwrap_or(Err(RaftError::NoQuorum))
     }
 
     async fn read_index(self: &Arc<Self>) -> Result<Commit, RaftError> {
-        let mut outcome = {
-            let mut rounds = self.reads.lock();
-            if !std::mem::replace(&mut rounds.running, true) {
-                self.spawn(Self::run_rounds);
-            }
-            rounds.next.get_or_insert_default().subscribe()
-        };
-        let outcome = self.stopped.run_until_cancelled(outcome.wait_for(Option::is_some)).await;
-        let outcome = outcome.and_then(|outcome| outcome.ok()?.clone());
-        outcome.unwrap_or(Err(RaftError::Stopped))
-    }
-
-    async fn run_rounds(self: Arc<Self>) {
-        loop {
-            let due =
-                Some(self.reads.lock()).filter(|r| r.next.is_some()).and_then(|r| r.next_due());
-            if let Some(due) = due {
-                sleep_until(due).await;
-            }
-            let readers = {
-                let mut rounds = self.reads.lock();
-                rounds.running = rounds.next.is_some();
-                let Some(readers) = rounds.next.take() else { return };
-                readers
-            };
-            let outcome = timeout(self.ticks(QUORUM_TIMEOUT_TICKS), self.round()).await;
-            readers.send_replace(Some(outcome.unwrap_or(Err(RaftError::NoQuorum))));
-        }
-    }
-
-    async fn round(self: &Arc<Self>) -> Result<Commit, RaftError> {
         self.handle_use();
         let mut status = self.status.subscribe();
         let leader = status.borrow_and_update().leader;
@@ -130,25 +65,40 @@ impl Replica {
         }
     }
 
+    fn question(&self, name: &'static str, soonest_hedge: Duration) -> Ask {
+        let limit = self.ticks(QUORUM_TIMEOUT_TICKS);
+        Ask {
+            name,
+            lane: Lane::Consensus,
+            soonest_hedge,
+            resend_after: limit,
+            retries: false,
+            limit,
+        }
+    }
+
+    /// The leader asks the quorum instead if this replica is behind on the term or the members, or
+    /// does not reach the others.
     async fn follow_round(self: &Arc<Self>, leader: ReplicaId) -> Result<Commit, RaftError> {
-        let ask = async |confirmer| match confirmer {
-            Confirmer::ThisReplica => self.confirm_for(leader).await,
-            Confirmer::Leader => self.ask_leader(leader).await,
+        let attempt = |nth: usize, _| async move {
+            let commit = match nth {
+                0 => self.confirm_for(leader).await,
+                _ => self.ask_leader(leader).await,
+            };
+            commit.map_err(Miss::Elsewhere)
         };
-        let patience = 2 * self.network.followers.confirmations.limit();
-        let commit = hedge([Confirmer::ThisReplica, Confirmer::Leader], patience, ask);
-        let commit =
-            commit.await.map_err(|mut errors| errors.pop().unwrap_or(RaftError::NoQuorum))?;
+        let question = self.question("raft.follower-read", 2 * engine::LATE);
+        let commit = self.context.net.ask(&question, || vec![0, 1], attempt).await;
+        let commit = commit.map_err(|cause| cause.unwrap_or(RaftError::NoQuorum))?;
         self.handle_leader_heard(leader, commit.term, true);
         self.learn(leader, commit);
         Ok(commit)
     }
 
     /// The index and the confirmations may come in any order: each needs only to be later than
-    /// the round's start. But they must be about the same term and the same members.
-    async fn confirm_for(&self, leader: ReplicaId) -> Result<Commit, RaftError> {
-        let (began, term, members) = (Instant::now(), self.vote().leader_id.term, self.members());
-        self.confirm_here(term).or(Err(RaftError::NoQuorum))?;
+    /// the read's start. But they must be about the same term and the same members.
+    async fn confirm_for(self: &Arc<Self>, leader: ReplicaId) -> Result<Commit, RaftError> {
+        let (term, members) = (self.vote().leader_id.term, self.members());
         let index = async {
             match self.send(leader, Message::UnconfirmedIndex, QUORUM_TIMEOUT_TICKS).await {
                 Ok(Reply::UnconfirmedIndex(commit, since))
@@ -160,7 +110,6 @@ impl Replica {
             }
         };
         let (commit, ()) = tokio::try_join!(biased; index, self.confirm(term, leader, &members))?;
-        self.reads.lock().record(began);
         Ok(commit)
     }
 
@@ -171,73 +120,61 @@ impl Replica {
         }
     }
 
-    async fn lead_round(&self) -> Result<Commit, RaftError> {
-        let (term, committed, members) = self.commit_as_leader().await?;
+    async fn lead_round(self: &Arc<Self>) -> Result<Commit, RaftError> {
+        let (committed, members) = self.await_commit_as_leader().await?;
+        let term = committed.leader_id.term;
         self.timers.lock().leading().map(Leading::handle_quorum_needed);
-        let began = Instant::now();
         self.confirm(term, self.id, &members).await?;
-        self.reads.lock().record(began);
         self.timers.lock().leading().map(Leading::handle_quorum_acknowledged);
         Ok(Commit { term, upto: Some(committed) })
     }
 
-    /// The term, commit index and members, once this leader has committed an entry of its own.
-    /// Until then it does not know how far its predecessors got.
-    pub(super) async fn commit_as_leader(&self) -> Result<(u64, LogId, Members), RaftError> {
+    /// The latest entry that anyone may have seen, and the committed members. `None` until this leader
+    /// has committed an entry of its own, as it does not know how far its predecessors got.
+    pub(super) fn commit_as_leader(&self) -> Result<Option<(LogId, Arc<Members>)>, RaftError> {
+        let term = Some(self.status.borrow()).filter(|status| status.is_leader).map(|s| s.term);
+        let term = term.filter(|term| self.confirm_here(*term).is_ok());
+        Ok(self.indexes.published.borrow().in_term(term.ok_or_else(|| self.not_leader())?))
+    }
+
+    pub(super) async fn await_commit_as_leader(&self) -> Result<(LogId, Arc<Members>), RaftError> {
+        let mut published = self.indexes.published.subscribe();
         loop {
-            let state = self.raft.with_raft_state(|state| {
-                let members = engine::members(state.membership_state.effective());
-                let (term, committed) = (state.vote_ref().leader_id.term, state.local_committed());
-                state.server_state.is_leader().then_some((term, committed.copied(), members))
-            });
-            let state = state.await.map_err(|_| RaftError::Stopped)?;
-            let (term, committed, members) = state.ok_or_else(|| self.not_leader())?;
-            if let Some(committed) = committed.filter(|id| id.leader_id.term == term) {
-                return Ok((term, committed, members));
+            if let Some(commit) = self.commit_as_leader()? {
+                return Ok(commit);
             }
-            let mut commits = self.raft.watch_commit_progress();
-            _ = timeout(self.ticks(1), commits.wait_until(|now| *now > committed)).await;
+            _ = timeout(self.ticks(1), published.changed()).await;
         }
     }
 
-    /// Succeeds once a quorum says that it has voted in no later term. The caller answers for this
-    /// replica and for the leader.
+    /// Succeeds once a quorum says that it has voted in no later term. The leader has said so by
+    /// giving its index.
     async fn confirm(
-        &self,
+        self: &Arc<Self>,
         term: u64,
         leader: ReplicaId,
         members: &Members,
     ) -> Result<(), RaftError> {
-        let mut confirmed = BTreeSet::from([self.id, leader]);
-        let mut spare = &members.voters() - &confirmed;
-        let followers = &self.network.followers;
-        let mut chosen = &followers.completing(&confirmed) & &spare;
-        if !members.is_quorum(&(&chosen | &confirmed)) {
-            chosen = spare.clone();
-        }
-        spare.retain(|voter| !chosen.contains(voter));
-        let ask = |voter| async move {
+        self.confirm_here(term).or(Err(RaftError::NoQuorum))?;
+        let (followers, question) =
+            (&self.network.followers, &self.question("raft.confirm", engine::LATE));
+        let attempt = |voter, _| async move {
             let call = self.send(voter, Message::Confirm { term, leader }, QUORUM_TIMEOUT_TICKS);
-            (voter, followers.watch(voter, &followers.confirmations, call).await)
-        };
-        let mut answers: FuturesUnordered<_> = chosen.into_iter().map(ask).collect();
-        let mut late = std::pin::pin!(sleep(followers.confirmations.limit()));
-        while !members.is_quorum(&confirmed) {
-            let answer = tokio::select! {
-                biased;
-                answer = answers.next() => answer,
-                () = &mut late, if !spare.is_empty() => None,
-            };
-            match answer {
-                Some((voter, Ok(Reply::Yes))) => _ = confirmed.insert(voter),
+            match followers.watch(voter, call, Result::is_ok).await {
+                Ok(Reply::Yes) => return Ok(()),
                 // It has seen a later term, which a heartbeat will bring back.
-                Some((_, Err(Refusal::No))) if spare.is_empty() => {
-                    _ = self.raft.trigger().heartbeat().await;
-                }
-                _ if spare.is_empty() && answers.is_empty() => return Err(RaftError::NoQuorum),
-                _ => answers.extend(std::mem::take(&mut spare).into_iter().map(ask)),
+                Err(Refusal::No) => self.heartbeat(),
+                _ => {}
             }
-        }
+            Err(Miss::Elsewhere(()))
+        };
+        let majority = |voters: &BTreeSet<ReplicaId>| {
+            let mut others = followers.best_first(voters);
+            others.retain(|voter| *voter != leader);
+            let needed = (voters.len() / 2 + 1).saturating_sub(voters.len() - others.len());
+            self.context.net.ask_several(question, needed, move || others.clone(), attempt)
+        };
+        try_join_all(members.configs.iter().map(majority)).await.or(Err(RaftError::NoQuorum))?;
         Ok(())
     }
 }

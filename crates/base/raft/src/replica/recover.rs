@@ -16,7 +16,7 @@ use crate::engine;
 use crate::wire::{Answer, Keep, Message, Refusal, Reply};
 
 /// How long a leader that is asked for clearance has to commit its log, before it resigns instead.
-const COMMIT_BEFORE_CLEARANCE_TICKS: u32 = 4;
+const COMMIT_BEFORE_CLEARANCE_TICKS: u32 = PROBE_TIMEOUT_TICKS - 2;
 
 impl Replica {
     pub fn standing(&self) -> Standing {
@@ -172,7 +172,6 @@ impl Replica {
                 return Ok(Reply::Yes);
             }
         }
-        // openraft lets a leader resign only once no quorum has answered it for a while.
         if self.adopt_term(term + 1).await { Ok(Reply::Yes) } else { Err(Refusal::No) }
     }
 

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
+use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest};
 
 use super::Replica;
 use crate::ReplicaId;
 use crate::core::checkpoint::MAX_LOG_BYTES;
-use crate::core::liveness::BUSY_PROBE_TICKS;
 use crate::core::recovery::Standing;
-use crate::engine::{self, LogId, Types};
+use crate::engine::{LogId, Types};
 use crate::wire::{Answer, Commit, Message, Refusal, Reply};
 
 impl Replica {
@@ -44,11 +43,13 @@ impl Replica {
                 Ok(Reply::ReadIndex(commit))
             }
             Message::UnconfirmedIndex => {
-                // It shares a call with other groups' messages, so it cannot wait long for a commit.
-                let commit = tokio::time::timeout(self.ticks(1), self.commit_as_leader()).await;
-                let Ok(Ok((term, upto, members))) = commit else { return Err(Refusal::No) };
+                // It shares a call with other groups' messages, so it cannot wait for a commit.
+                let Ok(Some((upto, members))) = self.commit_as_leader() else {
+                    return Err(Refusal::No);
+                };
                 self.network.followers.hurry();
-                Ok(Reply::UnconfirmedIndex(Commit { term, upto: Some(upto) }, members.since))
+                let commit = Commit { term: upto.leader_id.term, upto: Some(upto) };
+                Ok(Reply::UnconfirmedIndex(commit, members.since))
             }
             Message::Confirm { term, leader } => {
                 self.confirm_here(term)?;
@@ -73,12 +74,11 @@ impl Replica {
         message: Message,
     ) -> Answer {
         match message {
-            Message::Append { request, pipelined } => self.append(from, request, pipelined).await,
-            Message::PreVote(request) => self.pre_vote(from, request).await,
-            Message::Vote(request) => {
-                self.ensure_may_vote(&request)?;
-                self.raft.vote(request).await.map(Reply::Voted).map_err(Refusal::failed)
+            Message::Append { request, pipelined, is_lazy } => {
+                self.append(from, request, pipelined, is_lazy).await
             }
+            Message::PreVote(request) => self.answer_pre_vote(from, request).await,
+            Message::Vote(request) => self.answer_vote(request).await,
             Message::CanLead => yes_if(self.may_campaign()),
             Message::TransferLeader(request) => self.accept_transfer(request).await,
             Message::SnapshotOffer => {
@@ -107,12 +107,22 @@ impl Replica {
     async fn append(
         &self,
         from: ReplicaId,
-        request: AppendEntriesRequest<Types>,
+        mut request: AppendEntriesRequest<Types>,
         pipelined: bool,
+        is_lazy: bool,
     ) -> Answer {
         let term = request.vote.leader_id.term;
         if term >= self.vote().leader_id.term {
             self.handle_leader_heard(from, term, true);
+            let unapplied = request
+                .leader_commit
+                .next_index()
+                .saturating_sub(*self.indexes.applied_index.borrow());
+            let may_wait = !request.entries.is_empty() && !self.context.config.announce_commits;
+            if let Some(follower) = self.timers.lock().follower() {
+                follower.handle_append(is_lazy);
+                request.leader_commit.take_if(|_| may_wait && !follower.is_due_to_apply(unapplied));
+            }
         }
         yes_if(
             request.entries.is_empty() || self.log.read().bytes < MAX_LOG_BYTES && self.has_room(),
@@ -144,30 +154,6 @@ impl Replica {
         _ = tokio::time::timeout(self.ticks(2), arrival).await;
     }
 
-    fn ensure_may_vote(&self, request: &VoteRequest<Types>) -> Result<(), Refusal> {
-        yes_if(self.may_vote_for(request.last_log_id.map(engine::position))).map(|_| ())
-    }
-
-    /// An idle group's lease has always run out, so the leader is checked on before it is given up.
-    async fn pre_vote(self: &Arc<Self>, from: ReplicaId, request: VoteRequest<Types>) -> Answer {
-        self.ensure_may_vote(&request)?;
-        let leader = self.status.borrow().leader;
-        let leader_lives = match leader {
-            Some(leader) if leader == self.id => {
-                self.heartbeat();
-                self.read_index_as_leader().await.is_ok()
-            }
-            Some(leader) if leader != from => {
-                self.handle_use();
-                self.probe(leader, BUSY_PROBE_TICKS).await
-            }
-            _ => false,
-        };
-        let electing = self.current_timers().follower().is_some_and(|f| f.is_in_young_election());
-        yes_if(!leader_lives && !electing)?;
-        self.raft.pre_vote(request).await.map(Reply::Voted).map_err(Refusal::failed)
-    }
-
     async fn accept_transfer(&self, request: TransferLeaderRequest<Types>) -> Answer {
         yes_if(*request.to_node_id() != self.id || self.may_campaign())?;
         let result = self.raft.handle_transfer_leader(request).await.map_err(Refusal::failed)?;
@@ -195,6 +181,7 @@ impl Replica {
             return yes_if(self.has_removed(from, term).await).map(|_| Reply::Removed);
         }
         let upto = self.raft.data_metrics().borrow_watched().local_committed;
+        self.indexes.announce(upto);
         // A heartbeat finds out a later term, or a log that has gone back.
         if last < upto || term != own_term {
             _ = self.raft.trigger().reset_backoff([from]).await;
@@ -219,6 +206,6 @@ impl Replica {
     }
 }
 
-fn yes_if(condition: bool) -> Answer {
+pub(super) fn yes_if(condition: bool) -> Answer {
     if condition { Ok(Reply::Yes) } else { Err(Refusal::No) }
 }

@@ -17,7 +17,7 @@ use crate::core::liveness::{
     Follower, FollowerTick, IDLE_PROBE_TICKS, LeaderAction, Leading, PROBE_TIMEOUT_TICKS,
 };
 use crate::core::recovery::Standing;
-use crate::engine::{self, Types, Vote};
+use crate::engine::{self, LogId, Types, Vote};
 use crate::machine::Members;
 use crate::wire::{Commit, Message, Reply};
 
@@ -44,6 +44,8 @@ pub struct Timers {
     /// Who has probed this leader since a quorum last had.
     probers: BTreeSet<ReplicaId>,
     last_acknowledged: Option<openraft::TokioInstant>,
+    /// Where this leader's log ended a tick ago.
+    last_log_end: Option<LogId>,
 }
 
 impl Timers {
@@ -57,6 +59,7 @@ impl Timers {
             probing: false,
             probers: BTreeSet::new(),
             last_acknowledged: None,
+            last_log_end: None,
         }
     }
 
@@ -226,22 +229,6 @@ impl Replica {
         }
     }
 
-    /// A group's first election. A founder that comes late must not depose anyone.
-    pub fn campaign_first(self: &Arc<Self>) {
-        self.spawn(|replica| async move {
-            let late =
-                replica.standing() == Standing::Recovering || replica.vote().leader_id.term > 0;
-            _ = replica.status.subscribe().wait_for(|status| !status.recovering).await;
-            replica.campaign(late).await;
-        });
-    }
-
-    async fn campaign(&self, pre_vote: bool) {
-        if self.may_campaign() {
-            _ = self.raft.trigger().elect(pre_vote).await;
-        }
-    }
-
     pub fn heartbeat(self: &Arc<Self>) {
         self.spawn(|replica| async move { replica.raft.trigger().heartbeat().await });
     }
@@ -286,7 +273,7 @@ impl Replica {
             self.search(&timers.members);
         }
         if actions.campaign {
-            self.spawn(|replica| async move { replica.campaign(true).await });
+            self.spawn(Self::campaign);
         }
     }
 
@@ -295,6 +282,11 @@ impl Replica {
             let metrics = self.raft.data_metrics();
             let metrics = metrics.borrow_watched();
             let acknowledged = metrics.last_quorum_acked.map(|at| at.into_inner());
+            if std::mem::replace(&mut timers.last_log_end, metrics.last_log)
+                > metrics.local_committed
+            {
+                self.network.followers.hurry();
+            }
             (acknowledged, metrics.last_log > metrics.local_committed)
         };
         let is_news = std::mem::replace(&mut timers.last_acknowledged, acknowledged)

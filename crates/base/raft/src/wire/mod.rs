@@ -37,12 +37,29 @@ pub struct Envelope {
     pub message: Message,
 }
 
+impl Envelope {
+    /// Whether one answer serves both.
+    fn is_same_read(&self, other: &Self) -> bool {
+        (self.group, self.from, self.to) == (other.group, other.from, other.to)
+            && match (&self.message, &other.message) {
+                (Message::Confirm { term, .. }, Message::Confirm { term: same, .. }) => {
+                    term == same
+                }
+                (Message::UnconfirmedIndex, Message::UnconfirmedIndex) => true,
+                _ => false,
+            }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Message {
     /// `pipelined`: the append before it may still be on its way.
     Append {
         request: AppendEntriesRequest<Types>,
         pipelined: bool,
+        /// No quorum needs this follower now, so the next append will be late.
+        #[serde(with = "keyfall_types::since_v2")]
+        is_lazy: bool,
     },
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
@@ -122,7 +139,7 @@ pub struct Commit {
 
 pub type Answer = Result<Reply, Refusal>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Reply {
     Yes,
     Appended(Option<LogId>),

@@ -7,27 +7,92 @@ use std::time::Duration;
 use keyfall_net::{Net, Queue, RpcError};
 use keyfall_types::NodeId;
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use super::{Answer, Batch, Bulk, Envelope, Message};
+use crate::core::spacing::Spacing;
 use crate::{GroupKey, ReplicaId};
-
-const MERGED_CALLS_UNDER_WAY: usize = 3;
 
 /// With how long its sender will wait.
 type Waiting = (Envelope, Duration);
 
-/// A call is answered when its slowest message is, so those that wait for a disk travel apart.
+/// A call is answered when its slowest message is, so each kind travels apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Pace {
+enum Kind {
+    /// Answered from memory, and the same for all readers of a group.
+    Read,
     Quick,
     Synced,
 }
 
-type PeerQueue = Arc<Queue<Waiting, Answer>>;
+#[derive(Default)]
+struct PeerQueue {
+    waiting: Queue<Waiting, Answer>,
+    /// Only readers are reported to it, so it delays nothing else.
+    spacing: Mutex<Spacing>,
+}
+
+struct Reader<'a>(&'a PeerQueue);
+
+impl Drop for Reader<'_> {
+    fn drop(&mut self) {
+        self.0.spacing.lock().handle_reader_left();
+    }
+}
+
+impl PeerQueue {
+    fn due(&self) -> Option<Instant> {
+        self.spacing.lock().due(Instant::now())
+    }
+
+    async fn call(
+        &self,
+        net: &Net,
+        to: NodeId,
+        batch: Batch,
+        timeout: Duration,
+    ) -> Result<Vec<Answer>, RpcError> {
+        let began = Instant::now();
+        self.spacing.lock().handle_sent(began);
+        let answers = net.call(to, batch, timeout).await?;
+        self.spacing.lock().handle_answered(began.elapsed());
+        Ok(answers)
+    }
+
+    async fn drain(self: Arc<Self>, net: Net, to: NodeId) {
+        loop {
+            while let Some(due) = self.due().filter(|_| !self.waiting.has_full_batch()) {
+                sleep_until(due).await;
+            }
+            let Some(batch) = self.waiting.take(|(envelope, _)| envelope.message.bytes() as usize)
+            else {
+                return;
+            };
+            let timeout = batch.iter().map(|((_, timeout), _)| *timeout).max().unwrap_or_default();
+            let (mut envelopes, mut callers) = (Vec::<Envelope>::new(), Vec::new());
+            for ((envelope, _), caller) in batch {
+                let same = envelopes.iter().position(|earlier| earlier.is_same_read(&envelope));
+                callers.push((caller, same.unwrap_or(envelopes.len())));
+                envelopes.extend(same.is_none().then_some(envelope));
+            }
+            let answers = self.call(&net, to, Batch(envelopes), timeout).await;
+            callers.into_iter().for_each(|(caller, at)| _ = caller.send(answer_at(&answers, at)));
+        }
+    }
+}
+
+fn answer_at(answers: &Result<Vec<Answer>, RpcError>, at: usize) -> Answer {
+    answers
+        .as_ref()
+        .map_err(RpcError::clone)?
+        .get(at)
+        .cloned()
+        .unwrap_or(Err(RpcError::Broken.into()))
+}
 
 pub struct PeerQueues {
     net: Net,
-    queues: Mutex<BTreeMap<(NodeId, Pace), PeerQueue>>,
+    queues: Mutex<BTreeMap<(NodeId, Kind), Arc<PeerQueue>>>,
 }
 
 impl PeerQueues {
@@ -35,41 +100,27 @@ impl PeerQueues {
         Arc::new(Self { net, queues: Mutex::default() })
     }
 
-    async fn send_alone(&self, envelope: Envelope, timeout: Duration) -> Answer {
-        let answer = self.net.call(envelope.to.node, Batch(vec![envelope]), timeout).await?.pop();
-        answer.unwrap_or(Err(RpcError::Broken.into()))
-    }
-
-    async fn merge(&self, pace: Pace, envelope: Envelope, timeout: Duration) -> Answer {
+    /// A message joins only a call that has not left, so its answer is later than it is.
+    async fn merge(&self, kind: Kind, envelope: Envelope, timeout: Duration) -> Answer {
         let to = envelope.to.node;
-        let queue = self.queues.lock().entry((to, pace)).or_default().clone();
-        // Other quick messages come from many groups at once, so they are worth a task that merges.
-        let is_leaders_round =
-            matches!(envelope.message, Message::Confirm { leader, .. } if leader == envelope.from);
-        if (pace == Pace::Synced || is_leaders_round)
-            && let Some(_turn) = queue.turn()
+        let queue = self.queues.lock().entry((to, kind)).or_default().clone();
+        let _reader = (kind == Kind::Read).then(|| {
+            queue.spacing.lock().handle_reader_came();
+            Reader(&queue)
+        });
+        // Quick messages come from many groups at once, so they are worth a task that merges.
+        if kind != Kind::Quick
+            && queue.due().is_none()
+            && let Some(_turn) = queue.waiting.turn()
         {
-            return self.send_alone(envelope, timeout).await;
+            return answer_at(&queue.call(&self.net, to, Batch(vec![envelope]), timeout).await, 0);
         }
-        let start = || _ = tokio::spawn(drain(self.net.clone(), to, queue.clone()));
-        let answered = queue.push((envelope, timeout), MERGED_CALLS_UNDER_WAY, start);
+        let most_calls = if kind == Kind::Read { 1 } else { 3 };
+        let start = || _ = tokio::spawn(queue.clone().drain(self.net.clone(), to));
+        let answered = queue.waiting.push((envelope, timeout), most_calls, start);
         match tokio::time::timeout(timeout, answered.or(Err(RpcError::Overloaded))?).await {
             Ok(answer) => answer.unwrap_or(Err(RpcError::Broken.into())),
             Err(_) => Err(RpcError::Timeout.into()),
-        }
-    }
-}
-
-async fn drain(net: Net, to: NodeId, queue: PeerQueue) {
-    while let Some(batch) = queue.take(|(envelope, _)| envelope.message.bytes() as usize) {
-        let timeout = batch.iter().map(|((_, timeout), _)| *timeout).max().unwrap_or_default();
-        let (envelopes, callers): (_, Vec<_>) =
-            batch.into_iter().map(|((envelope, _), caller)| (envelope, caller)).unzip();
-        let answers = net.call(to, Batch(envelopes), timeout).await;
-        let answers = answers
-            .unwrap_or_else(|error| callers.iter().map(|_| Err(error.clone().into())).collect());
-        for (caller, answer) in callers.into_iter().zip(answers) {
-            _ = caller.send(answer);
         }
     }
 }
@@ -86,19 +137,20 @@ impl Link {
     pub async fn send(&self, to: ReplicaId, message: Message, timeout: Duration) -> Answer {
         let (queues, net) = (&self.queues, &self.queues.net);
         let envelope = Envelope { group: self.group, from: self.me, to, message };
-        match &envelope.message {
-            Message::Append { request, pipelined } if *pipelined || !request.entries.is_empty() => {
-                queues.merge(Pace::Synced, envelope, timeout).await
+        let kind = match &envelope.message {
+            Message::Append { request, pipelined, .. }
+                if *pipelined || !request.entries.is_empty() =>
+            {
+                Kind::Synced
             }
-            Message::Append { .. }
-            | Message::Probe { .. }
-            | Message::Confirm { .. }
-            | Message::UnconfirmedIndex => queues.merge(Pace::Quick, envelope, timeout).await,
+            Message::Append { .. } | Message::Probe { .. } => Kind::Quick,
+            Message::Confirm { .. } | Message::UnconfirmedIndex => Kind::Read,
             Message::SnapshotPieces { .. } | Message::SnapshotEnd { .. } => {
-                net.call(to.node, Bulk(envelope), timeout).await?
+                return net.call(to.node, Bulk(envelope), timeout).await?;
             }
             // The rest may wait for a third node, and must hold up nothing else.
-            _ => queues.send_alone(envelope, timeout).await,
-        }
+            _ => return answer_at(&net.call(to.node, Batch(vec![envelope]), timeout).await, 0),
+        };
+        queues.merge(kind, envelope, timeout).await
     }
 }

@@ -1,6 +1,7 @@
 //! A machine that lists its commands, and reaches the disk only when told to.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
@@ -45,7 +46,13 @@ impl Journals {
         let state = self.disk.read_file(&name).ok().flatten();
         let state = state.map(|bytes| postcard::from_bytes(&bytes).unwrap());
         let state = Mutex::new(state.unwrap_or_default());
-        let journal = Arc::new(Journal { group, name, state, owner: self.me.clone() });
+        let journal = Arc::new(Journal {
+            group,
+            name,
+            state,
+            owner: self.me.clone(),
+            applies: AtomicU64::new(0),
+        });
         self.opened.lock().insert(group, journal.clone());
         journal
     }
@@ -63,6 +70,7 @@ pub struct Journal {
     name: String,
     state: Mutex<(Applied, Vec<Bytes>)>,
     owner: Weak<Journals>,
+    pub applies: AtomicU64,
 }
 
 impl Journal {
@@ -86,6 +94,7 @@ impl Machine for Journal {
                 owner.found(Founding { group, members, first_leader: NodeId(1), parent }).await;
             }
         }
+        self.applies.fetch_add(1, Ordering::Relaxed);
         let mut state = self.state.lock();
         state.0 = applied;
         let reply = |entry: Entry| {
