@@ -1,7 +1,5 @@
 //! The parts of a storage node, in the order in which they start.
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result};
 use keyfall_catalog::{Catalog, Ranges};
 use keyfall_custodian::{Custodian, Opener};
@@ -49,7 +47,8 @@ impl StorageParts {
 
         let custodian_keys = CustodianKeys::new(custodian_net, member.clone());
         let opener = Opener::new(store.clone(), keys.clone(), custodian_keys, member.clone());
-        let replicas = Replicas::new(net.clone(), member.clone(), keys.clone());
+        let replicas =
+            Replicas::new(net.clone(), member.clone(), keys.clone(), store.data_key_bytes());
         store.serve(&net, replicas.write_observer());
         opener.serve(&net);
         let catalog = Catalog::new(net.clone(), member.clone());
@@ -60,7 +59,7 @@ impl StorageParts {
             opener.clone(),
             catalog.clone(),
         );
-        let custodian = Custodian::start(opener, Arc::new(repair.clone()));
+        let custodian = Custodian::start(opener);
         let repairing = AbortOnDropHandle::new(tokio::spawn(repair.run()));
 
         let gateway =

@@ -8,14 +8,18 @@
 //! | One read or write at a time, of a few milliseconds | `scheduler`, `pace` | The disk's queue short |
 //! | A rate that falls with the harm that clients come to | `pace` | Clear of caps on the disk and the cores |
 //! | A share of that rate for each [`Class`] | `queue` | Every class moving |
+//!
+//! Each piece of lasting work is a [`Task`], which the scheduler runs, retries and lists in the metrics.
 
 mod class;
 mod metrics;
 mod pace;
 mod queue;
 mod scheduler;
+mod task;
 mod throttle;
 
 pub use class::Class;
 pub use scheduler::{Scheduler, Turn};
+pub use task::{Next, Task};
 pub use throttle::Throttle;

@@ -7,11 +7,13 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+pub type Tasks = Family<[(&'static str, String); 4], Gauge>;
 type Seconds = Counter<f64, AtomicU64>;
 
 #[derive(Default)]
 pub struct Metrics {
     pub bytes: Family<[(&'static str, &'static str); 1], Counter>,
+    pub tasks: Tasks,
     pub disk: Seconds,
     pub harm_by_disk: Seconds,
     pub harm_by_lag: Seconds,
@@ -22,6 +24,7 @@ pub struct Metrics {
 impl Metrics {
     pub fn register(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("background");
+        registry.register("task", "Each task that is running, and its state", self.tasks.clone());
         registry.register("bytes", "Bytes that each class has worked on", self.bytes.clone());
         registry.register("disk_seconds", "Time in its reads and writes", self.disk.clone());
         let help = "Seconds' worth of requests that waited too long for the disk beside it";

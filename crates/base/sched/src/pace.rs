@@ -113,6 +113,8 @@ impl Pace {
     pub fn observe_transfer(&mut self, bytes: usize, took: Duration) {
         let limit = if self.has_clients() { BLOCK_TAKES } else { BLOCK_TAKES_WITHOUT_CLIENTS };
         if bytes >= self.block_bytes() / 2 {
+            // Only here, as work that leaves the disk alone says nothing about it.
+            self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.mean_bytes_per_s);
             // Settles where three in four are quick enough, whatever the slowest take.
             let bytes = self.block_bytes * if took <= limit { 1.05 } else { 0.86 };
             self.block_bytes = bytes.clamp(*BLOCK_BYTES.start(), *BLOCK_BYTES.end());
@@ -126,7 +128,6 @@ impl Pace {
         let follow = |mean: &mut f64, count| *mean += weight * (count as f64 / elapsed_s - *mean);
         follow(&mut self.mean_bytes_per_s, seen.background_bytes);
         follow(&mut self.requests_per_s, seen.requests);
-        self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.mean_bytes_per_s);
         self.since_request =
             if seen.requests > 0 { Duration::ZERO } else { self.since_request + seen.elapsed };
         let harm = self.harm_in(seen);
@@ -203,6 +204,7 @@ mod tests {
                 lag: ms(lag),
             };
             pace.observe(&seen, 24e6);
+            pace.observe_transfer(pace.block_bytes(), ms(2));
             (bytes, total) = (bytes + seen.background_bytes as f64, total + elapsed);
         }
         bytes / total.as_secs_f64()

@@ -100,6 +100,10 @@ impl Default for Scheduler {
 }
 
 impl Scheduler {
+    pub(crate) fn metrics(&self) -> &Metrics {
+        &self.0.metrics
+    }
+
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.0.metrics.register(registry);
     }

@@ -159,7 +159,8 @@ async fn shares(scheduler: &Scheduler, classes: &[Class], wait: Duration) -> Vec
         let mut bytes = 0;
         let forever = async {
             loop {
-                let _turn = scheduler.turn(class, 250_000).await;
+                let turn = scheduler.turn(class, 250_000).await;
+                turn.record_transfer(scheduler.block_bytes(), Duration::ZERO);
                 scheduler.record_request(wait);
                 sleep(Duration::from_millis(1)).await;
                 bytes += 250_000;

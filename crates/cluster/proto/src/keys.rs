@@ -24,7 +24,7 @@ pub const CREDENTIAL_KEY: (TenantId, KeyVersion) = (TenantId(0), KeyVersion::FIR
 pub const SEALING_KEY: (TenantId, KeyVersion) = (TenantId(u64::MAX), KeyVersion::FIRST);
 
 /// Seals one chunk.
-#[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 pub struct DataKey(pub [u8; 32]);
 
 impl fmt::Debug for DataKey {

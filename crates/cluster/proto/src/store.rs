@@ -6,6 +6,7 @@ use keyfall_types::{ChunkId, GroupEpoch, GroupId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{ChunkRef, Record};
+use crate::keys::DataKey;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum StoreError {
@@ -41,6 +42,9 @@ pub struct PutCopy {
     pub epoch: GroupEpoch,
     /// The sender's view. A store that is behind it catches up first.
     pub revision: Revision,
+    /// The record's own, so that the holder need not ask a key node for it.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub data_key: Option<DataKey>,
 }
 
 /// Opens this node's copy, through the custodian if its key is revoked. The reply is plaintext.

@@ -8,8 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use async_trait::async_trait;
-use keyfall_custodian::{Custodian, Opener, Rescue, Rescuer};
+use keyfall_custodian::{Custodian, Opener};
 use keyfall_disk::{Disk, RealDisk};
 use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
 use keyfall_member::Member;
@@ -30,15 +29,6 @@ const ME: NodeId = NodeId(1);
 const KEY_NODES: [NodeId; 2] = [NodeId(10), NodeId(11)];
 const TENANT: TenantId = TenantId(7);
 const GROUPS: u32 = 30;
-
-struct NoPeers;
-
-#[async_trait]
-impl Rescuer for NoPeers {
-    async fn rescue(&self, _: GroupId, _: ChunkId, _: Option<Owner>) -> Rescue {
-        Rescue::NoGoodCopy
-    }
-}
 
 fn view(active: u32) -> ClusterView {
     let mut view = FakeKeyService::view(&KEY_NODES, TENANT, active);
@@ -125,7 +115,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let keys = KeyClient::new(network.join(ME, Role::Storage), member.clone());
     let custodian_keys = CustodianKeys::new(network.join(ME, Role::Custodian), member.clone());
     let opener = Opener::new(store.clone(), keys, custodian_keys, member);
-    let _custodian = Custodian::start(opener, Arc::new(NoPeers));
+    let _custodian = Custodian::start(opener);
     let sweep = async {
         while control.clean_reports().is_empty() {
             tokio::time::sleep(Duration::from_millis(10)).await;

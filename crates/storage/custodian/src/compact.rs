@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use keyfall_sched::Class;
-use keyfall_store::Amount;
+use keyfall_sched::{Class, Next, Task};
+use keyfall_types::Backoff;
 use tokio::time::sleep;
 
 use crate::plan::{self, Step};
-use crate::rewriter::{Overseer, RewriteError, Rewriter};
+use crate::rewriter::{RewriteError, Rewriter};
+use crate::steering::Steered;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 const PLAN_HOLDS_FOR: Duration = Duration::from_mins(1);
@@ -17,42 +18,33 @@ const CATCH_UP_IN: Duration = Duration::from_mins(10);
 /// So that one step's sync and unlink overlap another's copying.
 const STEPS_AT_ONCE: usize = 2;
 
-/// Compaction answers to the scheduler alone.
-struct Unwatched;
+pub struct Compaction(pub Rewriter);
 
-impl Overseer for Unwatched {
-    fn class(&self) -> Class {
-        Class::Compaction
-    }
+impl Task for Compaction {
+    const NAME: &'static str = "compact";
+    const CLASS: Class = Class::Compaction;
+    const RETRY: Backoff = Backoff::between(LOOK_EVERY, LOOK_EVERY);
+    type Error = RewriteError;
 
-    async fn before_block(&self, _: usize) -> Result<(), RewriteError> {
-        Ok(())
-    }
-
-    fn after_block(&self, _: Amount) {}
-}
-
-pub async fn keep_compacting(rewriter: Rewriter) {
-    let store = &rewriter.store;
-    loop {
-        sleep(LOOK_EVERY).await;
+    async fn step(&mut self) -> Result<Next, RewriteError> {
+        let Self(rewriter) = &*self;
+        let (store, member) = (&rewriter.opener.store, &rewriter.opener.member);
         rewriter.buffers.shrink();
-        let member = &rewriter.opener.member;
-        member.wait_for_lease().await;
-        let view = member.view();
-        let (mut segments, is_fenced) = (store.segment_infos(), store.fenced());
-        segments.retain(|segment| !is_fenced(segment.name.key) && !segment.name.is_foreign(&view));
+        let (mut segments, is_fenced, view) =
+            (store.segment_infos(), store.fenced(), member.view());
+        segments.retain(|s| !is_fenced(s.name.key) && !s.name.is_foreign(&view));
         let plan = plan::compaction(segments, store.segment_bytes());
         let due_bytes: u64 = plan.steps.iter().flatten().map(|s| s.live_bytes).sum();
-        store.scheduler().set_need(Class::Compaction, due_bytes as f64 / CATCH_UP_IN.as_secs_f64());
+        member.scheduler().set_need(Self::CLASS, due_bytes as f64 / CATCH_UP_IN.as_secs_f64());
         plan.seal.into_iter().for_each(|key| store.seal(key));
-        let steps = stream::iter(plan.steps)
-            .take_until(sleep(PLAN_HOLDS_FOR))
-            .map(|step| compact(&rewriter, step));
-        let failures = steps.buffer_unordered(STEPS_AT_ONCE).filter_map(async |done| done.err());
-        if let Some(error) = failures.collect::<Vec<_>>().await.first() {
-            tracing::warn!(%error, "cannot compact; trying again soon");
-        }
+        let steps = stream::iter(plan.steps).take_until(sleep(PLAN_HOLDS_FOR));
+        let outcomes = steps.map(|step| compact(rewriter, step)).buffer_unordered(STEPS_AT_ONCE);
+        outcomes.collect::<Vec<_>>().await.into_iter().collect::<Result<(), _>>()?;
+        Ok(Next::Wait)
+    }
+
+    async fn wait(&mut self) {
+        sleep(LOOK_EVERY).await;
     }
 }
 
@@ -60,12 +52,13 @@ async fn compact(rewriter: &Rewriter, step: Step) -> Result<(), RewriteError> {
     let mut sources = Vec::new();
     for segment in &step {
         // A damaged copy would keep its segment anyway, until repair has replaced it.
-        match rewriter.store.claim(segment.name.id).filter(|claim| claim.damaged().is_empty()) {
+        let (store, id) = (&rewriter.opener.store, segment.name.id);
+        match store.claim(id).filter(|_| store.damaged_in(id).is_empty()) {
             Some(claim) if !claim.unlink_if_empty().await? => {
                 sources.push(rewriter.source(claim).await?);
             }
             _ => {}
         }
     }
-    rewriter.rewrite(sources, step[0].name.key, &Unwatched).await
+    rewriter.rewrite(sources, step[0].name.key, Class::Compaction, &Steered::default()).await
 }

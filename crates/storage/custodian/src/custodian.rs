@@ -3,72 +3,33 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use keyfall_key_client::{CustodianKeys, KeyClient};
-use keyfall_member::Member;
-use keyfall_proto::view::{ClusterView, changes};
-use keyfall_store::Store;
+use keyfall_proto::view::{ClusterView, Steering, changes};
 use keyfall_types::TenantId;
-use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::compact::keep_compacting;
+use crate::compact::Compaction;
 use crate::opener::Opener;
-use crate::progress::Progress;
-use crate::rescue::Rescuer;
+use crate::prefetch::Prefetch;
 use crate::rewriter::Rewriter;
-use crate::sweep::{Orders, Sweep};
-use crate::walk::Walks;
-
-pub const LARGE_RUNS_AT_ONCE: usize = 3;
-/// A small run is mostly waiting, for keys and for syncs.
-const SMALL_RUNS_AT_ONCE: usize = 16;
-
-/// What all sweeps on a node share.
-pub struct Workshop {
-    pub store: Store,
-    pub member: Member,
-    pub keys: KeyClient,
-    pub custodian_keys: CustodianKeys,
-    pub rescuer: Arc<dyn Rescuer>,
-    pub rewriter: Rewriter,
-    pub walks: Walks,
-    pub progress: Progress,
-    /// These bound the keys in memory and the space that outputs take. Small jobs have their own, as
-    /// the operator may have limited a large one to a crawl.
-    pub small_lane: Semaphore,
-    pub large_lane: Semaphore,
-}
+use crate::sweep::{AllSweeps, Orders, Sweep};
 
 /// Works until it is stopped or dropped.
 pub struct Custodian {
-    tasks: [AbortOnDropHandle<()>; 3],
+    tasks: [AbortOnDropHandle<()>; 4],
 }
 
 impl Custodian {
-    pub fn start(opener: Opener, rescuer: Arc<dyn Rescuer>) -> Self {
-        let Opener { store, keys, custodian_keys, member } = opener.clone();
-        let rewriter = Rewriter { store: store.clone(), opener, buffers: Arc::default() };
-        let progress = Progress::default();
+    pub fn start(opener: Opener) -> Self {
+        let Opener { member, misses, .. } = opener.clone();
+        let rewriter = Rewriter { opener: opener.clone(), buffers: Arc::default() };
+        let all = Arc::new(AllSweeps::new(rewriter.clone()));
         let help = "Bytes that sweeps have rewritten on this node";
-        member.metrics().lock().register("swept_bytes", help, progress.swept_bytes.clone());
-        let shop = Arc::new(Workshop {
-            store,
-            member,
-            keys,
-            custodian_keys,
-            rescuer,
-            rewriter: rewriter.clone(),
-            walks: Walks::default(),
-            progress,
-            small_lane: Semaphore::new(SMALL_RUNS_AT_ONCE),
-            large_lane: Semaphore::new(LARGE_RUNS_AT_ONCE),
-        });
+        member.metrics().lock().register("swept_bytes", help, all.reports.swept_bytes.clone());
         let tasks = [
-            tokio::spawn(keep_compacting(rewriter)),
-            tokio::spawn(follow_jobs(shop.clone())),
-            tokio::spawn(
-                async move { shop.progress.keep_publishing(&shop.store, &shop.member).await },
-            ),
+            tokio::spawn(member.scheduler().run(Compaction(rewriter))),
+            tokio::spawn(member.scheduler().run(Prefetch { opener, misses })),
+            tokio::spawn(follow_jobs(all.clone())),
+            tokio::spawn(async move { all.reports.keep_publishing(&member).await }),
         ];
         Self { tasks: tasks.map(AbortOnDropHandle::new) }
     }
@@ -80,14 +41,19 @@ impl Custodian {
 }
 
 /// The versions come from the view whose fences are stored, and the steering from the newest.
-fn orders_for(tenant: TenantId, fenced: &ClusterView, newest: &ClusterView) -> Option<Orders> {
+fn orders_for(
+    tenant: TenantId,
+    fenced: &ClusterView,
+    newest: &ClusterView,
+) -> Option<(Orders, Steering)> {
     let (fenced, newest) = (fenced.tenants.get(&tenant)?, newest.tenants.get(&tenant)?);
     let revoked = fenced.revoked_versions().collect();
-    Some(Orders { job: fenced.job?, revoked, steering: newest.steering })
+    Some((Orders { job: fenced.job?, revoked }, newest.steering))
 }
 
-async fn follow_jobs(shop: Arc<Workshop>) {
-    let (mut fenced_views, mut views) = (shop.store.fenced_view(), shop.member.watch());
+async fn follow_jobs(all: Arc<AllSweeps>) {
+    let Opener { store, member, .. } = &all.rewriter.opener;
+    let (mut fenced_views, mut views) = (store.fenced_view(), member.watch());
     let mut seen: [Arc<ClusterView>; 2] = Default::default();
     let mut sweeps = BTreeMap::<TenantId, (Arc<Sweep>, AbortOnDropHandle<()>)>::new();
     loop {
@@ -95,25 +61,25 @@ async fn follow_jobs(shop: Arc<Workshop>) {
         let pairs = seen.iter().zip(&now);
         let changed = pairs.flat_map(|(old, new)| changes(&old.tenants, &new.tenants));
         let mut changed: BTreeSet<_> = changed.map(|(tenant, _)| *tenant).collect();
-        let lacks_keys = now[1].is_denied_keys(shop.member.me());
-        if lacks_keys != seen[1].is_denied_keys(shop.member.me()) {
+        let lacks_keys = now[1].is_denied_keys(member.me());
+        if lacks_keys != seen[1].is_denied_keys(member.me()) {
             changed.extend(sweeps.keys());
         }
         for tenant in changed {
             let mut orders = orders_for(tenant, &now[0], &now[1]);
             // An evicted node gets no keys. It erases its files instead, and reports all the same.
-            orders.iter_mut().for_each(|orders| orders.steering.paused |= lacks_keys);
-            if let Some(((sweep, _), orders)) = sweeps.get(&tenant).zip(orders.as_ref())
+            orders.iter_mut().for_each(|(_, steering)| steering.paused |= lacks_keys);
+            if let Some(((sweep, _), (orders, steering))) = sweeps.get(&tenant).zip(orders.as_ref())
                 && sweep.orders().job.id == orders.job.id
             {
-                sweep.give_orders(orders.clone());
+                sweep.give_orders(orders.clone(), *steering);
                 continue;
             }
             sweeps.remove(&tenant);
-            shop.progress.hide(&shop.member, tenant);
-            if let Some(orders) = orders {
-                let sweep = Sweep::new(tenant, orders);
-                let task = tokio::spawn(sweep.clone().run(shop.clone()));
+            all.reports.hide(member, tenant);
+            if let Some((orders, steering)) = orders {
+                let sweep = Sweep::new(all.clone(), tenant, orders, steering);
+                let task = tokio::spawn(member.scheduler().run(sweep.task()));
                 sweeps.insert(tenant, (sweep, AbortOnDropHandle::new(task)));
             }
         }

@@ -2,7 +2,7 @@
 //! compaction.
 //!
 //! A segment's way through a job: `sweep` has `plan` pick it and `rekey` fetch its keys; `rewriter`
-//! reads it, has `rekey` seal and check each copy, swaps the index and unlinks it; `rescue` replaces
+//! reads it, has `rekey` seal and check each copy, swaps the index and unlinks it; repair replaces
 //! what would not open; and `walk` proves that no file is left.
 
 mod buffers;
@@ -10,13 +10,13 @@ mod compact;
 mod custodian;
 mod opener;
 mod plan;
+mod prefetch;
 mod progress;
 mod rekey;
-mod rescue;
 mod rewriter;
+mod steering;
 mod sweep;
 mod walk;
 
 pub use custodian::Custodian;
 pub use opener::Opener;
-pub use rescue::{Rescue, Rescuer};

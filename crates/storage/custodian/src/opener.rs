@@ -1,6 +1,7 @@
 //! Opens this node's copies for clients and for repair. Revoked data keys never leave this crate.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
@@ -13,9 +14,10 @@ use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose};
 use keyfall_proto::store::{ReadChunk, StoreError};
 use keyfall_proto::view::KeyState;
-use keyfall_store::{Reader, SegmentKey, Store};
+use keyfall_store::{Place, Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, TenantId};
 
+use crate::prefetch::Misses;
 use crate::rekey::{Flaw, Rekey, fetch_keys};
 
 const EXPORT_READS_AT_ONCE: usize = 4;
@@ -29,6 +31,7 @@ pub struct Opener {
     pub(crate) keys: KeyClient,
     pub(crate) custodian_keys: CustodianKeys,
     pub(crate) member: Member,
+    pub(crate) misses: Arc<Misses>,
 }
 
 fn envelope_of(header: &RecordHeader) -> Envelope {
@@ -50,7 +53,7 @@ impl Opener {
         custodian_keys: CustodianKeys,
         member: Member,
     ) -> Self {
-        Self { store, keys, custodian_keys, member }
+        Self { store, keys, custodian_keys, member, misses: Arc::default() }
     }
 
     pub fn serve(&self, net: &Net) {
@@ -71,12 +74,12 @@ impl Opener {
         if !self.member.has_lease() {
             return Err(StoreError::NoLease);
         }
-        let (record, _) = self.store.read_placed(chunk.group, chunk.id, Reader::Client).await?;
+        let (record, place) = self.store.read_placed(chunk.group, chunk.id, Reader::Client).await?;
         let envelope = envelope_of(&record.header);
         if envelope.tenant != tenant {
             return Err(StoreError::NotHere);
         }
-        match self.unwrap(envelope).await.map(|key| open(&key, record)) {
+        match self.unwrap(envelope, place).await.map(|key| open(&key, record)) {
             Ok(Some(plaintext)) => Ok(plaintext),
             Err(error @ KeyError::Unavailable(_)) => Err(StoreError::Key(error.to_string())),
             _ => self.examine(chunk.group, chunk.id, Purpose::Read).await,
@@ -105,7 +108,10 @@ impl Opener {
                 unwrapped = self.custodian_keys.unwrap_fitting(envelope, purpose, fits).await;
             }
             match unwrapped {
-                Ok(_) => return Ok(plaintext.expect("the key fitted")),
+                Ok(key) => {
+                    self.store.keep_data_keys(place.segment, &[(place.offset, key)]);
+                    return Ok(plaintext.expect("the key fitted"));
+                }
                 Err(KeyError::BadWrap) => self.store.mark_unopenable(group, chunk, place),
                 Err(error) if self.store.is_at(group, chunk, place) => {
                     return Err(StoreError::Key(error.to_string()));
@@ -116,10 +122,13 @@ impl Opener {
         }
     }
 
-    async fn unwrap(&self, envelope: Envelope) -> Result<DataKey, KeyError> {
+    async fn unwrap(&self, envelope: Envelope, place: Place) -> Result<DataKey, KeyError> {
+        if let Some(key) = self.store.data_key(place) {
+            return Ok(key);
+        }
         match self.keys.unwrap(envelope).await {
             Err(KeyError::Revoked) => self.custodian_keys.unwrap_for_read(envelope).await,
-            other => other,
+            other => other.inspect(|_| self.misses.count(place.segment)),
         }
     }
 

@@ -2,12 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use keyfall_member::Member;
 use keyfall_sched::Class;
-use keyfall_store::Store;
 use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -22,15 +21,15 @@ const PUBLISH_AT_MOST_EVERY: Duration = Duration::from_millis(25);
 const MAX_SWEEPS_SHOWN: usize = 32;
 
 #[derive(Default)]
-pub struct Progress {
-    unfinished: Mutex<BTreeMap<TenantId, Arc<Sweep>>>,
+pub struct ProgressReports {
+    unfinished: Mutex<BTreeMap<TenantId, Weak<Sweep>>>,
     changed: Notify,
     pub swept_bytes: Counter,
 }
 
-impl Progress {
+impl ProgressReports {
     pub fn show(&self, sweep: &Arc<Sweep>) {
-        self.unfinished.lock().insert(sweep.tenant, sweep.clone());
+        self.unfinished.lock().insert(sweep.tenant, Arc::downgrade(sweep));
         self.changed.notify_one();
     }
 
@@ -42,7 +41,7 @@ impl Progress {
         }
     }
 
-    pub async fn keep_publishing(&self, store: &Store, member: &Member) {
+    pub async fn keep_publishing(&self, member: &Member) {
         let (mut measured_at, mut measured_bytes, mut bytes_per_s) = (Instant::now(), 0, 0);
         loop {
             if measured_at.elapsed() >= PUBLISH_EVERY {
@@ -50,7 +49,7 @@ impl Progress {
                 bytes_per_s = (bytes as f64 / measured_at.elapsed().as_secs_f64()) as u64;
                 (measured_at, measured_bytes) = (Instant::now(), measured_bytes + bytes);
             }
-            if self.publish(store, member, bytes_per_s) {
+            if self.publish(member, bytes_per_s) {
                 sleep(PUBLISH_AT_MOST_EVERY).await;
                 timeout(PUBLISH_EVERY, self.changed.notified()).await.ok();
             } else {
@@ -61,21 +60,21 @@ impl Progress {
     }
 
     /// Returns whether any sweep is unfinished.
-    fn publish(&self, store: &Store, member: &Member, bytes_per_s: u64) -> bool {
+    fn publish(&self, member: &Member, bytes_per_s: u64) -> bool {
         let unfinished = self.unfinished.lock();
         let now = member.control_clock().unwrap_or_else(Timestamp::now);
         let (margin, mut need, mut sweeps) =
             (member.view().settings.job_deadline / 2, 0.0, Vec::new());
-        for (tenant, sweep) in &*unfinished {
-            let (progress, orders) = (sweep.progress(store), sweep.orders());
-            if !orders.steering.paused {
+        for sweep in unfinished.values().filter_map(Weak::upgrade) {
+            let (progress, orders) = (sweep.progress(), sweep.orders());
+            if !sweep.steered.is_paused() {
                 // Aimed at half time, which leaves room for the proof and for a rebuild.
                 let time_left = orders.job.deadline.since(now).saturating_sub(margin);
                 need += progress.bytes_left as f64 / time_left.as_secs_f64().max(1.0);
             }
-            sweeps.push((*tenant, progress));
+            sweeps.push((sweep.tenant, progress));
         }
-        store.scheduler().set_need(Class::Sweep, need);
+        member.scheduler().set_need(Class::Sweep, need);
         sweeps.sort_by_key(|(_, p)| {
             (p.stuck.is_empty() && p.trouble.is_none(), Reverse(p.bytes_left))
         });

@@ -8,16 +8,19 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::{BLOCK_BYTES, Queue};
-use keyfall_proto::keys::{KeyError, Purpose};
+use keyfall_proto::keys::{Envelope, KeyError, Purpose};
 use keyfall_proto::store::StoreError;
 use keyfall_sched::{Class, Turn};
 use keyfall_store::format::footer::Listed;
 use keyfall_store::format::record::{Head, head_len};
-use keyfall_store::{Amount, Block, Claim, Listing, Output, Place, Rewritten, SegmentKey, Store};
+use keyfall_store::{
+    Amount, Block, Claim, Listing, Output, Place, PlacedKey, Rewritten, SegmentKey, Store,
+};
 
 use crate::buffers::{BufferPool, Buffers};
 use crate::opener::Opener;
 use crate::rekey::{Flaw, Rekey};
+use crate::steering::{Pending, Steered};
 
 /// Where in its buffer a block is read to, so that no new record reaches an old one that has yet to move.
 const READ_AT: usize = BLOCK_BYTES;
@@ -51,21 +54,14 @@ fn amount_of<'a>(copies: impl Iterator<Item = &'a Listed>) -> Amount {
     copies.map(|copy| Amount::of(&copy.entry)).sum()
 }
 
-/// Whoever ordered a rewrite. It may hold up or stop each block, and hears of those written.
-pub trait Overseer: Sync {
-    fn class(&self) -> Class;
-    fn max_block_bytes(&self) -> usize {
-        usize::MAX
-    }
-    fn before_block(&self, bytes: usize) -> impl Future<Output = Result<(), RewriteError>> + Send;
-    fn after_block(&self, written: Amount);
-    /// The blocks so far are in the store's totals now, or given up.
-    fn after_swap(&self) {}
+pub fn envelopes_of(listing: &Listing) -> impl Iterator<Item = Envelope> {
+    let SegmentKey { tenant, version } = listing.name.key;
+    let copies = listing.copies.iter();
+    copies.map(move |c| Envelope { tenant, version, chunk: c.entry.chunk, wrapped: c.wrapped_key })
 }
 
 #[derive(Clone)]
 pub struct Rewriter {
-    pub store: Store,
     pub opener: Opener,
     pub buffers: Arc<BufferPool>,
 }
@@ -83,6 +79,7 @@ struct Transfer {
 #[derive(Default)]
 struct Outcome {
     records: Vec<Rewritten>,
+    new_keys: Vec<PlacedKey>,
     suspects: Vec<Listed>,
 }
 
@@ -108,7 +105,7 @@ impl Rewriter {
         let name = claim.info.name;
         let listing = match claim.info.live_copies {
             0 => Listing { name, copies: Vec::new() },
-            _ => self.store.listing(name).await?,
+            _ => self.opener.store.listing(name).await?,
         };
         Ok(Source { claim, listing, keys: None })
     }
@@ -118,14 +115,15 @@ impl Rewriter {
         &self,
         sources: Vec<Source>,
         key: SegmentKey,
-        overseer: &impl Overseer,
+        class: Class,
+        steered: &Steered,
     ) -> Result<(), RewriteError> {
         let sources: Vec<_> = sources.into_iter().map(Arc::new).collect();
         let Amount { bytes, copies } = amount_of(sources.iter().flat_map(|s| &s.listing.copies));
         if copies > 0 {
-            let output = self.store.create_output(key, bytes as usize, copies as usize).await?;
-            let filled = self.fill(&output, &sources, overseer).await;
-            overseer.after_swap();
+            let output =
+                self.opener.store.create_output(key, bytes as usize, copies as usize).await?;
+            let filled = self.fill(&output, &sources, class, steered).await;
             let claim = output.claim().clone();
             drop(output);
             claim.unlink_if_empty().await?;
@@ -141,11 +139,14 @@ impl Rewriter {
         &self,
         output: &Arc<Output>,
         sources: &[Arc<Source>],
-        overseer: &impl Overseer,
+        class: Class,
+        steered: &Steered,
     ) -> Result<(), RewriteError> {
-        let block_bytes = || self.store.scheduler().block_bytes().min(overseer.max_block_bytes());
+        let pending = Pending::new(steered);
+        let block_bytes =
+            || self.opener.member.scheduler().block_bytes().min(steered.max_block_bytes());
         let transfers = stream::iter(lay_out(sources, &block_bytes)).boxed();
-        let transfers = transfers.map(|each| self.transfer(each, output, overseer));
+        let transfers = transfers.map(|each| self.transfer(each, output, class, &pending));
         let records = transfers.buffered(BLOCKS_PER_OUTPUT).try_concat().await?;
         Ok(output.swap(records).await?)
     }
@@ -154,18 +155,22 @@ impl Rewriter {
         &self,
         transfer: Transfer,
         output: &Arc<Output>,
-        overseer: &impl Overseer,
+        class: Class,
+        pending: &Pending<'_>,
     ) -> Result<Vec<Rewritten>, RewriteError> {
-        let (store, output, amount) = (self.store.clone(), output.clone(), transfer.amount);
-        overseer.before_block(transfer.block.span.len()).await?;
-        let turn = store.scheduler().turn(overseer.class(), transfer.block.span.len()).await;
+        let (store, output, amount) = (self.opener.store.clone(), output.clone(), transfer.amount);
+        let output_id = output.claim().info.name.id;
+        pending.steered.before_block(transfer.block.span.len()).await?;
+        let turn = store.scheduler().turn(class, transfer.block.span.len()).await;
         let pool = self.buffers.clone();
         let job = move || pool.lend(|buffers| transfer.run(&store, &output, buffers, &turn));
-        let Outcome { records, suspects } = self.store.disk().run(Queue::Background, job).await?;
+        let Outcome { records, suspects, new_keys } =
+            self.opener.store.disk().run(Queue::Background, job).await?;
+        self.opener.store.keep_data_keys(output_id, &new_keys);
         for copy in suspects {
             self.opener.examine(copy.group, copy.entry.chunk, Purpose::Sweep).await.ok();
         }
-        overseer.after_block(amount);
+        pending.add(amount);
         Ok(records)
     }
 }
@@ -201,7 +206,8 @@ impl Transfer {
     ) -> Outcome {
         let Source { listing, keys, .. } = &*self.source;
         let fetched = listing.find(&self.block, &block[READ_AT..][..len]);
-        let mut outcome = Outcome::default();
+        let mut outcome =
+            Outcome { new_keys: Vec::with_capacity(fetched.len()), ..Outcome::default() };
         let start = first.offset as usize;
         let (base, mut end) = (start - start % BLOCK_BYTES, start);
         for (at, (copy, found)) in self.block.copies.clone().zip(fetched) {
@@ -215,7 +221,9 @@ impl Transfer {
                 match keys {
                     None => readdress(head, slot, place),
                     Some(keys) => {
-                        rekey(head, slot, place, keys[at].as_ref().map_err(|f| *f)?, scratch)
+                        let key = keys[at].as_ref().map_err(|flaw| *flaw)?;
+                        outcome.new_keys.push((place.offset, key.new.key.clone()));
+                        rekey(head, slot, place, key, scratch)
                     }
                 }
             });

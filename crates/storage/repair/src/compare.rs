@@ -12,7 +12,7 @@ use crate::wire::{
 use crate::{QUICK_CALL, Repair, RepairError, SLOW_CALL};
 
 /// A thirty-second of a group at a time: about 200 KB of ids and digests on a full node.
-const SLICES_PER_LIST: usize = 8;
+pub const SLICES_PER_LIST: usize = 8;
 const LISTS_AT_ONCE: usize = 3;
 const HEADERS_PER_CALL: usize = 1024;
 

@@ -6,12 +6,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_proto::control::{DiskErased, GroupFilled};
 use keyfall_proto::view::{Group, Membership};
+use keyfall_sched::{Class, Next, Task};
 use keyfall_store::format::footer::Entry;
 use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval, sleep, timeout};
+use tokio::time::{Instant, interval, sleep};
 
-use crate::compare::Take;
+use crate::compare::{SLICES_PER_LIST, Take};
 use crate::duty::{
     Duty, Fill, Sources, awaits_unread_segments, covers_every_write, duty, judge_fill, may_drop,
 };
@@ -25,6 +27,66 @@ const FIRST_COMPARISON_WITHIN: Duration = Duration::from_secs(3);
 const ERASE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Most differences are writes that have not arrived yet.
 const TIME_TO_ARRIVE: Duration = Duration::from_millis(300);
+
+/// Ends once the group is neither kept on this node nor on its disk. Because one task does all of
+/// a group's work, a drop never runs beside a fill.
+struct GroupTask {
+    repair: Repair,
+    id: GroupId,
+    /// As of the last step.
+    seen: Option<Group>,
+    until_comparison: Duration,
+    is_due: bool,
+    attendance: watch::Receiver<Option<Instant>>,
+}
+
+impl Task for GroupTask {
+    const NAME: &'static str = "group";
+    const CLASS: Class = Class::Rebuild;
+    const RETRY: Backoff = Backoff::between(FIRST_RETRY, SLOWEST_RETRY);
+    type Error = RepairError;
+
+    fn subject(&self) -> String {
+        self.id.to_string()
+    }
+
+    async fn step(&mut self) -> Result<Next, RepairError> {
+        let (repair, id, view) = (&self.repair, self.id, self.repair.member.view());
+        self.seen = view.groups.get(&id).cloned();
+        let Some(group) = &self.seen else { return Ok(Next::Wait) };
+        match duty(repair.net.me(), group) {
+            Duty::HandOver => return repair.hand_over(id, group).await.map(|()| Next::Done),
+            Duty::Fill => {
+                // Its first comparison comes soon, or else the next fill, if control missed this one.
+                (self.until_comparison, self.is_due) = (FIRST_COMPARISON_WITHIN, false);
+                let filled = repair.fill(id, group).await;
+                repair.member.report_fill_failure(id, filled.as_ref().err().map(|e| e.to_string()));
+                filled?;
+            }
+            Duty::Keep if self.is_due => {
+                self.until_comparison = FIRST_COMPARISON_WITHIN;
+                if repair.catch_up(id, group).await? {
+                    self.until_comparison = view.settings.compare_every;
+                }
+                self.is_due = false;
+            }
+            Duty::Keep => {}
+        }
+        Ok(Next::Wait)
+    }
+
+    async fn wait(&mut self) {
+        let (member, id, seen) = (&self.repair.member, self.id, self.seen.as_ref());
+        let pause = self.until_comparison.min(member.view().settings.compare_every);
+        let mut views = member.watch();
+        tokio::select! {
+            biased;
+            _ = views.wait_for(|view| view.groups.get(&id) != seen) => {}
+            Ok(()) = self.attendance.changed() => self.until_comparison = FIRST_COMPARISON_WITHIN,
+            () = sleep(pause.mul_f64(phase_of(id))) => self.is_due = true,
+        }
+    }
+}
 
 impl Repair {
     pub(crate) async fn tend_groups(&self) {
@@ -74,62 +136,14 @@ impl Repair {
         }
     }
 
-    /// Ends once the group is neither kept on this node nor on its disk. Because one task does
-    /// all of a group's work, a drop never runs beside a fill.
     async fn tend(self, id: GroupId) -> GroupId {
-        let mut retry = Backoff::between(FIRST_RETRY, SLOWEST_RETRY);
-        let mut until_comparison = FIRST_COMPARISON_WITHIN;
-        let mut attendance = self.member.watch_attendance();
-        loop {
-            let view = self.member.view();
-            let group = view.groups.get(&id);
-            let changed = || self.until_changed(id, group);
-            let Some(group) = group else {
-                changed().await;
-                continue;
-            };
-            let duty = duty(self.net.me(), group);
-            let outcome = match duty {
-                Duty::Fill => {
-                    let filled = self.fill(id, group).await;
-                    self.member
-                        .report_fill_failure(id, filled.as_ref().err().map(|e| e.to_string()));
-                    filled
-                }
-                Duty::HandOver => self.hand_over(id, group).await,
-                Duty::Keep => {
-                    let every = view.settings.compare_every;
-                    tokio::select! {
-                        () = changed() => continue,
-                        Ok(()) = attendance.changed() => {
-                            until_comparison = FIRST_COMPARISON_WITHIN;
-                            continue;
-                        }
-                        () = sleep(until_comparison.min(every).mul_f64(phase_of(id))) => {}
-                    }
-                    self.catch_up(id, group).await.map(|is_level| {
-                        until_comparison = if is_level { every } else { FIRST_COMPARISON_WITHIN };
-                    })
-                }
-            };
-            match outcome {
-                Ok(()) if duty == Duty::HandOver => return id,
-                Ok(()) if duty == Duty::Keep => retry.reset(),
-                // The view that shows the fill is on its way.
-                Ok(()) => _ = timeout(SLOWEST_RETRY, changed()).await,
-                Err(error) => {
-                    if retry.is_at_longest() {
-                        tracing::warn!(group = %id, ?duty, %error, "repair is held up; trying again");
-                    }
-                    until_comparison = FIRST_COMPARISON_WITHIN;
-                    sleep(retry.next_pause()).await;
-                }
-            }
-        }
-    }
-
-    async fn until_changed(&self, id: GroupId, group: Option<&Group>) {
-        _ = self.member.watch().wait_for(|view| view.groups.get(&id) != group).await;
+        let (scheduler, attendance) =
+            (self.member.scheduler().clone(), self.member.watch_attendance());
+        let until_comparison = FIRST_COMPARISON_WITHIN;
+        let task =
+            GroupTask { repair: self, id, seen: None, until_comparison, is_due: false, attendance };
+        scheduler.run(task).await;
+        id
     }
 
     async fn fill(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
@@ -223,7 +237,7 @@ impl Repair {
         // A node is evicted only once all that is live has been found elsewhere.
         let kept = match self.member.is_evicted() {
             true => BTreeSet::new(),
-            false => self.not_safe_elsewhere(id, group, &copies, takers).await,
+            false => self.not_safe_elsewhere(id, group, &copies, takers).await?,
         };
         let dropped = copies.into_iter().filter(|copy| !kept.contains(&copy.chunk));
         self.store.drop_copies(&dropped.map(|copy| (id, copy.chunk)).collect::<Vec<_>>()).await;
@@ -249,22 +263,30 @@ impl Repair {
         group: &Group,
         copies: &[Entry],
         takers: BTreeSet<NodeId>,
-    ) -> BTreeSet<ChunkId> {
-        let all = Vec::from_iter(0..=u8::MAX);
-        let list = async |peer| (peer, self.list_sound(peer, id, &all).await.unwrap_or_default());
-        let lists = join_all(takers.into_iter().map(list)).await;
-        let is_listed = |copy: &Entry| {
-            let holders = lists.iter().filter(|(_, sound)| sound.contains(&(*copy).into()));
-            may_drop(group, &holders.map(|(node, _)| *node).collect())
-        };
+    ) -> Result<BTreeSet<ChunkId>, RepairError> {
+        let mut unlisted = Vec::new();
+        // A part at a time, as all of a full node's groups may be here at once.
+        let part = |copy: &Entry| usize::from(copy.chunk.0[0]) / SLICES_PER_LIST;
+        for copies in copies.chunk_by(|a, b| part(a) == part(b)) {
+            let slices = Vec::from_iter(copies[0].chunk.0[0]..=copies[copies.len() - 1].chunk.0[0]);
+            let mut lists = Vec::new();
+            for &peer in &takers {
+                lists.push((peer, self.list_sound(peer, id, &slices).await?));
+            }
+            for copy in copies {
+                let holders = lists.iter().filter(|(_, sound)| sound.contains(&(*copy).into()));
+                if !may_drop(group, &holders.map(|(node, _)| *node).collect()) {
+                    unlisted.push(copy.chunk);
+                }
+            }
+        }
         // Those that are gone by now were condemned.
-        let unlisted = copies.iter().filter(|copy| !is_listed(copy)).map(|copy| copy.chunk);
-        let (sound, damaged): (Vec<_>, Vec<_>) = unlisted
+        let (sound, damaged): (Vec<_>, Vec<_>) = (unlisted.into_iter())
             .filter(|chunk| self.store.entry(id, *chunk).is_some())
             .partition(|chunk| self.store.has(id, *chunk));
         let mut kept = self.held_by_no_witness(id, group, damaged).await;
         kept.extend(sound);
-        kept
+        Ok(kept)
     }
 
     pub(crate) async fn take_offer(&self, from: NodeId, id: GroupId, epoch: GroupEpoch) -> bool {

@@ -57,6 +57,8 @@ enum RepairError {
     Restarted(NodeId),
     #[error("too few members have chunk {0}, so this node keeps its copy")]
     NotTaken(ChunkId),
+    #[error("{0} copies are damaged, and no peer has supplied them")]
+    Damaged(usize),
 }
 
 #[derive(Clone)]
@@ -80,7 +82,9 @@ impl Repair {
 
     /// Never returns; drop it to stop.
     pub async fn run(self) {
-        tokio::join!(self.tend_groups(), self.mend_damage(), self.scrub());
+        let scheduler = self.member.scheduler();
+        let mend = scheduler.run(mend::Mend::new(self.clone()));
+        tokio::join!(self.tend_groups(), mend, scheduler.run(scrub::Scrub::new(self.clone())));
     }
 
     /// Those of `nodes` that are worth a call.

@@ -3,16 +3,48 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_custodian::{Rescue, Rescuer};
-use keyfall_proto::chunk::{ChunkRef, Owner};
+use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::StoreError;
-use keyfall_types::{ChunkId, GroupId};
-use tokio::time::sleep;
+use keyfall_sched::{Class, Next, Task};
+use keyfall_types::{Backoff, ChunkId, GroupId};
+use tokio::time::Instant;
 
-use crate::Repair;
 use crate::wire::Content;
+use crate::{Repair, RepairError};
 
-const RETRY_DAMAGED: Duration = Duration::from_secs(5);
+pub(crate) struct Mend {
+    repair: Repair,
+    ownerless_since: BTreeMap<(GroupId, ChunkId), Instant>,
+}
+
+impl Mend {
+    pub fn new(repair: Repair) -> Self {
+        Self { repair, ownerless_since: BTreeMap::new() }
+    }
+}
+
+impl Task for Mend {
+    const NAME: &'static str = "mend";
+    const CLASS: Class = Class::Rebuild;
+    const RETRY: Backoff = Backoff::between(Duration::from_millis(500), Duration::from_secs(5));
+    type Error = RepairError;
+
+    async fn step(&mut self) -> Result<Next, RepairError> {
+        let (repair, mut ownerless) = (&self.repair, Vec::new());
+        for (group, chunks) in by_group(repair.store.damaged()) {
+            ownerless.extend(repair.mend_damaged(group, chunks).await.map(|chunk| (group, chunk)));
+        }
+        repair.give_up_ownerless(ownerless, &mut self.ownerless_since).await;
+        match repair.store.damaged().len() {
+            0 => Ok(Next::Wait),
+            left => Err(RepairError::Damaged(left)),
+        }
+    }
+
+    async fn wait(&mut self) {
+        self.repair.store.damage_found().await;
+    }
+}
 
 impl Repair {
     /// Tries each peer, and returns the chunks that none of them could supply with that digest.
@@ -30,37 +62,25 @@ impl Repair {
         wanted.into_iter().map(|wanted| wanted.chunk).collect()
     }
 
-    /// The index still knows the digest of a damaged copy.
-    async fn replace(&self, group: GroupId, damaged: Vec<ChunkId>) -> Vec<ChunkId> {
-        let entries = damaged.into_iter().filter_map(|chunk| self.store.entry(group, chunk));
-        self.mend(group, entries.map(Content::from).collect()).await
-    }
-
-    pub(crate) async fn mend_damage(&self) {
-        let mut ownerless_since = BTreeMap::new();
-        loop {
-            let mut ownerless = Vec::new();
-            for (group, chunks) in by_group(self.store.damaged()) {
-                for chunk in &chunks {
-                    // The failure may have passed.
-                    self.store.check(group, *chunk).await.ok();
-                }
-                let beyond_peers = self.replace(group, chunks).await;
-                let headers = self.store.headers(group, &beyond_peers).await;
-                let named: BTreeSet<_> = headers.iter().map(|header| header.chunk.id).collect();
-                let unnamed = beyond_peers.into_iter().filter(|chunk| !named.contains(chunk));
-                ownerless.extend(unnamed.map(|chunk| (group, chunk)));
-                if let Err(error) = self.drop_condemned(headers).await {
-                    tracing::debug!(%group, %error, "cannot tell whether damaged copies are garbage");
-                }
-            }
-            self.give_up_ownerless(ownerless, &mut ownerless_since).await;
-            if self.store.damaged().is_empty() {
-                self.store.damage_found().await;
-            } else {
-                sleep(RETRY_DAMAGED).await;
-            }
+    /// Reads each again, or else replaces it, or else asks whether it is garbage. Returns those
+    /// that are left and name no owner.
+    async fn mend_damaged(
+        &self,
+        group: GroupId,
+        chunks: Vec<ChunkId>,
+    ) -> impl Iterator<Item = ChunkId> + use<> {
+        for chunk in &chunks {
+            self.store.check(group, *chunk).await.ok();
         }
+        // The index still knows the digest of a damaged copy.
+        let entries = chunks.into_iter().filter_map(|chunk| self.store.entry(group, chunk));
+        let beyond_peers = self.mend(group, entries.map(Content::from).collect()).await;
+        let headers = self.store.headers(group, &beyond_peers).await;
+        let named: BTreeSet<_> = headers.iter().map(|header| header.chunk.id).collect();
+        if let Err(error) = self.drop_condemned(headers).await {
+            tracing::debug!(%group, %error, "cannot tell whether damaged copies are garbage");
+        }
+        beyond_peers.into_iter().filter(move |chunk| !named.contains(chunk))
     }
 
     /// The survey's digests are the catalog's, so a copy here with another digest is forged.
@@ -74,22 +94,6 @@ impl Repair {
             self.mend(group, wanted).await;
         }
         Ok(())
-    }
-}
-
-#[async_trait::async_trait]
-impl Rescuer for Repair {
-    async fn rescue(&self, group: GroupId, chunk: ChunkId, owner: Option<Owner>) -> Rescue {
-        if self.replace(group, vec![chunk]).await.is_empty() {
-            return Rescue::Replaced;
-        }
-        if owner.is_none() {
-            return Rescue::NoGoodCopy;
-        }
-        match self.condemned_among(self.store.headers(group, &[chunk]).await).await.as_deref() {
-            Ok([_]) => Rescue::Condemned,
-            _ => Rescue::NoGoodCopy,
-        }
     }
 }
 

@@ -1,11 +1,15 @@
 //! Hot chunks, in plaintext. A chunk never changes, so nothing here goes stale.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use bytes::Bytes;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_types::ChunkId;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+/// Less what the store's data keys take, which save a call for fewer bytes.
 const CAPACITY_BYTES: u64 = 256 << 20;
 /// A slot, in a table that grows by doubling, and what is remembered of evicted chunks.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
@@ -28,13 +32,18 @@ pub struct ChunkCache {
     /// Large chunks are kept from their second read on. Most have no second, and their memory can
     /// then be used again while it is still in the processor's cache.
     read_once: Cache<ChunkId, ()>,
+    data_key_bytes: Arc<AtomicUsize>,
+    /// What the capacity leaves for them now.
+    left_mib: AtomicUsize,
 }
 
 impl ChunkCache {
-    pub fn new() -> Self {
+    pub fn new(data_key_bytes: Arc<AtomicUsize>) -> Self {
         Self {
             content: Cache::with_weighter(EXPECTED_CHUNKS, CAPACITY_BYTES, ByLength),
             read_once: Cache::new(REMEMBERED_LARGE_CHUNKS),
+            data_key_bytes,
+            left_mib: AtomicUsize::new(0),
         }
     }
 
@@ -44,6 +53,10 @@ impl ChunkCache {
         chunk: &ChunkRef,
         fetch: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
+        let mib = self.data_key_bytes.load(Relaxed) >> 20;
+        if self.left_mib.swap(mib, Relaxed) != mib {
+            self.content.set_capacity(CAPACITY_BYTES.saturating_sub((mib as u64) << 20));
+        }
         if chunk.len >= LARGE_CHUNK_BYTES
             && !self.content.contains_key(&chunk.id)
             && self.read_once.get(&chunk.id).is_none()

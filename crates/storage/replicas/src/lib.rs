@@ -7,6 +7,7 @@ mod read;
 mod write;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use keyfall_key_client::KeyClient;
@@ -45,7 +46,13 @@ struct Inner {
 }
 
 impl Replicas {
-    pub fn new(net: Net, member: Member, keys: KeyClient) -> Self {
+    /// The cache of chunks leaves room for `data_key_bytes`.
+    pub fn new(
+        net: Net,
+        member: Member,
+        keys: KeyClient,
+        data_key_bytes: Arc<AtomicUsize>,
+    ) -> Self {
         let watcher = member.clone();
         net.keep_links(move || links_to_storage(&watcher.view(), watcher.me()));
         Self(Arc::new(Inner {
@@ -53,7 +60,7 @@ impl Replicas {
             net,
             member,
             keys,
-            cache: cache::ChunkCache::new(),
+            cache: cache::ChunkCache::new(data_key_bytes),
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
         }))
     }

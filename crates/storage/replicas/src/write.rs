@@ -72,7 +72,8 @@ impl Inner {
         tried.lock().extend(group.nodes());
         let record = keyfall_crypto::seal(&key, id, owner.clone(), content);
         let chunk = record.header.chunk;
-        let put = PutCopy { record, epoch: group.epoch, revision: view.revision };
+        let data_key = Some(key.key);
+        let put = PutCopy { record, epoch: group.epoch, revision: view.revision, data_key };
         self.replicate(group, &put).await.map(|()| chunk)
     }
 

@@ -21,7 +21,7 @@ use crate::format::footer::{self, Footer, Listed, footer_len};
 use crate::format::record::{Head, head_len};
 use crate::format::window::Window;
 use crate::format::{Place, SegmentKey, SegmentName, frame};
-use crate::ledger::Phase;
+use crate::inventory::Phase;
 use crate::space::MAX_SEGMENT_COPIES;
 use crate::store::{Shared, store_error};
 
@@ -282,10 +282,10 @@ impl Shared {
                 return Err(error);
             }
         };
-        let mut ledger = self.ledger.lock();
-        ledger.set_file_bytes(segment.name.id, segment.len as u64);
-        records.iter().for_each(|record| ledger.install(record.group, record.entry));
-        drop(ledger);
+        let mut inventory = self.inventory.lock();
+        inventory.set_file_bytes(segment.name.id, segment.len as u64);
+        records.iter().for_each(|record| inventory.install(record.group, record.entry));
+        drop(inventory);
         segment.records.extend(records);
         Ok(())
     }
@@ -350,7 +350,7 @@ impl Shared {
     fn seal(&self, open: &mut Option<OpenSegment>) {
         if let Some(mut segment) = open.take() {
             self.add_footer(&mut segment);
-            self.ledger.lock().release(segment.name.id, Phase::Sealed);
+            self.inventory.lock().release(segment.name.id, Phase::Sealed);
         }
     }
 
@@ -373,7 +373,7 @@ impl Shared {
         });
         let no_footer = |error: &_| tracing::warn!(file = name.file_name(), %error, "no footer");
         let Ok(size) = written.inspect_err(no_footer) else { return false };
-        self.ledger.lock().set_file_bytes(name.id, size);
+        self.inventory.lock().set_file_bytes(name.id, size);
         segment.listed_copies += std::mem::take(&mut segment.records).len();
         (segment.len, segment.listed_len, segment.zeroed_len) = (size as usize, size as usize, 0);
         true

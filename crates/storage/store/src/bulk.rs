@@ -12,7 +12,7 @@ use crate::format::footer::{Entry, Listed};
 use crate::format::record::{Head, MAX_RECORD_BYTES};
 use crate::format::window::{Window, is_about_the_bytes};
 use crate::format::{SegmentId, SegmentName, buffer_for, read_aligned, scan};
-use crate::ledger::Phase;
+use crate::inventory::Phase;
 use crate::store::Store;
 
 /// The most that a block spans. Aligned both as it is read and as it is written, it fits two huge pages.
@@ -74,7 +74,7 @@ impl Listing {
 impl Store {
     /// Copies that the index places in the segment, but its file does not show, are checked one by one.
     pub async fn listing(&self, name: SegmentName) -> io::Result<Listing> {
-        let before = self.0.ledger.lock().segment(name.id);
+        let before = self.0.inventory.lock().segment(name.id);
         let listed = self.0.run(Queue::Background, move |shared| {
             let file = shared.disk.open(&name.file_name(), Access::Direct)?;
             scan::listing(&mut Window::new(&*file, name.id)?)
@@ -89,7 +89,7 @@ impl Store {
             tokio::task::yield_now().await;
         }
         let listing = Listing { name, copies };
-        let after = self.0.ledger.lock().segment(name.id);
+        let after = self.0.inventory.lock().segment(name.id);
         if let Some((before, after)) = before.zip(after)
             && before.live_copies.min(after.live_copies) > listing.copies.len() as u64
         {
@@ -100,9 +100,9 @@ impl Store {
     }
 
     fn keep_live(&self, listed: &[Listed], live: &mut Vec<Listed>) {
-        let ledger = self.0.ledger.lock();
+        let inventory = self.0.inventory.lock();
         let is_live =
-            |c: &&Listed| ledger.entry_at(c.group, c.entry.chunk, c.entry.place()).is_some();
+            |c: &&Listed| inventory.entry_at(c.group, c.entry.chunk, c.entry.place()).is_some();
         live.extend(listed.iter().filter(is_live));
     }
 
@@ -133,11 +133,11 @@ impl Store {
     /// Reads every live copy of a segment, paced, and marks the damaged. Returns the heads it read.
     pub async fn scrub(&self, segment: SegmentId) -> Vec<RecordHeader> {
         // A claimed segment is being read through or written anyway, by its owner.
-        let info = self.0.ledger.lock().segment(segment).filter(|s| s.phase != Phase::Claimed);
+        let info = self.0.inventory.lock().segment(segment).filter(|s| s.phase != Phase::Claimed);
         let Some(info) = info else { return Vec::new() };
         self.scrub_file(info.name).await.unwrap_or_else(|error| {
             // An unlink may have come between.
-            if self.0.ledger.lock().segment(segment).is_some() {
+            if self.0.inventory.lock().segment(segment).is_some() {
                 tracing::warn!(file = info.name.file_name(), %error, "cannot scrub a segment");
             }
             Vec::new()
@@ -193,8 +193,8 @@ impl Store {
         for group in self.groups() {
             for first_byte in 0..=u8::MAX {
                 let lost: Vec<Entry> = {
-                    let ledger = self.0.ledger.lock();
-                    let entries = ledger.index().entries(group, first_byte);
+                    let inventory = self.0.inventory.lock();
+                    let entries = inventory.index().entries(group, first_byte);
                     entries.iter().filter(is_unlisted).copied().collect()
                 };
                 for entry in lost {

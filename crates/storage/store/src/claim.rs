@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use keyfall_disk::{Access, Disk, Queue};
-use keyfall_types::{ChunkId, GroupId, TenantId};
+use keyfall_types::TenantId;
 
 use crate::format::window::Window;
 use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
-use crate::ledger::{Phase, SegmentInfo};
+use crate::inventory::{Phase, SegmentInfo};
 use crate::store::{Shared, Store};
 use crate::{drops, fence, fence_file, health, space};
 
@@ -22,33 +22,27 @@ pub struct Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.shared.ledger.lock().release(self.info.name.id, Phase::Sealed);
+        self.shared.inventory.lock().release(self.info.name.id, Phase::Sealed);
     }
 }
 
 impl Claim {
-    /// The damaged copies that keep the segment from going.
-    pub fn damaged(&self) -> Vec<(GroupId, ChunkId)> {
-        let ledger = self.shared.ledger.lock();
-        let segment = |(group, chunk)| ledger.index().get(group, chunk).map(|entry| entry.segment);
-        ledger.index().damaged().filter(|copy| segment(*copy) == Some(self.info.name.id)).collect()
-    }
-
     /// Unlinks the file if no live copy is left in it. Returns whether it is gone.
     pub async fn unlink_if_empty(self: &Arc<Self>) -> io::Result<bool> {
         let (claim, name) = (self.clone(), self.info.name);
-        if !self.shared.ledger.lock().may_unlink(name.id) {
-            return Ok(self.shared.ledger.lock().segment(name.id).is_none());
+        if !self.shared.inventory.lock().may_unlink(name.id) {
+            return Ok(self.shared.inventory.lock().segment(name.id).is_none());
         }
         let unlink = self.shared.run(Queue::Background, move |shared| {
             // Or a restart would find neither the source nor its count.
-            if shared.ledger.lock().rewritten.contains_key(&name.key) {
+            if shared.inventory.lock().rewritten.contains_key(&name.key) {
                 shared.save_drops();
             }
             // Closed first, so that the blocks are freed on this thread and not on a client's.
             shared.files.remove(&name.id);
             shared.disk.remove(&name.file_name())?;
-            shared.ledger.lock().forget(name.id);
+            shared.inventory.lock().forget(name.id);
+            shared.data_keys.forget(name.id);
             shared.files.remove(&name.id);
             drop(claim);
             Ok(true)
@@ -91,17 +85,21 @@ impl Store {
         self.0.space.segment_bytes()
     }
 
+    pub fn segment(&self, id: SegmentId) -> Option<SegmentInfo> {
+        self.0.inventory.lock().segment(id)
+    }
+
     pub fn segment_infos(&self) -> Vec<SegmentInfo> {
-        self.0.ledger.lock().segments().collect()
+        self.0.inventory.lock().segments().collect()
     }
 
     pub fn segments_of(&self, tenant: TenantId) -> Vec<SegmentInfo> {
-        self.0.ledger.lock().segments_of(tenant).collect()
+        self.0.inventory.lock().segments_of(tenant).collect()
     }
 
     /// `None` if the segment is gone, open, unread or has another owner.
     pub fn claim(&self, id: SegmentId) -> Option<Arc<Claim>> {
-        let info = self.0.ledger.lock().claim(id, Phase::Sealed)?;
+        let info = self.0.inventory.lock().claim(id, Phase::Sealed)?;
         Some(Arc::new(Claim { shared: self.0.clone(), info }))
     }
 

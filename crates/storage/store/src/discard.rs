@@ -9,30 +9,31 @@ use tokio::time::sleep;
 
 use crate::bulk::ENTRIES_PER_LOCK;
 use crate::format::footer::ShortDigest;
-use crate::ledger::{Ledger, Phase, SegmentInfo};
+use crate::inventory::{Inventory, Phase, SegmentInfo};
 use crate::store::{Shared, Store};
 
 impl Store {
     /// Only for chunks that their range has condemned (rule 7). Compaction frees the space.
     pub async fn drop_copies(&self, copies: &[(GroupId, ChunkId)]) {
-        self.drop_each(copies, |ledger, (group, chunk)| ledger.drop_copy(*group, *chunk)).await;
+        self.drop_each(copies, |inventory, (group, chunk)| inventory.drop_copy(*group, *chunk))
+            .await;
     }
 
     /// The same, but spares a copy with another digest: it may have replaced a forged one just now.
     pub async fn drop_matching(&self, copies: &[(GroupId, ChunkId, ShortDigest)]) {
-        self.drop_each(copies, |ledger, &(group, chunk, digest)| {
-            if ledger.index().get(group, chunk).is_some_and(|entry| entry.digest == digest) {
-                ledger.drop_copy(group, chunk);
+        self.drop_each(copies, |inventory, &(group, chunk, digest)| {
+            if inventory.index().get(group, chunk).is_some_and(|entry| entry.digest == digest) {
+                inventory.drop_copy(group, chunk);
             }
         })
         .await;
     }
 
-    async fn drop_each<T>(&self, copies: &[T], drop_one: impl Fn(&mut Ledger, &T)) {
+    async fn drop_each<T>(&self, copies: &[T], drop_one: impl Fn(&mut Inventory, &T)) {
         for slice in copies.chunks(ENTRIES_PER_LOCK) {
             {
-                let mut ledger = self.0.ledger.lock();
-                slice.iter().for_each(|copy| drop_one(&mut ledger, copy));
+                let mut inventory = self.0.inventory.lock();
+                slice.iter().for_each(|copy| drop_one(&mut inventory, copy));
             }
             tokio::task::yield_now().await;
         }
@@ -74,9 +75,9 @@ impl Store {
             }
             for id in self.segments() {
                 {
-                    let mut ledger = self.0.ledger.lock();
-                    if ledger.claim(id, Phase::Unread).is_some() {
-                        ledger.release(id, Phase::Sealed);
+                    let mut inventory = self.0.inventory.lock();
+                    if inventory.claim(id, Phase::Unread).is_some() {
+                        inventory.release(id, Phase::Sealed);
                     }
                 }
                 if let Some(claim) = self.claim(id) {

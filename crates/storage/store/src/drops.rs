@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Place, SegmentKey, frame, unframe};
-use crate::ledger::{Amount, Ledger};
+use crate::inventory::{Amount, Inventory};
 
 pub const FILE_NAME: &str = "drops";
 /// Drops in segments that are gone stay in the log until there are this many, and they are half.
@@ -63,29 +63,29 @@ impl DropLog {
     pub fn save(
         &self,
         disk: &dyn Disk,
-        ledger: &Mutex<Ledger>,
+        inventory: &Mutex<Inventory>,
         view: &ClusterView,
     ) -> io::Result<()> {
         let mut log = self.0.lock();
-        let mut ledger = ledger.lock();
-        let unsaved = ledger.take_unsaved_drops();
+        let mut inventory = inventory.lock();
+        let unsaved = inventory.take_unsaved_drops();
         if unsaved.is_empty() {
             return Ok(());
         }
-        let limit = 2 * ledger.dropped_count() + STALE_DROPS_TOLERATED;
+        let limit = 2 * inventory.dropped_count() + STALE_DROPS_TOLERATED;
         let tail = log.take().filter(|tail| tail.drops < limit);
         let (places, mut rewritten) = if tail.is_some() {
             let keys = unsaved.chunk_by(|a, b| a.segment == b.segment);
-            let keys = keys.filter_map(|run| Some(ledger.segment(run[0].segment)?.name.key));
+            let keys = keys.filter_map(|run| Some(inventory.segment(run[0].segment)?.name.key));
             let rewritten =
-                keys.filter_map(|key| Some((key, *ledger.rewritten.get(&key)?))).collect();
+                keys.filter_map(|key| Some((key, *inventory.rewritten.get(&key)?))).collect();
             (unsaved, rewritten)
         } else {
             let state = |key: &SegmentKey| view.key_state(key.tenant, key.version);
-            ledger.rewritten.retain(|key, _| state(key) != Some(KeyState::Destroyed));
-            (ledger.all_drops(), ledger.rewritten.clone())
+            inventory.rewritten.retain(|key, _| state(key) != Some(KeyState::Destroyed));
+            (inventory.all_drops(), inventory.rewritten.clone())
         };
-        drop(ledger);
+        drop(inventory);
         rewritten.retain(|_, _| view.format >= FormatVersion::V2);
         let (drops, bytes) = (places.len(), frame(&Batch { places, rewritten }));
         let len = bytes.len() as u64;

@@ -50,6 +50,7 @@ impl Shared {
     }
 
     fn save_fences(&self, fences: &Fences, tenants: usize) -> io::Result<()> {
+        self.data_keys.forget_where(self.door.fenced());
         let mut file = self.fence_file.lock();
         match file.store(&*self.disk, fences, tenants) {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {

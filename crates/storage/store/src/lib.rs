@@ -2,17 +2,18 @@
 //!
 //! | What | Goes through |
 //! |---|---|
-//! | A write | `serve`, `admit`, `door`, `append`, `ledger` |
-//! | A read | `ledger`, `read`; or only `lookup` |
+//! | A write | `serve`, `admit`, `door`, `append`, `inventory` |
+//! | A read | `inventory`, `read`, `data_keys`; or only `lookup` |
 //! | A revocation | `fencing`, `fence`, `fence_file`, `door` |
-//! | A rewrite by the custodian | `claim`, `bulk`, `output`, `ledger` |
-//! | A drop | `discard`, `ledger`, `drops` |
+//! | A rewrite by the custodian | `claim`, `bulk`, `output`, `inventory` |
+//! | A drop | `discard`, `inventory`, `drops` |
 //! | A start | `store`, `load`; and `reload` for what it could not read |
 
 mod admit;
 mod append;
 mod bulk;
 mod claim;
+mod data_keys;
 mod discard;
 mod door;
 mod drops;
@@ -23,7 +24,7 @@ pub mod format;
 mod health;
 mod index;
 mod inspect;
-mod ledger;
+mod inventory;
 mod load;
 mod lookup;
 mod output;
@@ -35,11 +36,12 @@ mod store;
 
 pub use bulk::{Block, Listing, MAX_BLOCK_BYTES};
 pub use claim::Claim;
+pub use data_keys::PlacedKey;
 pub use door::Admission;
 pub use drops::read as dropped_records;
 pub use format::{Place, SegmentId, SegmentKey, SegmentName};
 pub use inspect::{Holding, all_records, inspect, segments_dir};
-pub use ledger::{Amount, Phase, SegmentInfo};
+pub use inventory::{Amount, Phase, SegmentInfo};
 pub use output::{Output, Rewritten};
 pub use read::Reader;
 pub use space::MAX_SEGMENT_COPIES;

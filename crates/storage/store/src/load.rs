@@ -1,4 +1,4 @@
-//! Builds the ledger from the files, at each start.
+//! Builds the inventory from the files, at each start.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,7 +15,7 @@ use crate::format::footer::{Entry, Footer, footer_len};
 use crate::format::window::Window;
 use crate::format::{Place, SegmentHeader, SegmentId, SegmentName, scan};
 use crate::index::IndexBuilder;
-use crate::ledger::{Ledger, Phase};
+use crate::inventory::{Inventory, Phase};
 use crate::space::can_spare;
 
 /// More than there are threads, so that one long scan leaves none of them idle.
@@ -32,7 +32,7 @@ pub struct Loaded {
 pub async fn load(
     disk: &Arc<dyn Disk>,
     view: Arc<ClusterView>,
-) -> io::Result<(Ledger, Vec<SegmentId>)> {
+) -> io::Result<(Inventory, Vec<SegmentId>)> {
     let job_disk = disk.clone();
     let (names, (drops, rewritten)) = disk
         .run(Queue::Reads, move || {
@@ -42,10 +42,10 @@ pub async fn load(
             ))
         })
         .await?;
-    let (mut ledger, mut builder) = (Ledger::default(), IndexBuilder::default());
-    ledger.rewritten = rewritten;
+    let (mut inventory, mut builder) = (Inventory::default(), IndexBuilder::default());
+    inventory.rewritten = rewritten;
     if let Some(last) = drops.last() {
-        ledger.never_reuse(last.segment);
+        inventory.never_reuse(last.segment);
     }
     let load_one = |name| {
         let job_disk = disk.clone();
@@ -53,14 +53,14 @@ pub async fn load(
     };
     let mut files = stream::iter(names).map(load_one).buffered(FILES_AT_ONCE);
     while let Some((name, loaded)) = files.next().await {
-        ledger.add_segment(name, if loaded.is_ok() { Phase::Sealed } else { Phase::Unread });
-        // Of an unread segment too, as the log is written afresh from the ledger.
-        drops_in(name.id, &drops).iter().for_each(|place| ledger.bury(*place));
+        inventory.add_segment(name, if loaded.is_ok() { Phase::Sealed } else { Phase::Unread });
+        // Of an unread segment too, as the log is written afresh from the inventory.
+        drops_in(name.id, &drops).iter().for_each(|place| inventory.bury(*place));
         match loaded {
             Ok(Loaded { file_bytes, mut entries }) => {
-                entries.retain(|(_, entry)| !ledger.is_buried(entry.place()));
-                ledger.set_file_bytes(name.id, file_bytes);
-                ledger.count_loaded(name.id, entries.iter().map(|(_, entry)| entry));
+                entries.retain(|(_, entry)| !inventory.is_buried(entry.place()));
+                inventory.set_file_bytes(name.id, file_bytes);
+                inventory.count_loaded(name.id, entries.iter().map(|(_, entry)| entry));
                 builder.extend(entries);
             }
             Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
@@ -68,8 +68,8 @@ pub async fn load(
         }
     }
     let (index, rivals) = builder.finish();
-    let contested = ledger.adopt(index, &rivals);
-    Ok((ledger, contested))
+    let contested = inventory.adopt(index, &rivals);
+    Ok((inventory, contested))
 }
 
 /// Deletes what an old disk holds under destroyed keys, and returns the other segments.

@@ -5,7 +5,7 @@ use keyfall_types::{ChunkId, GroupId};
 
 use crate::format::footer::Entry;
 use crate::format::{SegmentId, SegmentKey};
-use crate::ledger::Amount;
+use crate::inventory::Amount;
 use crate::store::Store;
 
 impl Store {
@@ -16,17 +16,17 @@ impl Store {
 
     /// Of a damaged copy too.
     pub fn entry(&self, group: GroupId, chunk: ChunkId) -> Option<Entry> {
-        self.0.ledger.lock().index().get(group, chunk)
+        self.0.inventory.lock().index().get(group, chunk)
     }
 
     /// For each chunk, whether a sound copy with its digest is here, under an acceptable key.
     pub fn confirm(&self, chunks: &[ChunkRef], accepts_revoked: bool) -> Vec<bool> {
         let (is_fenced, view) = (self.0.door.fenced(), self.0.member.view());
-        let ledger = self.0.ledger.lock();
+        let inventory = self.0.inventory.lock();
         let is_good = |chunk: &ChunkRef| {
-            let entry = ledger.index().get(chunk.group, chunk.id);
+            let entry = inventory.index().get(chunk.group, chunk.id);
             let entry = entry.filter(|e| !e.is_damaged() && e.digest == chunk.digest.into());
-            let segment = entry.and_then(|entry| ledger.segment(entry.segment));
+            let segment = entry.and_then(|entry| inventory.segment(entry.segment));
             let name = segment.map(|segment| segment.name).filter(|name| !name.is_foreign(&view));
             name.is_some_and(|name| accepts_revoked || !is_fenced(name.key))
         };
@@ -35,17 +35,17 @@ impl Store {
 
     /// The groups with copies on this disk.
     pub fn groups(&self) -> Vec<GroupId> {
-        self.0.ledger.lock().index().groups()
+        self.0.inventory.lock().index().groups()
     }
 
     /// Equal on two nodes where they have the same sound copies, by first byte of the chunk id.
     pub fn summary(&self, group: GroupId) -> [u64; 256] {
-        self.0.ledger.lock().index().summary(group)
+        self.0.inventory.lock().index().summary(group)
     }
 
     /// In order, damaged copies included.
     pub fn entries(&self, group: GroupId, first_byte: u8) -> Vec<Entry> {
-        self.0.ledger.lock().index().entries(group, first_byte).to_vec()
+        self.0.inventory.lock().index().entries(group, first_byte).to_vec()
     }
 
     /// The same for all of the group. It is no snapshot: the lock is taken for each first byte.
@@ -54,7 +54,16 @@ impl Store {
     }
 
     pub fn damaged(&self) -> Vec<(GroupId, ChunkId)> {
-        self.0.ledger.lock().index().damaged().collect()
+        self.0.inventory.lock().index().damaged().collect()
+    }
+
+    /// Those that keep the segment from going.
+    pub fn damaged_in(&self, segment: SegmentId) -> Vec<(GroupId, ChunkId)> {
+        let inventory = self.0.inventory.lock();
+        let index = inventory.index();
+        let is_in =
+            |&(group, chunk): &_| index.get(group, chunk).is_some_and(|e| e.segment == segment);
+        index.damaged().filter(is_in).collect()
     }
 
     /// Returns once damage has been found since the last call returned. For one waiter.
@@ -64,10 +73,10 @@ impl Store {
 
     /// What has moved from under `key` to a later one. A power cut may cost the last seconds of it.
     pub fn rewritten(&self, key: SegmentKey) -> Amount {
-        self.0.ledger.lock().rewritten.get(&key).copied().unwrap_or_default()
+        self.0.inventory.lock().rewritten.get(&key).copied().unwrap_or_default()
     }
 
     pub fn segments(&self) -> Vec<SegmentId> {
-        self.0.ledger.lock().segments().map(|segment| segment.name.id).collect()
+        self.0.inventory.lock().segments().map(|segment| segment.name.id).collect()
     }
 }

@@ -15,7 +15,7 @@ use crate::claim::Claim;
 use crate::door::{Entrant, Pass};
 use crate::format::footer::{self, Listed, footer_len};
 use crate::format::{Place, SegmentKey, frame};
-use crate::ledger::Phase;
+use crate::inventory::Phase;
 use crate::store::{Shared, Store, store_error};
 
 /// A rewritten record, checked and written to an output.
@@ -126,8 +126,8 @@ impl Output {
 
     fn move_index(&self, records: &[Rewritten]) -> Result<(), StoreError> {
         let _pass = self.pass()?;
-        let mut ledger = self.claim.shared.ledger.lock();
-        records.iter().for_each(|r| ledger.swap(r.to.group, r.from, r.to.entry));
+        let mut inventory = self.claim.shared.inventory.lock();
+        records.iter().for_each(|r| inventory.swap(r.to.group, r.from, r.to.entry));
         Ok(())
     }
 }
@@ -144,7 +144,7 @@ impl Shared {
         let file_bytes = (span.end + footer_len(copies)) as u64;
         let file = self.disk.create(&name.file_name(), Access::Direct)?;
         self.space.allocate_output(&*file, file_bytes)?;
-        self.ledger.lock().set_file_bytes(name.id, file_bytes);
+        self.inventory.lock().set_file_bytes(name.id, file_bytes);
         block[..header.len()].copy_from_slice(&header);
         file.write_at(&block, 0)?;
         let output = Output { claim, file, span, shared_blocks: Mutex::default() };
@@ -163,7 +163,7 @@ impl Store {
     ) -> Result<Arc<Output>, StoreError> {
         let pass = self.0.pass_for_rewrite(key)?;
         let name = self.0.new_segment(key, Phase::Claimed);
-        let info = self.0.ledger.lock().segment(name.id).expect("it was just added");
+        let info = self.0.inventory.lock().segment(name.id).expect("it was just added");
         let claim = Arc::new(Claim { shared: self.0.clone(), info });
         let job_claim = claim.clone();
         // Not on a background thread, because a fence may wait for the pass.

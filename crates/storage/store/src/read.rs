@@ -44,7 +44,7 @@ impl Shared {
         let file = self.disk.open(&name.file_name(), Access::Cached)?;
         self.files.insert(name.id, file.clone());
         // An unlink may have come between, and a descriptor would keep its bytes on the disk.
-        if self.ledger.lock().segment(name.id).is_none() {
+        if self.inventory.lock().segment(name.id).is_none() {
             self.files.remove(&name.id);
         }
         Ok(file)
@@ -56,17 +56,17 @@ impl Shared {
         chunk: ChunkId,
         reader: Reader,
     ) -> Result<(Entry, SegmentName, Option<Damage>), StoreError> {
-        let mut ledger = self.ledger.lock();
-        let entry = ledger.index().get(group, chunk).ok_or(StoreError::NotHere)?;
+        let mut inventory = self.inventory.lock();
+        let entry = inventory.index().get(group, chunk).ok_or(StoreError::NotHere)?;
         if reader == Reader::Client {
-            ledger.count_read(entry.segment);
+            inventory.count_read(entry.segment);
         }
-        let name = ledger.segment(entry.segment).expect("it is pointed at").name;
-        Ok((entry, name, ledger.index().damage(group, chunk)))
+        let name = inventory.segment(entry.segment).expect("it is pointed at").name;
+        Ok((entry, name, inventory.index().damage(group, chunk)))
     }
 
     pub(crate) fn announce_any_damage(&self) {
-        if self.ledger.lock().index().damaged().next().is_some() {
+        if self.inventory.lock().index().damaged().next().is_some() {
             self.damage.notify_one();
         }
     }
@@ -141,7 +141,7 @@ impl Store {
                 Ok(Some(record)) => {
                     // The page cache may have what the disk has lost.
                     if damage.is_some() && reader == Reader::Repair {
-                        self.0.ledger.lock().mark(group, chunk, entry.place(), None);
+                        self.0.inventory.lock().mark(group, chunk, entry.place(), None);
                     }
                     return Ok((record, entry.place()));
                 }
@@ -189,7 +189,7 @@ impl Store {
 
     /// Whether the chunk's copy is still the record at `place`.
     pub fn is_at(&self, group: GroupId, chunk: ChunkId, place: Place) -> bool {
-        self.0.ledger.lock().entry_at(group, chunk, place).is_some()
+        self.0.inventory.lock().entry_at(group, chunk, place).is_some()
     }
 
     /// For a record with a sound checksum that the keys of two key nodes did not open to its digest.
@@ -198,7 +198,7 @@ impl Store {
     }
 
     fn mark_damaged(&self, group: GroupId, chunk: ChunkId, place: Place, damage: Damage) {
-        if self.0.ledger.lock().mark(group, chunk, place, Some(damage)) {
+        if self.0.inventory.lock().mark(group, chunk, place, Some(damage)) {
             tracing::warn!(%chunk, %group, ?place, ?damage, "a copy is damaged; asking peers for it");
             self.0.damage.notify_one();
             self.0.health.note_failure();

@@ -14,7 +14,7 @@ use crate::bulk::ENTRIES_PER_LOCK;
 use crate::format::footer::Entry;
 use crate::format::{Place, SegmentId, SegmentName, scan};
 use crate::index::Damage;
-use crate::ledger::Phase;
+use crate::inventory::Phase;
 use crate::load::{Loaded, load_segment};
 use crate::store::{Shared, Store};
 
@@ -30,21 +30,23 @@ struct Contest {
 impl Store {
     /// Whether the disk may have copies that the index does not know. Once false, it stays so.
     pub fn has_unread_segments(&self) -> bool {
-        self.0.ledger.lock().unread().next().is_some()
+        self.0.inventory.lock().unread().next().is_some()
     }
 
     pub fn unread_segments(&self) -> Vec<SegmentId> {
-        self.0.ledger.lock().unread().collect()
+        self.0.inventory.lock().unread().collect()
     }
 
     /// Tries again to load an unread segment. Does nothing while another call is at work on it.
     pub async fn reload(&self, id: SegmentId) -> io::Result<()> {
         // Claimed within the job, so a caller that gives up leaves it unowned.
         let job = self.0.run(Queue::Reads, move |shared| {
-            let Some(info) = shared.ledger.lock().claim(id, Phase::Unread) else { return Ok(()) };
+            let Some(info) = shared.inventory.lock().claim(id, Phase::Unread) else {
+                return Ok(());
+            };
             let outcome = shared.take_in(info.name);
             let phase = if outcome.is_ok() { Phase::Sealed } else { Phase::Unread };
-            shared.ledger.lock().release(id, phase);
+            shared.inventory.lock().release(id, phase);
             shared.announce_any_damage();
             outcome
         });
@@ -76,14 +78,14 @@ impl Shared {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Loaded::default(),
             other => other?,
         };
-        self.ledger.lock().set_file_bytes(name.id, loaded.file_bytes);
+        self.inventory.lock().set_file_bytes(name.id, loaded.file_bytes);
         let mut contests = Vec::new();
         for slice in loaded.entries.chunks(ENTRIES_PER_LOCK) {
-            let mut ledger = self.ledger.lock();
+            let mut inventory = self.inventory.lock();
             for &(group, rival) in slice {
-                match ledger.index().get(group, rival.chunk).map(|held| held.place()) {
-                    _ if ledger.is_buried(rival.place()) => {}
-                    None => ledger.install(group, rival),
+                match inventory.index().get(group, rival.chunk).map(|held| held.place()) {
+                    _ if inventory.is_buried(rival.place()) => {}
+                    None => inventory.install(group, rival),
                     Some(holder) if holder == rival.place() => {}
                     Some(holder) => contests.push(Contest { group, rival, holder }),
                 }
@@ -98,7 +100,7 @@ impl Shared {
     }
 
     fn add_sound_places(&self, id: SegmentId, sound: &mut BTreeSet<Place>) -> io::Result<()> {
-        let Some(info) = self.ledger.lock().segment(id) else { return Ok(()) };
+        let Some(info) = self.inventory.lock().segment(id) else { return Ok(()) };
         let file = match self.disk.open(&info.name.file_name(), Access::Direct) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             other => other?,
@@ -109,26 +111,27 @@ impl Shared {
     /// Keeps a sound record, then an unfenced one, then the newer.
     fn decide(&self, contest: &Contest, sound: &BTreeSet<Place>) -> io::Result<()> {
         let (&Contest { group, rival, holder }, is_fenced) = (contest, self.door.fenced());
-        let mut ledger = self.ledger.lock();
+        let mut inventory = self.inventory.lock();
         // An earlier contest may have put in another record of this segment, which was read too.
         let was_read = |place: &Place| *place == holder || place.segment == rival.segment;
-        let holder = ledger.index().get(group, rival.chunk).map(|held| held.place());
+        let holder = inventory.index().get(group, rival.chunk).map(|held| held.place());
         let Some(holder) = holder.filter(was_read) else {
             return Err(io::Error::other("a copy changed while its two records were compared"));
         };
-        let opens = ledger.index().damage(group, rival.chunk) != Some(Damage::DoesNotOpen);
+        let opens = inventory.index().damage(group, rival.chunk) != Some(Damage::DoesNotOpen);
         let rank = |place: Place, opens: bool| {
-            let key = ledger.segment(place.segment).expect("it is claimed or pointed at").name.key;
+            let key =
+                inventory.segment(place.segment).expect("it is claimed or pointed at").name.key;
             (opens && sound.contains(&place), !is_fenced(key), place)
         };
         let (is_sound, _, winner) = rank(rival.place(), true).max(rank(holder, opens));
         if winner == holder {
-            ledger.bury(rival.place());
+            inventory.bury(rival.place());
         } else {
-            ledger.install(group, rival);
+            inventory.install(group, rival);
         }
         if !is_sound {
-            ledger.mark(group, rival.chunk, winner, Some(Damage::ReadFailed));
+            inventory.mark(group, rival.chunk, winner, Some(Damage::ReadFailed));
         }
         Ok(())
     }

@@ -33,9 +33,15 @@ impl Store {
         });
     }
 
-    async fn put(self, PutCopy { record, epoch, revision }: PutCopy) -> Result<(), StoreError> {
+    async fn put(self, put: PutCopy) -> Result<(), StoreError> {
+        let PutCopy { record, epoch, revision, data_key } = put;
+        let chunk = record.header.chunk;
         self.0.member.catch_up(revision).await;
-        self.admit(record, Admission::Write { epoch }).await
+        self.admit(record, Admission::Write { epoch }).await?;
+        if let Some((entry, key)) = self.entry(chunk.group, chunk.id).zip(data_key) {
+            self.keep_data_keys(entry.segment, &[(entry.offset, key)]);
+        }
+        Ok(())
     }
 
     async fn witness(self, call: ConfirmCopies) -> Result<Vec<bool>, StoreError> {

@@ -16,13 +16,14 @@ use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
 use crate::append::Appenders;
+use crate::data_keys::DataKeys;
 use crate::door::Door;
 use crate::drops::DropLog;
 use crate::fence_file::{self, FenceFile};
 use crate::fencing::Keeper;
 use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::health::Health;
-use crate::ledger::{Ledger, Phase};
+use crate::inventory::{Inventory, Phase};
 use crate::load::load;
 use crate::reload::keep_reloading;
 use crate::space::SpaceKeeper;
@@ -39,12 +40,13 @@ pub(crate) struct Shared {
     pub disk: Arc<dyn Disk>,
     pub member: Member,
     pub door: Arc<Door>,
-    pub ledger: Mutex<Ledger>,
+    pub inventory: Mutex<Inventory>,
     pub appenders: Mutex<Appenders>,
     pub files: Cache<SegmentId, Arc<dyn File>>,
     pub space: SpaceKeeper,
     pub scheduler: Scheduler,
     pub health: Health,
+    pub data_keys: DataKeys,
     pub damage: Notify,
     drop_log: DropLog,
     pub fence_file: Mutex<FenceFile>,
@@ -87,16 +89,17 @@ impl Store {
             })
             .await?;
         let door = Door::new(member.clone(), Arc::new(fence_file.fences().clone()));
-        let (ledger, contested) = load(&disk, member.view()).await?;
+        let (inventory, contested) = load(&disk, member.view()).await?;
         let shared = Arc::new(Shared {
             disk,
             door,
-            ledger: Mutex::new(ledger),
+            inventory: Mutex::new(inventory),
             appenders: Mutex::default(),
             files: Cache::new(MAX_OPEN_FILES),
             space,
             scheduler: member.scheduler().clone(),
             health: Health::default(),
+            data_keys: DataKeys::default(),
             damage: Notify::new(),
             drop_log: DropLog::default(),
             fence_file: Mutex::new(fence_file),
@@ -148,9 +151,9 @@ impl Shared {
         let view = self.member.view();
         let live = view.tenants.get(&key.tenant).and_then(|t| t.live_keys.get(&key.version));
         let fingerprint = live.filter(|_| view.format >= FormatVersion::V2).map(|k| k.fingerprint);
-        let mut ledger = self.ledger.lock();
-        let name = SegmentName { id: ledger.next_id(), key, fingerprint };
-        ledger.add_segment(name, phase);
+        let mut inventory = self.inventory.lock();
+        let name = SegmentName { id: inventory.next_id(), key, fingerprint };
+        inventory.add_segment(name, phase);
         name
     }
 
@@ -160,13 +163,13 @@ impl Shared {
     }
 
     pub fn save_drops(&self) {
-        if let Err(error) = self.drop_log.save(&*self.disk, &self.ledger, &self.member.view()) {
+        if let Err(error) = self.drop_log.save(&*self.disk, &self.inventory, &self.member.view()) {
             tracing::warn!(%error, "cannot log dropped copies; a restart would drop them again");
         }
     }
 
     async fn tend(self: &Arc<Self>) {
-        let stored_bytes = self.ledger.lock().file_bytes();
+        let stored_bytes = self.inventory.lock().file_bytes();
         let tended = self.run(Queue::Writes, move |shared| {
             let free_bytes = shared.space.tend(stored_bytes);
             shared.save_drops();

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use keyfall_custodian::{Custodian, Opener, Rescue, Rescuer};
+use keyfall_custodian::{Custodian, Opener};
 use keyfall_disk::MemoryDisk;
 use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
 use keyfall_member::{FakeHandle, Member};
@@ -25,6 +24,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 pub const ME: NodeId = NodeId(1);
 pub const KEY_NODES: [NodeId; 2] = [NodeId(10), NodeId(11)];
@@ -90,18 +90,19 @@ pub struct Peers {
     pub condemned: Mutex<BTreeSet<ChunkId>>,
 }
 
-#[async_trait]
-impl Rescuer for Peers {
-    async fn rescue(&self, _: GroupId, chunk: ChunkId, _: Option<Owner>) -> Rescue {
-        let copy = self.copies.lock().get(&chunk).cloned();
-        let is_replaced = match copy {
-            Some(copy) => self.store.admit(copy, Admission::Repair).await.is_ok(),
-            None => false,
-        };
-        match is_replaced {
-            _ if self.condemned.lock().contains(&chunk) => Rescue::Condemned,
-            true => Rescue::Replaced,
-            false => Rescue::NoGoodCopy,
+impl Peers {
+    /// As repair does.
+    async fn keep_mending(self: Arc<Self>) {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            for (group, chunk) in self.store.damaged() {
+                let copy = self.copies.lock().get(&chunk).cloned();
+                if let Some(copy) = copy {
+                    self.store.admit(copy, Admission::Repair).await.ok();
+                } else if self.condemned.lock().contains(&chunk) {
+                    self.store.drop_copies(&[(group, chunk)]).await;
+                }
+            }
         }
     }
 }
@@ -117,6 +118,7 @@ pub struct Node {
     pub key_nodes: [FakeKeyService; 2],
     pub peers: Arc<Peers>,
     _custodian: Custodian,
+    _mending: AbortOnDropHandle<()>,
 }
 
 impl Node {
@@ -134,7 +136,8 @@ impl Node {
         let opener = Opener::new(store.clone(), keys, custodian_keys, member.clone());
         let (copies, condemned) = Default::default();
         let peers = Arc::new(Peers { store: store.clone(), copies, condemned });
-        let _custodian = Custodian::start(opener.clone(), peers.clone());
+        let _custodian = Custodian::start(opener.clone());
+        let _mending = AbortOnDropHandle::new(tokio::spawn(peers.clone().keep_mending()));
         Self {
             disk,
             store,
@@ -146,6 +149,7 @@ impl Node {
             key_nodes,
             peers,
             _custodian,
+            _mending,
         }
     }
 

@@ -7,7 +7,7 @@ use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_key_client::FakeKeyService;
 use keyfall_proto::keys::{Bulk, Keys, Mint, Purpose};
 use keyfall_proto::view::ClusterView;
-use keyfall_store::all_records;
+use keyfall_store::{Admission, all_records};
 use keyfall_types::{FormatVersion, KeyVersion, TenantId};
 use tokio::time::{Instant, sleep};
 
@@ -197,8 +197,8 @@ async fn rule_7_a_forged_copys_condemnation_spares_the_good_one_that_came_meanwh
     let forged = Chunk { plaintext: vec![7; 900], ..good.clone() };
     node.put(forged.sealed(1)).await.unwrap();
     node.damage(&forged, 4).await;
-    node.peers.copies.lock().insert(good.id, good.sealed(2));
-    node.peers.condemned.lock().insert(good.id);
+    node.store.admit(good.sealed(1), Admission::Repair).await.unwrap();
+    node.store.drop_matching(&[(GROUP, good.id, forged.reference().digest.into())]).await;
     node.set_view(view(2)).await;
     node.swept(2).await;
     node.assert_holds(&[good]).await;
@@ -324,4 +324,23 @@ async fn small_jobs_finish_while_a_large_one_fills_its_lane() {
     until(|| node.control.clean_reports().len() == 300).await;
     assert!(!node.is_clean(TENANT, 2));
     node.assert_holds(&small).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_task_is_listed_with_its_state() {
+    let node = Node::new().await;
+    node.fill(3, 900).await;
+    node.network.isolate(KEY_NODES[1]);
+    let sweep_is = |state: &str| {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &node.member.metrics().lock())
+            .unwrap();
+        text.lines().any(|line| line.contains(r#"task="sweep""#) && line.contains(state))
+    };
+    node.set_view(view(2)).await;
+    until(|| sweep_is("failing")).await;
+    node.network.heal();
+    until(|| sweep_is("waiting")).await;
+    node.set_view(view(1)).await;
+    until(|| !sweep_is("")).await;
 }

@@ -77,7 +77,7 @@ impl Sum for Amount {
 }
 
 #[derive(Default)]
-pub struct Ledger {
+pub struct Inventory {
     index: Index,
     segments: BTreeMap<SegmentId, Segment>,
     by_tenant: BTreeSet<(TenantId, SegmentId)>,
@@ -92,7 +92,7 @@ pub struct Ledger {
     pub rewritten: BTreeMap<SegmentKey, Amount>,
 }
 
-impl Ledger {
+impl Inventory {
     pub fn index(&self) -> &Index {
         &self.index
     }

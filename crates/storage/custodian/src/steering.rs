@@ -1,0 +1,76 @@
+//! Applies the operator's pause and limit to a job's rewrites, and counts their blocks.
+
+use keyfall_proto::view::Steering;
+use keyfall_sched::Throttle;
+use keyfall_store::Amount;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::rewriter::RewriteError;
+
+/// The default is for work that nobody steers or watches.
+#[derive(Default)]
+pub struct Steered {
+    pub steering: watch::Sender<Steering>,
+    /// Held while waiting for the limit.
+    pub limit: tokio::sync::Mutex<Throttle>,
+    /// Written, but not yet swapped.
+    pub pending: Mutex<Amount>,
+    pub written_bytes: Counter,
+}
+
+impl Steered {
+    pub fn is_paused(&self) -> bool {
+        self.steering.borrow().paused
+    }
+
+    /// A tenth of a second's worth, so that a low limit is not met in bursts.
+    pub fn max_block_bytes(&self) -> usize {
+        let limit = self.steering.borrow().limit_bytes_per_s;
+        limit.map_or(usize::MAX, |bytes_per_s| bytes_per_s as usize / 10)
+    }
+
+    pub async fn before_block(&self, bytes: usize) -> Result<(), RewriteError> {
+        let mut limit = self.limit.lock().await;
+        let mut steering = self.steering.subscribe();
+        loop {
+            // A pause gives up the step, so that no revoked data key waits it out in memory.
+            let bytes_per_s = match *steering.borrow_and_update() {
+                Steering { paused: true, .. } => return Err(RewriteError::Paused),
+                Steering { limit_bytes_per_s: None, .. } => return Ok(()),
+                Steering { limit_bytes_per_s: Some(limit), .. } => limit as f64,
+            };
+            tokio::select! {
+                biased;
+                _ = steering.changed() => *limit = Throttle::default(),
+                () = sleep_until(limit.book(Instant::now(), bytes, bytes_per_s)) => return Ok(()),
+            }
+        }
+    }
+}
+
+/// One output's part of [`Steered::pending`], until it is dropped.
+pub struct Pending<'a> {
+    pub steered: &'a Steered,
+    amount: Mutex<Amount>,
+}
+
+impl<'a> Pending<'a> {
+    pub fn new(steered: &'a Steered) -> Self {
+        Self { steered, amount: Mutex::default() }
+    }
+
+    pub fn add(&self, written: Amount) {
+        self.steered.written_bytes.inc_by(written.bytes);
+        *self.amount.lock() += written;
+        *self.steered.pending.lock() += written;
+    }
+}
+
+impl Drop for Pending<'_> {
+    fn drop(&mut self) {
+        *self.steered.pending.lock() -= *self.amount.get_mut();
+    }
+}
