@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use crate::common::{Cluster, eventually};
+use keyfall_node::NodeConfig;
+
+use crate::common::{Cluster, Node, eventually};
 use crate::{assert_filled, assert_says, fill};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -59,4 +61,92 @@ fn a_node_refuses_the_disk_of_another() {
     cluster.dev("stop storage-2");
     assert_says(serve_from("\"../storage-2/data\""), 1, &["the data of storage-2", "`data_dir`"]);
     assert_says(serve_from("\"keyfall.log/data\""), 1, &["keyfall.log/data", "`data_dir`"]);
+}
+
+/// Each waits for the others.
+fn start_together(cluster: &Cluster, nodes: &[Node]) {
+    std::thread::scope(|scope| {
+        for node in nodes {
+            scope.spawn(|| cluster.dev(&format!("start {}", node.name)));
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a4_most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(0);
+    fill(&client).await;
+    let unmounted = &cluster.storage_nodes()[1..];
+    for node in unmounted {
+        cluster.dev(&format!("stop {} --kill", node.name));
+        fs::rename(&node.data_dir, node.dir().join("disk")).unwrap();
+    }
+    start_together(&cluster, unmounted);
+    eventually("the empty directories to be filled", || {
+        let nodes = cluster.json("node list");
+        nodes.as_array()?.iter().all(|node| node["groups_unfilled"] == 0).then_some(())
+    });
+    for node in unmounted {
+        cluster.dev(&format!("stop {}", node.name));
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::rename(node.dir().join("disk"), &node.data_dir).unwrap();
+    }
+    start_together(&cluster, unmounted);
+    cluster.wait_until_settled();
+    assert_filled(&client).await;
+    cluster.run("reprotect acme --yes");
+    let outstanding = &cluster.json("certificate show acme").to_string();
+    assert_eq!(outstanding.matches("ran on another disk").count(), 2, "{outstanding}");
+}
+
+/// An address in the cluster's block of ports that no node has.
+fn spare_address(cluster: &Cluster, number: u16) -> String {
+    let port = |node: &Node| NodeConfig::load(&node.config_path()).unwrap().listen.port();
+    format!("127.0.0.1:{}", cluster.nodes().iter().map(port).min().unwrap() + 30 + number)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn e7_key_nodes_move_to_other_addresses_all_at_once_or_one_by_one() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(0);
+    fill(&client).await;
+    let (nodes, voters) = (cluster.nodes(), cluster.key_nodes());
+    cluster.dev("down");
+    let spare: Vec<_> = (0..6).map(|number| spare_address(&cluster, number)).collect();
+    let readdress = |node: &Node, number: usize, configs: &[Node]| {
+        let old = NodeConfig::load(&node.config_path()).unwrap().advertise;
+        for path in configs.iter().map(Node::config_path) {
+            let text = fs::read_to_string(&path).unwrap().replace(&old, &spare[number]);
+            fs::write(path, text).unwrap();
+        }
+    };
+    voters.iter().zip(0..).for_each(|(voter, number)| readdress(voter, number, &nodes));
+    start_together(&cluster, &nodes);
+    cluster.wait_until_settled();
+
+    // Now only the node's own config is corrected.
+    for (voter, number) in voters.iter().zip(3..) {
+        cluster.dev(&format!("stop {}", voter.name));
+        readdress(voter, number, std::slice::from_ref(voter));
+        cluster.dev(&format!("start {}", voter.name));
+        cluster.wait_until_settled();
+    }
+    cluster.dev("down");
+    start_together(&cluster, &nodes);
+    cluster.wait_until_settled();
+    assert_filled(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn d18_a_drained_node_has_no_ciphertext_and_no_certificate_lists_it() {
+    let cluster = Cluster::up(4);
+    let client = cluster.tenant("acme").remove(0);
+    fill(&client).await;
+    assert_eq!(cluster.json("node drain storage-4 --wait")["state"], "drained");
+    assert_eq!(cluster.json("inspect nodes/storage-4/data"), serde_json::json!([]));
+    cluster.dev("stop storage-4");
+    cluster.run("reprotect acme --yes");
+    assert_eq!(cluster.json("certificate list acme")[0]["disks_outstanding"], 0);
+    assert_filled(&client).await;
 }
