@@ -17,18 +17,25 @@ const MAX_CAUSE_CHARS: usize = 300;
 const MAX_PEERS_NAMED: usize = 5;
 /// Work that gets nowhere for this long is named to the operator.
 const STALL: Duration = Duration::from_secs(30);
+/// Control gives up the move, and should try other targets before this one again.
+const FAILURE_REMEMBERED: Duration = Duration::from_mins(1);
 
 #[derive(Default)]
 pub(crate) struct Reports {
     troubles: BTreeMap<Work, String>,
     comparisons: BTreeMap<GroupId, Comparison>,
-    /// Since when each fill has failed, and why it last did.
-    fill_failures: BTreeMap<GroupId, (Instant, String)>,
+    fill_failures: BTreeMap<GroupId, FillFailure>,
     /// The sweeps' bytes done and left, and since when.
     sweeps_stand: Option<((u64, u64), Instant)>,
     ranges_waiting: u32,
     empty_at: Option<Revision>,
     cut_off_since: Option<Instant>,
+}
+
+struct FillFailure {
+    first: Instant,
+    last: Instant,
+    cause: String,
 }
 
 struct Comparison {
@@ -61,11 +68,12 @@ impl Member {
         self.shared.reports.lock().comparisons.insert(group, Comparison { began, copies_missing });
     }
 
-    /// With `None` once the fill has succeeded.
+    /// With `None` once the fill has succeeded, or got further.
     pub fn report_fill_failure(&self, group: GroupId, cause: Option<String>) {
         let failures = &mut self.shared.reports.lock().fill_failures;
-        let since = failures.remove(&group).map_or_else(Instant::now, |(since, _)| since);
-        failures.extend(cause.map(|cause| (group, (since, shortened(&cause)))));
+        let last = Instant::now();
+        let first = failures.remove(&group).map_or(last, |earlier| earlier.first);
+        failures.extend(cause.map(|cause| (group, FillFailure { first, last, cause: shortened(&cause) })));
     }
 
     pub fn report_ranges_waiting(&self, count: usize) {
@@ -117,16 +125,15 @@ impl Shared {
         self.report_trouble(Work::Peers, self.cut_off(&view));
         let attends_since = *self.attends_since.borrow();
         let mut reports = self.reports.lock();
-        let is_kept = |id: &GroupId| view.groups.get(id).is_some_and(|g| g.is_kept_on(self.me));
-        reports.fill_failures.retain(|id, _| is_kept(id));
+        reports.fill_failures.retain(|_, failure| failure.last.elapsed() < FAILURE_REMEMBERED);
         let mut failures = reports.fill_failures.iter();
-        let failure = failures.find(|(_, (since, _))| since.elapsed() >= STALL);
+        let failure = failures.find(|(_, failure)| failure.last - failure.first >= STALL);
         let mut standing = Standing {
             troubles: reports.troubles.clone(),
             ranges_waiting: reports.ranges_waiting,
             empty_at: reports.empty_at,
             capacity_bytes: load.stored_bytes + load.free_bytes,
-            fill_failure: failure.map(|(id, (_, cause))| format!("group {id}: {cause}")),
+            fill_failure: failure.map(|(id, failure)| format!("group {id}: {}", failure.cause)),
             ..Standing::default()
         };
         for (id, _) in view.groups.iter().filter(|(_, group)| group.has_member(self.me)) {

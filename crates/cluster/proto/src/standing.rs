@@ -68,7 +68,7 @@ pub struct Standing {
     pub groups_uncompared: u32,
     /// Copies that it should have, but could not fetch or cannot read.
     pub copies_missing: BTreeMap<GroupId, u64>,
-    /// Why one of its fills has been failing for half a minute.
+    /// A fill that has lately failed for half a minute without getting further, and why.
     pub fill_failure: Option<String>,
     /// Its replicas of ranges that cannot vote yet (rule 11).
     pub ranges_waiting: u32,

@@ -39,12 +39,18 @@ pub fn plan(state: &State, ages: &impl Ages) -> Vec<Step> {
     if steps.is_empty() { moves::plan_moves(state, &awaited_by_jobs(state, ages)) } else { steps }
 }
 
+/// A node may be sound, and yet unable to reach one source. Another target may fare better.
+fn can_fill(state: &State, node: NodeId) -> bool {
+    let standing = state.nodes[&node].standing.as_ref();
+    state.view.has_room(node) && standing.is_none_or(|standing| standing.fill_failure.is_none())
+}
+
 /// A group takes no writes while it moves, so a move that cannot finish must not linger.
 fn aborts(state: &State, ages: &impl Ages) -> Vec<Step> {
     let stuck_after = state.view.settings.evict_after.saturating_mul(STUCK_AFTER_EVICTIONS);
     let hopeless = state.view.groups.iter().filter(|(id, group)| {
         group.moving.is_some_and(|step| {
-            !state.view.has_room(step.to)
+            !can_fill(state, step.to)
                 || state.view.witnesses_up(group).count() < MAJORITY
                 || ages.move_age(**id) > stuck_after
         })

@@ -7,6 +7,7 @@ use keyfall_proto::view::{COPIES, Group, GroupMember, MAJORITY, Membership, Move
 use keyfall_types::{FormatVersion, GroupId, NodeId};
 
 use super::balance::{Balance, cohort_of};
+use super::can_fill;
 use super::zones::{Zones, shuffle, without};
 use crate::state::{State, Step};
 
@@ -24,7 +25,7 @@ struct Mover<'a> {
     state: &'a State,
     zones: Zones<'a>,
     balance: Balance,
-    /// Staying, fit, filled and not full.
+    /// Staying, filled, and able to fill more.
     ready: Vec<NodeId>,
     /// Moves from or to each node.
     busy: BTreeMap<NodeId, u32>,
@@ -52,7 +53,7 @@ impl<'a> Mover<'a> {
             zones: Zones::new(state, COPIES),
             balance: Balance::of(state),
             ready: staying
-                .filter(|id| state.view.has_room(*id) && !refilling.contains(id))
+                .filter(|id| can_fill(state, *id) && !refilling.contains(id))
                 .collect(),
             busy: BTreeMap::new(),
             moves_allowed: state.view.groups.len() / GROUPS_PER_MOVE,

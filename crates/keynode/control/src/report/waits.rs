@@ -42,6 +42,12 @@ impl Reporter {
         known.filter_map(why).collect()
     }
 
+    fn fill_failure(&self, node: NodeId) -> Option<Blocker> {
+        let cause = self.state.nodes[&node].standing.as_ref()?.fill_failure.as_ref()?;
+        let advice = format!("It cannot fetch {cause}. Mend that; the cluster goes on trying.");
+        Some(self.on_node(node, "fill-failing", advice))
+    }
+
     /// For the groups that `node` is filling or giving up.
     pub(super) fn group_waits(&self, node: NodeId) -> Vec<Blocker> {
         let (mut fillers, mut sources) = (BTreeSet::new(), BTreeSet::new());
@@ -56,11 +62,7 @@ impl Reporter {
         if fillers.is_empty() {
             return self.unplanned(node);
         }
-        let failing = fillers.iter().filter_map(|id| {
-            let cause = self.state.nodes[id].standing.as_ref()?.fill_failure.as_ref()?;
-            let advice = format!("It cannot fetch {cause}. Mend that; it goes on trying.");
-            Some(self.on_node(*id, "fill-failing", advice))
-        });
+        let failing = fillers.iter().filter_map(|id| self.fill_failure(*id));
         let mut blockers: Vec<_> = failing.collect();
         let copying =
             fillers.iter().map(|id| self.on_node(*id, "copying", "It is fetching groups."));
@@ -76,7 +78,9 @@ impl Reporter {
     fn unplanned(&self, node: NodeId) -> Vec<Blocker> {
         let mut blockers = self.explain_gaps(&self.state.departure_gaps(node));
         if blockers.is_empty() {
-            blockers = self.unfit(self.state.staying_storage().map(|(id, _)| id));
+            let staying = || self.state.staying_storage().map(|(id, _)| id);
+            blockers = self.unfit(staying());
+            blockers.extend(staying().filter_map(|id| self.fill_failure(id)));
         }
         blockers
     }
@@ -86,8 +90,8 @@ impl Reporter {
         let ranges = self.state.directory.onward_from(&Default::default());
         let partners = ranges.filter(|range| range.voters.contains(&node)).flat_map(voters);
         let mut blockers = self.unfit(partners.filter(|other| *other != node));
-        let advice = "Ranges of the catalog are changing their voters here, or waiting to hear \
-                      from them. If that lasts, see `keyfall status`.";
+        let advice = "Raft groups are changing their voters here, or its replicas are catching up. \
+                      If that lasts, see `keyfall status`.";
         blockers.push(self.on_node(node, "ranges-moving", advice));
         blockers
     }

@@ -39,6 +39,10 @@ impl FormerDisks {
         self.disks.values().any(|disk| disk.left >= revision)
     }
 
+    pub(super) fn has(&self, incarnation: Incarnation) -> bool {
+        self.disks.contains_key(&incarnation)
+    }
+
     pub(super) fn forbid_resuming(&mut self) {
         self.disks.values_mut().for_each(|disk| disk.may_resume = false);
     }

@@ -4,7 +4,8 @@ use std::time::Duration;
 use keyfall_control::state::Command;
 use keyfall_proto::control::GroupFilled;
 use keyfall_proto::operator::NodeChange;
-use keyfall_types::{GroupId, Incarnation, NodeId};
+use keyfall_proto::standing::Standing;
+use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId};
 
 use crate::world::World;
 
@@ -144,4 +145,40 @@ fn a_move_is_aborted_if_its_target_loses_its_disk_or_it_is_stuck() {
     world.waited = Duration::from_hours(2);
     world.plan();
     assert_eq!(world.state.view.groups[&group].moving, None);
+}
+
+#[test]
+fn a_target_that_cannot_fetch_its_groups_is_replaced_by_others() {
+    let mut world = World::new(6);
+    world.kill(11);
+    world.change_node(11, NodeChange::Evict).unwrap();
+    world.plan();
+    let arriving = |world: &World| {
+        let moves = world.state.view.groups.values().filter_map(|group| group.moving);
+        moves.filter(|step| step.to == NodeId(12)).count()
+    };
+    assert!(arriving(&world) > 0);
+    let fill_failure = Some("group 3: no answer in time".into());
+    world.stand(12, Standing { fill_failure, ..Standing::default() });
+    world.plan();
+    world.plan();
+    assert_eq!(arriving(&world), 0);
+    world.settle_groups();
+    assert_eq!(world.state.groups_kept_on(NodeId(11)).count(), 0);
+}
+
+#[test]
+fn before_the_format_rises_nothing_enters_the_state_that_the_first_release_cannot_read() {
+    let mut world = World::in_format(6, 6, FormatVersion::V1);
+    world.wipe(12);
+    world.refill(12);
+    world.stand(13, Standing { capacity_bytes: 1 << 30, ..Standing::default() });
+    world.kill(11);
+    world.reprotect();
+    world.change_node(11, NodeChange::Evict).unwrap();
+    postcard::to_stdvec(&world.state).unwrap();
+    world.finish_departures();
+    world.prove();
+    assert!(world.state.jobs.is_empty());
+    postcard::to_stdvec(&world.state).unwrap();
 }

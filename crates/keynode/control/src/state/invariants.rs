@@ -1,0 +1,51 @@
+//! What holds after every command. Tests and the simulation check it; a release does not, since
+//! the same panic would end every voter at every start.
+
+use std::collections::BTreeSet;
+
+use keyfall_proto::view::{COPIES, Membership, NodeKind};
+
+use super::{DepartureStage, Stage, State, SurveyPurpose};
+
+impl State {
+    pub(super) fn assert_invariants(&self) {
+        let view = &self.view;
+        assert!(view.nodes.keys().eq(self.nodes.keys()));
+        for (id, node) in &view.nodes {
+            let record = &self.nodes[id];
+            let is_leaving = node.membership == Membership::Leaving;
+            assert_eq!(record.departure.is_some(), is_leaving, "node {id}");
+            assert!(is_leaving || !view.condition(*id).barred, "node {id}");
+            assert!(view.is_evicted(*id) || record.unerased_since.is_none(), "node {id}");
+            assert!(!record.former_disks.has(node.incarnation), "node {id}");
+            assert!(node.up || record.standing.is_none(), "node {id}");
+        }
+        for (id, group) in &view.groups {
+            assert_eq!(BTreeSet::from_iter(group.nodes()).len(), COPIES, "group {id}");
+            for node in group.nodes() {
+                assert!(view.nodes[&node].kind == NodeKind::Storage && !view.is_evicted(node));
+            }
+            if let Some(step) = group.moving {
+                assert!(group.has_member(step.from) && !group.has_member(step.to), "group {id}");
+                assert_eq!(view.nodes[&step.to].membership, Membership::Member, "group {id}");
+            }
+        }
+        for job in self.jobs.values() {
+            let mut reports = job.reports.iter();
+            assert!(reports.all(|(id, report)| report.incarnation == view.nodes[id].incarnation));
+        }
+        assert!(view.surveys.keys().eq(self.surveys.keys()));
+        for (id, survey) in &self.surveys {
+            let is_awaited = match survey.purpose {
+                SurveyPurpose::Destruction(tenant) => self.jobs[&tenant].stage == Stage::Verifying(*id),
+                SurveyPurpose::Departure(node) => {
+                    let stage = self.nodes[&node].departure.as_ref().map(|leaving| leaving.stage);
+                    stage == Some(DepartureStage::Verifying(*id))
+                }
+                SurveyPurpose::Doubt(()) => self.doubt == Some(*id),
+                _ => true,
+            };
+            assert!(is_awaited, "survey {id}");
+        }
+    }
+}
