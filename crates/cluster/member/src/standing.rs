@@ -27,7 +27,7 @@ pub(crate) struct Reports {
     fill_failures: BTreeMap<GroupId, FillFailure>,
     /// The sweeps' bytes done and left, and since when.
     sweeps_stand: Option<((u64, u64), Instant)>,
-    ranges_waiting: u32,
+    replicas_waiting: bool,
     empty_at: Option<Revision>,
     cut_off_since: Option<Instant>,
 }
@@ -76,8 +76,9 @@ impl Member {
         failures.extend(cause.map(|cause| (group, FillFailure { first, last, cause: shortened(&cause) })));
     }
 
-    pub fn report_ranges_waiting(&self, count: usize) {
-        self.shared.reports.lock().ranges_waiting = count.try_into().unwrap_or(u32::MAX);
+    /// Whether any of the node's Raft replicas cannot vote yet (rule 11).
+    pub fn report_replicas_waiting(&self, waiting: bool) {
+        self.shared.reports.lock().replicas_waiting = waiting;
     }
 
     /// The node was leaving at `revision`, and has since found no segment file on its disk.
@@ -130,7 +131,7 @@ impl Shared {
         let failure = failures.find(|(_, failure)| failure.last - failure.first >= STALL);
         let mut standing = Standing {
             troubles: reports.troubles.clone(),
-            ranges_waiting: reports.ranges_waiting,
+            replicas_waiting: reports.replicas_waiting,
             empty_at: reports.empty_at,
             capacity_bytes: load.stored_bytes + load.free_bytes,
             fill_failure: failure.map(|(id, failure)| format!("group {id}: {}", failure.cause)),

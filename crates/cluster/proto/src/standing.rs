@@ -70,8 +70,8 @@ pub struct Standing {
     pub copies_missing: BTreeMap<GroupId, u64>,
     /// A fill that has lately failed for half a minute without getting further, and why.
     pub fill_failure: Option<String>,
-    /// Its replicas of ranges that cannot vote yet (rule 11).
-    pub ranges_waiting: u32,
+    /// One of its Raft replicas cannot vote yet (rule 11).
+    pub replicas_waiting: bool,
     /// It was leaving at this revision, and then found no segment file on its disk.
     pub empty_at: Option<Revision>,
     /// What it stores and what is free. Zero if that is not known.

@@ -150,6 +150,9 @@ impl Control {
         if shared.staged.is_some() {
             Staged::discard(&shared.config.member.disk).await?;
         }
+        member.report_replicas_waiting(true);
+        let reporting = shared.clone().report_vote(self.service.subscribe(), member.clone());
+        tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(reporting));
         if member.incarnation() == service.incarnation {
             service.confirm_incarnation();
         } else {
@@ -199,6 +202,20 @@ impl From<OpenError> for StartError {
 }
 
 impl Shared {
+    /// The node is not settled, nor relied on when another leaves, before it can vote.
+    async fn report_vote(self: Arc<Self>, services: watch::Receiver<Arc<Service>>, member: Member) {
+        loop {
+            let service = services.borrow().clone();
+            let is_voter = service.group().is_ok_and(|group| group.status().voters.contains(&group.id()));
+            let can_vote = is_voter
+                && service.incarnation == member.incarnation()
+                && service.host.is_complete()
+                && (self.config.may_vote)();
+            member.report_replicas_waiting(!can_vote);
+            sleep(ASK_EVERY).await;
+        }
+    }
+
     /// Raft must reach the other voters before this node can register and get a view.
     async fn learn_addresses(self: Arc<Self>) {
         let mut views = self.views.subscribe();

@@ -308,14 +308,18 @@ impl Service {
     async fn change_node(self: Arc<Self>, _: Peer, request: ChangeNode) -> ControlResult<NodeInfo> {
         let ChangeNode { order, node, change } = request;
         let node = self.read().await?.node_named(&node)?;
+        let turn = self.changing_voters.lock().await;
+        if change != NodeChange::Resume {
+            self.take_vote(node).await?;
+        }
         let outcome = self.commit(Command::ChangeNode { order, node, change }).await;
+        drop(turn);
         let reporter = self.reporter();
         self.await_audit().await;
         if let Err(ControlError::Blocked(_)) = outcome {
             return Err(ControlError::Blocked(reporter.departure_blockers(node)));
         }
         outcome?;
-        self.await_vote_taken(node).await?;
         if reporter.state.view.condition(node).barred {
             // Until then, a key node that has not heard of it would still give the node keys.
             self.fence().await;

@@ -48,6 +48,8 @@ pub(super) struct Service {
     pub placements: Mutex<Placements>,
     /// Held from preparing a key to committing it, so that orders do not spoil each other's.
     pub making_keys: tokio::sync::Mutex<()>,
+    /// Held from taking a vote to committing that eviction, so that it is not given back meanwhile.
+    pub changing_voters: tokio::sync::Mutex<()>,
     /// The encoded state that each running backup reads.
     pub state_copies: Mutex<BTreeMap<u64, bytes::Bytes>>,
 }
@@ -93,6 +95,7 @@ impl Service {
         let may_vote = config.may_vote.clone();
         // Control's record of a clean stop cannot be read before control runs, so none is assumed.
         let mut host_config = HostConfig::on_disk(log, incarnation, Role::Key);
+        host_config.log_must_exist = !replica.applied().is_empty();
         host_config.vote_gate = Some(Arc::new(move |_| may_vote()));
         let host = Host::open(net.clone(), host_config, factory.clone()).await?;
         let (renewals, queue) = mpsc::channel(QUEUED_RENEWALS);
@@ -111,6 +114,7 @@ impl Service {
             loads,
             placements,
             making_keys,
+            changing_voters: Default::default(),
             state_copies: Mutex::default(),
         });
         service.serve_leases();

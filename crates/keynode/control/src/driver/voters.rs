@@ -7,23 +7,22 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_net::requests;
-use keyfall_proto::control::ControlResult;
+use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Order, SkipRecovery};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_raft::{Applied, Founding, Group, ReplicaId};
 use keyfall_types::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::orders::override_action;
 use super::service::{GROUP, Service, redirect};
-use crate::state::{Command, State};
+use crate::state::{Command, State, Without};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
-const LEAVING_WAIT: Duration = Duration::from_secs(10);
 const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 
 /// Has the node that is asked ever seen the cluster run?
@@ -127,24 +126,24 @@ impl Service {
         self.host.create(founding, self.replica.clone()).await.map(drop).map_err(io::Error::other)
     }
 
-    /// An evicted voter stops at once, but counts towards the majority until Raft has dropped it.
-    /// Evictions in quick succession could otherwise leave control without one.
-    pub async fn await_vote_taken(&self, node: NodeId) -> ControlResult<()> {
-        let give_up_at = Instant::now() + LEAVING_WAIT;
-        while Instant::now() < give_up_at
-            && self.replica.with(|state| state.view.key_voters().all(|id| id != node))
-            && self.group()?.status().voters.iter().any(|voter| voter.node == node)
-        {
-            sleep(ASK_EVERY).await;
-            self.check_leader().await?;
+    /// An evicted voter stops at once, so Raft must have dropped it before. If its eviction is then
+    /// not committed, it is added again.
+    pub async fn take_vote(&self, node: NodeId) -> ControlResult<()> {
+        let (group, state) = (self.group()?, self.read().await?);
+        let voters = group.status().voters;
+        if voters.iter().all(|voter| voter.node != node) || !state.is_safe(Without::Member(node)) {
+            return Ok(());
         }
-        // Once this is committed, so is the membership that was read before it.
-        self.commit(Command::Nothing).await
+        if remove_a_voter(&group, voters, |voter| voter.node == node).await? {
+            return Ok(());
+        }
+        Err(ControlError::Unavailable("too few of the other voters answer; try again".into()))
     }
 
     /// Makes at most one change.
     pub async fn adjust_voters(&self) -> ControlResult<()> {
         sleep(CHECK_EVERY).await;
+        let _turn = self.changing_voters.lock().await;
         let (group, state) = (self.group()?, self.replica.state());
         let (status, view) = (group.status(), &state.view);
         if let Some(stale) = status.learners.iter().find(|learner| !is_wanted(view, learner)) {
@@ -170,7 +169,9 @@ impl Service {
             }
         }
         if status.voters.iter().any(|voter| !is_wanted(view, voter)) {
-            remove_a_stale_voter(&group, view, status.voters).await?;
+            // A node with an old disk keeps its old replica running until this has removed it. So
+            // control lives on even if every voter turns out to be old.
+            remove_a_voter(&group, status.voters, |voter| !is_wanted(view, voter)).await?;
         }
         Ok(())
     }
@@ -181,30 +182,30 @@ fn holds_every_key(state: &State, replica: &ReplicaId) -> bool {
     state.is_up(replica.node) && state.nodes[&replica.node].keys.held >= state.newest_key_revision()
 }
 
-/// A node with an old disk keeps its old replica running until this has removed it. So control
-/// lives on even if every voter turns out to be old.
-async fn remove_a_stale_voter(
+/// False if the others would have no majority. A leader that must go hands over instead.
+async fn remove_a_voter(
     group: &Group,
-    view: &ClusterView,
     voters: BTreeSet<ReplicaId>,
-) -> ControlResult<()> {
+    must_go: impl Fn(&ReplicaId) -> bool,
+) -> ControlResult<bool> {
     let answers = voters.into_iter().map(|voter| async move {
         (voter == group.id() || group.wait_caught_up(voter, CATCH_UP_WAIT).await.is_ok(), voter)
     });
     let voters = join_all(answers).await;
-    let stale = voters.iter().filter(|(_, voter)| !is_wanted(view, voter));
+    let stale = voters.iter().filter(|(_, voter)| must_go(voter));
     let Some((_, leaver)) = stale.min_by_key(|(is_live, voter)| (*is_live, *voter == group.id()))
     else {
-        return Ok(());
+        return Ok(false);
     };
     let live_others: Vec<_> =
         voters.iter().filter(|(is_live, voter)| *is_live && voter != leaver).collect();
     if live_others.len() * 2 < voters.len() {
-        Ok(())
+        Ok(false)
     } else if *leaver == group.id() {
-        group.transfer_leadership(live_others[0].1.node).await.map_err(redirect)
+        group.transfer_leadership(live_others[0].1.node).await.map_err(redirect)?;
+        Err(ControlError::NotLeader(Some(live_others[0].1.node)))
     } else {
-        tracing::info!(node = %leaver.node, "removing a voter whose disk is gone or old");
-        group.remove(*leaver).await.map_err(redirect)
+        tracing::info!(node = %leaver.node, "removing a voter that leaves, or whose disk is gone or old");
+        group.remove(*leaver).await.map(|()| true).map_err(redirect)
     }
 }

@@ -95,6 +95,11 @@ impl Reporter {
             {
                 return self.trouble(node).into_iter().collect();
             }
+            Gap::CannotVote(node) => {
+                let advice = "It cannot vote until it has caught up with the other voters. Start \
+                              any node that is down.";
+                (node, "catching-up", advice)
+            }
             Gap::AuditBehind(node) => {
                 (node, "audit-behind", "This key node is copying the audit from the other voters.")
             }

@@ -90,8 +90,7 @@ impl Reporter {
         let ranges = self.state.directory.onward_from(&Default::default());
         let partners = ranges.filter(|range| range.voters.contains(&node)).flat_map(voters);
         let mut blockers = self.unfit(partners.filter(|other| *other != node));
-        let advice = "Raft groups are changing their voters here, or its replicas are catching up. \
-                      If that lasts, see `keyfall status`.";
+        let advice = "Ranges are changing their voters here. If that lasts, see `keyfall status`.";
         blockers.push(self.on_node(node, "ranges-moving", advice));
         blockers
     }

@@ -14,6 +14,7 @@ mod format;
 mod genesis;
 mod groups;
 mod health;
+mod invariants;
 mod jobs;
 mod key_nodes;
 mod key_orders;
@@ -135,7 +136,10 @@ impl State {
         if fences_changed {
             self.fence_revision = view.revision;
         }
-        outcome.map(|outcome| outcome.at(view.revision))
+        if cfg!(debug_assertions) && self.view.revision != before.revision {
+            self.assert_invariants();
+        }
+        outcome.map(|outcome| outcome.at(self.view.revision))
     }
 
     fn dispatch(&mut self, command: Command) -> ControlResult<Outcome> {

@@ -53,6 +53,8 @@ pub enum Gap {
     /// A range has yet to get a voter on its present disk, or to give one up.
     RangesToMove(NodeId),
     AuditBehind(NodeId),
+    /// It has not shown that each of its Raft replicas has all that it ever acknowledged.
+    CannotVote(NodeId),
 }
 
 impl Gap {
@@ -69,6 +71,7 @@ impl Gap {
             | Self::CopiesMissing(node)
             | Self::InDoubt(node, _)
             | Self::RangesToMove(node)
+            | Self::CannotVote(node)
             | Self::AuditBehind(node) => Some(node),
         }
     }
@@ -155,10 +158,13 @@ impl State {
         let absent = ranges.flat_map(|range| {
             range.voters.iter().copied().filter(|id| !self.votes_with_present_disk(*id, range))
         });
-        let waiting = self.nodes.iter().filter(|(_, record)| {
-            record.standing.as_ref().is_some_and(|standing| standing.ranges_waiting > 0)
-        });
-        absent.chain(waiting.map(|(id, _)| *id)).map(Gap::RangesToMove)
+        let waiting = self.storage_members().map(|(id, _)| id).filter(|id| self.cannot_vote(*id));
+        absent.map(Gap::RangesToMove).chain(waiting.map(Gap::CannotVote))
+    }
+
+    fn cannot_vote(&self, id: NodeId) -> bool {
+        let standing = self.nodes[&id].standing.as_ref();
+        standing.map_or(self.asks_for_standing(), |standing| standing.replicas_waiting)
     }
 
     fn votes_with_present_disk(&self, id: NodeId, range: &RangeDescriptor) -> bool {
@@ -177,14 +183,15 @@ impl State {
         }
     }
 
-    /// What a voter lacks of the keys, and of the entries that the others which are up can give it.
+    /// What a voter lacks of the keys, its vote, and the entries that the others which are up can give it.
     fn voter_gaps(&self, id: NodeId, newest_key: Revision) -> impl Iterator<Item = Gap> + use<> {
         let report = &self.nodes[&id].keys;
         let mut others = self.view.key_voters().filter(|other| *other != id && self.is_up(*other));
         let is_behind = self.asks_for_standing()
             && others.any(|other| !report.audit_level_with.contains(&other));
         let keys = (!report.holds_all(newest_key)).then_some(Gap::KeyNotHeld(id));
-        keys.into_iter().chain(is_behind.then_some(Gap::AuditBehind(id)))
+        let vote = self.cannot_vote(id).then_some(Gap::CannotVote(id));
+        [keys, is_behind.then_some(Gap::AuditBehind(id)), vote].into_iter().flatten()
     }
 
     /// Most of the remaining voters must be up and lack nothing (rule 5).

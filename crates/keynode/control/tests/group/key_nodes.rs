@@ -195,6 +195,25 @@ async fn voters_that_are_evicted_in_quick_succession_leave_a_majority() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_voter_has_lost_its_vote_before_its_eviction_stops_it() {
+    for (evicted, restarted) in [(1, 2), (2, 3), (3, 1), (1, 3), (2, 1), (3, 2)] {
+        let mut cluster = Cluster::new().await;
+        sleep(LEASE).await;
+        let admin = cluster.member(restarted).await;
+        let node = format!("node-{evicted}");
+        let evict = ChangeNode { order: order(), node, change: NodeChange::Evict };
+        let mut views = admin.watch();
+        let order = tokio::spawn(async move { admin.call_control(evict).await });
+        views.wait_for(|view| view.is_evicted(NodeId(evicted))).await.unwrap();
+        order.abort();
+        cluster.crash(evicted).await;
+        cluster.crash(restarted).await;
+        cluster.start(restarted);
+        cluster.settle().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rule_11_two_restarted_voters_wait_for_the_third_or_an_audited_override() {
     let mut cluster = Cluster::new().await;
     for id in KEY_NODES {

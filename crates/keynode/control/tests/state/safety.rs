@@ -38,8 +38,8 @@ fn d9_a_node_is_settled_only_once_both_halves_of_a_split_have_its_new_disk() {
     }
     report(&mut world, right, 3, 2);
     assert_eq!(gaps(&world), []);
-    world.stand(12, Standing { ranges_waiting: 1, ..Standing::default() });
-    assert_eq!(gaps(&world), [Gap::RangesToMove(NodeId(12))]);
+    world.stand(12, Standing { replicas_waiting: true, ..Standing::default() });
+    assert_eq!(gaps(&world), [Gap::CannotVote(NodeId(12))]);
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn d11_missing_copies_are_counted_and_unsettle_their_node() {
 fn what_a_node_has_shown_of_its_copies_lapses_with_its_start() {
     let mut world = World::new(3);
     world.apply(Command::Register(NodeId(11), world.registration(11))).unwrap();
-    assert_eq!(gaps(&world), [Gap::CopiesMissing(NodeId(11))]);
+    assert_eq!(gaps(&world), [Gap::CopiesMissing(NodeId(11)), Gap::CannotVote(NodeId(11))]);
 }
 
 #[test]

@@ -86,8 +86,7 @@ pub async fn run_shared_duties(server: Arc<Server>) {
 /// A node is not settled while one of its replicas cannot vote (rule 11).
 async fn report_waiting_replicas(server: &Server) {
     loop {
-        let waits = |hosted: &&Arc<Hosted>| hosted.group.watch().borrow().recovering;
-        server.member.report_ranges_waiting(server.all_hosted().iter().filter(waits).count());
+        server.member.report_replicas_waiting(!server.host.is_complete());
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
 }

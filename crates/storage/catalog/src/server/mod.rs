@@ -50,7 +50,7 @@ pub struct Server {
     pub member: Member,
     pub leaders: Leaders,
     data_dir: Arc<dyn Disk>,
-    host: Host,
+    pub host: Host,
     spaces: space::Spaces,
     hosted: RwLock<BTreeMap<RangeId, Arc<Hosted>>>,
     tasks: TaskTracker,
