@@ -73,7 +73,9 @@ impl Member {
         let failures = &mut self.shared.reports.lock().fill_failures;
         let last = Instant::now();
         let first = failures.remove(&group).map_or(last, |earlier| earlier.first);
-        failures.extend(cause.map(|cause| (group, FillFailure { first, last, cause: shortened(&cause) })));
+        failures.extend(
+            cause.map(|cause| (group, FillFailure { first, last, cause: shortened(&cause) })),
+        );
     }
 
     /// Whether any of the node's Raft replicas cannot vote yet (rule 11).

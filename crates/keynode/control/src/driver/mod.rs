@@ -206,7 +206,8 @@ impl Shared {
     async fn report_vote(self: Arc<Self>, services: watch::Receiver<Arc<Service>>, member: Member) {
         loop {
             let service = services.borrow().clone();
-            let is_voter = service.group().is_ok_and(|group| group.status().voters.contains(&group.id()));
+            let is_voter =
+                service.group().is_ok_and(|group| group.status().voters.contains(&group.id()));
             let can_vote = is_voter
                 && service.incarnation == member.incarnation()
                 && service.host.is_complete()

@@ -52,9 +52,7 @@ impl<'a> Mover<'a> {
             state,
             zones: Zones::new(state, COPIES),
             balance: Balance::of(state),
-            ready: staying
-                .filter(|id| can_fill(state, *id) && !refilling.contains(id))
-                .collect(),
+            ready: staying.filter(|id| can_fill(state, *id) && !refilling.contains(id)).collect(),
             busy: BTreeMap::new(),
             moves_allowed: state.view.groups.len() / GROUPS_PER_MOVE,
             planned: BTreeMap::new(),

@@ -37,7 +37,9 @@ impl State {
         assert!(view.surveys.keys().eq(self.surveys.keys()));
         for (id, survey) in &self.surveys {
             let is_awaited = match survey.purpose {
-                SurveyPurpose::Destruction(tenant) => self.jobs[&tenant].stage == Stage::Verifying(*id),
+                SurveyPurpose::Destruction(tenant) => {
+                    self.jobs[&tenant].stage == Stage::Verifying(*id)
+                }
                 SurveyPurpose::Departure(node) => {
                     let stage = self.nodes[&node].departure.as_ref().map(|leaving| leaving.stage);
                     stage == Some(DepartureStage::Verifying(*id))

@@ -115,6 +115,9 @@ fn b8_a_node_gets_no_key_once_the_order_to_evict_it_has_returned() {
         *scene.nodes[0].stalled_until.lock() = Instant::now() + Duration::from_secs(2);
         operator::change_node(cluster, scene.nodes[3].id, NodeChange::Evict).await.unwrap();
         assert_eq!(keys_given().await, 0);
-        assert_eq!(cluster.control.view().nodes[&scene.nodes[3].id].membership, Membership::Leaving);
+        assert_eq!(
+            cluster.control.view().nodes[&scene.nodes[3].id].membership,
+            Membership::Leaving
+        );
     });
 }
