@@ -1,0 +1,39 @@
+# Fewer, larger ranges
+
+**Problem.** With seven ranges a node, each made 994 calls a second for metadata, against 600 with one. A range's reads share a round of confirmations only if they arrive
+together, so many quiet ranges batch badly. And ranges never merged.
+
+The example `calls` runs the real catalog and Raft on 20 nodes in simulated time, with 1 to 2 ms each way, every write an overwrite and `delete_grace` at 20 s. It gave 982
+for the old layout, so it stands in well for the real count. One run each:
+
+| Change, by itself | Calls a second | Raft's | `store.drop` | Kept |
+|---|---|---|---|---|
+| None: seven ranges a node | 982 | 702 | 13 | |
+| All of a leader's ranges on the same five voters | 952 | 674 | 13 | No |
+| **Ranges of 512 MiB: one a node** | **594** | 326 | 4 | Yes |
+| Both | 594 | 326 | 4 | No |
+
+**Wrong guess.** I expected shared voters to save most of the difference. Messages travel together only if they leave in the same moment, and at 40 requests a second for each
+range they seldom do. Fixed teams would also make three failed nodes stop all their ranges at once.
+
+Batching garbage by node could save at most the 4 calls that are left, so it was not built. Ranges of 1 GiB would save nothing, since a range splits at 300 requests a second
+and a node brings 279. The cost of 512 MiB is in `docs/scaling.md`: a move takes 23 s, and no client noticed. A cluster founded by 0.1.0 keeps its setting and its ranges.
+
+## Merging
+
+| Option | Fault |
+|---|---|
+| Move both ranges to the same nodes, then join their rows in place | Needs every replica of both to be level, so one dead node blocks it |
+| **Freeze the right one, and send its rows in one log entry** | Only for ranges under 1 MiB. Chosen, as the trouble was emptied ranges |
+
+The absorbing range moves to a fresh shelf. Its old one may be shared with the frozen range's replica, whose erasure would take the new rows along.
+
+## Load rules
+
+| Rule | Fate |
+|---|---|
+| Spreading from 1,000 requests a second | Deleted. Its gain was never measured; the rule for surges, which was, stays |
+| Reading at the gateway's own replica | Only for three voters, where it gained. With five it took 14 to 20% more CPU |
+| Handing over by clients' p50 or by strain, and resting for two minutes | Deleted. The one score of peers decides |
+| Asking peers whether this node takes calls | Deleted |
+| A survey's rests, and its one call at a time | Replaced by a low priority, and eight calls at once |
