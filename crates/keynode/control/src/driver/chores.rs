@@ -75,11 +75,16 @@ impl Service {
                 continue;
             };
             let mut status = group.watch();
-            let Ok(term) =
-                status.wait_for(|status| status.is_leader).await.map(|status| status.term)
-            else {
-                sleep(PAUSE_AFTER_FAILURE).await;
-                continue;
+            // A replica that is removed says nothing more, and another may take its place.
+            let leads = timeout(PAUSE_AFTER_FAILURE, status.wait_for(|status| status.is_leader));
+            let led = leads.await.map(|status| status.map(|status| status.term));
+            let term = match led {
+                Ok(Ok(term)) => term,
+                Ok(Err(_closed)) => {
+                    sleep(PAUSE_AFTER_FAILURE).await;
+                    continue;
+                }
+                Err(_elapsed) => continue,
             };
             tracing::info!(term, "this node leads control");
             tokio::select! {
