@@ -101,7 +101,9 @@ impl Reporter {
                 (node, "catching-up", advice)
             }
             Gap::AuditBehind(node) => {
-                (node, "audit-behind", "This key node is copying the audit from the other voters.")
+                let advice = "This key node is copying the audit from the other voters. If that \
+                              lasts, a copy is damaged: run `keyfall audit verify`.";
+                (node, "audit-behind", advice)
             }
             Gap::CopiesMissing(node) => {
                 let advice =
