@@ -53,7 +53,7 @@ impl Replica {
             }
             Message::Confirm { term, leader } => {
                 self.confirm_here(term)?;
-                if from == leader {
+                if from == leader && self.ensure_cleared(leader).is_ok() {
                     self.handle_leader_heard(leader, term, true);
                 }
                 Ok(Reply::Yes)

@@ -181,6 +181,11 @@ impl Replica {
             let mut timers = replica.timers.lock();
             timers.probing = false;
             if !alive && timers.term == term {
+                // It gets no more help until it answers a call, so a majority can replace it.
+                let is_heard = timers.follower().is_some_and(|f| f.heard_leader_lately());
+                if is_heard && replica.context.net.is_silent(leader.node) {
+                    replica.cleared.lock().keep_only(|peer| *peer != leader);
+                }
                 timers.follower().map(Follower::handle_probe_failed);
                 replica.publish(&timers);
             }
@@ -266,7 +271,11 @@ impl Replica {
         let Some(follower) = timers.follower() else { return };
         let actions =
             follower.handle_tick(FollowerTick { idle_probe_due, rank, random: rand::random() });
-        if actions.probe_leader {
+        // A leader that can call out but takes no calls is heard all the time.
+        let is_unreachable = |leader: ReplicaId| self.context.net.is_silent(leader.node);
+        if actions.probe_leader
+            || (follower.heard_leader_lately() && timers.leader.is_some_and(is_unreachable))
+        {
             self.start_probe(timers);
         }
         if actions.search {

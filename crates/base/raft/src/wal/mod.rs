@@ -63,6 +63,8 @@ struct Writer {
     files: Files,
     /// The groups whose images are still to be copied to the newest file.
     to_copy: Option<Vec<GroupKey>>,
+    /// The newest file's size at which the live data is next counted, which locks every group.
+    count_at_bytes: u64,
 }
 
 impl Wal {
@@ -76,7 +78,7 @@ impl Wal {
             disk.run(WRITES, move || Files::open(same_disk, must_exist)).await?;
         let has_shown_damage = files.has_shown_damage;
         let live = replayed.groups.into_iter().map(|(key, log)| (key, Arc::new(Mutex::new(log))));
-        let idle_writer = Some(Writer { files, to_copy: None });
+        let idle_writer = Some(Writer { files, to_copy: None, count_at_bytes: SLACK_BYTES });
         let wal = Arc::new(Self {
             disk,
             has_shown_damage,
@@ -212,16 +214,21 @@ impl Wal {
 
     /// One step of moving to a new file. All that earlier steps queued has been synced.
     fn compact(self: &Arc<Self>, writer: &mut Writer) -> io::Result<()> {
-        let Writer { files, to_copy } = writer;
+        let Writer { files, to_copy, count_at_bytes } = writer;
         if to_copy.take_if(|groups| groups.is_empty()).is_some() {
             let deleted = files.delete_older_files()?;
             self.disk.spawn(keyfall_disk::Queue::Background, Box::new(move || drop(deleted)));
         }
         let tail_bytes = files.tail_bytes();
         if !files.has_older_files() {
-            if tail_bytes < SLACK_BYTES || tail_bytes < SLACK_BYTES + 4 * self.live_bytes() {
+            if tail_bytes < *count_at_bytes {
                 return Ok(());
             }
+            if tail_bytes < SLACK_BYTES + 4 * self.live_bytes() {
+                *count_at_bytes = tail_bytes + COPY_STEP_BYTES;
+                return Ok(());
+            }
+            *count_at_bytes = SLACK_BYTES;
             files.start_next()?;
         }
         let groups = self.groups.lock();

@@ -190,3 +190,39 @@ async fn many_idle_groups_keep_their_leaders() {
         leader.propose("after a rest".into()).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_leader_that_takes_no_calls_is_replaced_for_good() {
+    for voters in [3, 5] {
+        let cluster = Cluster::of(voters).await;
+        let (old, mut clients) = (cluster.group(1), tokio::task::JoinSet::new());
+        for writes in [true, false] {
+            let old = old.clone();
+            clients.spawn(async move {
+                loop {
+                    _ = if writes {
+                        old.propose("w".into()).await.map(drop)
+                    } else {
+                        old.read_barrier().await
+                    };
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            });
+        }
+        seconds(1).await;
+        cluster.network.drop_calls_to(NodeId(1));
+        let dropped = Instant::now();
+        // As their gateways would, the others call it in vain.
+        for node in 2..=voters {
+            let group = cluster.group(node);
+            clients.spawn(async move { _ = group.read_barrier().await });
+        }
+        eventually("another leads", || (2..=voters).any(|node| cluster.group(node).is_leader()))
+            .await;
+        assert!(dropped.elapsed() < Duration::from_secs(2), "{:?}", dropped.elapsed());
+        let leader = cluster.leader(GROUP).await;
+        let before = leader.status();
+        seconds(10).await;
+        assert_eq!(leader.status(), before);
+    }
+}
