@@ -14,15 +14,15 @@ use tokio::time::Instant;
 
 use crate::budget::{Budget, PATIENCE, RECHECK, Share};
 
-const TARGET: Duration = Duration::from_millis(20);
+const TARGET: Duration = Duration::from_millis(15);
 /// On top of what the rate allows: room for bursts, and for a gateway to win its share of the cluster.
-const ALWAYS_AT_WORK: u64 = 32;
+const ALWAYS_AT_WORK: u64 = 24;
 const TICK: Duration = RECHECK;
 /// Rates are taken over this many ticks. A request that works longer has stalled, as in a failover, and
 /// no longer keeps others out.
 const TICKS: usize = 4;
-/// A queue that has grown for this many ticks on end is no burst.
-const OVERLOADED_AFTER_TICKS: u32 = 8;
+/// A growing queue is no burst once the work of so many ticks has arrived, over three ticks or more.
+const OVERLOADED_AT_TICKS_OF_WORK: f32 = 9.0;
 
 #[derive(Clone, Copy, Default)]
 struct Tick {
@@ -40,7 +40,8 @@ struct Load {
     ticks: [Tick; TICKS],
     /// All that are admitted: at work, stalled, or waiting for their clients.
     held: u64,
-    growing_for_ticks: u32,
+    /// What has arrived since the queue began to grow.
+    ticks_of_work: f32,
 }
 
 impl Load {
@@ -57,14 +58,22 @@ impl Load {
             // A backlog that is clearing, or clients that wait for their answers, arrive no faster.
             let is_growing = self.sum(|tick| tick.arrived) * 8 > self.sum(|tick| tick.admitted) * 9
                 && self.sum(|tick| tick.stalled) * 32 < self.sum(|tick| tick.admitted);
-            self.growing_for_ticks = if is_growing { self.growing_for_ticks + 1 } else { 0 };
+            let work = self.tick(number - 1).arrived as f32 / self.best_tick() as f32;
+            let work = work.min(OVERLOADED_AT_TICKS_OF_WORK / 3.0);
+            self.ticks_of_work = if is_growing { self.ticks_of_work + work } else { 0.0 };
             *self.tick(number) = Tick { stalled: self.tick(number).working, ..Tick::default() };
         }
         self.now = self.now.max(now);
     }
 
-    fn is_overloaded(&self) -> bool {
-        self.growing_for_ticks >= OVERLOADED_AFTER_TICKS
+    fn best_tick(&self) -> u64 {
+        self.ticks.iter().map(|tick| tick.admitted).fold(1, u64::max)
+    }
+
+    /// Under overload, whoever would wait for over a tick holds a connection for nothing.
+    fn turns_away(&self, waited: Duration, ahead: usize) -> bool {
+        let is_overloaded = self.ticks_of_work >= OVERLOADED_AT_TICKS_OF_WORK;
+        waited >= PATIENCE || is_overloaded && (waited >= TICK || ahead as u64 > self.best_tick() / 2)
     }
 
     fn most_held(&self) -> u64 {
@@ -106,7 +115,7 @@ impl Gate {
 
     pub async fn admit(self: &Arc<Self>, tenant: TenantId) -> S3Result<Pass> {
         self.update(|load| load.tick(load.now).arrived += 1);
-        let gives_up = |waited| self.update(|load| load.is_overloaded()) || waited >= PATIENCE;
+        let gives_up = |waited, ahead| self.update(|load| load.turns_away(waited, ahead));
         let _share = self.budget.take_unless(tenant, 1, gives_up).await?;
         let now = self.update(|load| {
             load.held += 1;
@@ -214,6 +223,13 @@ mod tests {
             assert!(quiet.iter().all(|(served, took)| *served && *took < ms(100)), "{quiet:?}");
             assert!(after.iter().all(|(served, took)| *served && *took <= ms(2)));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_of_half_a_second_of_work_is_served() {
+        let model = Model::new();
+        let burst = join_all((0..500).map(|_| model.send(GREEDY, 1, 0..1))).await;
+        assert!(burst.concat().iter().all(|(served, _)| *served));
     }
 
     #[tokio::test(start_paused = true)]

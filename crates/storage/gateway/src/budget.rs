@@ -69,29 +69,36 @@ impl Budget {
 
     /// Waits briefly, then gives `SlowDown`.
     pub async fn take(&self, tenant: TenantId, amount: u64) -> S3Result<Share> {
-        self.take_unless(tenant, amount, |waited| waited >= PATIENCE).await
+        self.take_unless(tenant, amount, |waited, _| waited >= PATIENCE).await
     }
 
+    /// `gives_up` is told how long the request has waited, and behind how many of its tenant it began.
     pub async fn take_unless(
         &self,
         tenant: TenantId,
         amount: u64,
-        gives_up: impl Fn(Duration) -> bool,
+        gives_up: impl Fn(Duration, usize) -> bool,
     ) -> S3Result<Share> {
-        let mut granted = {
+        let ahead = {
             let mut accounts = self.0.lock();
-            if !accounts.waiting.contains_key(&tenant) && accounts.try_take(tenant, amount) {
+            let ahead = accounts.waiting.get(&tenant).map_or(0, VecDeque::len);
+            if ahead == 0 && accounts.try_take(tenant, amount) {
                 return Ok(Share { budget: self.clone(), tenant, amount });
             }
-            let (grant, granted) = oneshot::channel();
-            accounts.waiting.entry(tenant).or_default().push_back(Waiter { amount, grant });
-            granted
+            ahead
         };
-        let began = Instant::now();
+        if gives_up(Duration::ZERO, ahead) {
+            return Err(slow_down());
+        }
+        let (began, (grant, mut granted)) = (Instant::now(), oneshot::channel());
+        self.settle(|accounts| {
+            accounts.waiting.entry(tenant).or_default().push_back(Waiter { amount, grant });
+            true
+        });
         loop {
             match timeout(RECHECK, &mut granted).await {
                 Ok(Ok(share)) => return Ok(share),
-                Err(_) if !gives_up(began.elapsed()) => {}
+                Err(_) if !gives_up(began.elapsed(), ahead) => {}
                 _ => break,
             }
         }
