@@ -250,12 +250,21 @@ impl Client {
         known.looked_up = Some(Instant::now());
         let client = self.clone();
         Some(tokio::spawn(async move {
-            let call = client.member.call_control(FindRanges { from, limit: RANGES_PER_LOOKUP });
-            if let Ok(Ok(ranges)) = timeout(LOOKUP_TIMEOUT, call).await {
-                client.directory.learn(ranges);
-            }
+            client.learn_from_control(FindRanges { from, limit: RANGES_PER_LOOKUP }).await;
             drop(turn);
         }))
+    }
+
+    /// So that a node's first requests cost no more than later ones.
+    pub(super) async fn learn_all_routes(self: Arc<Self>) {
+        let all = FindRanges { from: Position::default(), limit: MAX_ROUTES as u32 };
+        self.learn_from_control(all).await;
+    }
+
+    async fn learn_from_control(&self, find: FindRanges) {
+        if let Ok(Ok(ranges)) = timeout(LOOKUP_TIMEOUT, self.member.call_control(find)).await {
+            self.directory.learn(ranges);
+        }
     }
 }
 

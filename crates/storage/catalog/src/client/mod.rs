@@ -74,7 +74,9 @@ impl Catalog {
             std::future::ready(Progress { above_floor, ..asked.progress() })
         });
         let directory = Directory::new(&member.view().first_ranges);
-        Self(Arc::new(Client { net, member, directory, sequences }))
+        let client = Arc::new(Client { net, member, directory, sequences });
+        tokio::spawn(client.clone().learn_all_routes());
+        Self(client)
     }
 
     /// Sees every write that finished before this call.
