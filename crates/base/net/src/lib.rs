@@ -7,11 +7,9 @@
 mod ask;
 mod frame;
 mod handlers;
-mod hedge;
 mod links;
 pub mod memory;
 mod net;
-mod patience;
 mod peers;
 pub mod pki;
 mod queue;
@@ -21,9 +19,7 @@ mod tls;
 
 pub use ask::{Ask, Candidate, Miss};
 pub use frame::MAX_FRAME_BYTES;
-pub use hedge::hedge;
 pub use net::Net;
-pub use patience::Patience;
 pub use peers::Score;
 pub use queue::{Overloaded, Queue};
 pub use request::{Lane, Peer, Request, Role, RpcError};

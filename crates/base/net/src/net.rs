@@ -311,14 +311,6 @@ impl Net {
         self.score(node) == Score::Silent
     }
 
-    pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.is_silent(node)
-    }
-
-    pub fn relief(&self, node: NodeId) -> f64 {
-        if self.score(node) == Score::Spared { 0.9 } else { 0.0 }
-    }
-
     /// `node` answered, but would not do the work.
     pub fn note_refusal(&self, node: NodeId) {
         self.host.peers.refused(node);

@@ -166,7 +166,7 @@ impl Audit {
     {
         let Library { net, member, .. } = &self.0.library;
         let mut voters: Vec<_> = member.view().key_voters().collect();
-        voters.sort_by_key(|voter| (*voter != net.me(), net.is_suspect(*voter)));
+        voters.sort_by_key(|voter| (*voter != net.me(), net.is_silent(*voter)));
         let mut causes = Vec::new();
         for voter in voters {
             match ask(net, voter, asked.clone(), LIST_TIMEOUT).await {

@@ -28,7 +28,7 @@ pub(crate) async fn gather(net: &Net, view: &ClusterView) -> Result<Vec<ChainHea
     let (holders, given_up_at) = (Holders::of(view), Instant::now() + PATIENCE);
     let mut wanted = None;
     loop {
-        let nodes = holders.nodes.iter().copied().filter(|node| !net.is_suspect(*node));
+        let nodes = holders.nodes.iter().copied().filter(|node| !net.is_silent(*node));
         let answers = gather_tips(net, nodes, CALL_TIMEOUT).await;
         if answers.len() < holders.needed {
             return Err(KeyError::unavailable("too few voting key nodes answer"));

@@ -158,7 +158,7 @@ impl Library {
         let is_voter = self.is_voter(&view);
         let others = view.key_nodes().map(|(id, _)| id);
         let peers: Vec<_> =
-            others.filter(|id| *id != self.net.me() && !self.net.is_suspect(*id)).collect();
+            others.filter(|id| *id != self.net.me() && !self.net.is_silent(*id)).collect();
         let mut answers = gather_tips(&self.net, peers, TIPS_TIMEOUT).await;
         for tips in answers.values_mut() {
             tips.retain(|chain, tip| !view.has_archived(chain, tip.entries));
@@ -168,7 +168,7 @@ impl Library {
                 let wanted = is_voter || self.copies.lock().contains_key(chain);
                 if wanted && let Err(cause) = self.fetch(peer, chain, tip.bytes).await {
                     tracing::warn!(cause, "cannot copy audit entries");
-                    if self.net.is_suspect(peer) {
+                    if self.net.is_silent(peer) {
                         break;
                     }
                 }

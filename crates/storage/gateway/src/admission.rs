@@ -73,7 +73,8 @@ impl Load {
     /// Under overload, whoever would wait for over a tick holds a connection for nothing.
     fn turns_away(&self, waited: Duration, ahead: usize) -> bool {
         let is_overloaded = self.ticks_of_work >= OVERLOADED_AT_TICKS_OF_WORK;
-        waited >= PATIENCE || is_overloaded && (waited >= TICK || ahead as u64 > self.best_tick() / 2)
+        waited >= PATIENCE
+            || is_overloaded && (waited >= TICK || ahead as u64 > self.best_tick() / 2)
     }
 
     fn most_held(&self) -> u64 {

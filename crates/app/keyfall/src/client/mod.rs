@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use http::{Method, Request, Response, header};
 use keyfall_admin::Health;
 use keyfall_admin::bodies::{ApiError, ErrorCode, IDEMPOTENCY_HEADER};
@@ -104,7 +106,7 @@ impl Api {
             health.filter(|health| health.name == name).map(|_| address).ok_or(())
         };
         let addresses = self.addresses.lock().clone();
-        let found = keyfall_net::hedge(addresses, Duration::ZERO, ask).await;
+        let found = first_success(addresses, Duration::ZERO, ask).await;
         found
             .map(|address| (*self.addresses.lock(), *self.idle.lock()) = (vec![address], None))
             .is_ok()
@@ -175,7 +177,7 @@ impl Api {
             self.https.connect(&address).await.map_err(|cause| format!("\n  {address}: {cause:#}"))
         };
         let addresses = self.addresses.lock().clone();
-        let connected = keyfall_net::hedge(addresses, TRY_ANOTHER_AFTER, connect).await;
+        let connected = first_success(addresses, TRY_ANOTHER_AFTER, connect).await;
         connected.map_err(|causes| {
             Unreachable(format!("cannot reach any key node:{}", causes.concat())).into()
         })
@@ -211,6 +213,28 @@ fn decode<T: DeserializeOwned>(response: &Response<Bytes>) -> Result<Result<T, A
         let advice = "check that `endpoints` names key nodes, and that they run this release";
         format!("cannot understand the answer ({}); {advice}", response.status())
     })
+}
+
+/// Tries the addresses `gap` apart, without waiting for any. Gives every error if none succeeds.
+async fn first_success<T, E, F: Future<Output = Result<T, E>>>(
+    addresses: Vec<String>,
+    gap: Duration,
+    attempt: impl Fn(String) -> F,
+) -> Result<T, Vec<E>> {
+    let (mut tries, mut errors) = (FuturesUnordered::new(), Vec::new());
+    for (nth, attempt) in (0..).zip(addresses.into_iter().map(attempt)) {
+        tries.push(async move {
+            sleep(gap * nth).await;
+            attempt.await
+        });
+    }
+    while let Some(outcome) = tries.next().await {
+        match outcome {
+            Ok(found) => return Ok(found),
+            Err(error) => errors.push(error),
+        }
+    }
+    Err(errors)
 }
 
 /// A name, as it goes in a path or a query.

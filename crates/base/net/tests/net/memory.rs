@@ -1,5 +1,5 @@
 use keyfall_net::memory::Network;
-use keyfall_net::{Net, Role, RpcError, Score, hedge};
+use keyfall_net::{Net, Role, RpcError, Score};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -26,9 +26,9 @@ async fn a_one_way_cut_loses_the_reply_after_the_handler_ran() {
     });
     network.cut_one_way(B, A);
     assert_eq!(a.call(B, Bulk(Bytes::new()), ms(50)).await, Err(RpcError::Timeout));
-    assert!(runs.try_recv().is_ok() && a.is_suspect(B));
+    assert!(runs.try_recv().is_ok() && a.is_silent(B));
     network.heal();
-    eventually(async || !a.is_suspect(B)).await;
+    eventually(async || !a.is_silent(B)).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -59,7 +59,7 @@ async fn silence_makes_a_peer_suspect_but_a_long_poll_does_not() {
         }
         tokio::select! {
             _ = a.call(B, Bulk(Bytes::new()), PATIENT) => panic!("nothing answers"),
-            () = sleep(ms(1500)) => assert_eq!(a.is_suspect(B), cut),
+            () = sleep(ms(1500)) => assert_eq!(a.is_silent(B), cut),
         }
     }
 }
@@ -89,18 +89,4 @@ async fn a_seed_replays() {
     };
     assert_eq!(history(7).await, history(7).await);
     assert_ne!(history(7).await, history(8).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_hedge_moves_on_after_a_delay_or_at_once_on_failure() {
-    let attempt = |(wait, outcome): (u64, Result<u8, u8>)| async move {
-        sleep(ms(wait)).await;
-        outcome
-    };
-    let start = Instant::now();
-    let plan = [(500, Ok(1)), (2, Err(2)), (3, Ok(3)), (0, Ok(4))];
-    assert_eq!(hedge(plan, ms(10), attempt).await, Ok(3));
-    assert_eq!(start.elapsed(), ms(15));
-    assert_eq!(hedge([(50, Err(1)), (0, Err(2))], ms(10), attempt).await, Err(vec![2, 1]));
-    assert_eq!(hedge([], ms(10), attempt).await, Err(vec![]));
 }

@@ -171,17 +171,17 @@ async fn rule_12_a_full_lane_refuses_more_and_does_not_hold_up_another() {
 }
 
 #[tokio::test]
-async fn a_stopped_peer_is_suspect_until_it_returns() {
+async fn a_stopped_peer_is_silent_until_it_returns() {
     let Pair { ca, a, b, .. } = pair().await;
     a.call(B, hello(), PATIENT).await.unwrap();
-    assert!(!a.is_suspect(B));
+    assert!(!a.is_silent(B));
     b.shutdown();
     eventually(async || matches!(a.call(B, hello(), PATIENT).await, Err(RpcError::Unreachable(_))))
         .await;
-    assert!(a.is_suspect(B));
+    assert!(a.is_silent(B));
     let (_b, address) = start(ca.issue(B, Role::Key).unwrap()).await;
     a.set_address(B, address);
-    eventually(async || !a.is_suspect(B)).await;
+    eventually(async || !a.is_silent(B)).await;
 }
 
 #[tokio::test]
