@@ -162,8 +162,8 @@ async fn try_first_backup(context: &Context<'_>, newest: &Backup<'_>) -> Result<
     if timeout(TIME_UNDER_OLD_CONTROL, certifies).await.is_ok() {
         context.find(Problem::FalseSuccess, format!("`{line}` certified data that no key opens"));
     }
-    let status = execute(&mut cli.command("status")).await?;
-    if !status.printed().contains("backup") {
+    let status = execute(&mut cli.command("status --json")).await?;
+    if !status.printed().contains("key-lost") {
         context.find(Problem::BadBackup, format!("an old control says: {}", status.printed()));
     }
     let refreshed = newest.create(&any_voter(context)?).await;
