@@ -16,7 +16,6 @@ pub struct Certificate {
     #[serde(skip)]
     tenant_name: String,
     versions: Vec<Certified>,
-    rewritten: Option<Rewritten>,
     nodes: Vec<Disk>,
     disks_outstanding: Vec<Disk>,
     key_nodes_erased: Vec<String>,
@@ -28,13 +27,9 @@ struct Certified {
 }
 
 #[derive(Deserialize)]
-struct Rewritten {
-    copies: Option<u64>,
-}
-
-#[derive(Deserialize)]
 struct Disk {
     node: String,
+    copies_rewritten: Option<u64>,
 }
 
 impl Certificate {
@@ -57,9 +52,13 @@ impl Certificate {
         Ok(certificate)
     }
 
-    /// None, where the figure is unknown.
-    pub fn copies_rewritten(&self) -> u64 {
-        self.rewritten.as_ref().and_then(|rewritten| rewritten.copies).unwrap_or(0)
+    /// Those that a sweep must have opened. One that could not be read is replaced from a peer, with no unwrap.
+    pub fn copies_opened(&self, context: &Context<'_>, since_us: u64) -> u64 {
+        let mut sound = context.cluster.nodes();
+        sound.retain(|node| !context.was_hit(node, since_us, Kind::spoils_reads));
+        let reports =
+            self.nodes.iter().filter(|disk| sound.iter().any(|node| node.name == disk.node));
+        reports.filter_map(|disk| disk.copies_rewritten).sum()
     }
 
     /// `nodes` are those that the cluster had when the job began, at `since_us`.

@@ -184,7 +184,7 @@ impl<'a> Job<'a> {
         match Certificate::fetch(context, tenant, &versions).await {
             Ok(certificate) => {
                 certificate.check(context, &nodes, &fingerprints, since_us).await;
-                copies_rewritten = certificate.copies_rewritten();
+                copies_rewritten = certificate.copies_opened(context, since_us);
             }
             Err(error) => context.find(Problem::BadEvidence, format!("{error:#}")),
         }
