@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: No node has a lease, so no client is served
           advice: Start the key nodes. Most of them must be up.
+      - alert: KeyfallRequestsFailing
+        expr: sum(rate(keyfall_s3_failures_total[5m])) > 0.01 * sum(rate(keyfall_s3_requests_total[5m]))
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Over 1% of S3 requests fail
+          advice: "`keyfall status` names the nodes and the cause, such as full disks or a range with no quorum."
       - alert: KeyfallGroupsDegraded
         expr: max(keyfall_cluster_groups_degraded) > 0
         for: 30m

@@ -72,6 +72,7 @@ REFUSALS: list[tuple[str, str, raw.Headers, bytes]] = [
         SIGNED_CHUNKS | {"Content-Length": "9999"},
         b"200000" + CHUNK_SIGNATURE,
     ),
+    ("InvalidBucketName", "PUT /dot.-dash", {}, b""),
     ("KeyTooLongError", "PUT /data/" + "k" * 1025, {}, b""),
     ("MetadataTooLarge", NEW, {"x-amz-meta-long": "v" * 8192}, b""),
     ("RequestHeaderSectionTooLarge", NEW, {"x-padding": "v" * 33_000}, b""),

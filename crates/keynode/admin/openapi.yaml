@@ -59,6 +59,14 @@ paths:
       responses:
         "200": { description: The job, content: { application/json: { schema: { $ref: "#/components/schemas/TenantStatus" } } } }
         default: { $ref: "#/components/responses/Error" }
+    delete:
+      summary: Delete the tenant with its data, and destroy all its keys on proof. Irreversible
+      description: >
+        Answers 409 while a version is held or retained. Poll the tenant until `deletion` is `emptied` and its phase
+        is `done`, then get its certificate. If `deletion` turns null, a version was locked at the last moment.
+      responses:
+        "200": { description: The deletion has begun, content: { application/json: { schema: { $ref: "#/components/schemas/TenantStatus" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/tenants/{tenant}/access-keys:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     get:
@@ -214,7 +222,12 @@ paths:
   /v1/audit/newest:
     get:
       summary: The last entries of the audit, newest first, 500 at most
-      parameters: [{ $ref: "#/components/parameters/OfTenant" }, { $ref: "#/components/parameters/Limit" }]
+      parameters:
+        - { $ref: "#/components/parameters/OfTenant" }
+        - { $ref: "#/components/parameters/Limit" }
+        - { name: orders, in: query, description: Leave out the uses of keys, schema: { type: boolean } }
+        - { name: text, in: query, description: "Must be in the actor, the action or the detail", schema: { type: string } }
+        - { name: cursor, in: query, description: The previous page's `next`, schema: { type: string } }
       responses: { "200": { $ref: "#/components/responses/AuditEntries" }, default: { $ref: "#/components/responses/Error" } }
   /v1/audit/verify:
     post:
@@ -477,6 +490,7 @@ components:
         revoked_at: { $ref: "#/components/schemas/TimeOrNull" }
         destroy_at: { $ref: "#/components/schemas/TimeOrNull", description: From this time on it is destroyed on proof }
         destroyed_at: { $ref: "#/components/schemas/TimeOrNull" }
+        revoked_by: { type: [string, "null"] }
     KeyChange:
       type: object
       properties:
@@ -498,6 +512,8 @@ components:
         paused: { type: boolean }
         bytes_left: { type: integer }
         certificate: { type: [integer, "null"], description: The serial of the newest }
+        nodes_unknown: { type: integer, description: Nodes whose share `bytes_left` lacks }
+        deletion: { enum: [emptying, emptied, null], description: Once it is `emptied` the active version is 0 }
     TenantStatus:
       type: object
       properties:
@@ -534,8 +550,11 @@ components:
               bytes_done: { type: integer }
               bytes_per_s: { type: integer }
               seconds_left: { type: [integer, "null"] }
+              unknown: { type: boolean, description: It has not said how much it has left }
         blockers: { $ref: "#/components/schemas/Blockers" }
         certificate: { type: [integer, "null"], description: The serial of the newest }
+        nodes_unknown: { type: integer, description: Nodes whose share `bytes_left` lacks }
+        deletion: { enum: [emptying, emptied, null], description: Once it is `emptied` the active version is 0 }
     Counts:
       type: object
       properties:
@@ -555,6 +574,17 @@ components:
         estimated_seconds: { type: integer }
         node_bytes_per_s: { type: integer }
         rate_measured: { type: boolean }
+        bytes_deleted: { type: integer, description: The part of `bytes_to_rewrite` that no object refers to }
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              node: { type: string }
+              milliseconds: { type: integer }
+              holdings:
+                type: object
+                properties: { bytes: { type: integer }, copies: { type: integer }, free_bytes_needed: { type: integer }, free_bytes: { type: integer } }
         blockers: { $ref: "#/components/schemas/Blockers" }
     CertificateSummary:
       type: object

@@ -54,7 +54,7 @@ enum Command {
         #[arg(value_parser = operate::tenant_name())]
         tenant: Option<String>,
     },
-    /// Create and list tenants
+    /// Create, list and delete tenants
     #[command(subcommand)]
     Tenant(operate::tenant::Command),
     /// A tenant's S3 credentials
@@ -116,6 +116,8 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command, session: &Session) -> Result<()> {
+    // Also for files that libraries make, such as the catalog's.
+    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
     server::raise_open_file_limit()?;
     if matches!(command, Command::Server(_) | Command::Bench(_)) {
         server::grow_file_table()?;

@@ -1,8 +1,9 @@
 //! What a node checks before it trusts its data directory.
 
 use std::convert::Infallible;
-use std::fs::{File, TryLockError};
+use std::fs::{File, Permissions, TryLockError};
 use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -42,6 +43,10 @@ pub fn claim(config: &NodeConfig) -> Result<File> {
 fn lock(dir: &Path) -> Result<File> {
     keyfall_disk::create_dir(dir)?;
     let handle = File::open(dir)?;
+    // This also hides the files that release 0.1.0 left open to all.
+    if let Err(cause) = handle.set_permissions(Permissions::from_mode(0o700)) {
+        tracing::warn!(%cause, "cannot make `data_dir` private; give it to the node's user");
+    }
     match handle.try_lock() {
         Err(TryLockError::WouldBlock) => {
             bail!("another Keyfall node is using it; give each node its own")

@@ -64,6 +64,12 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
 }
 
 fn host(config: &NodeConfig, identities: &Identities) -> Result<Host> {
+    // `keyfall init` makes none, so that none lies in the operator's folder without need.
+    if let Some(root_key) = config.root_key.as_ref().filter(|key| !key.exists())
+        && !config.data_dir.join("keys").try_exists()?
+    {
+        keyfall_keys::create_root_key(root_key)?;
+    }
     let root_key = config.root_key.as_ref().map(|key| RootKeyFile::outside(key, &config.data_dir));
     let segments = config.s3.is_some().then(|| RealDisk::new(&segments_dir(&config.data_dir)));
     Ok(Host {

@@ -64,6 +64,7 @@ impl StorageParts {
 
         let gateway =
             Gateway::new(gateway_config, member.clone(), keys, catalog.clone(), replicas)?;
+        gateway.serve(&net);
         Ok(Self { member, store, ranges, catalog, gateway, custodian, repairing })
     }
 

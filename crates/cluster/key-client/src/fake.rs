@@ -56,6 +56,7 @@ impl FakeKeyService {
         };
         let key = |version| LiveKey { fingerprint: Default::default(), revoked: version < active };
         let tenant = Tenant {
+            deletion: None,
             name: "acme".into(),
             active: KeyVersion(active),
             live_keys: (1..=active).map(|version| (KeyVersion(version), key(version))).collect(),

@@ -53,11 +53,40 @@ pub struct ListAudit {
     pub limit: u32,
 }
 
-/// The last entries of all chains, newest first. Costs the same however long the chains are.
+/// The last entries of all chains that pass the filter, newest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewestAudit {
     pub tenant: Option<TenantId>,
     pub limit: u32,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub filter: AuditFilter,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditFilter {
+    /// Leaves out the uses of keys, and their refusals.
+    pub orders_only: bool,
+    /// Found in the actor, the action or the detail, in any case.
+    pub text: String,
+    /// Only entries with a lower [`AuditLine::rank`].
+    pub before: Option<(Timestamp, u64, String)>,
+}
+
+impl AuditFilter {
+    pub fn passes(&self, line: &AuditLine) -> bool {
+        let is_use = line.action.ends_with("-unwrap") || line.action == "refused";
+        let has_text = |field: &&String| field.to_lowercase().contains(&self.text.to_lowercase());
+        !(self.orders_only && is_use)
+            && self.before.as_ref().is_none_or(|before| line.rank() < *before)
+            && [&line.actor, &line.action, &line.detail].iter().any(has_text)
+    }
+}
+
+impl AuditLine {
+    /// Orders the entries of all chains.
+    pub fn rank(&self) -> (Timestamp, u64, String) {
+        (self.time, self.entry, self.chain.clone())
+    }
 }
 
 /// Where a listing stands: a byte offset in each chain. The default is the beginning.

@@ -186,6 +186,9 @@ pub struct NodeLoad {
     pub sweep_bytes_per_s: u64,
     /// Only sweeps that are unfinished on this node, and a bounded number of those.
     pub sweeps: Vec<(TenantId, SweepProgress)>,
+    /// When an S3 request last failed through no fault of its own, and what its client was told.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub last_failure: Option<(Timestamp, String)>,
 }
 
 requests! {

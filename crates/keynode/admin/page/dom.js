@@ -47,10 +47,17 @@ export function table(head, rows, whenEmpty) {
 export const badge = (text, tone) => element("span", { className: `badge ${tone}` }, text);
 
 /**
- * Sets what is between backticks as a command.
+ * Sets what is between backticks as a command. A backtick in a quoted name does not end it.
  * @param {string} text
  */
-export const withCommands = (text) => text.split("`").map((part, i) => (i % 2 ? element("code", {}, part) : part));
+export const withCommands = (text) =>
+  text.split(/`((?:'[^']*'|\\'|[^`])*)`/).map((part, i) => (i % 2 ? element("code", {}, part) : part));
+
+/**
+ * A name as a shell must be given it.
+ * @param {string} name
+ */
+export const quoted = (name) => (/^[\w./@-]+$/.test(name) ? name : `'${name.replaceAll("'", "'\\''")}'`);
 
 /** @param {number} count */
 export function bytes(count) {

@@ -1,18 +1,35 @@
 // Signs in, then asks the admin API for the state of the cluster every second. It changes nothing.
 
 import { WINDOW_MS, drawChart } from "./chart.js";
-import { byId, bytes, element } from "./dom.js";
+import { byId, bytes, element, show } from "./dom.js";
 import * as views from "./views.js";
 
 const REFRESH_MS = 1000;
 const ANSWER_TIMEOUT_MS = 20_000;
 const LATENCY_TARGET_MS = 50;
-const AUDIT_ENTRIES = 8;
+const OLD_AFTER_MS = 4000;
+const JOBS_SHOWN = 5;
+const AUDIT_ENTRIES = 15;
+/** A search for orders may read much of the audit. */
+const AUDIT_REFRESH_MS = 30_000;
+const NO_ANSWER = "This key node does not answer.";
 const TOKEN = "keyfall-token";
 
 const tokenInput = /** @type {HTMLInputElement} */ (byId("token"));
 const filterInput = /** @type {HTMLInputElement} */ (byId("filter"));
+const auditKind = /** @type {HTMLSelectElement} */ (byId("audit-kind"));
+const auditText = /** @type {HTMLInputElement} */ (byId("audit-text"));
+const [newer, older] = /** @type {[HTMLButtonElement, HTMLButtonElement]} */ ([
+  byId("audit-newer"),
+  byId("audit-older"),
+]);
 
+/** @type {{cursors: string[], next?: string | null, asked?: string, askedMs?: number}} */
+let audit = { cursors: [] };
+/** @type {{at?: Date, keyNodes: NodeInfo[]}} */
+let shown = { keyNodes: [] };
+/** @type {unknown} */
+let trouble;
 /** @type {{tenant?: string, rate: Sample[], latency: Sample[]}} */
 let history = { rate: [], latency: [] };
 /** Counts refreshes, so that one that was overtaken shows nothing. */
@@ -25,21 +42,25 @@ async function request(path) {
     headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` },
     signal: AbortSignal.timeout(ANSWER_TIMEOUT_MS),
   }).catch(() => {
-    throw new Error("This key node does not answer. Any other key node serves the same page.");
+    throw new Error(NO_ANSWER);
   });
   if (response.status === 401) sessionStorage.removeItem(TOKEN);
-  if (!response.ok) throw new Error((await response.json()).message);
+  if (!response.ok) throw new Error((await response.json()).message, { cause: response.status });
   return response;
 }
 
 /** @type {<T>(path: string) => Promise<T>} */
 const get = async (path) => (await request(path)).json();
 
-/** @param {unknown} [error] */
-function showTrouble(error) {
-  byId("trouble").hidden = !error;
-  byId("trouble").textContent = error instanceof Error ? error.message : "";
+/** Also runs on a timer, since a frozen key node gives no error for a long time. */
+function showTrouble() {
   const signedIn = sessionStorage.getItem(TOKEN) !== null;
+  const isLate = shown.at !== undefined && Date.now() - shown.at.getTime() > OLD_AFTER_MS;
+  const isOld = signedIn && (isLate || trouble !== undefined);
+  const cause = trouble instanceof Error ? trouble.message : NO_ANSWER;
+  views.showTrouble(cause, isOld ? shown.at : undefined, isOld ? shown.keyNodes : []);
+  byId("trouble").hidden = !isOld && trouble === undefined;
+  byId("status").classList.toggle("old", isOld);
   byId("sign-in").hidden = signedIn;
   byId("sign-out").hidden = !signedIn;
   if (!signedIn) byId("status").hidden = true;
@@ -52,7 +73,7 @@ async function saveCertificate({ tenant, serial }, html) {
     const href = URL.createObjectURL(await (await request(path)).blob());
     element("a", html ? { href, target: "_blank" } : { href, download: `certificate-${serial}.json` }).click();
   } catch (error) {
-    showTrouble(error);
+    alert(error);
   }
 }
 
@@ -77,44 +98,86 @@ function chart(job) {
   });
 }
 
+/** @type {(tenant: string) => Promise<TenantStatus>} */
+const getJob = (tenant) => get(`/tenants/${encodeURIComponent(tenant)}`);
+
 /**
+ * Gives nothing if there is no such tenant.
  * @param {string} tenant
- * @returns {Promise<[TenantStatus, KeyInfo[], CertificateSummary[], {entries: AuditEntry[]}]>}
+ * @returns {Promise<[TenantStatus, KeyInfo[], CertificateSummary[]] | undefined>}
  */
-function askAbout(tenant) {
+async function askAbout(tenant) {
   const name = encodeURIComponent(tenant);
-  return Promise.all([
-    get(`/tenants/${name}`),
-    get(`/tenants/${name}/keys`),
-    get(`/certificates?tenant=${name}`),
-    get(`/audit/newest?tenant=${name}&limit=${AUDIT_ENTRIES}`),
-  ]);
+  try {
+    return await Promise.all([getJob(tenant), get(`/tenants/${name}/keys`), get(`/certificates?tenant=${name}`)]);
+  } catch (error) {
+    if (error instanceof Error && error.cause === 404) return undefined;
+    throw error;
+  }
+}
+
+/**
+ * Asks again when the search or the job has changed, and otherwise seldom. It holds up no other figure.
+ * @param {TenantStatus} job
+ */
+async function loadAudit({ tenant, phase, active_version, steering }) {
+  const orders = String(auditKind.value === "orders");
+  const [text, cursor] = [auditText.value.trim(), audit.cursors.at(-1) ?? ""];
+  const query = new URLSearchParams({ tenant, orders, text, cursor, limit: String(AUDIT_ENTRIES) });
+  const asked = JSON.stringify([String(query), phase, active_version, steering]);
+  if (asked === audit.asked && Date.now() - (audit.askedMs ?? 0) < AUDIT_REFRESH_MS) return;
+  Object.assign(audit, { asked, askedMs: Date.now() });
+  /** @type {AuditPage | Error} */
+  const page = await get(`/audit/newest?${query}`).catch((error) => error);
+  if (asked !== audit.asked) return;
+  if (page instanceof Error) return show("audit", element("p", { className: "alert" }, page.message));
+  audit.next = page.next;
+  [newer.disabled, older.disabled] = [audit.cursors.length === 0, page.next === null];
+  views.showAudit(page.entries, tenant);
 }
 
 /** @param {() => boolean} overtaken */
 async function load(overtaken) {
   /** @type {[ClusterStatus, TenantSummary[], NodeInfo[]]} */
   const [cluster, tenants, nodes] = await Promise.all([get("/status"), get("/tenants"), get("/nodes")]);
-  tenants.sort((a, b) => Number(views.isOpen(b.phase)) - Number(views.isOpen(a.phase)));
-  const wanted = new URLSearchParams(location.hash.slice(1)).get("tenant") ?? history.tenant;
-  const chosen = (tenants.find(({ tenant }) => tenant === wanted) ?? tenants[0])?.tenant;
-  const details = chosen === undefined ? undefined : await askAbout(chosen);
+  tenants.sort((a, b) => Number(views.isBusy(b)) - Number(views.isBusy(a)));
+  const open = tenants.filter(views.isBusy).sort((a, b) => Number(b.paused) - Number(a.paused));
+  const chosen = new URLSearchParams(location.hash.slice(1)).get("tenant") ?? history.tenant ?? tenants[0]?.tenant;
+  const [jobs, details] = await Promise.all([
+    Promise.all(open.slice(0, JOBS_SHOWN).map(({ tenant }) => getJob(tenant))),
+    chosen ? askAbout(chosen) : undefined,
+  ]);
   if (overtaken()) return;
 
+  views.showAttention(cluster, jobs, open.length);
   views.showCluster(cluster);
   views.showTenants(tenants, filterInput.value, chosen);
   views.showNodes(nodes, details?.[0]);
   if (details) {
-    const [job, keys, certificates, audit] = details;
-    views.showJob(job);
+    const [job, keys, certificates] = details;
+    views.showJob(
+      job,
+      cluster.time,
+      jobs.some(({ tenant }) => tenant === chosen),
+    );
     chart(job);
     views.showKeys(keys);
     views.showCertificates(certificates, saveCertificate);
-    views.showAudit(audit.entries, job.tenant);
+    loadAudit(job);
   }
+  byId("no-such-tenant").textContent = `No tenant is named “${chosen}”.`;
+  byId("no-such-tenant").hidden = !chosen || details !== undefined;
   byId("tenant").hidden = !details;
   byId("status").hidden = false;
+  const keyNodes = nodes.filter(({ kind, state }) => kind !== "storage" && state !== "evicted");
+  shown = { at: new Date(), keyNodes };
   byId("updated").textContent = `Led by ${cluster.leader}. Updated ${new Date().toISOString().slice(11, 19)} UTC`;
+}
+
+/** @param {string[]} cursors */
+function searchAudit(cursors) {
+  audit = { cursors };
+  refresh();
 }
 
 async function refresh() {
@@ -124,7 +187,8 @@ async function refresh() {
   if (sessionStorage.getItem(TOKEN) === null) return showTrouble();
   const error = await load(overtaken).catch((/** @type {unknown} */ error) => error);
   if (overtaken()) return;
-  showTrouble(error);
+  trouble = error;
+  showTrouble();
   if (sessionStorage.getItem(TOKEN) !== null) timer = window.setTimeout(refresh, REFRESH_MS);
 }
 
@@ -139,5 +203,10 @@ byId("sign-out").addEventListener("click", () => {
   location.reload();
 });
 filterInput.addEventListener("input", refresh);
-addEventListener("hashchange", refresh);
+auditKind.addEventListener("change", () => searchAudit([]));
+auditText.addEventListener("input", () => searchAudit([]));
+newer.addEventListener("click", () => searchAudit(audit.cursors.slice(0, -1)));
+older.addEventListener("click", () => audit.next && searchAudit([...audit.cursors, audit.next]));
+addEventListener("hashchange", () => searchAudit([]));
+setInterval(showTrouble, REFRESH_MS);
 refresh();

@@ -40,7 +40,7 @@ async function freePorts() {
 
 /** @type {import("playwright-core").Browser} */
 let browser;
-/** @type {{name: string, admin_url: string, s3_url?: string}[]} */
+/** @type {{name: string, pid: number, admin_url: string, s3_url?: string}[]} */
 let nodes;
 
 before(async () => {
@@ -56,6 +56,8 @@ after(async () => {
   rmSync(dir, { recursive: true });
 });
 
+const keyNode = () => nodes.find(({ name }) => name === "key-1") ?? assert.fail();
+
 /** @param {string} [token] */
 async function signIn(token = readFileSync(env.KEYFALL_CONFIG, "utf8").match(/kfa_\w+/)?.[0]) {
   // The browser does not have this cluster's own CA.
@@ -63,7 +65,7 @@ async function signIn(token = readFileSync(env.KEYFALL_CONFIG, "utf8").match(/kf
   context.setDefaultTimeout(90_000);
   const page = await context.newPage();
   page.on("pageerror", assert.ifError);
-  await page.goto(nodes.find(({ name }) => name === "key-1")?.admin_url ?? "");
+  await page.goto(keyNode().admin_url);
   await page.getByLabel("Admin token").fill(token ?? "");
   await page.getByRole("button", { name: "Sign in" }).click();
   return page;
@@ -87,15 +89,16 @@ test("a job is shown from its sweep, through a blocker, to its certificate", asy
   t.after(() => load.kill());
   keyfall("sweep limit acme 1MB");
   const page = await signIn();
-  await page.getByRole("link", { name: "acme" }).click();
+  await page.locator("#tenants").getByRole("link", { name: "acme" }).click();
   await page.locator("#job").getByText("Version 2 is active").waitFor();
   keyfall("reprotect acme --again --no-wait --yes");
   await page.locator("#job").getByText("Rewriting the data under version 2").waitFor();
   await page.locator("#rate-chart figcaption").getByText("MB/s").waitFor();
 
   keyfall("dev stop storage-7 --kill --dir .");
-  await page.locator("#blockers code").getByText("keyfall node evict storage-7").waitFor();
+  await page.locator("#attention code").getByText("keyfall node evict storage-7").waitFor();
   assert.match(await page.locator(".node.bad").innerText(), /storage-7\s+down/);
+  await page.getByLabel("Kind of entry").selectOption("all");
   await page.locator("#audit").getByText("custodian-unwrap").first().waitFor();
   if (process.env.SCREENSHOT)
     await page.waitForTimeout(12_000).then(() => page.screenshot({ path: process.env.SCREENSHOT, fullPage: true }));
@@ -127,4 +130,64 @@ test("names stay text", async () => {
   await page.locator("#job h2").getByText(MARKUP).waitFor();
   assert.equal(await page.locator("img").count(), 0);
   await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("c14: who revoked a key is found behind any number of newer entries", async () => {
+  for (let order = 0; order < 20; order++) keyfall("sweep resume acme");
+  const page = await signIn();
+  await page.locator("#tenants").getByRole("link", { name: "acme" }).click();
+  const audit = page.locator("#audit");
+  await audit.getByText("sweep-resume").first().waitFor();
+  assert.match(await page.locator("#keys").innerText(), /destroyed.*admin/s);
+  await page.getByRole("button", { name: "Older" }).click();
+  await audit.getByText("revoke", { exact: true }).first().waitFor();
+  assert.doesNotMatch(await audit.innerText(), /unwrap/);
+  await page.getByLabel("Find entries").fill("REVOKE");
+  await audit.getByText("sweep-resume").first().waitFor({ state: "detached" });
+  assert.match(await audit.innerText(), /admin\s+revoke\s+version 2.*admin\s+revoke\s+version 1/s);
+});
+
+test("c17, a13, a14: on a phone a blocked job comes first, and a name finds its own tenant", async () => {
+  keyfall(`tenant create x ${Array.from({ length: 16 }, (_, index) => `a${index}x`).join(" ")}`);
+  const name = "it's `x` corp";
+  execFileSync(binary, ["tenant", "create", name], { env });
+  keyfall("dev stop storage-9 --kill --dir .");
+  keyfall("settings set job_deadline=1s");
+  keyfall("reprotect umbrella --no-wait --yes");
+  const page = await signIn();
+  await page.setViewportSize({ width: 390, height: 740 });
+  const advice = page.locator("#attention code").getByText("keyfall node evict storage-9");
+  assert.ok(((await advice.boundingBox())?.y ?? Infinity) < 600);
+  await page.locator("#job").getByText("unknown on 1 node").waitFor();
+  await page.locator("#job").getByText("has passed").waitFor();
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  if (process.env.SCREENSHOT) await page.screenshot({ path: `${process.env.SCREENSHOT}.phone.png`, fullPage: true });
+
+  await page.getByLabel("Find a tenant").fill("x");
+  await page.locator("#tenants").getByRole("link", { name: "x", exact: true }).waitFor();
+  await page.goto(`${keyNode().admin_url}/#${new URLSearchParams({ tenant: name })}`);
+  await page.locator("#job code").getByText("keyfall reprotect 'it'\\''s `x` corp'").waitFor();
+  await page.goto(`${keyNode().admin_url}/#tenant=nobody`);
+  await page.getByText("No tenant is named “nobody”").waitFor();
+  assert.equal(await page.locator("#tenant").isVisible(), false);
+
+  keyfall("dev start storage-9 --dir .");
+  keyfall("tenant delete globex --yes");
+  await page.goto(`${keyNode().admin_url}/#tenant=globex`);
+  await page.getByText("This tenant is deleted").waitFor();
+});
+
+test("c15: the figures of a frozen key node are marked as old, wherever the page is scrolled", async (t) => {
+  const page = await signIn();
+  await page.setViewportSize({ width: 390, height: 740 });
+  await page.locator("#nodes .node").last().scrollIntoViewIfNeeded();
+  process.kill(keyNode().pid, "SIGSTOP");
+  t.after(() => process.kill(keyNode().pid, "SIGCONT"));
+  const warning = page.getByText("These figures are old");
+  assert.ok(Math.abs((await warning.boundingBox())?.y ?? Infinity) < 100);
+  const other = await page.getByRole("link", { name: "key-2" }).getAttribute("href");
+  assert.equal(other, `${nodes.find(({ name }) => name === "key-2")?.admin_url}/`);
+  if (process.env.SCREENSHOT) await page.screenshot({ path: `${process.env.SCREENSHOT}.old.png` });
+  process.kill(keyNode().pid, "SIGCONT");
+  await warning.waitFor({ state: "hidden" });
 });

@@ -1,9 +1,12 @@
 // The parts of the admin API's answers that the page reads. openapi.yaml describes them in full.
 
 type Phase = "idle" | "sweeping" | "verifying" | "proven" | "erasing" | "done";
+type Deletion = "emptying" | "emptied" | null;
 type Tone = "good" | "busy" | "warn" | "bad" | "muted";
 
 interface ClusterStatus {
+  time: string;
+  problems: Blocker[];
   leader: string;
   storage_nodes: number;
   storage_nodes_up: number;
@@ -29,6 +32,7 @@ interface TenantSummary {
   phase: Phase;
   active_version: number;
   paused: boolean;
+  deletion: Deletion;
 }
 
 interface TenantStatus {
@@ -47,7 +51,9 @@ interface TenantStatus {
   foreground_p99_us: number;
   nodes_clean: number;
   nodes_total: number;
-  nodes: { node: string; clean: boolean; bytes_left: number }[];
+  nodes_unknown: number;
+  deletion: Deletion;
+  nodes: { node: string; clean: boolean; unknown: boolean; bytes_left: number }[];
   blockers: Blocker[];
 }
 
@@ -69,6 +75,7 @@ interface KeyInfo {
   state: "active" | "retired" | "revoked" | "destroyed";
   created_at: string;
   revoked_at: string | null;
+  revoked_by: string | null;
   destroyed_at: string | null;
 }
 
@@ -88,6 +95,11 @@ interface AuditEntry {
   count: number;
   purpose: string | null;
   detail: string;
+}
+
+interface AuditPage {
+  entries: AuditEntry[];
+  next: string | null;
 }
 
 interface Sample {

@@ -1,6 +1,6 @@
 // Each function shows one answer of the API.
 
-import { badge, bytes, duration, element, show, table, time, withCommands } from "./dom.js";
+import { badge, bytes, duration, element, quoted, show, table, time, withCommands } from "./dom.js";
 
 const TENANTS_SHOWN = 15;
 /** These only say that the job is not finished. */
@@ -20,8 +20,24 @@ const KEY_TONES = { active: "good", retired: "muted", revoked: "bad", destroyed:
 /** @param {Phase} phase */
 export const isOpen = (phase) => phase !== "idle" && phase !== "done";
 
-/** @type {(phase: Phase, paused: boolean) => HTMLElement} */
-const phaseBadge = (phase, paused) => (paused ? badge("paused", "warn") : badge(phase, PHASE_TONES[phase]));
+/** @param {{phase: Phase, deletion: Deletion}} tenant */
+export const isBusy = ({ phase, deletion }) => isOpen(phase) || deletion === "emptying";
+
+/** @type {(tenant: {phase: Phase, deletion: Deletion}, paused: boolean) => HTMLElement} */
+function phaseBadge(tenant, paused) {
+  if (tenant.deletion) return isBusy(tenant) ? badge("being deleted", "bad") : badge("deleted", "muted");
+  return paused ? badge("paused", "warn") : badge(tenant.phase, PHASE_TONES[tenant.phase]);
+}
+
+/** @type {(tenant: string, chosen?: string) => HTMLElement} */
+const tenantLink = (tenant, chosen) =>
+  element("a", { href: `#${new URLSearchParams({ tenant })}`, ariaCurrent: tenant === chosen ? "true" : null }, tenant);
+
+/** @type {(known: number, nodesUnknown: number) => string} */
+function amountLeft(known, nodesUnknown) {
+  if (nodesUnknown === 0) return bytes(known);
+  return `${known ? `${bytes(known)}, and ` : ""}unknown on ${nodesUnknown} node${nodesUnknown === 1 ? "" : "s"}`;
+}
 
 /**
  * One alert for each piece of advice, naming every node or object that it concerns.
@@ -39,6 +55,41 @@ function alerts(blockers) {
   });
 }
 
+/**
+ * What needs the operator, whichever tenant is chosen.
+ * @type {(cluster: ClusterStatus, jobs: TenantStatus[], openJobs: number) => void}
+ */
+export function showAttention(cluster, jobs, openJobs) {
+  const shown = jobs.map((job) => ({ job, alerts: alerts(job.blockers) }));
+  const parts = shown
+    .toSorted((a, b) => b.alerts.length - a.alerts.length)
+    .map(({ job, alerts }) =>
+      element(
+        "div",
+        { className: "job" },
+        element("h2", {}, tenantLink(job.tenant), " ", phaseBadge(job, job.steering.paused)),
+        element("p", {}, ...withCommands(jobSentence(job))),
+        ...alerts,
+      ),
+    );
+  const more = openJobs > jobs.length ? `and ${openJobs - jobs.length} more open jobs` : "";
+  const card = element("div", { className: "card" }, ...parts, element("span", { className: "muted" }, more));
+  show("attention", ...(parts.length ? [card] : []), ...alerts(cluster.problems));
+}
+
+/** @type {(cause: string, figuresFrom: Date | undefined, keyNodes: NodeInfo[]) => void} */
+export function showTrouble(cause, figuresFrom, keyNodes) {
+  const old = figuresFrom && `These figures are old: from ${time(figuresFrom.toISOString())} UTC. `;
+  const links = keyNodes.flatMap(({ name, address }) => {
+    // A node's admin port follows the one for its peers, unless its config says otherwise.
+    const host = address.replace(/\d+$/, (port) => String(Number(port) + 1));
+    const href = `https://${host}/${location.hash}`;
+    return host === location.host ? [] : [element("a", { href }, `${name} (${host})`), " "];
+  });
+  const others = links.length ? [element("br", {}), "The same page is on ", ...links] : [];
+  show("trouble", element("strong", {}, old ?? ""), ...withCommands(cause), ...others);
+}
+
 /** @param {ClusterStatus} s */
 export function showCluster(s) {
   /** @type {(label: string, figure: string | number, wrong?: boolean) => HTMLElement} */
@@ -50,6 +101,8 @@ export function showCluster(s) {
       element("strong", { className: wrong ? "bad" : "" }, String(figure)),
     );
   const overdue = s.jobs_past_deadline ? `, ${s.jobs_past_deadline} overdue` : "";
+  const isPartial = s.jobs_open > 0 && s.storage_nodes_up < s.storage_nodes;
+  const left = !isPartial ? bytes(s.bytes_left) : s.bytes_left ? `${bytes(s.bytes_left)} or more` : "unknown";
   show(
     "summary",
     tile("Storage nodes up", `${s.storage_nodes_up} of ${s.storage_nodes}`, s.storage_nodes_up < s.storage_nodes),
@@ -57,24 +110,20 @@ export function showCluster(s) {
     tile("Degraded groups", `${s.groups_degraded} of ${s.groups}`, s.groups_degraded > 0),
     tile("Tenants", s.tenants),
     tile("Open jobs", `${s.jobs_open}${overdue}`, s.jobs_past_deadline > 0),
-    tile("Left to rewrite", bytes(s.bytes_left)),
+    tile("Left to rewrite", left),
   );
 }
 
 /** @type {(tenants: TenantSummary[], filter: string, chosen: string | undefined) => void} */
 export function showTenants(tenants, filter, chosen) {
-  const found = tenants.filter(({ tenant }) => tenant.toLowerCase().includes(filter.trim().toLowerCase()));
+  const wanted = filter.trim().toLowerCase();
+  const isExact = (/** @type {TenantSummary} */ { tenant }) => Number(tenant.toLowerCase() === wanted);
+  const found = tenants
+    .filter(({ tenant }) => tenant.toLowerCase().includes(wanted))
+    .sort((a, b) => isExact(b) - isExact(a));
   const rows = found
     .slice(0, TENANTS_SHOWN)
-    .map(({ tenant, active_version, phase, paused }) => [
-      element(
-        "a",
-        { href: `#${new URLSearchParams({ tenant })}`, ariaCurrent: tenant === chosen ? "true" : null },
-        tenant,
-      ),
-      String(active_version),
-      phaseBadge(phase, paused),
-    ]);
+    .map((one) => [tenantLink(one.tenant, chosen), String(one.active_version || ""), phaseBadge(one, one.paused)]);
   const none = tenants.length ? "No tenant has such a name." : "None yet. Run keyfall tenant create NAME.";
   const more = found.length > rows.length ? `and ${found.length - rows.length} more` : "";
   show("tenants", table(["Name", "Active key", "Job"], rows, none), element("span", { className: "muted" }, more));
@@ -87,6 +136,7 @@ function nodeState(node, sweep) {
   if (node.state !== "member") return [node.state, "warn"];
   if (node.groups_unfilled) return ["refilling", "warn"];
   if (node.kind !== "storage") return [node.kind === "key-voter" ? "voter" : "learner", "good"];
+  if (sweep?.unknown) return ["unknown", "warn"];
   if (sweep) return sweep.clean ? ["clean", "good"] : [`${bytes(sweep.bytes_left)} left`, "busy"];
   return [bytes(node.stored_bytes), "good"];
 }
@@ -107,42 +157,49 @@ export function showNodes(nodes, job) {
 
 /** @param {TenantStatus} s */
 function jobSentence(s) {
+  const [name, left] = [quoted(s.tenant), amountLeft(s.bytes_left, s.nodes_unknown)];
+  if (s.deletion === "emptying") return "Its objects are being deleted. Then its keys are destroyed.";
+  if (s.deletion && s.phase === "sweeping") return `Its data is being removed from the disks. Left: ${left}.`;
+  if (s.deletion && s.phase === "done") return "This tenant is deleted, and all its keys are destroyed.";
   const revoked = `version${s.revoked_versions.length === 1 ? "" : "s"} ${s.revoked_versions.join(", ")}`;
   const toGo = s.seconds_left === null ? "" : `, about ${duration(s.seconds_left)} to go`;
   return {
-    idle: `No key has been revoked. After a leak: \`keyfall reprotect ${s.tenant}\``,
+    idle: `No key has been revoked. After a leak: \`keyfall reprotect ${name}\``,
     sweeping:
-      `Rewriting the data under ${revoked}: ${bytes(s.bytes_done)} done, ${bytes(s.bytes_left)} left${toGo}. ` +
+      `${s.steering.paused ? "Paused in rewriting" : "Rewriting"} the data under ${revoked}. ` +
+      `Done: ${bytes(s.bytes_done)}. Left: ${left}${toGo}. ` +
       `${s.nodes_clean} of ${s.nodes_total} nodes are clean.`,
     verifying: "The disks are clean. The catalog is confirming every chunk.",
     proven:
       `Nothing needs ${revoked} any more. ` +
-      (s.destroy_at
-        ? `Destruction is set for ${time(s.destroy_at)} UTC.`
-        : `Next: \`keyfall key destroy ${s.tenant}\``),
+      (s.destroy_at ? `Destruction is set for ${time(s.destroy_at)} UTC.` : `Next: \`keyfall key destroy ${name}\``),
     erasing: "Destroyed. The key nodes are confirming their erasure.",
     done: `The last job is done. Version ${s.active_version} is active, and is not revoked.`,
   }[s.phase];
 }
 
-/** @param {TenantStatus} s */
-export function showJob(s) {
+/** @type {(s: TenantStatus, now: string, isShownAbove: boolean) => void} */
+export function showJob(s, now, isShownAbove) {
   /** @type {HTMLElement[]} */
   const parts = [
-    element("h2", {}, s.tenant, " ", phaseBadge(s.phase, s.steering.paused)),
+    element("h2", {}, s.tenant, " ", phaseBadge(s, s.steering.paused)),
     element("p", {}, ...withCommands(jobSentence(s))),
   ];
   if (s.phase === "sweeping") {
     const limit = s.steering.limit_bytes_per_s;
-    const deadline = `Deadline ${time(s.deadline ?? "")} UTC${s.deadline_at_risk ? ": at risk" : ""}.`;
+    const standing = (s.deadline ?? now) < now ? " has passed" : s.deadline_at_risk ? " is at risk" : "";
+    const deadline = `Deadline ${time(s.deadline ?? "")} UTC${standing}.`;
+    // A node that has not said how much it has left is taken to have as much as the others had.
+    const whole = ((s.bytes_done + s.bytes_left) * s.nodes_total) / Math.max(1, s.nodes_total - s.nodes_unknown);
     const limited = limit === null ? "" : ` Limited to ${bytes(limit)}/s on each node.`;
     parts.push(
-      element("progress", { max: Math.max(1, s.bytes_done + s.bytes_left), value: s.bytes_done }),
+      element("progress", { max: Math.max(1, whole), value: s.bytes_done }),
       element("p", { className: s.deadline_at_risk ? "bad" : "muted" }, deadline + limited),
     );
   }
   show("job", ...parts);
-  show("blockers", ...alerts(s.blockers));
+  // Those of the first open jobs are at the top of the page already.
+  show("blockers", ...(isShownAbove ? [] : alerts(s.blockers)));
 }
 
 /** @param {KeyInfo[]} keys */
@@ -153,8 +210,9 @@ export function showKeys(keys) {
       String(key.version),
       badge(key.state, KEY_TONES[key.state]),
       time(key.destroyed_at ?? key.revoked_at ?? key.created_at),
+      key.revoked_by ?? "",
     ]);
-  show("keys", table(["Version", "State", "Since (UTC)"], rows, "None."));
+  show("keys", table(["Version", "State", "Since (UTC)", "Revoked by"], rows, "None."));
 }
 
 /** @type {(all: CertificateSummary[], save: (certificate: CertificateSummary, html: boolean) => void) => void} */
@@ -185,13 +243,13 @@ export function showAudit(newest, tenant) {
     time(entry.time),
     entry.actor,
     entry.action,
-    String(entry.version ?? ""),
-    String(entry.count),
+    entry.version === null ? "" : `version ${entry.version}`,
+    entry.count === 1 ? "" : `${entry.count} times`,
     entry.purpose ?? entry.detail,
   ]);
   show(
     "audit",
-    table(["Time (UTC)", "Actor", "Action", "Version", "Count", "Detail"], rows, "No entries."),
-    element("p", { className: "muted" }, ...withCommands(`For all of it: \`keyfall audit list ${tenant}\``)),
+    table(["Time (UTC)", "Actor", "Action", "Key", "", "Detail"], rows, "No entries."),
+    element("p", { className: "muted" }, ...withCommands(`For all of it: \`keyfall audit list ${quoted(tenant)}\``)),
   );
 }

@@ -23,9 +23,13 @@ fn statement(certificate: &Certificate) -> String {
         true => "",
         false => " The disks that are listed as outstanding have not confirmed their erasure.",
     };
+    let rest = match certificate.active_version.0 {
+        0 => "the tenant is deleted, with all its objects",
+        _ => "every chunk that the tenant's objects refer to was found under other keys",
+    };
     format!(
         "Key {noun} {} of tenant {} {verb} destroyed. No member storage node holds ciphertext under \
-         {it}, and every chunk that the tenant's objects refer to was found under other keys.{caveat}",
+         {it}, and {rest}.{caveat}",
         versions.join(", "),
         certificate.tenant
     )
@@ -77,7 +81,7 @@ fn totals(c: &Certificate) -> Section {
         (
             "Rewritten",
             format!(
-                "{} copies, {}, on {} nodes",
+                "{} copies, {}, on {} nodes, with any deleted data that awaited collection",
                 rewritten.copies,
                 size(rewritten.bytes),
                 c.nodes.len()

@@ -96,34 +96,25 @@ pub(crate) fn newest(
     asked: &NewestAudit,
 ) -> io::Result<Vec<AuditLine>> {
     let limit = (asked.limit as usize).clamp(1, MAX_NEWEST);
-    let mut lines = Vec::new();
+    let mut lines: Vec<AuditLine> = Vec::new();
     for copy in copies {
-        let mut source =
-            Source { copy, offset: start_of_last(copy, asked.tenant, limit)?, walk: None };
-        for line in
-            std::iter::from_fn(|| source.next_line(asked.tenant, names).transpose()).take(limit)
-        {
-            lines.push(line?);
+        let mut found = 0;
+        for (start, end) in copy.stretches(asked.tenant).into_iter().rev() {
+            let mut source = Source { copy, offset: start, walk: None };
+            while let Some(line) =
+                source.next_line(asked.tenant, names)?.filter(|_| source.offset < end)
+            {
+                if asked.filter.passes(&line) {
+                    found += 1;
+                    lines.push(line);
+                }
+            }
+            if found >= limit {
+                break;
+            }
         }
-        lines.sort_by_key(|line| std::cmp::Reverse((line.time, line.entry)));
+        lines.sort_by_cached_key(|line| std::cmp::Reverse(line.rank()));
         lines.truncate(limit);
     }
     Ok(lines)
-}
-
-/// Where the tenant's last `count` entries begin. Damage is left for the reader to meet.
-fn start_of_last(copy: &ChainCopy, tenant: Option<TenantId>, mut count: usize) -> io::Result<u64> {
-    for (start, end) in copy.stretches(tenant).into_iter().rev() {
-        let mut walk = Walk::from_offset(copy.file()?, &copy.name, start, end)?;
-        let (mut offsets, mut offset) = (Vec::new(), start);
-        while let Ok(Some(frame)) = walk.next() {
-            offsets.extend((tenant.is_none() || frame.label.tenant == tenant).then_some(offset));
-            offset = walk.tip.bytes;
-        }
-        match offsets.len().checked_sub(count) {
-            Some(skipped) => return Ok(offsets[skipped]),
-            None => count -= offsets.len(),
-        }
-    }
-    Ok(0)
 }

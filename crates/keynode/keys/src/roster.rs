@@ -3,7 +3,7 @@
 //! A key node saves its roster before it erases anything. After a restart control's state may be
 //! older for a while, and the node would otherwise wait for a destroyed key before it votes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_disk::Format;
 use keyfall_proto::keys::CREDENTIAL_KEY;
@@ -28,6 +28,9 @@ pub(crate) struct Roster {
     pub evicted: Vec<NodeId>,
     /// For each tenant, the versions that are not destroyed. The last is the active one.
     live: BTreeMap<TenantId, Vec<(KeyVersion, Fingerprint)>>,
+    /// Deleted tenants, which have no active version.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    emptied: BTreeSet<TenantId>,
 }
 
 impl Format for Roster {
@@ -58,6 +61,12 @@ impl Roster {
             voters: view.key_voters().collect(),
             evicted: view.former_key_nodes().collect(),
             live,
+            emptied: view
+                .tenants
+                .iter()
+                .filter(|(_, t)| t.is_emptied())
+                .map(|(id, _)| *id)
+                .collect(),
         }
     }
 
@@ -81,7 +90,8 @@ impl Roster {
     /// key that a restored control has forgotten. A key that is newer than the roster is never dead.
     pub fn is_dead(&self, name: &KeyName) -> bool {
         self.live.get(&name.tenant).is_some_and(|versions| {
-            versions.last().is_some_and(|(active, _)| name.version < *active)
+            (self.emptied.contains(&name.tenant)
+                || versions.last().is_some_and(|(active, _)| name.version < *active))
                 && versions.binary_search_by_key(&name.version, |(version, _)| *version).is_err()
         })
     }

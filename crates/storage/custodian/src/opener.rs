@@ -12,6 +12,7 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose};
+use keyfall_proto::operator::GetHoldings;
 use keyfall_proto::store::{ReadChunk, StoreError};
 use keyfall_proto::view::KeyState;
 use keyfall_store::{Place, Reader, SegmentKey, Store};
@@ -57,6 +58,12 @@ impl Opener {
     }
 
     pub fn serve(&self, net: &Net) {
+        let (store, member) = (self.store.clone(), self.member.clone());
+        net.handle(move |_, GetHoldings(tenant)| {
+            let mut free_bytes = 0;
+            member.update_load(|load| free_bytes = load.free_bytes);
+            std::future::ready(crate::sweep::holdings(&store, tenant, free_bytes))
+        });
         let opener = self.clone();
         net.handle(move |caller, ReadChunk { tenant, chunk }| {
             let opener = opener.clone();

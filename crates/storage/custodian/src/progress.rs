@@ -1,7 +1,7 @@
 //! Tells control how the sweeps stand, and the scheduler how fast their deadlines need them to go.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ use crate::sweep::Sweep;
 const PUBLISH_EVERY: Duration = Duration::from_millis(500);
 /// Thousands of jobs may begin at once.
 const PUBLISH_AT_MOST_EVERY: Duration = Duration::from_millis(25);
+/// A sweep goes in bursts, and the time left must not jump with them.
+const RATE_WINDOW: Duration = Duration::from_secs(30);
 const MAX_SWEEPS_SHOWN: usize = 32;
 
 #[derive(Default)]
@@ -42,19 +44,26 @@ impl ProgressReports {
     }
 
     pub async fn keep_publishing(&self, member: &Member) {
-        let (mut measured_at, mut measured_bytes, mut bytes_per_s) = (Instant::now(), 0, 0);
+        let mut samples = VecDeque::new();
         loop {
-            if measured_at.elapsed() >= PUBLISH_EVERY {
-                let bytes = self.swept_bytes.get() - measured_bytes;
-                bytes_per_s = (bytes as f64 / measured_at.elapsed().as_secs_f64()) as u64;
-                (measured_at, measured_bytes) = (Instant::now(), measured_bytes + bytes);
+            let (now, swept) = (Instant::now(), self.swept_bytes.get());
+            let works = |sweep: &Weak<Sweep>| {
+                sweep.upgrade().is_some_and(|sweep| !sweep.steered.is_paused())
+            };
+            if !self.unfinished.lock().values().any(works) {
+                samples.clear();
             }
-            if self.publish(member, bytes_per_s) {
+            samples.retain(|(at, _)| now - *at <= RATE_WINDOW);
+            samples.push_back((now, swept));
+            let (since, before) = samples[0];
+            let bytes_per_s =
+                (swept - before) as f64 / (now - since).max(PUBLISH_EVERY).as_secs_f64();
+            if self.publish(member, bytes_per_s as u64) {
                 sleep(PUBLISH_AT_MOST_EVERY).await;
                 timeout(PUBLISH_EVERY, self.changed.notified()).await.ok();
             } else {
                 self.changed.notified().await;
-                (measured_at, measured_bytes) = (Instant::now(), self.swept_bytes.get());
+                samples.clear();
             }
         }
     }

@@ -160,17 +160,22 @@ impl Rewriter {
     ) -> Result<Vec<Rewritten>, RewriteError> {
         let (store, output, amount) = (self.opener.store.clone(), output.clone(), transfer.amount);
         let output_id = output.claim().info.name.id;
-        pending.steered.before_block(transfer.block.span.len()).await?;
+        // So that a pause keeps what is written, the rest of the output is left blank.
+        let is_skipped = match pending.steered.before_block(transfer.block.span.len()).await {
+            Err(RewriteError::Paused) if !pending.is_empty() => true,
+            allowed => allowed.map(|()| false)?,
+        };
         let turn = store.scheduler().turn(class, transfer.block.span.len()).await;
         let pool = self.buffers.clone();
-        let job = move || pool.lend(|buffers| transfer.run(&store, &output, buffers, &turn));
+        let job =
+            move || pool.lend(|buffers| transfer.run(&store, &output, buffers, &turn, is_skipped));
         let Outcome { records, suspects, new_keys } =
             self.opener.store.disk().run(Queue::Background, job).await?;
         self.opener.store.keep_data_keys(output_id, &new_keys);
         for copy in suspects {
             self.opener.examine(copy.group, copy.entry.chunk, Purpose::Sweep).await.ok();
         }
-        pending.add(amount);
+        pending.add(if is_skipped { Amount::default() } else { amount });
         Ok(records)
     }
 }
@@ -183,13 +188,19 @@ impl Transfer {
         output: &Output,
         buffers: &mut Buffers,
         turn: &Turn,
+        is_skipped: bool,
     ) -> Result<Outcome, RewriteError> {
         let start = output.first_offset() + self.bytes_before;
         let span = start..start + self.amount.bytes as usize;
         let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
         let name = self.source.listing.name;
-        let len = store.read_block(name, &self.block, &mut buffers.block[READ_AT..], turn)?;
-        let outcome = self.convert(len, place, buffers);
+        let outcome = if is_skipped {
+            buffers.block[start % BLOCK_BYTES..][..span.len()].fill(0);
+            Outcome::default()
+        } else {
+            let len = store.read_block(name, &self.block, &mut buffers.block[READ_AT..], turn)?;
+            self.convert(len, place, buffers)
+        };
         output.write(&mut buffers.block, span, turn)?;
         Ok(outcome)
     }

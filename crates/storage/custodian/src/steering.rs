@@ -36,7 +36,7 @@ impl Steered {
         let mut limit = self.limit.lock().await;
         let mut steering = self.steering.subscribe();
         loop {
-            // A pause gives up the step, so that no revoked data key waits it out in memory.
+            // A pause ends the step, so that no revoked data key waits it out in memory.
             let bytes_per_s = match *steering.borrow_and_update() {
                 Steering { paused: true, .. } => return Err(RewriteError::Paused),
                 Steering { limit_bytes_per_s: None, .. } => return Ok(()),
@@ -60,6 +60,10 @@ pub struct Pending<'a> {
 impl<'a> Pending<'a> {
     pub fn new(steered: &'a Steered) -> Self {
         Self { steered, amount: Mutex::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.amount.lock().copies == 0
     }
 
     pub fn add(&self, written: Amount) {

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::control::{LackingChunk, SweepProgress, SweepTotals};
 use keyfall_proto::keys::Purpose;
+use keyfall_proto::operator::Holdings;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{Job, Steering};
 use keyfall_sched::{Class, Next, Task};
@@ -127,6 +128,7 @@ impl Task for SweepTask {
             if is_paused {
                 return Ok(Next::Wait);
             }
+            sweep.drop_copies_if_deleted().await;
             sweep.make_pass().await;
         }
         if sweep.segments_left().is_empty() && sweep.report(&revoked).await {
@@ -182,6 +184,23 @@ impl Sweep {
     pub fn give_orders(&self, orders: Orders, steering: Steering) {
         self.orders.send_if_modified(|old| std::mem::replace(old, orders.clone()) != orders);
         self.steered.steering.send_if_modified(|old| std::mem::replace(old, steering) != steering);
+    }
+
+    /// A deleted tenant has no bucket, so nothing refers to its copies, and no key to rewrite them under.
+    async fn drop_copies_if_deleted(&self) {
+        let (store, view) = (self.store(), self.store().fenced_view().borrow().clone());
+        if !view.tenants.get(&self.tenant).is_some_and(|tenant| tenant.is_emptied()) {
+            return;
+        }
+        let segments =
+            self.segments_left().into_iter().filter(|segment| !segment.name.is_foreign(&view));
+        let segments: BTreeSet<_> = segments.map(|segment| segment.name.id).collect();
+        for group in store.groups() {
+            let entries =
+                store.all_entries(group).filter(|entry| segments.contains(&entry.place().segment));
+            let copies: Vec<_> = entries.map(|entry| (group, entry.chunk)).collect();
+            store.drop_copies(&copies).await;
+        }
     }
 
     fn segments_left(&self) -> Vec<SegmentInfo> {
@@ -373,6 +392,13 @@ impl Sweep {
             || self.opener().member.view().tenants.get(&self.tenant).map(|tenant| tenant.active);
         Ok(versions.first().copied().or_else(active).unwrap_or_default())
     }
+}
+
+/// What a sweep of all the tenant's versions would have to do on this node.
+pub fn holdings(store: &Store, tenant: TenantId, free_bytes: u64) -> Holdings {
+    let Amount { bytes, copies } = live_amount(&store.segments_of(tenant));
+    let free_bytes_needed = bytes.min(LARGE_RUNS_AT_ONCE as u64 * store.segment_bytes());
+    Holdings { bytes, copies, free_bytes_needed, free_bytes }
 }
 
 fn live_amount(segments: &[SegmentInfo]) -> Amount {

@@ -26,6 +26,8 @@ use hyper::body::Body;
 use keyfall_catalog::Catalog;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
+use keyfall_net::Net;
+use keyfall_proto::operator::EmptyTenant;
 use keyfall_replicas::Replicas;
 use s3s::HttpResponse;
 use tokio::net::{TcpListener, TcpSocket};
@@ -74,6 +76,15 @@ impl Gateway {
         });
         let front = front::Front::new(&config, member, keys, backend);
         Ok(Self { front: Arc::new(front) })
+    }
+
+    /// Serves control's calls.
+    pub fn serve(&self, net: &Net) {
+        let backend = self.front.backend.clone();
+        net.handle(move |_, EmptyTenant(tenant)| {
+            let backend = backend.clone();
+            async move { backend.empty_tenant(tenant).await.map_err(|error| error.to_string()) }
+        });
     }
 
     /// Answers a request that came by no socket.

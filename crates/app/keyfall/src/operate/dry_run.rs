@@ -1,10 +1,11 @@
 //! `keyfall reprotect --dry-run`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_proto::operator::DryRunReport;
+use keyfall_proto::operator::{DryRunReport, NodeEstimate};
 
 use super::blockers::describe;
 use super::{TenantsArg, versions};
@@ -19,8 +20,25 @@ pub async fn run(api: &Api, tenants: &TenantsArg, out: Output) -> Result<()> {
         async |tenant: &String| api.get::<DryRunReport>(&tenant_path(tenant, "/dry-run")).await;
     let reports: Vec<_> =
         stream::iter(&names).map(count).buffered(DRY_RUNS_AT_ONCE).try_collect().await?;
-    let text = || reports.iter().map(in_words).collect::<Vec<_>>().join("\n\n");
+    let total = (reports.len() > 1).then(|| total(&reports));
+    let text = || reports.iter().map(in_words).chain(total).collect::<Vec<_>>().join("\n\n");
     tenants.report(out, &reports, text)
+}
+
+/// The jobs share the nodes, so the time is that of the node with the most in all.
+fn total(reports: &[DryRunReport]) -> String {
+    let mut milliseconds = BTreeMap::<_, u64>::new();
+    for node in reports.iter().flat_map(|report| &report.nodes) {
+        *milliseconds.entry(&node.node).or_default() += node.milliseconds;
+    }
+    let alone = reports.iter().map(|report| report.estimated_seconds);
+    let seconds = milliseconds.values().map(|sum| sum.div_ceil(1000)).chain(alone).max();
+    format!(
+        "All {} tenants: {} to rewrite, in about {}",
+        reports.len(),
+        bytes(reports.iter().map(|report| report.bytes_to_rewrite).sum()),
+        output::duration(Duration::from_secs(seconds.unwrap_or(0)))
+    )
 }
 
 fn in_words(r: &DryRunReport) -> String {
@@ -49,6 +67,28 @@ fn in_words(r: &DryRunReport) -> String {
             output::duration(Duration::from_secs(r.estimated_seconds))
         ),
     ];
+    if r.bytes_deleted > 0 {
+        let deleted = bytes(r.bytes_deleted);
+        lines.push(format!(
+            "Deleted   {deleted} of what is rewritten is deleted data that awaits collection"
+        ));
+    }
+    if let Some(NodeEstimate { node, holdings, .. }) =
+        r.nodes.iter().max_by_key(|node| node.milliseconds)
+    {
+        lines.push(format!(
+            "Fullest   {node}, with {} in {} copies",
+            bytes(holdings.bytes),
+            holdings.copies
+        ));
+    }
+    let spare = |n: &&NodeEstimate| {
+        i128::from(n.holdings.free_bytes) - i128::from(n.holdings.free_bytes_needed)
+    };
+    if let Some(NodeEstimate { node, holdings, .. }) = r.nodes.iter().min_by_key(spare) {
+        let [needed, free] = [holdings.free_bytes_needed, holdings.free_bytes].map(bytes);
+        lines.push(format!("Space     up to {needed} for full speed on {node}, which has the least to spare: {free}"));
+    }
     if !r.counted_all {
         lines.push(
             "Warning   part of the catalog did not answer, so these figures are too low".into(),

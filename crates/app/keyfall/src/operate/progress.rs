@@ -60,6 +60,11 @@ impl Drop for Progress {
     }
 }
 
+fn unknown_bytes(status: &TenantStatus) -> u64 {
+    let known = status.nodes_total.saturating_sub(status.nodes_unknown).max(1);
+    (status.bytes_done + status.bytes_left) / u64::from(known) * u64::from(status.nodes_unknown)
+}
+
 /// Shows a tenant's job until `enough` holds.
 pub async fn follow(
     api: &Api,
@@ -77,7 +82,8 @@ pub async fn follow(
         let state = format!("{:?} {obstacles:?}", now.phase);
         progress.show(
             &status::headline(&now),
-            (now.bytes_done, now.bytes_left),
+            // A node that has not said how much it has left is taken to have as much as the others had.
+            (now.bytes_done, now.bytes_left + unknown_bytes(&now)),
             &status::details(&now),
             state,
         );

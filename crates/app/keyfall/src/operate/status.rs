@@ -7,6 +7,7 @@ use keyfall_admin::Health;
 use keyfall_proto::operator::{
     Blocker, ClusterStatus, NodeSweep, Phase, TenantStatus, TenantSummary, quoted,
 };
+use keyfall_proto::view::Deletion;
 use keyfall_types::Timestamp;
 use serde_json::json;
 
@@ -114,6 +115,9 @@ fn milliseconds(microseconds: u32) -> String {
 pub fn headline(status: &TenantStatus) -> String {
     let revoked = versions(&status.revoked_versions);
     let doing = match status.phase {
+        _ if status.deletion == Some(Deletion::Emptying) => "deleting its objects".into(),
+        Phase::Sweeping if status.deletion.is_some() => "removing its data from the disks".into(),
+        Phase::Done if status.deletion.is_some() => "deleted".into(),
         Phase::Idle => "no key has been revoked".into(),
         Phase::Sweeping if status.steering.paused => format!("the sweep of {revoked} is paused"),
         Phase::Sweeping if only_waits_for_nodes(status) => {
@@ -140,6 +144,12 @@ pub fn obstacles(status: &TenantStatus) -> impl Iterator<Item = &Blocker> {
 pub fn details(s: &TenantStatus) -> Vec<String> {
     let tenant = quoted(&s.tenant);
     let mut lines = match (s.phase, s.destroy_at) {
+        _ if s.deletion == Some(Deletion::Emptying) => {
+            vec!["If that lasts, see `keyfall status`.".into()]
+        }
+        (Phase::Done, _) if s.deletion.is_some() => {
+            vec![format!("Evidence: keyfall certificate show {tenant}")]
+        }
         (Phase::Sweeping, _) => sweep_lines(s),
         (Phase::Idle, _) => vec![format!(
             "Version {} is active. After a leak: keyfall reprotect {tenant}",
@@ -177,6 +187,14 @@ pub fn details(s: &TenantStatus) -> Vec<String> {
     lines
 }
 
+pub fn amount_left(known_bytes: u64, nodes_unknown: u32) -> String {
+    match (known_bytes, nodes_unknown) {
+        (_, 0) => bytes(known_bytes),
+        (0, _) => format!("unknown on {nodes_unknown} node(s)"),
+        _ => format!("{}, and unknown on {nodes_unknown} node(s)", bytes(known_bytes)),
+    }
+}
+
 fn sweep_lines(s: &TenantStatus) -> Vec<String> {
     let to_go = s.seconds_left.map_or("time left unknown".into(), |seconds| {
         format!("about {} to go", duration(Duration::from_secs(seconds)))
@@ -189,13 +207,10 @@ fn sweep_lines(s: &TenantStatus) -> Vec<String> {
         }
         Some(left) => format!("; deadline in {}", duration(left)),
     };
-    let (done, left, rate) = (bytes(s.bytes_done), bytes(s.bytes_left), bytes(s.bytes_per_s));
+    let (done, rate) = (bytes(s.bytes_done), bytes(s.bytes_per_s));
+    let left = amount_left(s.bytes_left, s.nodes_unknown);
     let mut lines = vec![
-        if only_waits_for_nodes(s) {
-            format!("{done} done{deadline}")
-        } else {
-            format!("{done} done, {left} left, at {rate}/s; {to_go}{deadline}")
-        },
+        format!("Done: {done}, at {rate}/s on all nodes together. Left: {left}; {to_go}{deadline}"),
         format!(
             "{} of {} nodes clean; foreground p99 {}",
             s.nodes_clean,

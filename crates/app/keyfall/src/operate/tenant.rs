@@ -2,11 +2,13 @@
 
 use anyhow::Result;
 use keyfall_admin::bodies::{Done, NewAccessKey, NewTenants, TenantCredentials};
-use keyfall_proto::operator::{AccessKeyInfo, TenantSummary, quoted};
+use keyfall_proto::operator::{AccessKeyInfo, TenantStatus, TenantSummary, quoted};
+use keyfall_proto::view::Deletion;
 
-use super::{Session, tenant_name};
+use super::progress::{self, Progress};
+use super::{Session, reprotect, status, tenant_name};
 use crate::client::{Api, escaped, tenant_path};
-use crate::output;
+use crate::{exit, output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -17,6 +19,14 @@ pub enum Command {
     },
     /// List the tenants
     List,
+    /// Delete a tenant and its data, destroy all its keys, and print the certificate
+    Delete {
+        #[arg(value_parser = tenant_name())]
+        tenant: String,
+        /// Do not ask
+        #[arg(long, short)]
+        yes: bool,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -72,19 +82,44 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let tenants: Vec<TenantSummary> = api.get("/tenants").await?;
             out.report(&tenants, || table(&tenants))
         }
+        Command::Delete { tenant, yes } => delete(&api, &tenant, yes, session).await,
     }
+}
+
+async fn delete(api: &Api, tenant: &str, yes: bool, session: &Session) -> Result<()> {
+    status::of(api, tenant).await?;
+    output::confirm(
+        yes,
+        &format!("This DELETES {tenant} and ALL ITS OBJECTS, and destroys its keys."),
+    )?;
+    let begun = api.delete::<TenantStatus>(&tenant_path(tenant, "")).await;
+    session.naming_blockers("the deletion", begun)?;
+    eprintln!("The deletion goes on if you interrupt this. The same command follows it again.");
+    let is_over = |status: &TenantStatus| status.deletion != Some(Deletion::Emptying);
+    if progress::follow(api, tenant, &mut Progress::new(), is_over).await?.deletion.is_none() {
+        return Err(exit::not_safe_yet(format!(
+            "a version was locked just as the deletion began, so it has stopped. Other objects may be \
+             gone, and the access keys are revoked: `keyfall access-key add {} --release-locks` makes one",
+            quoted(tenant)
+        )));
+    }
+    reprotect::finish_one(api, tenant, session.out).await
 }
 
 pub fn table(tenants: &[TenantSummary]) -> String {
     let row = |t: &TenantSummary| {
-        let phase = output::word(&t.phase) + if t.paused { " (paused)" } else { "" };
+        let notes = [(t.paused, " (paused)"), (t.deletion.is_some(), " (being deleted)")];
+        let phase = notes
+            .iter()
+            .filter(|note| note.0)
+            .fold(output::word(&t.phase), |text, note| text + note.1);
         let revoked = output::list(&t.revoked_versions);
         [
             t.tenant.clone(),
             t.active_version.to_string(),
             revoked,
             phase,
-            output::bytes(t.bytes_left),
+            status::amount_left(t.bytes_left, t.nodes_unknown),
         ]
     };
     output::table(["TENANT", "ACTIVE", "REVOKED", "JOB", "LEFT"], tenants.iter().map(row))

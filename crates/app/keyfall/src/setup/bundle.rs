@@ -67,7 +67,7 @@ impl Bundle {
         Ok(bundle)
     }
 
-    /// Writes the node's files. A config or a root key that is already there is kept, so the same
+    /// Writes the node's files. A config that is already there is kept, so the same
     /// step also brings a running node its renewed certificates, and the addresses of new voters.
     pub fn install(&self, dir: &Path) -> Result<()> {
         let config_path = dir.join(CONFIG_FILE);
@@ -94,10 +94,6 @@ impl Bundle {
         }
         if let Some(genesis) = &self.genesis {
             write_toml(&dir.join(GENESIS_FILE), genesis)?;
-        }
-        if let Some(root_key) = &self.config.root_key {
-            keyfall_keys::create_root_key(&dir.join(root_key))
-                .context("cannot write a root key")?;
         }
         write_toml(&config_path, &reachable(self.config.clone()))
     }

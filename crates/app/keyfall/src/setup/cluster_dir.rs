@@ -5,7 +5,7 @@
 //! ca.key         the CA that issues identities; no server needs it
 //! ca.pem         the CAs that are trusted
 //! admin.toml     where the admin API is, and a token for it
-//! nodes/NAME/    one node's config, identity and root key
+//! nodes/NAME/    one node's config and identity; a root key only if the node runs from here
 //! ```
 
 use std::fs::File;

@@ -200,6 +200,10 @@ pub fn join(args: Join, out: Output) -> Result<()> {
     let (config, name) = (args.dir.join(CONFIG_FILE), &bundle.config.name);
     let joined_before = config.exists();
     bundle.install(&args.dir)?;
+    if let Some(root_key) = bundle.config.root_key.as_ref().filter(|_| !joined_before) {
+        keyfall_keys::create_root_key(&args.dir.join(root_key))
+            .context("cannot write a root key")?;
+    }
     out.report(&json!({ "name": name, "config": config }), || {
         if joined_before {
             format!("Updated the identity of {name}. Send its server SIGHUP to use it.")

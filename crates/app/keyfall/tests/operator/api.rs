@@ -203,6 +203,7 @@ async fn answers_match_the_description() {
     for (method, route) in operations(&document).filter(is_plain_get) {
         check(&method, route, Value::Null, 200);
     }
+    check("DELETE", "/v1/tenants/{tenant}", Value::Null, 409);
     assert_eq!(unchecked, []);
 }
 

@@ -178,3 +178,18 @@ fn inspect_refuses_a_missing_folder() {
     assert_says(keyfall(dir.path(), "inspect nowhere"), 1, &["nowhere", "data_dir"]);
     assert!(!dir.path().join("nowhere").exists());
 }
+
+#[test]
+fn b9_the_operators_folder_has_no_root_key_and_every_file_is_private() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let dir = founded(4001);
+    assert!(
+        !keyfall_testing::files_under(dir.path()).iter().any(|file| file.ends_with("root.key"))
+    );
+    let cluster = crate::common::Cluster::up(3);
+    for file in keyfall_testing::files_under(cluster.dir()) {
+        let mode = fs::metadata(&file).map_or(0, |found| found.permissions().mode());
+        assert_eq!(mode & 0o077, 0, "{}", file.display());
+    }
+}

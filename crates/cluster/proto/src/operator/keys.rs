@@ -23,6 +23,8 @@ pub struct KeyInfo {
     /// From this time on, it is destroyed as soon as the proof is complete.
     pub destroy_at: Option<Timestamp>,
     pub destroyed_at: Option<Timestamp>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub revoked_by: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

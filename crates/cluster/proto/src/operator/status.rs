@@ -1,12 +1,12 @@
 //! How the cluster and its jobs stand, and what a job would do.
 
 use keyfall_net::requests;
-use keyfall_types::{FormatVersion, JobId, KeyVersion, Timestamp};
+use keyfall_types::{FormatVersion, JobId, KeyVersion, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Blocker;
 use crate::control::{ControlResult, SurveyCounts};
-use crate::view::Steering;
+use crate::view::{Deletion, Steering};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -61,6 +61,11 @@ pub struct TenantStatus {
     pub blockers: Vec<Blocker>,
     /// The serial of the newest certificate.
     pub certificate: Option<u64>,
+    /// Nodes that have not said how much they have left, which the figures therefore lack.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub nodes_unknown: u32,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub deletion: Option<Deletion>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +77,9 @@ pub struct NodeSweep {
     /// Its present rate, or once it is clean its mean since the revocation.
     pub bytes_per_s: u64,
     pub seconds_left: Option<u64>,
+    /// It has not said how much it has left.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub unknown: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +94,11 @@ pub struct TenantSummary {
     pub paused: bool,
     pub bytes_left: u64,
     pub certificate: Option<u64>,
+    /// Nodes that are down, and never said how much they have left.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub nodes_unknown: u32,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub deletion: Option<Deletion>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,16 +145,43 @@ pub struct DryRunReport {
     pub data: SurveyCounts,
     /// False if some ranges did not answer in time, so `data` is too low.
     pub counted_all: bool,
-    /// All copies together.
+    /// All copies together, also those of deleted data that awaits collection.
     pub bytes_to_rewrite: u64,
     pub estimated_seconds: u64,
     /// What the estimate assumes for each node, and whether an earlier job measured it.
     pub node_bytes_per_s: u64,
     pub rate_measured: bool,
     pub blockers: Vec<Blocker>,
+    /// The part of `bytes_to_rewrite` that no object refers to.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub bytes_deleted: u64,
+    /// The storage nodes that said what they hold.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub nodes: Vec<NodeEstimate>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEstimate {
+    pub node: String,
+    pub holdings: Holdings,
+    pub milliseconds: u64,
+}
+
+/// Asks a storage node what it has of a tenant. Needs format 2.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetHoldings(pub TenantId);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub bytes: u64,
+    pub copies: u64,
+    /// The most that a sweep of them has on the disk twice.
+    pub free_bytes_needed: u64,
+    pub free_bytes: u64,
 }
 
 requests! {
+    GetHoldings => Holdings, "custodian.holdings", Background, [Key];
     GetTenantStatus => ControlResult<TenantStatus>, "operator.tenant-status", Background, [Key];
     ListTenants => ControlResult<Vec<TenantSummary>>, "operator.tenants", Background, [Key];
     GetClusterStatus => ControlResult<ClusterStatus>, "operator.status", Background, [Key];

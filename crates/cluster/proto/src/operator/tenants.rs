@@ -1,7 +1,7 @@
 //! Tenants and their access keys.
 
 use keyfall_net::requests;
-use keyfall_types::{Revision, Timestamp};
+use keyfall_types::{Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Order;
@@ -55,7 +55,28 @@ pub struct RevokeAccessKey {
     pub access_key: String,
 }
 
+/// Begins to delete the tenant, or is `Blocked` while a version is held. Needs format 2.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteTenant {
+    pub order: Order,
+    pub tenant: String,
+}
+
+/// Has a storage node spend a few seconds on deleting the objects and buckets of such a tenant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EmptyTenant(pub TenantId);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Emptiness {
+    NoBucketLeft,
+    MoreToDo,
+    /// A version was locked after the count.
+    Locked,
+}
+
 requests! {
+    DeleteTenant => ControlResult<()>, "operator.delete-tenant", Background, [Key];
+    EmptyTenant => Result<Emptiness, String>, "gateway.empty-tenant", Background, [Key];
     CreateTenants => ControlResult<Vec<CreatedTenant>>, "operator.create-tenants", Background, [Key];
     AddAccessKey => ControlResult<AccessKeyInfo>, "operator.add-access-key", Background, [Key];
     ListAccessKeys => ControlResult<Vec<AccessKeyInfo>>, "operator.access-keys", Background, [Key];

@@ -241,6 +241,18 @@ pub struct Tenant {
     /// Present while any version is revoked.
     pub job: Option<Job>,
     pub steering: Steering,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub deletion: Option<Deletion>,
+}
+
+/// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Deletion {
+    /// It has no access key, and its objects and buckets are being deleted.
+    Emptying,
+    /// It has no bucket, so every copy is garbage. All its keys are revoked, and `active` names none.
+    Emptied,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,6 +262,20 @@ pub struct LiveKey {
 }
 
 impl Tenant {
+    pub fn is_emptied(&self) -> bool {
+        self.deletion == Some(Deletion::Emptied)
+    }
+
+    /// What a deleted tenant is called once another has taken its name.
+    pub fn name_once_taken(&self, id: TenantId) -> String {
+        format!("{} (deleted {id})", self.name)
+    }
+
+    /// For reports, in which 0 stands for none.
+    pub fn shown_active(&self) -> KeyVersion {
+        if self.is_emptied() { KeyVersion(0) } else { self.active }
+    }
+
     /// `None` for a version that is newer than this view.
     pub fn key_state(&self, version: KeyVersion) -> Option<KeyState> {
         (version <= self.active).then(|| match self.live_keys.get(&version) {

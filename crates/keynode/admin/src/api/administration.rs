@@ -15,7 +15,7 @@ use super::error::Answer;
 const VIEW_WAIT: Duration = Duration::from_secs(2);
 
 impl Caller {
-    pub(super) async fn administer(&self, change: Administration) -> Answer<Done> {
+    pub(super) fn refuse_while_upgrading(&self) -> Result<(), ApiError> {
         if self.member()?.view().format < FormatVersion::V2 {
             let advice =
                 "Some nodes run an older release. Upgrade them, or evict those that are gone.";
@@ -28,6 +28,11 @@ impl Caller {
             let refusal = ApiError::new(ErrorCode::NotSafeYet, "not possible during the upgrade");
             return Err(ApiError { blockers: vec![blocker], ..refusal });
         }
+        Ok(())
+    }
+
+    async fn administer(&self, change: Administration) -> Answer<Done> {
+        self.refuse_while_upgrading()?;
         self.control(Administer { order: self.order(), change }).await.map(|_| Json(Done {}))
     }
 }

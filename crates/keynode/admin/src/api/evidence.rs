@@ -1,5 +1,6 @@
 //! Certificates and the audit.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -8,11 +9,14 @@ use axum::response::Html;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keyfall_audit::certificate::{CertificateError, sign, verify};
-use keyfall_proto::audit::{AuditReport, ListAudit, NewestAudit, VerifyAudit};
+use keyfall_proto::audit::{
+    AuditFilter, AuditReport, BadCursor, ListAudit, NewestAudit, VerifyAudit,
+};
 use keyfall_proto::operator::{
     CertificateSummary, CertifiedHeads, GetCertificate, ListCertificates, ListKeys,
     SignCertificate, Tenants,
 };
+use keyfall_proto::view::Tenant;
 use keyfall_types::{FormatVersion, TenantId};
 use serde::Deserialize;
 
@@ -24,6 +28,7 @@ use crate::printable;
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const SIGN_TIMEOUT: Duration = Duration::from_secs(10);
 const VERIFY_TIMEOUT: Duration = Duration::from_mins(10);
+const MAX_NEWEST_ENTRIES: u32 = 500;
 const MAX_PAGE_ENTRIES: u32 = 5000;
 
 #[derive(Deserialize)]
@@ -45,6 +50,19 @@ pub struct Page {
     #[serde(default)]
     cursor: String,
     limit: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Search {
+    tenant: Option<String>,
+    #[serde(default)]
+    cursor: String,
+    limit: Option<u32>,
+    #[serde(default)]
+    orders: bool,
+    #[serde(default)]
+    text: String,
 }
 
 pub async fn certificate(
@@ -104,10 +122,19 @@ pub async fn audit(caller: Caller, Query(page): Query<Page>) -> Answer<AuditEntr
     Ok(Json(AuditEntries { entries: page.lines, next: page.next.map(|next| next.to_string()) }))
 }
 
-pub async fn newest_audit(caller: Caller, Query(page): Query<Page>) -> Answer<AuditEntries> {
-    let (tenant, limit) = page.scope(&caller).await?;
-    let entries = caller.keys(NewestAudit { tenant, limit }, LIST_TIMEOUT).await?;
-    Ok(Json(AuditEntries { entries, next: None }))
+pub async fn newest_audit(caller: Caller, Query(search): Query<Search>) -> Answer<AuditEntries> {
+    let Search { tenant, cursor, limit, orders, text } = search;
+    let before = (!cursor.is_empty()).then(|| serde_json::from_str(&cursor)).transpose();
+    let before = before.map_err(|_| ApiError::new(ErrorCode::Invalid, BadCursor))?;
+    let (tenant, limit) = Page { tenant, cursor, limit }.scope(&caller).await?;
+    let (limit, filter) =
+        (limit.min(MAX_NEWEST_ENTRIES), AuditFilter { orders_only: orders, text, before });
+    let entries = caller.keys(NewestAudit { tenant, limit, filter }, LIST_TIMEOUT).await?;
+    let last = entries.last().filter(|_| entries.len() == limit as usize);
+    Ok(Json(AuditEntries {
+        next: last.map(|last| serde_json::json!(last.rank()).to_string()),
+        entries,
+    }))
 }
 
 impl Page {
@@ -122,7 +149,12 @@ impl Page {
 
 async fn tenant_id(caller: &Caller, name: String) -> Result<TenantId, ApiError> {
     let view = caller.member()?.view();
-    if let Some((id, _)) = view.tenants.iter().find(|(_, tenant)| tenant.name == name) {
+    let is_it = |(id, tenant): &(&TenantId, &Arc<Tenant>)| {
+        tenant.name == name || tenant.name_once_taken(**id) == name
+    };
+    if let Some((id, _)) =
+        view.tenants.iter().filter(is_it).min_by_key(|(_, tenant)| tenant.is_emptied())
+    {
         return Ok(*id);
     }
     // Control knows whether the name is mistyped or only too new for this node.

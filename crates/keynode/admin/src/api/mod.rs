@@ -25,7 +25,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
     Router::new()
         .route("/status", get(nodes::cluster_status))
         .route("/tenants", get(tenants::list).post(tenants::create))
-        .route("/tenants/{tenant}", get(tenants::status))
+        .route("/tenants/{tenant}", get(tenants::status).delete(tenants::delete))
         .route(
             "/tenants/{tenant}/access-keys",
             get(tenants::access_keys).post(tenants::add_access_key),

@@ -7,8 +7,8 @@ use axum::extract::Path;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::keys::AccessSecret;
 use keyfall_proto::operator::{
-    AccessKeyInfo, AddAccessKey, CreateTenants, CreatedTenant, GetTenantStatus, ListAccessKeys,
-    ListTenants, RevokeAccessKey, TenantStatus, TenantSummary,
+    AccessKeyInfo, AddAccessKey, CreateTenants, CreatedTenant, DeleteTenant, GetTenantStatus,
+    ListAccessKeys, ListTenants, RevokeAccessKey, TenantStatus, TenantSummary,
 };
 use keyfall_proto::view::Rights;
 
@@ -72,4 +72,11 @@ pub async fn revoke_access_key(
 ) -> Answer<Done> {
     let revoke = RevokeAccessKey { order: caller.order(), tenant, access_key };
     caller.control(revoke).await.map(|_| Json(Done {}))
+}
+
+pub async fn delete(caller: Caller, Path(tenant): Path<String>) -> Answer<TenantStatus> {
+    caller.refuse_while_upgrading()?;
+    let _begun =
+        caller.control(DeleteTenant { order: caller.order(), tenant: tenant.clone() }).await?;
+    caller.control(GetTenantStatus { tenant }).await
 }

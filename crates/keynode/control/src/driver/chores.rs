@@ -113,6 +113,7 @@ impl Service {
             repeat("audit", || self.record_actions()),
             repeat("certificates", || self.issue_certificates()),
             repeat("cluster keys", || self.make_cluster_keys()),
+            repeat("deletions", || self.empty_tenants()),
             repeat("schedules", || self.keep_schedules()),
             repeat("placement", || self.plan(&planning)),
             repeat("finish line", || self.mark_nodes_behind()),

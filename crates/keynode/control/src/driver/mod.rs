@@ -6,6 +6,7 @@
 
 mod chores;
 mod cluster_check;
+mod deletion;
 mod directories;
 mod format;
 #[cfg(feature = "inspect")]

@@ -26,7 +26,10 @@ const SPREAD_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) fn tenant_ids(state: &State, tenants: &Tenants) -> ControlResult<Vec<TenantId>> {
     match tenants {
-        Tenants::All => Ok(state.tenant_names.values().copied().collect()),
+        Tenants::All => {
+            let all = state.tenant_names.values().copied();
+            Ok(all.filter(|id| !state.view.tenants[id].is_emptied()).collect())
+        }
         Tenants::Named(names) => {
             check_count(names)?;
             let mut seen = BTreeSet::new();

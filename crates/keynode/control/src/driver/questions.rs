@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use keyfall_disk::Format;
 use keyfall_net::Peer;
 use keyfall_proto::certificate::Certificate;
-use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::control::{ControlError, ControlResult, SurveyCounts};
 use keyfall_proto::operator::*;
-use keyfall_types::TenantId;
+use keyfall_types::{FormatVersion, TenantId};
 use tokio::time::timeout;
 
 use super::orders::tenant_ids;
@@ -16,11 +17,13 @@ use super::service::Service;
 use crate::report::{self, Reporter};
 use crate::state::{Backup, Command, Outcome};
 
+const HOLDINGS_WAIT: Duration = Duration::from_secs(5);
 const COUNT_WAIT: Duration = Duration::from_secs(20);
 
 impl Service {
     pub fn serve_questions(self: &Arc<Self>) {
         self.handle(Self::dry_run);
+        self.handle(Self::delete_tenant);
         self.handle(Self::certificate);
         self.handle(|service, _, BackUpControl| async move {
             let backup = Backup(service.read().await?);
@@ -36,7 +39,10 @@ impl Service {
         });
         self.handle(|service, _, ListCertificates { tenants }| async move {
             let state = service.read().await?;
-            Ok(report::certificate_summaries(&state, &tenant_ids(&state, &tenants)?))
+            let with_deleted = state.tenants.keys().copied().collect();
+            let ids =
+                if tenants == Tenants::All { with_deleted } else { tenant_ids(&state, &tenants)? };
+            Ok(report::certificate_summaries(&state, &ids))
         });
         self.handle(|service, _, CertifiedHeads| async move {
             Ok(service.read().await?.certified_heads.values().cloned().collect())
@@ -60,19 +66,39 @@ impl Service {
         self.read().await.map(|_| self.reporter())
     }
 
-    async fn dry_run(self: Arc<Self>, _: Peer, request: DryRun) -> ControlResult<DryRunReport> {
-        let tenant = self.read().await?.tenant_named(&request.tenant)?;
-        let survey = match self.propose(Command::Count(tenant)).await? {
+    /// Has the catalog count the tenant's data. Also returns whether all of it answered in time.
+    pub async fn count(
+        &self,
+        tenant: TenantId,
+        patience: Duration,
+    ) -> ControlResult<(SurveyCounts, bool)> {
+        let id = match self.propose(Command::Count(tenant)).await? {
             Outcome::Counting(survey) => survey,
             other => unreachable!("a count gave {other:?}"),
         };
-        let counted = self.replica.wait_until(|state| {
-            state.surveys.get(&survey).is_none_or(|survey| survey.has_passed())
+        let counted = self
+            .replica
+            .wait_until(|state| state.surveys.get(&id).is_none_or(|survey| survey.has_passed()));
+        _ = timeout(patience, counted).await;
+        let found = self.replica.with(|state| {
+            state.surveys.get(&id).map(|survey| (survey.counts(), survey.has_passed()))
         });
-        _ = timeout(COUNT_WAIT, counted).await;
-        let report = self.reporter().dry_run(tenant, survey);
-        self.commit(Command::EndCount(survey)).await?;
-        Ok(report)
+        self.commit(Command::EndCount(id)).await?;
+        Ok(found.unwrap_or_default())
+    }
+
+    async fn dry_run(self: Arc<Self>, _: Peer, request: DryRun) -> ControlResult<DryRunReport> {
+        let state = self.read().await?;
+        let (tenant, net) = (state.tenant_named(&request.tenant)?, &self.net);
+        let asked = state
+            .storage_members()
+            .filter(|(_, node)| node.up && state.format() >= FormatVersion::V2);
+        let ask = |node| async move {
+            Some((node, net.call(node, GetHoldings(tenant), HOLDINGS_WAIT).await.ok()?))
+        };
+        let holdings = join_all(asked.map(|(node, _)| ask(node)).collect::<Vec<_>>());
+        let (counted, holdings) = tokio::join!(self.count(tenant, COUNT_WAIT), holdings);
+        Ok(self.reporter().dry_run(tenant, counted?, holdings.into_iter().flatten().collect()))
     }
 
     /// Waits long enough for a dead key node's lease to run out.

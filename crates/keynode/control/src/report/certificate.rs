@@ -111,7 +111,7 @@ pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<Certifi
             + facts.issued.as_ref()?.unconfirmed.len();
         Some(CertificateSummary {
             serial: *serial,
-            tenant: state.view.tenants[&facts.tenant].name.clone(),
+            tenant: name_to_ask_by(state, facts.tenant),
             versions: facts.versions.clone(),
             destroyed_at: facts.destroyed_at,
             disks_outstanding: outstanding as u32,
@@ -121,4 +121,10 @@ pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<Certifi
     let mut summaries: Vec<_> = serials.filter_map(summary).collect();
     summaries.sort_by_key(|summary| std::cmp::Reverse(summary.serial));
     summaries
+}
+
+fn name_to_ask_by(state: &State, id: TenantId) -> String {
+    let tenant = &state.view.tenants[&id];
+    let is_own = state.tenant_names.get(&tenant.name) == Some(&id);
+    if is_own { tenant.name.clone() } else { tenant.name_once_taken(id) }
 }

@@ -2,8 +2,10 @@
 
 mod blockers;
 mod certificate;
+mod dry_run;
 mod lost_keys;
 mod nodes;
+mod problems;
 mod tenants;
 mod waits;
 

@@ -119,7 +119,7 @@ impl Reporter {
             sweep_bytes_per_s: self.live_loads().map(|load| load.sweep_bytes_per_s).sum(),
             foreground_p99_us: self.worst_p99_us(),
             format: view.format,
-            problems: self.key_problems(),
+            problems: [self.service_problems(), self.key_problems()].concat(),
         }
     }
 }

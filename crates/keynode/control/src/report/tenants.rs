@@ -5,23 +5,17 @@ use std::time::Duration;
 
 use keyfall_proto::control::SweepProgress;
 use keyfall_proto::operator::{
-    AccessKeyInfo, DryRunReport, KeyChange, KeyInfo, NodeSweep, Order, Phase, TenantStatus,
-    TenantSummary,
+    AccessKeyInfo, KeyChange, KeyInfo, NodeSweep, Order, Phase, TenantStatus, TenantSummary,
 };
-use keyfall_proto::view::{COPIES, KeyState, Steering};
-use keyfall_types::{JobId, NodeId, SurveyId, TenantId, Timestamp};
+use keyfall_proto::view::{KeyState, Steering};
+use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
 
 use super::certificate::sum_totals;
 use super::{Reporter, count};
 use crate::state::{Destroyed, DiskReport, Stage, State, Without};
 
-/// For an estimate before any job has been timed.
-const ASSUMED_NODE_BYTES_PER_S: u64 = 200_000_000;
-/// The time of a smaller sweep says little about the rate.
-const LEAST_BYTES_FOR_A_RATE: u64 = 256 << 20;
-
 type Reports = Vec<(NodeId, DiskReport)>;
-type Sweeps = Vec<(NodeId, SweepProgress)>;
+type Sweeps = Vec<(NodeId, Option<SweepProgress>)>;
 
 pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
     let versions = state.tenants[&id].versions.iter();
@@ -33,6 +27,7 @@ pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
         revoked_at: record.revoked.as_ref().map(|act| act.time),
         destroy_at: record.destroy.as_ref().map(|order| order.not_before.max(order.ordered.time)),
         destroyed_at: record.destroyed_at,
+        revoked_by: record.revoked.as_ref().map(|act| act.actor.clone()),
     });
     infos.collect()
 }
@@ -53,7 +48,7 @@ pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {
     let due = state.due_versions(id, state.now);
     KeyChange {
         tenant: tenant.name.clone(),
-        active_version: tenant.active,
+        active_version: tenant.shown_active(),
         revoked_versions: tenant.revoked_versions().collect(),
         kept_versions: tenant.revoked_versions().filter(|version| !due.contains(version)).collect(),
         job: latest_job(state, id).map(|(job, _)| job),
@@ -89,7 +84,7 @@ fn phase(state: &State, id: TenantId) -> Phase {
     }
 }
 
-fn rate(bytes: u64, elapsed: Duration) -> u64 {
+pub(super) fn rate(bytes: u64, elapsed: Duration) -> u64 {
     (bytes as f64 / elapsed.max(Duration::from_millis(1)).as_secs_f64()) as u64
 }
 
@@ -100,19 +95,35 @@ fn mean_rate(report: &DiskReport, started_at: Timestamp) -> u64 {
 impl Reporter {
     pub fn tenants(&self) -> Vec<TenantSummary> {
         let bytes_left = self.bytes_left();
+        let down: Vec<_> =
+            self.state.storage_members().filter(|(node, _)| self.seems_down(*node)).collect();
+        let nodes_unknown = |id: &TenantId| {
+            let job = self.state.jobs.get(id);
+            let owe = down
+                .iter()
+                .filter(|(node, at)| job.is_some_and(|job| !job.has_report(*node, at.incarnation)));
+            count(owe.filter(|(node, _)| self.progress(*node, *id).is_none()))
+        };
         let summary = |(name, id): (&String, &TenantId)| {
             let tenant = &self.state.view.tenants[id];
             TenantSummary {
                 tenant: name.clone(),
                 phase: phase(&self.state, *id),
-                active_version: tenant.active,
+                active_version: tenant.shown_active(),
                 revoked_versions: tenant.revoked_versions().collect(),
                 paused: tenant.steering.paused,
                 bytes_left: bytes_left.get(id).copied().unwrap_or(0),
                 certificate: newest_certificate(&self.state, *id),
+                nodes_unknown: nodes_unknown(id),
+                deletion: tenant.deletion,
             }
         };
-        self.state.tenant_names.iter().map(summary).collect()
+        self.state
+            .tenant_names
+            .iter()
+            .filter(|(_, id)| !self.state.is_deleted(**id))
+            .map(summary)
+            .collect()
     }
 
     pub fn tenant_status(&self, id: TenantId) -> TenantStatus {
@@ -123,7 +134,7 @@ impl Reporter {
             self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default(), tenant.steering);
         let finished = sum_totals(reports.iter().map(|(_, report)| report));
         let sum = |figure: fn(&SweepProgress) -> u64| {
-            sweeping.iter().map(|(_, p)| figure(p)).sum::<u64>()
+            sweeping.iter().flat_map(|(_, progress)| progress).map(figure).sum::<u64>()
         };
         let slowest = nodes.first().and_then(|node| node.seconds_left);
         let seconds_left = slowest.filter(|_| !tenant.steering.paused);
@@ -134,7 +145,7 @@ impl Reporter {
             tenant: tenant.name.clone(),
             phase,
             job,
-            active_version: tenant.active,
+            active_version: tenant.shown_active(),
             revoked_versions: tenant.revoked_versions().collect(),
             steering: tenant.steering,
             rotate_every_s: state.tenants[&id].rotate_every_s,
@@ -153,6 +164,8 @@ impl Reporter {
             foreground_p99_us: self.worst_p99_us(),
             nodes_clean: count(reports.iter()),
             nodes_total: count(nodes.iter()),
+            nodes_unknown: count(nodes.iter().filter(|node| node.unknown)),
+            deletion: tenant.deletion,
             nodes,
             blockers: self.destruction_blockers(id),
             certificate: newest_certificate(state, id),
@@ -165,7 +178,7 @@ impl Reporter {
             let reports = last_destruction(&self.state, id).map(|facts| facts.reports.clone());
             return (reports.unwrap_or_default(), Vec::new());
         };
-        let progress = |node| (node, self.progress(node, id).cloned().unwrap_or_default());
+        let progress = |node| (node, self.progress(node, id).cloned());
         let reports = job.reports.iter().map(|(node, report)| (*node, *report));
         (reports.collect(), self.state.unreported(job).map(progress).collect())
     }
@@ -184,17 +197,16 @@ impl Reporter {
             bytes_done: report.totals.bytes,
             bytes_per_s: mean_rate(report, started_at),
             seconds_left: Some(0),
+            unknown: false,
         });
         let unclean = sweeping.iter().map(|(node, progress)| {
-            let load = self.loads.get(node).filter(|_| !self.seems_down(*node));
-            let bytes_per_s = match load.map(|load| load.sweep_bytes_per_s) {
-                // A slow sweep goes in bursts, and may have been caught between two.
-                Some(0) if !steering.paused => {
-                    rate(progress.bytes_done, self.now.since(started_at))
-                }
-                // The node's rate is that of all its sweeps together.
-                present => present.unwrap_or(0).min(steering.limit_bytes_per_s.unwrap_or(u64::MAX)),
-            };
+            let (unknown, progress) = (progress.is_none(), progress.clone().unwrap_or_default());
+            let works = !(unknown || steering.paused || self.seems_down(*node));
+            let load = self.loads.get(node).filter(|_| works);
+            // The node's rate is that of all its sweeps together.
+            let bytes_per_s = load
+                .map_or(0, |load| load.sweep_bytes_per_s)
+                .min(steering.limit_bytes_per_s.unwrap_or(u64::MAX));
             NodeSweep {
                 node: self.name(*node).into(),
                 clean: false,
@@ -202,41 +214,12 @@ impl Reporter {
                 bytes_done: progress.bytes_done,
                 bytes_per_s,
                 seconds_left: (bytes_per_s > 0).then(|| progress.bytes_left.div_ceil(bytes_per_s)),
+                unknown,
             }
         });
         let mut nodes: Vec<_> = unclean.chain(clean).collect();
         let left = |node: &NodeSweep| Reverse(node.seconds_left.unwrap_or(u64::MAX));
         nodes.sort_by_key(|node| (node.clean, left(node), node.bytes_per_s));
         nodes
-    }
-
-    /// The slowest node's rate in the latest job that was large enough to time.
-    fn measured_rate(&self) -> Option<u64> {
-        self.state.destructions.values().rev().find_map(|facts| {
-            let timed =
-                facts.reports.iter().filter(|(_, r)| r.totals.bytes >= LEAST_BYTES_FOR_A_RATE);
-            timed.map(|(_, report)| mean_rate(report, facts.started_at)).min()
-        })
-    }
-
-    pub fn dry_run(&self, id: TenantId, survey: SurveyId) -> DryRunReport {
-        let (tenant, survey) = (&self.state.view.tenants[&id], self.state.surveys.get(&survey));
-        let data = survey.map(|survey| survey.counts()).unwrap_or_default();
-        let measured = self.measured_rate();
-        let limit = tenant.steering.limit_bytes_per_s.unwrap_or(u64::MAX);
-        let node_bytes_per_s = measured.unwrap_or(ASSUMED_NODE_BYTES_PER_S).clamp(1, limit);
-        let bytes_to_rewrite = data.bytes * COPIES as u64;
-        let nodes = u64::from(count(self.state.staying_storage()).max(1));
-        DryRunReport {
-            tenant: tenant.name.clone(),
-            versions: tenant.live_keys.keys().copied().collect(),
-            data,
-            counted_all: survey.is_some_and(|survey| survey.has_passed()),
-            bytes_to_rewrite,
-            estimated_seconds: (bytes_to_rewrite / nodes).div_ceil(node_bytes_per_s).max(1),
-            node_bytes_per_s,
-            rate_measured: measured.is_some(),
-            blockers: self.foreseen_blockers(id),
-        }
     }
 }

@@ -105,6 +105,8 @@ pub enum Command {
     Administer(Administer),
     #[serde(with = "keyfall_types::only_v2")]
     Keys(super::KeyCommand),
+    #[serde(with = "keyfall_types::only_v2")]
+    DeleteTenant(super::DeletionStep),
 }
 
 impl Command {
@@ -118,6 +120,7 @@ impl Command {
             | Self::Steer { order, .. }
             | Self::Destroy { order, .. }
             | Self::ChangeNode { order, .. }
+            | Self::DeleteTenant(super::DeletionStep::Begin(order, _))
             | Self::Administer(Administer { order, .. }) => Some(order),
             _ => None,
         }

@@ -6,7 +6,7 @@ use keyfall_proto::audit::ChainHead;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Destruction, Order};
 use keyfall_proto::view::{KeyState, NodeKind};
-use keyfall_types::{JobId, KeyVersion, NodeId, Revision, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, JobId, KeyVersion, NodeId, Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{About, DestroyOrder, DiskReport, Proof, Stage, State, Without, invalid};
@@ -39,6 +39,9 @@ pub struct Destroyed {
     /// Had another disk in that time, which has not come back to be cleaned.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub former_disks: Vec<NodeId>,
+    /// As in the job, or a node was interrupted.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub held_back: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -188,7 +191,7 @@ impl State {
             tenant: id,
             job: job.id,
             versions: versions.to_vec(),
-            active: self.view.tenants[&id].active,
+            active: self.view.tenants[&id].shown_active(),
             started_at: job.started_at,
             fenced_at: job.fenced_at,
             proof,
@@ -198,6 +201,12 @@ impl State {
             evicted: evicted.map(|(node, _)| *node).collect(),
             disks_replaced: disks_replaced.map(|(node, _)| *node).collect(),
             issued: None,
+            held_back: job.held_back
+                || self.format() >= FormatVersion::V2
+                    && job
+                        .reports
+                        .keys()
+                        .any(|node| self.nodes[node].interrupted_at >= job.started_at),
             backups,
             former_disks: swapped.map(|(node, _)| *node).collect(),
         };

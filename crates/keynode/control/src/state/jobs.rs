@@ -4,8 +4,10 @@ use imbl::OrdMap;
 use keyfall_proto::catalog::Span;
 use keyfall_proto::control::{SurveyCounts, SweepTotals};
 use keyfall_proto::lease::CleanReport;
-use keyfall_proto::view::{Job, MAJORITY, Survey};
-use keyfall_types::{Incarnation, JobId, NodeId, Revision, SurveyId, TenantId, Timestamp};
+use keyfall_proto::view::{Job, MAJORITY, Steering, Survey};
+use keyfall_types::{
+    FormatVersion, Incarnation, JobId, NodeId, Revision, SurveyId, TenantId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{State, SurveyPurpose};
@@ -42,6 +44,9 @@ pub struct JobRecord {
     pub fenced_at: Option<Timestamp>,
     pub reports: OrdMap<NodeId, DiskReport>,
     pub stage: Stage,
+    /// It was steered or shared the nodes, so its time says nothing of their speed.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub held_back: bool,
 }
 
 impl JobRecord {
@@ -65,8 +70,26 @@ impl State {
         };
         let (revoked_revision, reports) = (self.next_revision(), OrdMap::new());
         let stage = Stage::Sweeping;
-        let job = JobRecord { id, started_at, revoked_revision, fenced_at: None, reports, stage };
-        self.jobs.insert(tenant, job);
+        let job = JobRecord {
+            id,
+            started_at,
+            revoked_revision,
+            fenced_at: None,
+            reports,
+            stage,
+            held_back: false,
+        };
+        let others = self.jobs.insert(tenant, job).is_some() || self.jobs.len() > 1;
+        if others || self.view.tenants[&tenant].steering != Steering::default() {
+            self.note_held_back(tenant);
+        }
+    }
+
+    pub(super) fn note_held_back(&mut self, tenant: TenantId) {
+        let may_store_it = self.format() >= FormatVersion::V2;
+        if let Some(job) = self.jobs.get_mut(&tenant) {
+            job.held_back = may_store_it;
+        }
     }
 
     pub(super) fn fenced(&mut self, tenants: &[TenantId], revision: Revision) {

@@ -6,6 +6,7 @@
 mod administration;
 mod backups;
 mod command;
+mod deletion;
 mod departures;
 mod destruction;
 mod directory;
@@ -38,6 +39,7 @@ use keyfall_types::{GroupId, KeyVersion, NodeId, Revision, Start, SurveyId, Tena
 use serde::{Deserialize, Serialize};
 
 pub use command::{Command, FreshKey, KeyOrder, NewTenant, Outcome, Step};
+pub use deletion::DeletionStep;
 pub use departures::{Departure, DepartureStage, Reason};
 pub use destruction::{Destroyed, Issued};
 pub use directory::Directory;
@@ -185,6 +187,7 @@ impl State {
             Command::ChangeNode { order, node, change } => {
                 self.change_node(&order, node, change)?
             }
+            Command::DeleteTenant(step) => self.delete_tenant(step)?,
             Command::Administer(order) => self.administer(order)?,
             Command::Fenced { tenants, revision } => self.fenced(&tenants, revision),
             Command::Advance(tenants) => self.advance_jobs(tenants),

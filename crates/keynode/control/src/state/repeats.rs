@@ -31,6 +31,7 @@ impl OrderDigest {
             Command::ScheduleRotation { .. }
             | Command::Steer { .. }
             | Command::Destroy { .. }
+            | Command::DeleteTenant(super::DeletionStep::Begin(..))
             | Command::Administer(_)
             | Command::ChangeNode { .. } => to_marked(command),
             _ => return None,

@@ -56,6 +56,8 @@ pub struct TenantRecord {
     pub(super) reprotected: bool,
     /// The serials of its destructions, oldest first.
     pub destructions: Vec<u64>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub(super) deleted_by: Option<Order>,
 }
 
 impl TenantRecord {
@@ -80,7 +82,12 @@ impl State {
 
     pub(super) fn check_tenant(&self, id: TenantId) -> ControlResult<&Tenant> {
         let tenant = self.view.tenants.get(&id).map(Arc::as_ref);
-        tenant.ok_or_else(|| ControlError::NotFound(format!("there is no tenant {id}")))
+        let tenant =
+            tenant.ok_or_else(|| ControlError::NotFound(format!("there is no tenant {id}")))?;
+        if tenant.is_emptied() {
+            self.refuse_if_deleting(id)?;
+        }
+        Ok(tenant)
     }
 
     pub(super) fn tenant_mut(&mut self, id: TenantId) -> &mut Tenant {
@@ -105,8 +112,10 @@ impl State {
     /// Those of `names` that no tenant has yet.
     pub fn new_tenant_names<'a>(&self, names: &'a [String]) -> ControlResult<BTreeSet<&'a String>> {
         names.iter().try_for_each(|name| check_name("tenant", name))?;
-        let new: BTreeSet<_> =
-            names.iter().filter(|name| !self.tenant_names.contains_key(*name)).collect();
+        let holder =
+            |name: &String| self.tenant_names.get(name).filter(|id| !self.is_deleted(**id));
+        names.iter().filter_map(holder).try_for_each(|id| self.refuse_if_deleting(*id))?;
+        let new: BTreeSet<_> = names.iter().filter(|name| holder(name).is_none()).collect();
         // Not in `check_name`, since an old log may have made such a tenant.
         match new.iter().find(|name| matches!(name.as_str(), "." | "..")) {
             Some(name) => {
@@ -124,6 +133,9 @@ impl State {
     ) -> ControlResult<()> {
         tenants.iter().try_for_each(|tenant| check_name("tenant", &tenant.name))?;
         for NewTenant { id, name, fingerprint, access_key, salt } in tenants {
+            if !self.tenants.contains_key(&id) {
+                self.free_name(&name);
+            }
             if self.tenant_names.contains_key(&name) || self.tenants.contains_key(&id) {
                 continue;
             }
@@ -146,7 +158,14 @@ impl State {
     pub(super) fn insert_tenant(&mut self, id: TenantId, name: String) {
         self.tenant_names.insert(name.clone(), id);
         let (active, steering) = (KeyVersion::FIRST, Steering::default());
-        let tenant = Tenant { name, active, live_keys: BTreeMap::new(), job: None, steering };
+        let tenant = Tenant {
+            name,
+            active,
+            live_keys: BTreeMap::new(),
+            job: None,
+            steering,
+            deletion: None,
+        };
         self.view.tenants.insert(id, Arc::new(tenant));
         self.tenants.insert(id, Arc::default());
     }
@@ -160,6 +179,7 @@ impl State {
         salt: [u8; 16],
     ) -> ControlResult<()> {
         self.check_tenant(tenant)?;
+        self.refuse_if_deleting(tenant)?;
         match self.view.access_keys.get(&access_key) {
             Some(existing) if existing.tenant == tenant => return Ok(()),
             Some(_) => return invalid("that access key is taken; try again"),
@@ -225,6 +245,7 @@ impl State {
         };
         for id in tenants {
             self.audit(&order.actor, action, About::Tenant(*id), &detail);
+            self.note_held_back(*id);
             let steering = &mut self.tenant_mut(*id).steering;
             match steer {
                 Steer::Pause | Steer::Resume => steering.paused = steer == Steer::Pause,

@@ -23,13 +23,14 @@ impl Elements {
     }
 }
 
-/// Adds the request's id to an error's XML, and returns the error's code.
-pub(crate) fn amend_error(response: &mut HttpResponse, request_id: &str) -> Option<String> {
-    let xml = response.body().bytes()?;
+/// Adds the request's id to an error's XML, and returns the error's code and message.
+pub(crate) fn amend_error(response: &mut HttpResponse, request_id: &str) -> [Option<String>; 2] {
+    let Some(xml) = response.body().bytes() else { return [None, None] };
     let id = Elements(format!("<RequestId>{request_id}</RequestId>").into());
     *response.body_mut() = Amendment::Append(id).apply(&xml).into();
-    let code = str::from_utf8(&xml).ok()?.split_once("<Code>")?.1.split_once('<')?.0;
-    Some(code.into())
+    let content =
+        |tag| Some(str::from_utf8(&xml).ok()?.split_once(tag)?.1.split_once('<')?.0.into());
+    ["<Code>", "<Message>"].map(content)
 }
 
 pub(crate) fn amend_response(response: &mut HttpResponse) {

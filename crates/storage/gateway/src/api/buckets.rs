@@ -56,6 +56,10 @@ impl Caller {
         self,
         request: S3Request<CreateBucketInput>,
     ) -> Reply<CreateBucketOutput> {
+        // Not in s3s's check of every request, since release 0.1.0 made such buckets.
+        if ["-.", ".-"].iter().any(|pair| request.input.bucket.contains(pair)) {
+            return Err(s3_error!(InvalidBucketName, "A bucket's name has no dash beside a dot."));
+        }
         let input = request.input;
         if input.create_bucket_configuration.is_some_and(|asked| asked.bucket.is_some()) {
             return Err(lacking("directory buckets"));

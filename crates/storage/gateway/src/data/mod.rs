@@ -2,6 +2,7 @@
 
 mod buckets;
 mod download;
+mod emptying;
 mod upload;
 
 use std::pin::pin;

@@ -14,10 +14,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, EXPECT};
-use http::{HeaderValue, Method, Request};
+use http::{HeaderValue, Method, Request, StatusCode};
 use hyper::body::Body as _;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
+use keyfall_types::Timestamp;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use s3s::auth::SimpleAuth;
@@ -44,7 +45,7 @@ pub(crate) struct Front {
     s3: S3Service,
     member: Member,
     keys: KeyClient,
-    backend: Arc<Backend>,
+    pub backend: Arc<Backend>,
     pub limits: Limits,
     metrics: Metrics,
 }
@@ -95,7 +96,12 @@ impl Front {
         let sent_bytes =
             api::number_header(headers, CONTENT_LENGTH.as_str()).filter(|_| method != Method::HEAD);
         api::amend_response(&mut response);
-        identify(&mut response, &method, state.access_key.as_deref());
+        let message = identify(&mut response, &method, state.access_key.as_deref());
+        if status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED {
+            self.metrics.failures.inc();
+            let failure = (Timestamp::now(), message.unwrap_or_else(|| status.to_string()));
+            self.member.update_load(|load| load.last_failure = Some(failure));
+        }
         if state.is_timed && sent_bytes.unwrap_or(0).max(state.received_bytes) <= SMALL_BYTES {
             // A slow client says nothing about this node's load.
             let latency = started.elapsed().saturating_sub(state.waited_for_client);
@@ -103,7 +109,6 @@ impl Front {
             self.metrics.latency.observe(latency.as_secs_f64());
         }
         self.metrics.requests.inc();
-        self.metrics.failures.inc_by(status.is_server_error().into());
         response
     }
 
@@ -158,17 +163,23 @@ pub(crate) async fn await_lease(member: &Member) -> S3Result {
 }
 
 /// Gives the answer an id, under which the log has it. The log names no bucket or object.
-fn identify(response: &mut HttpResponse, method: &Method, access_key: Option<&str>) {
+/// Returns an error's message.
+fn identify(
+    response: &mut HttpResponse,
+    method: &Method,
+    access_key: Option<&str>,
+) -> Option<String> {
     let (request_id, status) =
         (format!("{:016X}", rand::random::<u64>()), response.status().as_u16());
     let id = HeaderValue::try_from(&request_id).expect("digits are valid in a header");
     response.headers_mut().insert("x-amz-request-id", id);
     if status < 400 {
         tracing::debug!(request_id, %method, status, access_key, "answered an S3 request");
-    } else {
-        let code = api::amend_error(response, &request_id);
-        tracing::info!(request_id, %method, status, code, access_key, "refused an S3 request");
+        return None;
     }
+    let [code, message] = api::amend_error(response, &request_id);
+    tracing::info!(request_id, %method, status, code, access_key, "refused an S3 request");
+    message
 }
 
 fn render(error: S3Error) -> HttpResponse {
@@ -190,7 +201,11 @@ impl Metrics {
         };
         let mut registry = member.metrics().lock();
         registry.register("s3_requests", "S3 requests answered", metrics.requests.clone());
-        registry.register("s3_failures", "S3 answers with a 5xx status", metrics.failures.clone());
+        registry.register(
+            "s3_failures",
+            "S3 answers with a 5xx status other than 501",
+            metrics.failures.clone(),
+        );
         let help = "Time to answer an object read or write of up to 1 MiB";
         registry.register("s3_latency_seconds", help, metrics.latency.clone());
         metrics

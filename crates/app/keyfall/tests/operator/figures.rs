@@ -1,0 +1,83 @@
+//! The figures of a job, before it and while it runs.
+
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::assert_says;
+use crate::common::{Cluster, eventually};
+
+const OBJECT_BYTES: u64 = 500_000;
+
+async fn with_objects(count: usize) -> (Cluster, keyfall_s3_client::Client) {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(0);
+    client.create_bucket("data").await.unwrap();
+    for key in 0..count {
+        client.put("data", &key.to_string(), vec![7; OBJECT_BYTES as usize].into()).await.unwrap();
+    }
+    (cluster, client)
+}
+
+fn number(report: &Value, field: &str) -> u64 {
+    report[field].as_u64().unwrap()
+}
+
+#[tokio::test]
+async fn a14_f4_a_dry_run_counts_deleted_data_and_a_silent_node_is_unknown() {
+    let (cluster, client) = with_objects(4).await;
+    for key in ["0", "1", "2"] {
+        client.delete("data", key, None).await.unwrap();
+    }
+    let plan = eventually("every third copy", || {
+        Some(cluster.json("reprotect acme --dry-run"))
+            .filter(|plan| number(plan, "bytes_to_rewrite") / OBJECT_BYTES == 12)
+    });
+    assert_eq!(number(&plan, "bytes_deleted") / OBJECT_BYTES, 9);
+    cluster.tenant("other");
+    cluster.run("sweep limit acme 100kB");
+    let said =
+        ["awaits collection", "Fullest", "Space", "All 2 tenants: 6.0 MB to rewrite, in about 21s"];
+    assert_says(cluster.try_run("reprotect --all --dry-run"), 0, &said);
+
+    cluster.run("sweep limit acme none");
+    cluster.dev("stop storage-3");
+    cluster.run("reprotect acme --no-wait --yes");
+    eventually("the others", || (cluster.json("status acme")["nodes_clean"] == 2).then_some(()));
+    assert_says(cluster.try_run("status acme"), 0, &["Left: unknown on 1 node"]);
+    assert_says(cluster.try_run("tenant list"), 0, &["unknown on 1 node"]);
+}
+
+#[tokio::test]
+async fn c16_a_pause_takes_no_progress_back_and_the_rate_keeps_to_the_cap() {
+    let (cluster, _) = with_objects(40).await;
+    cluster.run("sweep limit acme 1MB");
+    cluster.run("reprotect acme --no-wait --yes");
+    let before = eventually("progress", || {
+        Some(cluster.json("status acme")).filter(|status| number(status, "bytes_done") > 6_000_000)
+    });
+    assert!(number(&before, "bytes_per_s") <= 3_000_000, "{before}");
+    cluster.run("sweep pause acme");
+    // Long enough for every node to report again.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let after = cluster.json("status acme");
+    assert!(number(&after, "bytes_done") >= number(&before, "bytes_done"), "{before}\n{after}");
+    assert_eq!(number(&after, "bytes_per_s"), 0);
+    cluster.run("sweep limit acme none");
+    cluster.run("sweep resume acme");
+    assert_eq!(cluster.json("reprotect acme --attach")["rewritten"]["copies"], 120);
+}
+
+#[tokio::test]
+async fn c11_status_says_why_requests_fail() {
+    let (cluster, client) = with_objects(1).await;
+    assert_eq!(cluster.json("status")["problems"], serde_json::json!([]));
+    cluster.dev("stop storage-2");
+    cluster.dev("stop storage-3");
+    assert_eq!(client.get("data", "0", None).await.unwrap_err().status(), Some(503));
+    eventually("both problems", || {
+        let said = cluster.run("status");
+        (said.contains("[no-quorum]") && said.contains("[requests-failing storage-1]"))
+            .then_some(())
+    });
+}

@@ -1,0 +1,93 @@
+//! Deleting a tenant: the order, and the leader's chore that has its objects deleted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_net::Peer;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{Blocker, DeleteTenant, Emptiness, EmptyTenant};
+use keyfall_proto::view::Deletion;
+use keyfall_types::TenantId;
+use rand::seq::IteratorRandom;
+
+use super::service::Service;
+use crate::state::{Command, DeletionStep, State};
+
+/// Under the time after which the leader ends a count.
+const COUNT_WAIT: Duration = Duration::from_secs(100);
+const EMPTY_TIMEOUT: Duration = Duration::from_secs(30);
+
+fn being_emptied(state: &State) -> impl Iterator<Item = TenantId> {
+    let tenants = state.view.tenants.iter();
+    tenants.filter(|(_, tenant)| tenant.deletion == Some(Deletion::Emptying)).map(|(id, _)| *id)
+}
+
+impl Service {
+    pub async fn delete_tenant(
+        self: Arc<Self>,
+        _: Peer,
+        request: DeleteTenant,
+    ) -> ControlResult<()> {
+        let state = self.read().await?;
+        let tenant = state.tenant_named(&request.tenant)?;
+        if state.view.tenants[&tenant].deletion.is_none() {
+            let (data, counted_all) = self.count(tenant, COUNT_WAIT).await?;
+            let refusal = |kind: &str, advice| {
+                ControlError::Blocked(vec![Blocker {
+                    kind: kind.into(),
+                    node: None,
+                    object: None,
+                    advice,
+                }])
+            };
+            if data.held_versions > 0 {
+                let advice =
+                    "Lift the holds and wait for the retention to end, or delete such versions";
+                let advice = format!(
+                    "{} object version(s) are held or retained. {advice}.",
+                    data.held_versions
+                );
+                return Err(refusal("held", advice));
+            } else if !counted_all {
+                let advice = "Part of the catalog did not say whether anything is held. See `keyfall status`.";
+                return Err(refusal("surveying", advice.into()));
+            }
+            self.commit(Command::DeleteTenant(DeletionStep::Begin(request.order, tenant))).await?;
+        }
+        self.fence().await;
+        Ok(())
+    }
+
+    /// Tenants take turns at random, so that one that cannot go on holds up no other.
+    pub async fn empty_tenants(&self) -> ControlResult<()> {
+        let mut seen = Default::default();
+        // Most commands change no tenant, and then need no walk over all of them.
+        self.replica
+            .wait_until(|state| {
+                !std::mem::replace(&mut seen, state.view.tenants.clone())
+                    .ptr_eq(&state.view.tenants)
+                    && being_emptied(state).next().is_some()
+            })
+            .await;
+        let state = self.replica.state();
+        let Some(tenant) = being_emptied(&state).choose(&mut rand::rng()) else { return Ok(()) };
+        let fit = state.storage_members().map(|(id, _)| id).filter(|id| state.view.is_fit(*id));
+        let unavailable =
+            |why| ControlError::Unavailable(format!("cannot empty tenant {tenant}: {why}"));
+        let node = fit
+            .choose(&mut rand::rng())
+            .ok_or_else(|| unavailable("no storage node is up".into()))?;
+        // No gateway may still take the tenant's access keys when its buckets are found to be gone.
+        self.fence().await;
+        let reply = self.net.call(node, EmptyTenant(tenant), EMPTY_TIMEOUT).await;
+        match reply.map_err(|error| error.to_string()).flatten().map_err(unavailable)? {
+            Emptiness::MoreToDo => Ok(()),
+            Emptiness::Locked => {
+                self.commit(Command::DeleteTenant(DeletionStep::Abandon(tenant))).await
+            }
+            Emptiness::NoBucketLeft => {
+                self.commit(Command::DeleteTenant(DeletionStep::Emptied(tenant))).await
+            }
+        }
+    }
+}
