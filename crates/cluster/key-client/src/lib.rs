@@ -4,10 +4,12 @@ mod batcher;
 mod cache;
 mod client;
 mod custodian;
+#[cfg(feature = "fake")]
 mod fake;
 mod pools;
 mod router;
 
 pub use client::KeyClient;
 pub use custodian::CustodianKeys;
+#[cfg(feature = "fake")]
 pub use fake::FakeKeyService;

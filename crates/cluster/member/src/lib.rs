@@ -4,6 +4,7 @@
 //! the node may serve whenever [`Member::has_lease`] says so.
 
 mod applicant;
+#[cfg(feature = "fake")]
 mod fake;
 mod fences;
 mod follow;
@@ -19,6 +20,7 @@ mod steady;
 mod voters;
 
 pub use applicant::{Applicant, JoinError, MemberConfig};
+#[cfg(feature = "fake")]
 pub use fake::FakeHandle;
 pub use fences::FenceKeeper;
 pub use foreground::{ForegroundLatency, Percentiles};

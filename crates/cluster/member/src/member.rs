@@ -110,11 +110,6 @@ impl Member {
         Applicant::new(net, config).await?.join().await
     }
 
-    pub(crate) fn from_shared(shared: Shared) -> Self {
-        let guard = Arc::new(shared.stopped.clone().drop_guard());
-        Self { shared: Arc::new(shared), _stop_on_drop: guard }
-    }
-
     pub(crate) fn spawn<F>(&self, task: impl FnOnce(Arc<Shared>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,

@@ -59,8 +59,10 @@ impl Task for GroupTask {
             Duty::Fill => {
                 // Its first comparison comes soon, or else the next fill, if control missed this one.
                 (self.until_comparison, self.is_due) = (FIRST_COMPARISON_WITHIN, false);
+                let before = repair.store.summary(id);
                 let filled = repair.fill(id, group).await;
-                repair.member.report_fill_failure(id, filled.as_ref().err().map(|e| e.to_string()));
+                let failure = filled.as_ref().err().filter(|_| repair.store.summary(id) == before);
+                repair.member.report_fill_failure(id, failure.map(|error| error.to_string()));
                 filled?;
             }
             Duty::Keep if self.is_due => {

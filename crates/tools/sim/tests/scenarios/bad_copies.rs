@@ -59,6 +59,7 @@ fn a_segment_that_a_start_could_not_read_comes_back_with_no_sweep_or_restart() {
     simulate(async {
         let (scene, chunk, [reader, first, second, _]) = one_chunk().await;
         let cluster = &scene.cluster;
+        scene.put_off_evictions().await;
         [&first, &second].iter().for_each(|peer| cluster.network.cut(reader.id, peer.id));
         reader.crash(cluster, Crash::Kill);
         fail_reads(&scene, &reader, true);
@@ -146,6 +147,7 @@ fn a_forged_copy_replaces_no_missing_or_damaged_one_and_goes_without_a_job() {
     simulate(async {
         for is_damaged in [false, true] {
             let (scene, chunk, [victim, holder, lacker, _]) = one_chunk().await;
+            scene.put_off_evictions().await;
             [&lacker, &victim]
                 .iter()
                 .for_each(|node| scene.cluster.network.cut(node.id, holder.id));

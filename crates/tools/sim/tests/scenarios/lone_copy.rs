@@ -97,8 +97,11 @@ fn rule_4_one_lone_old_key_copy_blocks_destruction_wherever_it_is() {
             holder.start(cluster);
             if place == FormerMember {
                 operator::change_node(cluster, holder.id, NodeChange::Drain).await.unwrap();
-                let is_empty = || cluster.state().groups_kept_on(holder.id).next().is_none();
-                eventually("the drain", is_empty).await;
+                let has_left =
+                    || !cluster.control.view().groups[&chunk.group].has_member(holder.id);
+                eventually("the move", has_left).await;
+                // A drain that went on would erase the disk.
+                operator::change_node(cluster, holder.id, NodeChange::Resume).await.unwrap();
             }
 
             assert_refused(&scene, place).await;

@@ -8,6 +8,8 @@ use keyfall_control::state::{Command, Step};
 use keyfall_objects::{Found, Query, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::operator::{Administer, Administration, Order};
+use keyfall_proto::settings::SettingsChange;
 use keyfall_proto::view::Move;
 use keyfall_sim::clients::{Clients, OpenPut, Piece};
 use keyfall_sim::cluster::{Cluster, Node, Shape, Storage, until};
@@ -79,6 +81,13 @@ impl Scene {
         let cluster = Cluster::start(Shape::of(storage_nodes)).await;
         TENANT.set(Some(cluster.tenants()[0].id));
         Self { clients: Clients::start(&cluster).await, nodes: cluster.storage_nodes(), cluster }
+    }
+
+    /// For a scene that cuts a node off from its partners for long, and needs its groups to stay.
+    pub async fn put_off_evictions(&self) {
+        let settings = SettingsChange { evict_after: Some(LONG * 100), ..Default::default() };
+        let (order, change) = (Order::by("sim"), Administration::Settings(settings));
+        operator::ask(&self.cluster, Administer { order, change }).await.unwrap();
     }
 
     /// The first node that serves.
