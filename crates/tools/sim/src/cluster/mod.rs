@@ -68,6 +68,7 @@ pub struct Cluster {
     pub rotted: Mutex<BTreeSet<ChunkId>>,
     /// Once a read has failed, a group may have had to move without a chunk.
     pub reads_have_failed: AtomicBool,
+    pub left_behind: Mutex<BTreeSet<ChunkId>>,
     genesis: Genesis,
     tenants: OnceLock<[Tenant; 2]>,
     nodes: Mutex<BTreeMap<NodeId, Arc<Node>>>,
@@ -100,6 +101,7 @@ impl Cluster {
             a_clock_was_ahead,
             rotted,
             reads_have_failed,
+            left_behind: Mutex::default(),
             genesis: Genesis { settings: shape.settings, nodes },
             tenants,
             nodes: Mutex::default(),

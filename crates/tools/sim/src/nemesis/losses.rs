@@ -6,12 +6,12 @@ use std::sync::Arc;
 use clap::ValueEnum;
 use keyfall_disk::Disk;
 use keyfall_member::read_disk_mark;
-use keyfall_proto::operator::{ListNodes, NodeState};
+use keyfall_proto::operator::{ListNodes, NodeChange, NodeState};
 use keyfall_store::SegmentName;
 use keyfall_types::NodeId;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{a_while, choose_moment};
+use super::{a_while, any_node, choose_moment};
 use crate::clients::Fate;
 use crate::cluster::{Cluster, Crash, Drive, Node};
 use crate::oracle::{Copies, records_in};
@@ -28,6 +28,8 @@ pub enum Loss {
     MissingFolder,
     /// In a segment.
     FlippedBit,
+    /// In one of a chunk's two copies, while the other's node is down and a job runs.
+    FlippedBitInOneOfTwo,
     /// The disk of a node that Keyfall calls drained or evicted.
     TakenDisk,
 }
@@ -52,7 +54,7 @@ impl<'a> Losses<'a> {
                 }
             }
             let node = if is_eager {
-                super::any_node(self.cluster, self.key_share)
+                any_node(self.cluster, self.key_share)
             } else {
                 sleep(random_ms(0..=longest_gap_ms)).await;
                 choose_moment(self.cluster, self.key_share).await
@@ -90,6 +92,8 @@ impl<'a> Losses<'a> {
         let cluster = self.cluster;
         if kind == Loss::FlippedBit {
             return flip_bit(cluster, node);
+        } else if kind == Loss::FlippedBitInOneOfTwo {
+            return flip_one_of_two(cluster).await;
         } else if kind == Loss::TakenDisk {
             return take_disks_that_have_left(cluster).await;
         }
@@ -163,9 +167,9 @@ async fn take_disks_that_have_left(cluster: &Arc<Cluster>) -> Option<()> {
     // Unless it has joined again meanwhile.
     (before.nodes.get(&gone.id) == cluster.control.view().nodes.get(&gone.id)).then_some(())?;
     let node = cluster.node(gone.id);
+    (!cluster.losses.lock().contains(&node.id)).then_some(())?;
     cluster.trace.note("taken-disk", node.id);
     node.swap_drive(cluster, Drive::default());
-    a_while().await;
     node.start(cluster);
     Some(())
 }
@@ -245,5 +249,53 @@ fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
     }
     cluster.trace.note("flipped-bit", (node.id, segment, offset));
     files.flip_bit(&segment.file_name(), offset, rand::random_range(0..8));
+    Some(())
+}
+
+async fn flip_one_of_two(cluster: &Arc<Cluster>) -> Option<()> {
+    cluster.network.isolate(any_node(cluster, 0.0).id);
+    sleep(random_ms(300..=1500)).await;
+    let (copies, view) = (Copies::of(cluster), cluster.control.view());
+    let wanted: Vec<_> =
+        cluster.history.lock().pieces().filter(|(.., fate)| *fate != Fate::Garbage).collect();
+    let of_two = wanted.into_iter().filter_map(|(tenant, piece, _)| {
+        let chunk = *copies.chunks_of(piece).first()?;
+        let witnesses = view.groups[&chunk.group].witnesses();
+        let mut keepers: Vec<_> =
+            witnesses.filter(|id| copies.is_kept(cluster, *id, &chunk)).collect();
+        let rotten = keepers.remove(pick(0..keepers.len())?);
+        let [holder] = keepers[..] else { return None };
+        Some((tenant, chunk, cluster.node(rotten), cluster.node(holder)))
+    });
+    let found = pick(of_two);
+    cluster.network.heal();
+    let (tenant, chunk, rotten, holder) = found?;
+    cluster.rotted.lock().insert(chunk.id).then_some(())?;
+    cluster.trace.note("rot-one-of-two", (chunk.id, rotten.id, holder.id));
+    let files = rotten.drive.lock().files.clone();
+    for segment in files.shared_files().into_keys().filter_map(|name| SegmentName::parse(&name)) {
+        for (bytes, _) in
+            records_in(&files.image(), segment).into_iter().filter(|at| at.1.chunk == chunk)
+        {
+            files.flip_bit(
+                &segment.file_name(),
+                rand::random_range(bytes),
+                rand::random_range(0..8),
+            );
+        }
+    }
+    holder.crash(cluster, Crash::random());
+    let orders = async {
+        if rand::random() {
+            _ = operator::change_node(cluster, holder.id, NodeChange::Evict).await;
+        }
+        _ = operator::reprotect(cluster, tenant).await;
+        loop {
+            take_disks_that_have_left(cluster).await;
+            sleep(random_ms(0..=1000)).await;
+        }
+    };
+    _ = timeout(random_ms(2000..=15_000), orders).await;
+    holder.start(cluster);
     Some(())
 }

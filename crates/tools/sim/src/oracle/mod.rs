@@ -18,7 +18,7 @@ pub use self::fences::Fences;
 pub use self::keys::Keys;
 pub use self::rest::come_to_rest;
 use crate::clients::{Fate, Piece};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Storage};
 
 /// As a write is acknowledged. `revoked` are the keys whose revocation had returned when it began.
 pub fn check_write(
@@ -56,17 +56,29 @@ fn check_majority(
             |id: &NodeId| !cluster.node(*id).hides_a_loss() && !copies.is_kept(cluster, *id, chunk);
         view.groups[&chunk.group].witnesses().filter(lacks).collect()
     };
-    let is_safe = |chunk: &ChunkRef| {
-        let group = &view.groups[&chunk.group];
-        let is_left_behind = || {
-            copies
-                .holders(chunk)
-                .any(|id| !group.has_member(id) && copies.is_kept(cluster, id, chunk))
+    // A fill goes on without a copy that no node that is up can read, and the copy follows later.
+    let is_left_behind = |chunk: &ChunkRef| {
+        let could_not_give = |id: NodeId| {
+            let has_failed = |Storage { store, .. }| {
+                store.has_unread_segments() || !store.has(chunk.group, chunk.id)
+            };
+            !view.groups[&chunk.group].has_member(id)
+                || cluster.node(id).storage().is_some_and(has_failed)
         };
+        let mut keepers = copies.holders(chunk).filter(|id| copies.is_kept(cluster, *id, chunk));
+        let mut left_behind = cluster.left_behind.lock();
+        let is_so = cluster.reads_have_failed.load(Ordering::Relaxed)
+            && keepers.any(|id| left_behind.contains(&chunk.id) || could_not_give(id));
+        if is_so {
+            left_behind.insert(chunk.id);
+        }
+        is_so
+    };
+    let is_safe = |chunk: &ChunkRef| {
         !asked(chunk.group)
             || lacking(chunk).len() <= COPIES - MAJORITY
             || cluster.rotted.lock().contains(&chunk.id)
-            || (cluster.reads_have_failed.load(Ordering::Relaxed) && is_left_behind())
+            || is_left_behind(chunk)
     };
     // A write that is tried again stores its bytes as another chunk.
     let chunk = &chunks[0];
