@@ -21,12 +21,16 @@ const HARMLESS_LAG: Duration = ms(10);
 const CUT_PER_HARM_S: f64 = 8.0;
 /// A cut by this much was for a stall, which shows that the allowance was above what the disk gives.
 const STALL_CUT: f64 = 0.05;
+const LONG_STALL_CUT: f64 = 0.15;
 /// From nothing to the peak.
 const CLIMB_TAKES: Duration = Duration::from_secs(40);
 /// Above the peak, where nothing is known.
 const DOUBLES_IN: Duration = ms(700);
-/// After a stall there is no doubling for this long, as the peak may be a cap.
+/// After a stall there is no doubling for a moment. A long one, or a second within the longer time,
+/// suggests that the peak is a cap, so the rate then only creeps up to it.
+const FIRST_STALL_WARNS_FOR: Duration = Duration::from_secs(2);
 const STALL_WARNS_FOR: Duration = Duration::from_secs(30);
+const STALL_LASTS: Duration = Duration::from_secs(1);
 /// Any disk is taken to give this much, so half of it is always there for a deadline.
 const FIRST_BYTES_PER_S: f64 = 100e6;
 /// What takes a tenth of a core. Below that, lag is not the background's doing, and it yields to
@@ -70,6 +74,7 @@ pub struct Pace {
     /// The highest mean so far.
     peak_bytes_per_s: f64,
     since_stall: Duration,
+    suspects_cap: bool,
     requests_per_s: f64,
     since_request: Duration,
     /// The longest of late, which fades as fast as time passes.
@@ -85,6 +90,7 @@ impl Pace {
             mean_bytes_per_s: 0.0,
             peak_bytes_per_s: FIRST_BYTES_PER_S,
             since_stall: STALL_WARNS_FOR,
+            suspects_cap: false,
             requests_per_s: 0.0,
             since_request: CLIENTS_STAY_FOR,
             recent_lag: Duration::ZERO,
@@ -132,6 +138,7 @@ impl Pace {
             if seen.requests > 0 { Duration::ZERO } else { self.since_request + seen.elapsed };
         let harm = self.harm_in(seen);
         self.since_stall += seen.elapsed;
+        self.suspects_cap &= self.since_stall < STALL_WARNS_FOR;
         let rate = if self.has_clients() {
             self.bytes_per_s - self.cut_for(harm)
                 + self.climb_per_s() * elapsed_s.min(MEAN_OVER.as_secs_f64())
@@ -165,6 +172,8 @@ impl Pace {
         let over_share_of_cores = (used - self.cores as f64 * BYTES_PER_S_PER_CORE).max(0.0);
         let cut = (disk * used).max((lag * used).min(over_share_of_cores));
         if cut > STALL_CUT * used && used > rate / 3.0 {
+            let is_second = (STALL_LASTS..STALL_WARNS_FOR).contains(&self.since_stall);
+            self.suspects_cap |= is_second || disk > LONG_STALL_CUT;
             self.since_stall = Duration::ZERO;
             return rate - used + cut;
         }
@@ -172,9 +181,11 @@ impl Pace {
     }
 
     fn climb_per_s(&self) -> f64 {
+        // One stall may be chance, so it is put to the test.
+        let is_unknown = self.bytes_per_s >= self.peak_bytes_per_s || self.since_stall < 2 * FIRST_STALL_WARNS_FOR;
         if self.bytes_per_s > 1.5 * self.mean_bytes_per_s {
             0.0
-        } else if self.bytes_per_s >= self.peak_bytes_per_s && self.since_stall > STALL_WARNS_FOR {
+        } else if is_unknown && !self.suspects_cap && self.since_stall > FIRST_STALL_WARNS_FOR {
             self.bytes_per_s * LN_2 / DOUBLES_IN.as_secs_f64()
         } else {
             self.peak_bytes_per_s / CLIMB_TAKES.as_secs_f64()
@@ -227,6 +238,11 @@ mod tests {
     fn rule_12_a_host_that_stops_the_machine_cuts_the_background_to_its_share_of_the_cores() {
         let rate = mean_rate(|tick, _| if tick % 50 == 0 { (65, 60) } else { (3, 0) });
         assert!((500e6..680e6).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn one_stall_as_a_job_begins_does_not_hold_it_back() {
+        assert!(mean_rate(|tick, _| (if tick == 60 { 90 } else { 3 }, 0)) > 0.98 * MOST);
     }
 
     #[test]
