@@ -1,5 +1,7 @@
 # Pacing by latency
 
+[One scheduler](one-scheduler.md) has replaced this pacer. The measurements below still explain its constants.
+
 **Problem.** Sweeps, compaction, scrubs and repair should take all that clients leave, on disks from 150 MiB/s to over
 1 GB/s, without p99 passing 50 ms in any 10 seconds.
 

@@ -9,7 +9,7 @@ use keyfall_member::{Member, MemberConfig};
 use keyfall_net::Net;
 use keyfall_repair::Repair;
 use keyfall_replicas::Replicas;
-use keyfall_store::Store;
+use keyfall_store::{Store, release_ballast_if_full};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Host, NodeConfig};
@@ -37,6 +37,7 @@ impl StorageParts {
         let gateway_config =
             GatewayConfig { domain: s3.domain, region: s3.region, limits: s3.limits };
 
+        release_ballast_if_full(&segments).await?;
         let member = Member::join(net.clone(), member).await?;
         let (store, ranges) = tokio::try_join!(
             Store::open(segments, member.clone()),

@@ -44,5 +44,5 @@ pub use inspect::{Holding, all_records, inspect, segments_dir};
 pub use inventory::{Amount, Phase, SegmentInfo};
 pub use output::{Output, Rewritten};
 pub use read::Reader;
-pub use space::MAX_SEGMENT_COPIES;
+pub use space::{MAX_SEGMENT_COPIES, release_ballast_if_full};
 pub use store::Store;

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use keyfall_disk::{Access, Disk, File, Space};
+use keyfall_disk::{Access, Disk, File, Queue, Space};
 use parking_lot::Mutex;
 
 pub const BALLAST: &str = "ballast";
@@ -33,6 +33,16 @@ fn segment_bytes_for(space: Space) -> u64 {
 pub fn can_spare(disk: &dyn Disk, bytes: u64) -> io::Result<bool> {
     let space = disk.space()?;
     Ok(space.free_bytes >= HEADROOM_SEGMENTS * segment_bytes_for(space) + bytes)
+}
+
+/// For a start, before any part of the node writes. A running store does the same each second.
+pub async fn release_ballast_if_full(disk: &Arc<dyn Disk>) -> io::Result<()> {
+    let job_disk = disk.clone();
+    let job = move || {
+        let keeper = SpaceKeeper::new(job_disk)?;
+        keeper.check_free(keeper.floor_bytes()).or_else(|_| keeper.release_ballast())
+    };
+    disk.run(Queue::Writes, job).await
 }
 
 impl SpaceKeeper {

@@ -9,7 +9,7 @@ use keyfall_key_client::FakeKeyService;
 use keyfall_member::Member;
 use keyfall_proto::standing::Work;
 use keyfall_proto::store::StoreError;
-use keyfall_store::{Admission, Phase, SegmentKey, Store};
+use keyfall_store::{Admission, Phase, SegmentKey, Store, release_ballast_if_full};
 use keyfall_types::{KeyVersion, Start};
 
 use crate::fixture::*;
@@ -389,4 +389,15 @@ async fn e2_the_store_says_what_it_cannot_do_and_finds_out_when_it_can_again() {
     assert_eq!(troubles().await, [Work::Space]);
     disk.set_capacity(DISK_BYTES);
     assert_eq!(troubles().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a17_a_start_on_a_full_disk_first_gives_up_the_ballast() {
+    let disk = Node::new().await.disk.crash();
+    let (shared, free_bytes) = (Arc::new(disk.clone()) as _, || disk.space().unwrap().free_bytes);
+    release_ballast_if_full(&shared).await.unwrap();
+    assert!(disk.files().contains_key("ballast"));
+    disk.set_capacity(DISK_BYTES - free_bytes());
+    release_ballast_if_full(&shared).await.unwrap();
+    assert!(free_bytes() > 0);
 }
