@@ -182,7 +182,8 @@ impl Pace {
 
     fn climb_per_s(&self) -> f64 {
         // One stall may be chance, so it is put to the test.
-        let is_unknown = self.bytes_per_s >= self.peak_bytes_per_s || self.since_stall < 2 * FIRST_STALL_WARNS_FOR;
+        let is_unknown = self.bytes_per_s >= self.peak_bytes_per_s
+            || self.since_stall < 2 * FIRST_STALL_WARNS_FOR;
         if self.bytes_per_s > 1.5 * self.mean_bytes_per_s {
             0.0
         } else if is_unknown && !self.suspects_cap && self.since_stall > FIRST_STALL_WARNS_FOR {

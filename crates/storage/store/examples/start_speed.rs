@@ -60,7 +60,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let disk = Arc::new(RealDisk::new(Path::new(&dir))?);
     if disk.list()?.is_empty() {
         let keys = (1..=VERSIONS).flat_map(|version| {
-            (1..=TENANTS).map(move |id| SegmentKey { tenant: TenantId(id), version: KeyVersion(version) })
+            (1..=TENANTS)
+                .map(move |id| SegmentKey { tenant: TenantId(id), version: KeyVersion(version) })
         });
         for (id, key) in (0..).map(SegmentId).zip(keys) {
             write_segment(&*disk, SegmentName { id, key, fingerprint: None })?;
