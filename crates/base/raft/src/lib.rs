@@ -9,7 +9,7 @@
 //! | `wal` | The one log, and the one sync, that all groups share |
 //! | `wire` | Messages, merged per peer |
 //! | `engine` | openraft's storage and network traits, over those two |
-//! | `replica` | One replica at work: its timers, reads, recovery and snapshots |
+//! | `replica` | One replica at work: its timers, elections, reads, recovery and snapshots |
 
 mod config;
 mod core;

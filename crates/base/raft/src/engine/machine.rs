@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder, alias};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias};
 use tokio::sync::{Mutex, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -137,6 +137,7 @@ impl RaftStateMachine<Types> for MachineAdapter {
         let mut batch = Batch::default();
         while let Some((entry, responder)) = entries.try_next().await? {
             let id = entry.log_id;
+            assert_eq!(id.index, self.meta.last_log_id.next_index(), "each entry is applied once");
             match entry.payload {
                 EntryPayload::Normal(command) => {
                     let (index, term) = (id.index, id.leader_id.term);

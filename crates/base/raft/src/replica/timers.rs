@@ -112,6 +112,10 @@ impl Replica {
         let leads =
             metrics.state.is_leader() && (vote.term, vote.voted_for) == (timers.term, self.id);
         if leads != timers.leading().is_some() {
+            assert!(
+                !leads || self.standing() != Standing::Recovering,
+                "rule 11: it may not lead yet"
+            );
             changed = true;
             timers.role =
                 if leads { Role::Leading(Leading::default()) } else { Role::leaderless() };

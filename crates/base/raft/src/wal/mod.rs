@@ -16,6 +16,7 @@ use std::io;
 use std::sync::Arc;
 
 use keyfall_disk::Disk;
+use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
@@ -23,6 +24,7 @@ use self::files::Files;
 pub use self::files::crc;
 use self::record::Record;
 pub use self::record::{Change, CompleteLogs, GroupLog};
+use crate::engine::{LogEntry, LogId};
 use crate::error::Failure;
 use crate::{GroupKey, OpenError};
 
@@ -284,6 +286,26 @@ impl Log {
 
     pub fn change(&self, change: Change, synced: Option<Synced>) {
         let mut state = self.state.lock();
+        match &change {
+            Change::Vote(vote) => {
+                assert!(vote.leader_id.term >= state.vote.leader_id.term, "a term never falls")
+            }
+            Change::Append(entries) => {
+                let follows = |last: Option<LogId>, entry: &LogEntry| {
+                    let is_next =
+                        entry.log_id.index == last.next_index() && Some(entry.log_id) > last;
+                    is_next.then_some(Some(entry.log_id))
+                };
+                assert!(
+                    entries.iter().try_fold(state.last(), follows).is_some(),
+                    "a log has no gaps"
+                );
+            }
+            Change::TruncateFrom(index) => {
+                assert!(*index >= state.purged.next_index(), "what is purged was committed")
+            }
+            Change::Purge(_) | Change::Reset(_) | Change::Erase => {}
+        }
         state.apply(change.clone());
         self.wal.push(Record::Change(self.group, change), synced);
         drop(state);

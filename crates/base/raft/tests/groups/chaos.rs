@@ -34,7 +34,8 @@ async fn run(seed: u64, voters: u32, nodes: u32) {
     let mut cluster = Cluster::new(seed).found(voters).await;
     mend(&mut cluster, nodes).await;
     let acknowledged = Acknowledged::default();
-    // Only this node's disk goes back, since a majority that forgets cannot be survived.
+    // Only this node's disk goes back, and among five voters the next one's gets flipped bits, since
+    // a majority that forgets cannot be survived.
     let forgetful = random.random_range(1..=voters);
     let mut old_disk = cluster.copy_disk(forgetful).await;
     let mut clients = tokio::task::JoinSet::new();
@@ -118,7 +119,7 @@ async fn fault(
     let [any, other] = [(); 2].map(|()| random.random_range(1..=nodes));
     let node = leader.as_ref().filter(|_| random.random()).map_or(any, |leader| leader.id().node.0);
     let is_up = |node| cluster.nodes().contains(&node);
-    match random.random_range(0..14) {
+    match random.random_range(0..16) {
         0 if is_up(node) => cluster.crash(node).await,
         1 if is_up(node) => {
             cluster.stop(node).await;
@@ -140,8 +141,21 @@ async fn fault(
                 tokio::spawn(async move { leader.transfer_leadership(NodeId(other)).await });
             }
         }
+        11 if nodes >= 5 && is_up(forgetful % 5 + 1) => {
+            flip_last_bit(cluster, forgetful % 5 + 1).await
+        }
+        12 => cluster.network.drop_calls_to(NodeId(node)),
         _ => mend(cluster, nodes).await,
     }
+}
+
+async fn flip_last_bit(cluster: &mut Cluster, node: u32) {
+    cluster.crash(node).await;
+    let mut disk = cluster.copy_disk(node).await;
+    let (_, log) = disk.iter_mut().rfind(|(name, _)| name.ends_with(".log")).unwrap();
+    *log.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 0x40;
+    cluster.replace_disk(node, &disk);
+    cluster.start(node).await;
 }
 
 async fn mend(cluster: &mut Cluster, nodes: u32) {

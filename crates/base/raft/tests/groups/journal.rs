@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -51,6 +52,7 @@ impl Journals {
             name,
             state,
             owner: self.me.clone(),
+            delay: Mutex::default(),
             applies: AtomicU64::new(0),
         });
         self.opened.lock().insert(group, journal.clone());
@@ -71,6 +73,8 @@ pub struct Journal {
     state: Mutex<(Applied, Vec<Bytes>)>,
     owner: Weak<Journals>,
     pub applies: AtomicU64,
+    /// Each apply takes this long.
+    pub delay: Mutex<Duration>,
 }
 
 impl Journal {
@@ -93,6 +97,10 @@ impl Machine for Journal {
             if let Some(owner) = self.owner.upgrade() {
                 owner.found(Founding { group, members, first_leader: NodeId(1), parent }).await;
             }
+        }
+        let delay = *self.delay.lock();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
         }
         self.applies.fetch_add(1, Ordering::Relaxed);
         let mut state = self.state.lock();

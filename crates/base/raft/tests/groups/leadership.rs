@@ -226,3 +226,18 @@ async fn a_busy_leader_that_takes_no_calls_is_replaced_for_good() {
         assert_eq!(leader.status(), before);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_with_a_slow_machine_reads_whatever_a_follower_has_shown() {
+    let cluster = Cluster::of(3).await;
+    *cluster.journal(1, GROUP).unwrap().delay.lock() = Duration::from_millis(400);
+    for command in ["b", "c"] {
+        let leader = cluster.group(1);
+        tokio::spawn(async move { leader.propose(command.into()).await });
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    eventually("a follower has both", || cluster.commands(2, GROUP).len() == 4).await;
+    assert_eq!(cluster.commands(1, GROUP).len(), 2);
+    cluster.group(1).read_barrier().await.unwrap();
+    assert_eq!(cluster.commands(1, GROUP).len(), 4);
+}
