@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::ring::KeyRing;
 use crate::roster::{KeyName, Roster};
 
-const STORE_TIMEOUT: Duration = Duration::from_mins(1);
+/// Every later order that makes a key waits for this call, so a lost one must not take long.
+const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+const STORE_TIMEOUT_PER_KEY: Duration = Duration::from_millis(20);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_KEYS_PER_FETCH: usize = 20_000;
 
@@ -67,13 +69,13 @@ impl KeyRing {
 
     /// Sends keys to every holder, and returns once a majority of the voters has them (rule 5).
     async fn spread(&self, keys: StoreKeys, holders: &[KeyHolder]) -> Result<(), KeyError> {
+        let limit = STORE_TIMEOUT + STORE_TIMEOUT_PER_KEY * keys.0.len().min(3000) as u32;
         let mut by_voters = FuturesUnordered::new();
         for &KeyHolder { node, votes, .. } in holders {
             let (net, keys) = (self.net().clone(), keys.clone());
             // Spawned, so that slower nodes get the keys too.
             let stored = tokio::spawn(async move {
-                let stored =
-                    net.call(node, keys, STORE_TIMEOUT).await.map_err(KeyError::unavailable);
+                let stored = net.call(node, keys, limit).await.map_err(KeyError::unavailable);
                 stored.flatten().map_err(|error| format!("key node {node}: {error}"))
             });
             if votes {

@@ -54,7 +54,6 @@ pub async fn run() -> Report {
     actors.spawn(operator::wind_down(cluster.clone()));
     actors.spawn(follow_the_runbook(cluster.clone()));
     oracle::come_to_rest(&cluster, &clients, TIME_TO_COME_TO_REST).await;
-    actors.shutdown().await;
     if cluster.state().directory.range_count() > first_ranges {
         cluster.trace.note("ranges-split", ());
     }

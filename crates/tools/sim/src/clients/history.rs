@@ -215,6 +215,16 @@ impl Inner {
         })
     }
 
+    pub fn describe(&self, piece: Piece) -> Option<String> {
+        self.objects.iter().find_map(|(name, object)| {
+            let change = object.changes.iter().find(|change| change.pieces.contains(&piece))?;
+            let Change { began, applied_by, is_refused, .. } = change;
+            Some(format!(
+                "{name:?}, begun at {began}, applied by {applied_by:?}, refused: {is_refused}"
+            ))
+        })
+    }
+
     /// The acknowledged versions in buckets that keep them.
     pub fn versions(&self) -> impl Iterator<Item = ChangeId> {
         let locked = self.objects.iter().filter(|(name, _)| name.bucket == LOCKED_BUCKET);

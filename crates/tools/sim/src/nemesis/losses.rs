@@ -30,6 +30,8 @@ pub enum Loss {
     FlippedBit,
     /// In one of a chunk's two copies, while the other's node is down and a job runs.
     FlippedBitInOneOfTwo,
+    /// In the last frame of two of five voters' logs, while a third is cut off.
+    FlippedBitsInLogs,
     /// The disk of a node that Keyfall calls drained or evicted.
     TakenDisk,
 }
@@ -94,6 +96,8 @@ impl<'a> Losses<'a> {
             return flip_bit(cluster, node);
         } else if kind == Loss::FlippedBitInOneOfTwo {
             return flip_one_of_two(cluster).await;
+        } else if kind == Loss::FlippedBitsInLogs {
+            return flip_last_frames(cluster).await;
         } else if kind == Loss::TakenDisk {
             return take_disks_that_have_left(cluster).await;
         }
@@ -238,7 +242,7 @@ fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
         let (chunk, copies) = (header.chunk, Copies::of(cluster));
         let mut others = view.groups[&chunk.group].witnesses().filter(|id| *id != node.id);
         let is_spare = others.any(|id| copies.is_kept(cluster, id, &chunk));
-        let piece = copies.piece_in(&chunk);
+        let piece = copies.piece_in(chunk.id);
         let is_garbage = cluster
             .history
             .lock()
@@ -297,5 +301,33 @@ async fn flip_one_of_two(cluster: &Arc<Cluster>) -> Option<()> {
     };
     _ = timeout(random_ms(2000..=15_000), orders).await;
     holder.start(cluster);
+    Some(())
+}
+
+async fn flip_last_frames(cluster: &Arc<Cluster>) -> Option<()> {
+    let mut nodes = Some(cluster.storage_nodes()).filter(|nodes| nodes.len() >= 5)?;
+    for node in &nodes {
+        let hosted = node.started()?.node.storage()?.ranges.hosted();
+        hosted.iter().all(|(_, status)| status.voters.len() == 5).then_some(())?;
+    }
+    cluster.rotted.lock().is_empty().then_some(())?;
+    let [cut_off, flipped @ ..] =
+        [(); 3].map(|()| nodes.swap_remove(rand::random_range(0..nodes.len())));
+    cluster.trace.note("flipped-logs", flipped.each_ref().map(|node| node.id));
+    cluster.network.isolate(cut_off.id);
+    for node in &flipped {
+        let drive = crashed_drive(cluster, node);
+        let mut files = drive.whole().shared_files().into_iter();
+        if let Some((path, bytes)) =
+            files.rfind(|(path, _)| path.contains("/raft/") && path.ends_with(".log"))
+        {
+            let last = bytes.iter().rposition(|byte| *byte != 0).filter(|last| *last > 100);
+            last.inspect(|last| drive.whole().flip_bit(&path, *last, 0));
+        }
+        node.swap_drive(cluster, drive);
+        node.start(cluster);
+    }
+    a_while().await;
+    cluster.network.heal();
     Some(())
 }

@@ -39,6 +39,8 @@ pub enum Passing {
     /// From the key nodes alone, so that its view is old while its peers still reach it.
     CutFromControl,
     Cuts,
+    /// It can call others, but takes no calls.
+    Deafness,
     Delay,
     Stragglers,
     Loss,
@@ -145,7 +147,7 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
             a_while().await;
             node.wall.set_ahead_ms(0);
         }
-        Isolation | CutFromControl | Cuts | Delay | Stragglers | Loss => {
+        Isolation | CutFromControl | Cuts | Deafness | Delay | Stragglers | Loss => {
             upset_network(&cluster, node.id, fault).await
         }
         SlowDisk => slow_disk(&node).await,
@@ -224,6 +226,7 @@ async fn upset_network(cluster: &Cluster, node: NodeId, fault: Passing) {
         Passing::Stragglers => network.set_stragglers(one_of([0.01, 0.1]), random_ms(500..=8000)),
         Passing::Loss => network.set_loss(rand::random_range(0.01..0.3)),
         Passing::Isolation => network.isolate(node),
+        Passing::Deafness => network.drop_calls_to(node),
         Passing::CutFromControl => {
             cluster.key_nodes().iter().for_each(|key| network.cut(node, key.id))
         }

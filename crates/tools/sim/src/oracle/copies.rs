@@ -94,12 +94,8 @@ impl Copies {
     }
 
     /// What a record holds, if it is good.
-    pub fn piece_in(&self, chunk: &ChunkRef) -> Option<Piece> {
-        self.by_chunk
-            .get(&chunk.id)?
-            .iter()
-            .find(|copy| copy.chunk == *chunk)
-            .map(|copy| copy.piece)
+    pub fn piece_in(&self, chunk: ChunkId) -> Option<Piece> {
+        Some(self.by_chunk.get(&chunk)?[0].piece)
     }
 
     pub fn holders(&self, chunk: &ChunkRef) -> impl Iterator<Item = NodeId> + use<> {

@@ -117,5 +117,6 @@ fn flaw_in_copies(cluster: &Cluster) -> Option<String> {
     // What a range releases while its leader's clock is ahead stays until that time.
     let is_due = !cluster.a_clock_was_ahead.load(std::sync::atomic::Ordering::Relaxed);
     let (chunk, nodes) = indexed.into_iter().find(|(_, nodes)| is_due && !nodes.is_empty())?;
-    Some(format!("{nodes:?} keep chunk {chunk}, which they should not have"))
+    let origin = copies.piece_in(chunk).and_then(|piece| cluster.history.lock().describe(piece));
+    Some(format!("{nodes:?} keep the garbage {chunk} of {origin:?}"))
 }
