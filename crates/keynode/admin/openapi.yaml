@@ -125,6 +125,57 @@ paths:
       responses:
         "200": { description: The certificate, content: { application/json: { schema: { $ref: "#/components/schemas/Certificate" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/exposure:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }, { name: cursor, in: query, schema: { type: string } }]
+    get:
+      summary: The object versions that had a copy under a key that the newest job revoked
+      responses:
+        "200":
+          description: A page, which may be empty. Ask again with `next` until that is null
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  job: { type: integer }
+                  next: { type: [string, "null"] }
+                  versions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        bucket: { type: string }
+                        key: { type: string }
+                        version_id: { type: string }
+                        size: { type: integer }
+                        held: { type: boolean }
+                        modified: { $ref: "#/components/schemas/Time" }
+                        deleted: { type: boolean }
+                        certain: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/usage:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    get:
+      summary: Count the tenant's bytes and object versions
+      responses:
+        "200":
+          description: The counts, and the quota
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  tenant: { type: string }
+                  bytes: { type: integer }
+                  objects: { type: integer }
+                  quota: { type: object, properties: { bytes: { type: [integer, "null"] }, objects: { type: [integer, "null"] } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/quota:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    post:
+      summary: Replace the tenant's quota. A limit that is left out is lifted
+      requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { bytes: { type: [integer, "null"] }, objects: { type: [integer, "null"] } } } } } }
+      responses: { "200": { description: Done, content: { application/json: { schema: { type: object, properties: {} } } } }, default: { $ref: "#/components/responses/Error" } }
   /v1/tenants/{tenant}/certificate.html:
     parameters: [{ $ref: "#/components/parameters/Tenant" }, { $ref: "#/components/parameters/Serial" }]
     get:
@@ -261,6 +312,25 @@ paths:
       summary: Let a restarted node vote without hearing from the others. For a key node, send this to that node
       responses:
         "200": { description: How many Raft replicas were waiting, content: { application/json: { schema: { type: object, properties: { replicas: { type: integer } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/rebuild-ranges:
+    post:
+      summary: Rebuild each catalog range that has lost most of its voters' disks from its last replica. This can lose writes
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [dry_run], properties: { dry_run: { type: boolean } } } } } }
+      responses:
+        "200":
+          description: The ranges, and what each may lose
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    from: { type: [string, "null"] }
+                    to: { type: [string, "null"] }
+                    rebuilt_from: { type: [string, "null"] }
+                    lost_disks: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Error" }
   /v1/rotate-root-keys:
     post:
@@ -563,6 +633,8 @@ components:
         versions: { type: integer }
         held_versions: { type: integer }
         held_bytes: { type: integer }
+        exposed_versions: { type: integer }
+        exposed_digest: { type: string }
     DryRun:
       type: object
       properties:

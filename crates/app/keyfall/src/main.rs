@@ -72,6 +72,8 @@ enum Command {
     /// List and verify the audit trail
     #[command(subcommand)]
     Audit(operate::audit::Command),
+    /// List the object versions that a tenant's newest job found under a revoked key
+    Exposure(operate::exposure::Args),
     /// Count what a storage node's files hold under each key version, from the files alone
     Inspect { data_dir: PathBuf },
     /// List, add, drain and evict nodes
@@ -131,6 +133,7 @@ fn run(command: Command, session: &Session) -> Result<()> {
         Command::Key(command) => wait(operate::key::run(command, session)),
         Command::Sweep(command) => wait(operate::sweep::run(command, session)),
         Command::Certificate(command) => wait(operate::certificate::run(command, session)),
+        Command::Exposure(args) => wait(operate::exposure::run(args, session)),
         Command::Audit(command) => wait(operate::audit::run(command, session)),
         Command::Inspect { data_dir } => inspect::run(&data_dir, out),
         Command::Node(command) => wait(operate::node::run(command, session)),

@@ -56,6 +56,9 @@ impl FakeKeyService {
         };
         let key = |version| LiveKey { fingerprint: Default::default(), revoked: version < active };
         let tenant = Tenant {
+            quota: Default::default(),
+            is_at_quota: false,
+            exposure: None,
             deletion: None,
             name: "acme".into(),
             active: KeyVersion(active),

@@ -147,7 +147,8 @@ impl Shared {
     }
 
     fn current_load(&self) -> NodeLoad {
-        let mut load = self.load.lock().clone();
+        let activity = std::mem::take(&mut self.load.lock().activity);
+        let mut load = NodeLoad { activity, ..self.load.lock().clone() };
         load.time = Timestamp::now();
         let p99 = self.foreground.recent(Duration::from_secs(2)).p99;
         load.foreground_p99_us = p99.as_micros().try_into().unwrap_or(u32::MAX);

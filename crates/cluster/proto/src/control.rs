@@ -86,6 +86,52 @@ pub struct SurveyCounts {
     pub versions: u64,
     pub held_versions: u64,
     pub held_bytes: u64,
+    /// What `keyfall exposure` lists.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub exposed_versions: u64,
+    /// The exclusive or of a hash of each.
+    #[serde(default, with = "hex_since_v2")]
+    pub exposed_digest: keyfall_types::Digest,
+}
+
+/// A certificate shows it in hex.
+mod hex_since_v2 {
+    use keyfall_types::{Digest, since_v2};
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(digest: &Digest, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            to.collect_str(digest)
+        } else {
+            since_v2::serialize(digest, to)
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Digest, D::Error> {
+        match from.is_human_readable() {
+            true => String::deserialize(from)?.parse().map_err(de::Error::custom),
+            false => since_v2::deserialize(from),
+        }
+    }
+}
+
+impl std::ops::Add for SurveyCounts {
+    type Output = Self;
+
+    fn add(self, more: Self) -> Self {
+        let (mine, theirs) = (self.exposed_digest.0, more.exposed_digest.0);
+        Self {
+            chunks: self.chunks + more.chunks,
+            bytes: self.bytes + more.bytes,
+            versions: self.versions + more.versions,
+            held_versions: self.held_versions + more.held_versions,
+            held_bytes: self.held_bytes + more.held_bytes,
+            exposed_versions: self.exposed_versions + more.exposed_versions,
+            exposed_digest: keyfall_types::Digest(std::array::from_fn(|at| {
+                std::ops::BitXor::bitxor(mine[at], theirs[at])
+            })),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,6 +232,8 @@ pub struct NodeLoad {
     pub sweep_bytes_per_s: u64,
     /// Only sweeps that are unfinished on this node, and a bounded number of those.
     pub sweeps: Vec<(TenantId, SweepProgress)>,
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub activity: std::collections::BTreeMap<TenantId, crate::quota::Activity>,
     /// When an S3 request last failed through no fault of its own, and what its client was told.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub last_failure: Option<(Timestamp, String)>,

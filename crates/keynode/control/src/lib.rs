@@ -9,6 +9,7 @@
 
 mod driver;
 pub mod planner;
+pub mod rebuilds;
 pub mod report;
 pub mod state;
 

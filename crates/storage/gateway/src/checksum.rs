@@ -230,7 +230,7 @@ mod tests {
         ) {
             let algorithm = NAMES[index].0;
             let write = WriteId { node: Default::default(), start: Default::default(), sequence: 0 };
-            let part = |body: &Vec<u8>| Part {
+            let part = |body: &Vec<u8>| Part { key_versions: Default::default(),
                 number: 1,
                 write,
                 size: body.len() as u64,

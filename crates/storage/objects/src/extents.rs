@@ -6,10 +6,11 @@
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::control::SurveyCounts;
+use keyfall_proto::exposure::Exposure;
 use keyfall_types::{NodeId, Start, Timestamp};
 
 use crate::rows::{decode, load, name_of, scan_span, store};
-use crate::{Clock, Rows, RowsMut, Table, Version, Written};
+use crate::{Clock, Rows, RowsMut, Table, Written, exposed};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Extent {
@@ -75,7 +76,13 @@ pub struct Census {
 }
 
 /// The chunks of the live writes in `span`, until there are `enough`, and the versions beside them.
-pub fn census(rows: &dyn Rows, span: &Span, clock: Clock, enough: usize) -> Census {
+pub fn census(
+    rows: &dyn Rows,
+    span: &Span,
+    exposure: Option<&Exposure>,
+    clock: Clock,
+    enough: usize,
+) -> Census {
     let (mut chunks, mut extents) = (Vec::new(), scan_span(rows, Table::Extents, span));
     while chunks.len() < enough
         && let Some((_, value)) = extents.next()
@@ -86,16 +93,8 @@ pub fn census(rows: &dyn Rows, span: &Span, clock: Clock, enough: usize) -> Cens
     let rest = resume.clone().map(|start| Span { start, end: span.end.clone() });
     let span = &Span { start: span.start.clone(), end: resume.or_else(|| span.end.clone()) };
     let bytes = chunks.iter().map(|chunk| u64::from(chunk.len)).sum();
-    let mut counts = SurveyCounts { chunks: chunks.len() as u64, bytes, ..SurveyCounts::default() };
-    let versions =
-        scan_span(rows, Table::Current, span).chain(scan_span(rows, Table::History, span));
-    for object in versions.filter_map(|(_, value)| decode::<Version>(&value).object) {
-        counts.versions += 1;
-        if object.attributes.lock.protects(clock, false) {
-            counts.held_versions += 1;
-            counts.held_bytes += object.size;
-        }
-    }
+    let versions = exposed::count(rows, span, exposure, clock);
+    let counts = SurveyCounts { chunks: chunks.len() as u64, bytes, ..versions };
     Census { chunks, counts, rest }
 }
 

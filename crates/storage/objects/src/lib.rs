@@ -7,6 +7,7 @@
 //! `tests/model/formats.rs` pins both.
 
 mod buckets;
+pub mod exposed;
 pub mod extents;
 mod growth;
 mod history;
@@ -48,6 +49,9 @@ pub fn query(rows: &dyn Rows, bounds: &Span, query: Query) -> Reply {
         Query::Home(bucket) => Ok(buckets::home(rows, &bucket)?.into()),
         Query::Buckets { tenant, from, limit } => {
             Ok(listing::buckets(rows, bounds, tenant, &from, limit).into())
+        }
+        Query::Exposed((tenant, exposure, from, clock)) => {
+            Ok(exposed::page(rows, bounds, tenant, &exposure, from, clock).into())
         }
         Query::List(listing) => Ok(listing::page(rows, bounds, &listing)?.into()),
         Query::Version { name, version, bytes } => {

@@ -40,10 +40,12 @@ pub enum Table {
     Garbage,
     /// Nothing; the sequence number of a delete marker that became the latest version again.
     Tops,
+    /// The inverted sequence number and the layout; a job, and a removed `Version` that it exposed.
+    Exposed,
 }
 
 impl Table {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Homes,
         Self::FormerHomes,
         Self::Buckets,
@@ -56,6 +58,7 @@ impl Table {
         Self::Extents,
         Self::Garbage,
         Self::Tops,
+        Self::Exposed,
     ];
 }
 

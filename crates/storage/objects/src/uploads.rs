@@ -61,7 +61,7 @@ pub(crate) fn put_part(
     if let Some(replaced) = load::<Part>(rows, Table::Parts, &key) {
         extents::release(rows, at, replaced.write, clock.release_time());
     }
-    let Body { written, md5, checksum } = body;
+    let Body { written, md5, checksum, key_versions } = body;
     extents::adopt(rows, at, &written);
     let part = Part {
         number,
@@ -70,6 +70,7 @@ pub(crate) fn put_part(
         md5,
         checksum,
         modified: clock.now,
+        key_versions,
     };
     store(rows, Table::Parts, key, &part);
     Ok(())

@@ -6,7 +6,7 @@ use keyfall_types::{Timestamp, UploadId, VersionId};
 use crate::{
     Amendment, Assembly, Attributes, Body, BucketConfig, Changed, Clock, Commit, Condition, Etag,
     Layout, Lock, Object, ObjectChange, Refusal, Reply, RowsMut, Table, Upload, Version,
-    Versioning, extents, history, uploads,
+    Versioning, exposed, extents, history, uploads,
 };
 
 pub(crate) struct Writer<'a> {
@@ -68,6 +68,7 @@ impl<'a> Writer<'a> {
             etag: Etag { md5: body.md5, parts: 0 },
             checksum: body.checksum,
             layout: Layout::Whole(body.written.write),
+            key_versions: body.key_versions,
             attributes,
         };
         Ok(self.push(current, Some(object), commit))
@@ -78,7 +79,10 @@ impl<'a> Writer<'a> {
         let parts = uploads::chosen_parts(self.rows, &self.at, id, &assembly.parts)?;
         let current = self.current_for_write(commit)?;
         uploads::close(self.rows, &self.at, id, &parts, self.clock.release_time());
+        let is_known = parts.iter().all(|part| part.size == 0 || !part.key_versions.is_empty());
+        let key_versions = parts.iter().filter(|_| is_known).flat_map(|part| &part.key_versions);
         let object = Object {
+            key_versions: key_versions.copied().collect(),
             size: parts.iter().map(|part| part.size).sum(),
             etag: Etag { md5: assembly.md5, parts: parts.len() as u16 },
             checksum: assembly.checksum,
@@ -102,7 +106,7 @@ impl<'a> Writer<'a> {
         if let Some(only) = current {
             check_conditions(&commit.conditions, &only)?;
             self.rows.delete(Table::Current, &self.at.0);
-            self.release(&only);
+            self.release(&only, commit);
         }
         Ok(self.report(None))
     }
@@ -118,7 +122,7 @@ impl<'a> Writer<'a> {
         check_conditions(&commit.conditions, &version)?;
         // The steady clock shows that every replica knows the row that spares the search.
         history::remove(self.rows, &self.at, &version, self.clock.steady.is_some());
-        self.release(&version);
+        self.release(&version, commit);
         Ok(self.report(Some(&version)))
     }
 
@@ -174,7 +178,7 @@ impl<'a> Writer<'a> {
         let id = if versioning == Versioning::Enabled {
             history::version_id(sequence, commit.nonce)
         } else {
-            self.drop_null_version(&mut current);
+            self.drop_null_version(&mut current, commit);
             VersionId::NULL
         };
         if let (Some(object), Some(default)) = (&mut object, self.bucket.default_retention) {
@@ -188,18 +192,21 @@ impl<'a> Writer<'a> {
     }
 
     /// No lock is in the way: a bucket with Object Lock always has versioning enabled.
-    fn drop_null_version(&mut self, current: &mut Option<Version>) {
+    fn drop_null_version(&mut self, current: &mut Option<Version>, commit: &Commit) {
         if let Some(null) = current.take_if(|version| version.id == VersionId::NULL) {
-            self.release(&null);
+            self.release(&null, commit);
         } else if self.bucket.versioning == Versioning::Suspended
             && let Ok(null) = history::find(self.rows, &self.at, Some(VersionId::NULL))
         {
             history::take_from_history(self.rows, &self.at, &null);
-            self.release(&null);
+            self.release(&null, commit);
         }
     }
 
-    fn release(&mut self, version: &Version) {
+    fn release(&mut self, version: &Version, commit: &Commit) {
+        if let Some(exposure) = &commit.exposure {
+            exposed::remember(self.rows, &self.at, exposure, version);
+        }
         let now = self.clock.release_time();
         match version.object.as_ref().map(|object| object.layout) {
             Some(Layout::Whole(write)) => extents::release(self.rows, &self.at, write, now),

@@ -10,7 +10,7 @@ use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::store::{PutCopy, StoreError};
 use keyfall_proto::view::{Group, MAJORITY};
-use keyfall_types::NodeId;
+use keyfall_types::{KeyVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -36,7 +36,11 @@ const FULL_GROUPS_TO_GIVE_UP: u32 = 8;
 impl Replicas {
     /// Each try uses a new chunk id and data key. What a failed try left behind is never referred
     /// to, and its range condemns it in time.
-    pub async fn write(&self, owner: &Owner, content: Bytes) -> Result<ChunkRef, ReplicaError> {
+    pub async fn write(
+        &self,
+        owner: &Owner,
+        content: Bytes,
+    ) -> Result<(ChunkRef, KeyVersion), ReplicaError> {
         let (tried, full_groups) = (Mutex::default(), AtomicU32::new(0));
         let tries = || match full_groups.load(Relaxed) {
             FULL_GROUPS_TO_GIVE_UP.. => Vec::new(),
@@ -59,7 +63,7 @@ impl Inner {
         owner: &Owner,
         content: &[u8],
         tried: &Mutex<Vec<NodeId>>,
-    ) -> Result<ChunkRef, ReplicaError> {
+    ) -> Result<(ChunkRef, KeyVersion), ReplicaError> {
         let key = self.keys.take(owner.object.tenant).await.map_err(unavailable)?;
         let view = self.member.view();
         let score = |node| match self.score(&view, node) {
@@ -71,10 +75,10 @@ impl Inner {
             .ok_or_else(|| unavailable("no placement group is open"))?;
         tried.lock().extend(group.nodes());
         let record = keyfall_crypto::seal(&key, id, owner.clone(), content);
-        let chunk = record.header.chunk;
+        let stored = (record.header.chunk, record.header.key_version);
         let data_key = Some(key.key);
         let put = PutCopy { record, epoch: group.epoch, revision: view.revision, data_key };
-        self.replicate(group, &put).await.map(|()| chunk)
+        self.replicate(group, &put).await.map(|()| stored)
     }
 
     async fn replicate(&self, group: &Group, put: &PutCopy) -> Result<(), ReplicaError> {

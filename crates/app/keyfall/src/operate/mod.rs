@@ -7,6 +7,7 @@ pub mod bench;
 pub mod blockers;
 pub mod certificate;
 mod dry_run;
+pub mod exposure;
 mod find_key;
 pub mod key;
 pub mod node;

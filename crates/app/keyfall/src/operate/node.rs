@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use keyfall_admin::bodies::{ChangeNode, Done, NodeAction, Skipped};
-use keyfall_proto::operator::{NodeInfo, NodeState};
+use keyfall_admin::bodies::{ChangeNode, Done, NodeAction, RebuildRanges, Skipped};
+use keyfall_proto::operator::{LostRange, NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
 
 use super::blockers::describe;
@@ -28,6 +28,15 @@ pub enum Command {
     Evict(Change),
     /// Take back a drain or an eviction. An evicted storage node erases its disk before it rejoins
     Resume { name: String },
+    /// Rebuild the catalog's ranges that have lost most of their disks, from what is left. A last resort
+    RebuildRanges {
+        /// Only say what may be lost
+        #[arg(long)]
+        dry_run: bool,
+        /// Do not ask
+        #[arg(long, short)]
+        yes: bool,
+    },
     /// Let a restarted node vote without hearing from the other voters. A last resort
     SkipRecovery {
         name: String,
@@ -79,6 +88,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             change(name, NodeAction::Evict, args.wait, session).await
         }
         Command::Resume { name } => change(&name, NodeAction::Resume, false, session).await,
+        Command::RebuildRanges { dry_run, yes } => rebuild_ranges(dry_run, yes, session).await,
         Command::SkipRecovery { name, yes } => {
             output::confirm(
                 yes,
@@ -96,6 +106,28 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             })
         }
     }
+}
+
+async fn rebuild_ranges(dry_run: bool, yes: bool, session: &Session) -> Result<()> {
+    let api = session.api()?;
+    let lines = |ranges: &[LostRange]| {
+        ranges.iter().map(|range| format!("\n  {range}")).collect::<String>()
+    };
+    let mut ranges: Vec<LostRange> =
+        api.post("/rebuild-ranges", &RebuildRanges { dry_run: true }).await?;
+    if !dry_run && !ranges.is_empty() {
+        let warning = "If any of those disks still exists, put it back instead: it counts for nothing after this.";
+        output::confirm(yes, &format!("This rebuilds:{}\n{warning}", lines(&ranges)))?;
+        ranges = api.post("/rebuild-ranges", &RebuildRanges { dry_run }).await?;
+    }
+    session.out.report(&ranges, || match (ranges.is_empty(), dry_run) {
+        (true, _) => "No range has lost most of its disks, so nothing was changed.".into(),
+        (false, true) => format!("This would rebuild:{}", lines(&ranges)),
+        (false, false) => format!("Rebuilt:{}", lines(&ranges)),
+    })?;
+    let is_whole = dry_run || ranges.iter().all(|range| range.rebuilt_from.is_some());
+    ensure!(is_whole, "some ranges have no replica left, and stay unavailable");
+    Ok(())
 }
 
 async fn list(api: &Api) -> Result<Vec<NodeInfo>> {

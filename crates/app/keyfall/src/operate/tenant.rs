@@ -3,6 +3,7 @@
 use anyhow::Result;
 use keyfall_admin::bodies::{Done, NewAccessKey, NewTenants, TenantCredentials};
 use keyfall_proto::operator::{AccessKeyInfo, TenantStatus, TenantSummary, quoted};
+use keyfall_proto::quota::{Quota, TenantUsage};
 use keyfall_proto::view::Deletion;
 
 use super::progress::{self, Progress};
@@ -16,6 +17,27 @@ pub enum Command {
     Create {
         #[arg(value_name = "TENANT", required = true)]
         names: Vec<String>,
+    },
+    /// Count the bytes and object versions of tenants
+    Usage {
+        /// [default: every tenant]
+        #[arg(value_name = "TENANT")]
+        names: Vec<String>,
+    },
+    /// Replace a tenant's quota. At its quota a tenant can read and delete, and store nothing more
+    #[command(group(clap::ArgGroup::new("limit").required(true).multiple(true)))]
+    Quota {
+        #[arg(value_parser = tenant_name())]
+        tenant: String,
+        /// Such as 500GB
+        #[arg(long, group = "limit")]
+        bytes: Option<bytesize::ByteSize>,
+        /// Object versions
+        #[arg(long, group = "limit")]
+        objects: Option<u64>,
+        /// Lift the quota
+        #[arg(long, group = "limit", conflicts_with_all = ["bytes", "objects"])]
+        none: bool,
     },
     /// List the tenants
     List,
@@ -78,6 +100,29 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 _ => out.report(&tenants, || credentials(&tenants)),
             }
         }
+        Command::Usage { mut names } => {
+            if names.is_empty() {
+                let tenants: Vec<TenantSummary> = api.get("/tenants").await?;
+                names = tenants.into_iter().map(|tenant| tenant.tenant).collect();
+            }
+            let mut usages: Vec<TenantUsage> = Vec::new();
+            for name in names {
+                usages.push(api.get(&tenant_path(&name, "/usage")).await?);
+            }
+            let row = |TenantUsage { tenant, bytes, objects, quota }: &TenantUsage| {
+                [tenant.clone(), output::bytes(*bytes), objects.to_string(), describe(*quota)]
+            };
+            out.report(&usages, || {
+                output::table(["TENANT", "BYTES", "OBJECTS", "QUOTA"], usages.iter().map(row))
+            })
+        }
+        Command::Quota { tenant, bytes, objects, none: _ } => {
+            let quota = Quota { bytes: bytes.map(|size| size.0), objects };
+            let _: Done = api.post(&tenant_path(&tenant, "/quota"), &quota).await?;
+            out.report(&quota, || {
+                format!("The quota of {} is now: {}", quoted(&tenant), describe(quota))
+            })
+        }
         Command::List => {
             let tenants: Vec<TenantSummary> = api.get("/tenants").await?;
             out.report(&tenants, || table(&tenants))
@@ -104,6 +149,12 @@ async fn delete(api: &Api, tenant: &str, yes: bool, session: &Session) -> Result
         )));
     }
     reprotect::finish_one(api, tenant, session.out).await
+}
+
+fn describe(quota: Quota) -> String {
+    let objects = quota.objects.map(|most| format!("{most} objects"));
+    let limits: Vec<_> = quota.bytes.map(output::bytes).into_iter().chain(objects).collect();
+    if limits.is_empty() { "none".into() } else { limits.join(", ") }
 }
 
 pub fn table(tenants: &[TenantSummary]) -> String {

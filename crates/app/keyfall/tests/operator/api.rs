@@ -178,8 +178,12 @@ async fn answers_match_the_description() {
     check("POST", "/v1/tenants/{tenant}/destroy", json!({}), 200);
     check("POST", "/v1/reprotect", acme, 200);
     cluster.run("reprotect acme --attach");
+    check("GET", "/v1/tenants/{tenant}/exposure", Value::Null, 200);
+    check("POST", "/v1/tenants/{tenant}/quota", json!({ "objects": 1000 }), 200);
+    check("GET", "/v1/tenants/{tenant}/usage", Value::Null, 200);
     check("POST", "/v1/audit/verify", json!({}), 200);
     check("POST", "/v1/nodes/{node}/change", json!({ "action": "evict" }), 409);
+    check("POST", "/v1/rebuild-ranges", json!({ "dry_run": true }), 200);
     check("POST", "/v1/nodes/{node}/skip-recovery", Value::Null, 200);
     check("POST", "/v1/revoke", json!({ "tenants": ["acme"], "version": [1] }), 422);
     check("POST", "/v1/revoke", json!({ "tenants": "acme" }), 422);

@@ -8,8 +8,11 @@ mod commands;
 mod credentials;
 mod deletion;
 mod errors;
+mod exposure;
 mod figures;
+mod lost_disks;
 mod machines;
+mod quotas;
 mod saved_files;
 mod troubles;
 

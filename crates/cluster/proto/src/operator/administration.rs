@@ -28,9 +28,23 @@ pub enum Administration {
         name: String,
         token_hash: String,
     },
+    SetQuota {
+        tenant: String,
+        quota: crate::quota::Quota,
+    },
+    /// From control's leader, after a count.
+    NoteUsage {
+        tenant: String,
+        usage: crate::quota::Usage,
+    },
     /// Only an entry in the audit.
     Note {
         action: String,
+        detail: String,
+    },
+    /// Ranges are about to be rebuilt without these nodes' earlier disks, which must never vote again.
+    GiveUpDisks {
+        nodes: Vec<keyfall_types::NodeId>,
         detail: String,
     },
 }

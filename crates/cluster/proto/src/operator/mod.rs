@@ -7,6 +7,7 @@ mod evidence;
 mod key_nodes;
 mod keys;
 mod nodes;
+mod rebuild;
 mod status;
 mod tenants;
 
@@ -15,6 +16,7 @@ pub use evidence::*;
 pub use key_nodes::*;
 pub use keys::*;
 pub use nodes::*;
+pub use rebuild::*;
 use serde::{Deserialize, Serialize};
 pub use status::*;
 pub use tenants::*;

@@ -242,6 +242,14 @@ pub struct Tenant {
     pub job: Option<Job>,
     pub steering: Steering,
     #[serde(default, with = "keyfall_types::since_v2")]
+    pub quota: crate::quota::Quota,
+    /// At the last count. Gateways then take no new data.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub is_at_quota: bool,
+    /// Of the newest job, open or ended.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub exposure: Option<crate::exposure::Exposure>,
+    #[serde(default, with = "keyfall_types::since_v2")]
     pub deletion: Option<Deletion>,
 }
 

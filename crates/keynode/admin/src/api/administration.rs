@@ -31,7 +31,7 @@ impl Caller {
         Ok(())
     }
 
-    async fn administer(&self, change: Administration) -> Answer<Done> {
+    pub(super) async fn administer(&self, change: Administration) -> Answer<Done> {
         self.refuse_while_upgrading()?;
         self.control(Administer { order: self.order(), change }).await.map(|_| Json(Done {}))
     }

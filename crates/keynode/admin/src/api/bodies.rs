@@ -233,3 +233,17 @@ pub struct PkiStep {
     /// Names the bundle of CAs after the step.
     pub trust: String,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RebuildRanges {
+    pub dry_run: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExposedVersions {
+    pub job: keyfall_types::JobId,
+    pub versions: Vec<keyfall_proto::exposure::ExposedVersion>,
+    /// The next page's cursor. A page may be empty, and not the last.
+    pub next: Option<String>,
+}

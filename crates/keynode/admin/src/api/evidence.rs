@@ -12,15 +12,17 @@ use keyfall_audit::certificate::{CertificateError, sign, verify};
 use keyfall_proto::audit::{
     AuditFilter, AuditReport, BadCursor, ListAudit, NewestAudit, VerifyAudit,
 };
+use keyfall_proto::exposure::{ExposedPage, ListExposed};
 use keyfall_proto::operator::{
     CertificateSummary, CertifiedHeads, GetCertificate, ListCertificates, ListKeys,
     SignCertificate, Tenants,
 };
+use keyfall_proto::view::NodeKind;
 use keyfall_proto::view::Tenant;
 use keyfall_types::{FormatVersion, TenantId};
 use serde::Deserialize;
 
-use super::bodies::{self, ApiError, AuditEntries, ErrorCode};
+use super::bodies::{self, ApiError, AuditEntries, ErrorCode, ExposedVersions};
 use super::caller::Caller;
 use super::error::Answer;
 use crate::printable;
@@ -29,6 +31,7 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const SIGN_TIMEOUT: Duration = Duration::from_secs(10);
 const VERIFY_TIMEOUT: Duration = Duration::from_mins(10);
 const MAX_NEWEST_ENTRIES: u32 = 500;
+const EXPOSURE_TRIES: usize = 3;
 const MAX_PAGE_ENTRIES: u32 = 5000;
 
 #[derive(Deserialize)]
@@ -145,6 +148,65 @@ impl Page {
             None => Ok((None, limit)),
         }
     }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cursor {
+    #[serde(default)]
+    cursor: String,
+}
+
+pub async fn exposure(
+    caller: Caller,
+    Path(name): Path<String>,
+    Query(page): Query<Cursor>,
+) -> Answer<ExposedVersions> {
+    let tenant = tenant_id(&caller, name).await?;
+    let view = caller.member()?.view();
+    let exposure =
+        view.tenants.get(&tenant).and_then(|it| it.exposure.clone()).ok_or_else(|| {
+            ApiError::new(
+                ErrorCode::NotFound,
+                "no key of this tenant has been revoked since the cluster came to format 2",
+            )
+        })?;
+    let job = exposure.job;
+    let cursor = match page.cursor.split_once('-') {
+        None if page.cursor.is_empty() => Some(Vec::new()),
+        Some((of_job, place)) if of_job == job.to_string() => hex::decode(place).ok(),
+        _ => None,
+    };
+    let cursor = cursor
+        .filter(|at| at.is_empty() || at.starts_with(&tenant.0.to_be_bytes()))
+        .ok_or_else(|| {
+            ApiError::new(
+                ErrorCode::Invalid,
+                "the cursor is not of this tenant's newest job; start again",
+            )
+        })?;
+    let (net, call) = (&caller.node.net, ListExposed { tenant, exposure, cursor: cursor.into() });
+    let storage = view
+        .nodes
+        .iter()
+        .filter(|(id, node)| node.kind == NodeKind::Storage && node.up && !view.is_evicted(**id));
+    let mut nodes: Vec<_> = storage.map(|(id, _)| *id).collect();
+    nodes.sort_by_cached_key(|node| net.score(*node));
+    let mut why = "no storage node is up".to_owned();
+    for node in nodes.into_iter().take(EXPOSURE_TRIES) {
+        match net
+            .call(node, call.clone(), LIST_TIMEOUT / 2)
+            .await
+            .unwrap_or_else(|error| Err(error.to_string()))
+        {
+            Ok(ExposedPage { versions, next }) => {
+                let next = next.map(|place| format!("{job}-{}", hex::encode(place)));
+                return Ok(Json(ExposedVersions { job, versions, next }));
+            }
+            Err(cause) => why = cause,
+        }
+    }
+    Err(ApiError::new(ErrorCode::Unavailable, why))
 }
 
 async fn tenant_id(caller: &Caller, name: String) -> Result<TenantId, ApiError> {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::Path;
 use keyfall_proto::operator::{
-    Blocker, ChangeNode, ClusterStatus, GetClusterStatus, ListNodes, NodeChange, NodeInfo,
-    OverrideRecovery, SkipRecovery,
+    Blocker, ChangeNode, ClusterStatus, GetClusterStatus, ListNodes, LostRange, NodeChange,
+    NodeInfo, OverrideRecovery, RebuildRanges, SkipRecovery,
 };
 use keyfall_types::Timestamp;
 
@@ -71,4 +71,11 @@ pub async fn skip_recovery(caller: Caller, Path(node): Path<String>) -> Answer<S
         caller.control(OverrideRecovery { order, node }).await?.0
     };
     Ok(Json(Skipped { replicas }))
+}
+
+pub async fn rebuild_ranges(
+    caller: Caller,
+    Json(body): Json<bodies::RebuildRanges>,
+) -> Answer<Vec<LostRange>> {
+    caller.control(RebuildRanges { order: caller.order(), dry_run: body.dry_run }).await
 }

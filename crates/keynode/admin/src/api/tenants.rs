@@ -10,6 +10,7 @@ use keyfall_proto::operator::{
     AccessKeyInfo, AddAccessKey, CreateTenants, CreatedTenant, DeleteTenant, GetTenantStatus,
     ListAccessKeys, ListTenants, RevokeAccessKey, TenantStatus, TenantSummary,
 };
+use keyfall_proto::quota::{GetUsage, Quota, TenantUsage};
 use keyfall_proto::view::Rights;
 
 use super::bodies::{ApiError, Done, NewAccessKey, NewTenants, TenantCredentials};
@@ -79,4 +80,16 @@ pub async fn delete(caller: Caller, Path(tenant): Path<String>) -> Answer<Tenant
     let _begun =
         caller.control(DeleteTenant { order: caller.order(), tenant: tenant.clone() }).await?;
     caller.control(GetTenantStatus { tenant }).await
+}
+
+pub async fn usage(caller: Caller, Path(tenant): Path<String>) -> Answer<TenantUsage> {
+    caller.control(GetUsage { tenant }).await
+}
+
+pub async fn set_quota(
+    caller: Caller,
+    Path(tenant): Path<String>,
+    Json(quota): Json<Quota>,
+) -> Answer<Done> {
+    caller.administer(keyfall_proto::operator::Administration::SetQuota { tenant, quota }).await
 }

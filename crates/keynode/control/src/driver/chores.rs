@@ -106,7 +106,7 @@ impl Service {
                 sleep(PAUSE_AFTER_FAILURE).await;
             }
         }
-        let planning = Mutex::default();
+        let (planning, counts) = (Mutex::default(), super::quotas::Counts::default());
         tokio::join!(
             repeat("format", || self.raise_format()),
             repeat("leases", || self.expire_leases()),
@@ -117,6 +117,7 @@ impl Service {
             repeat("schedules", || self.keep_schedules()),
             repeat("placement", || self.plan(&planning)),
             repeat("finish line", || self.mark_nodes_behind()),
+            repeat("quotas", || self.enforce_quotas(&counts)),
             repeat("voters", || self.adjust_voters()),
         );
     }

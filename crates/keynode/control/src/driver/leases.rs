@@ -123,6 +123,9 @@ impl Service {
         self.check_leader().await?;
         self.note_fences(node, request.renewal.start, request.fenced);
         self.note_release(node, request.renewal.start, request.reads);
+        for (tenant, activity) in &request.load.activity {
+            self.activity.lock().entry(*tenant).or_default().add(*activity);
+        }
         self.loads.lock().insert(node, Arc::new(request.load));
         let (reply, grant) = oneshot::channel();
         // If the queue is full, `reply` is dropped and the node asks again.

@@ -17,6 +17,8 @@ mod node_calls;
 mod orders;
 mod placements;
 mod questions;
+mod quotas;
+mod rebuild;
 mod relay;
 mod replica;
 mod restore;

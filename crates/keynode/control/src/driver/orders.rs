@@ -77,6 +77,7 @@ impl Service {
         self.handle(Self::destroy_keys);
         self.handle(Self::change_node);
         self.handle(Self::override_recovery);
+        self.handle(Self::rebuild_ranges);
         self.handle(Self::administer);
         self.handle(Self::record_lock_release);
         self.handle(|service, _, IsRecovering| async move {
@@ -133,7 +134,7 @@ impl Service {
         self.commit(audit_entry(access_key, action, Some(tenant), detail)).await
     }
 
-    async fn await_audit(&self) {
+    pub async fn await_audit(&self) {
         _ = timeout(AUDIT_WAIT, self.audit_caught_up()).await;
     }
 

@@ -23,6 +23,7 @@ const COUNT_WAIT: Duration = Duration::from_secs(20);
 impl Service {
     pub fn serve_questions(self: &Arc<Self>) {
         self.handle(Self::dry_run);
+        self.handle(Self::usage);
         self.handle(Self::delete_tenant);
         self.handle(Self::certificate);
         self.handle(|service, _, BackUpControl| async move {

@@ -45,6 +45,8 @@ pub(super) struct Service {
     /// The latest start of each node that was heard to read the newest format.
     pub upgraded: watch::Sender<BTreeMap<NodeId, Start>>,
     pub loads: Mutex<BTreeMap<NodeId, Arc<NodeLoad>>>,
+    /// Since each tenant was last counted.
+    pub activity: Mutex<BTreeMap<keyfall_types::TenantId, keyfall_proto::quota::Activity>>,
     pub placements: Mutex<Placements>,
     /// Held from preparing a key to committing it, so that orders do not spoil each other's.
     pub making_keys: tokio::sync::Mutex<()>,
@@ -112,6 +114,7 @@ impl Service {
             fences_stored,
             upgraded,
             loads,
+            activity: Mutex::default(),
             placements,
             making_keys,
             changing_voters: Default::default(),

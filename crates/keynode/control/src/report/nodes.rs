@@ -119,7 +119,35 @@ impl Reporter {
             sweep_bytes_per_s: self.live_loads().map(|load| load.sweep_bytes_per_s).sum(),
             foreground_p99_us: self.worst_p99_us(),
             format: view.format,
-            problems: [self.service_problems(), self.key_problems()].concat(),
+            problems: [
+                Vec::from_iter(self.lost_ranges()),
+                self.service_problems(),
+                self.key_problems(),
+            ]
+            .concat(),
         }
+    }
+}
+
+impl Reporter {
+    fn lost_ranges(&self) -> Option<keyfall_proto::operator::Blocker> {
+        let lost: Vec<_> = crate::rebuilds::ranges_without_majority(&self.state).collect();
+        let nodes: std::collections::BTreeSet<_> =
+            lost.iter().flat_map(|(_, nodes)| nodes).collect();
+        let names: Vec<_> = nodes.into_iter().map(|node| self.name(*node)).collect();
+        let advice = format!(
+            "{} catalog range(s) cannot serve without the earlier disks of {}. Put those disks back, and start \
+             the nodes again. If they are gone for good, see what may be lost with \
+             `keyfall node rebuild-ranges --dry-run`.",
+            lost.len(),
+            names.join(", "),
+        );
+        let kind = "range-lost".into();
+        (!lost.is_empty()).then_some(keyfall_proto::operator::Blocker {
+            kind,
+            node: None,
+            object: None,
+            advice,
+        })
     }
 }

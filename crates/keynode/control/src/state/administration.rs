@@ -29,6 +29,34 @@ impl State {
                 self.view.admins.insert(name.clone(), token_hash);
                 (format!("{action}-admin-token"), name)
             }
+            Administration::GiveUpDisks { nodes, detail } => {
+                for node in nodes {
+                    self.nodes
+                        .get_mut(&node)
+                        .into_iter()
+                        .for_each(|it| it.former_disks.forbid_resuming());
+                }
+                ("rebuild-ranges".into(), detail)
+            }
+            Administration::SetQuota { tenant, quota } => {
+                let id = self.tenant_named(&tenant)?;
+                self.tenant_mut(id).quota = quota;
+                self.tenant_mut(id).is_at_quota &= quota != Default::default();
+                let limit = |most: Option<u64>| most.map_or("any".into(), |most| most.to_string());
+                let detail =
+                    format!("{} bytes, {} objects", limit(quota.bytes), limit(quota.objects));
+                self.audit(&order.actor, "set-quota", About::Tenant(id), detail);
+                return Ok(());
+            }
+            Administration::NoteUsage { tenant, usage } => {
+                let id = self.tenant_named(&tenant)?;
+                let is_reached = self.view.tenants[&id].quota.is_reached_by(usage);
+                self.tenant_mut(id).is_at_quota = is_reached;
+                let action = if is_reached { "quota-reached" } else { "quota-cleared" };
+                let detail = format!("{} bytes, {} objects", usage.bytes, usage.objects);
+                self.audit(&order.actor, action, About::Tenant(id), detail);
+                return Ok(());
+            }
             Administration::Note { action, detail } => (action, detail),
         };
         self.audit(&order.actor, &action, About::Cluster, detail);

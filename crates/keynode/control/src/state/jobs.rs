@@ -1,12 +1,15 @@
 //! A job gathers the two proofs of rule 4: first every disk's, then the catalog's.
 
+use std::collections::BTreeSet;
+
 use imbl::OrdMap;
 use keyfall_proto::catalog::Span;
 use keyfall_proto::control::{SurveyCounts, SweepTotals};
+use keyfall_proto::exposure::Exposure;
 use keyfall_proto::lease::CleanReport;
 use keyfall_proto::view::{Job, MAJORITY, Steering, Survey};
 use keyfall_types::{
-    FormatVersion, Incarnation, JobId, NodeId, Revision, SurveyId, TenantId, Timestamp,
+    FormatVersion, Incarnation, JobId, KeyVersion, NodeId, Revision, SurveyId, TenantId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +86,38 @@ impl State {
         if others || self.view.tenants[&tenant].steering != Steering::default() {
             self.note_held_back(tenant);
         }
+        if self.format() >= FormatVersion::V2 {
+            self.tenant_mut(tenant).exposure = Some(self.exposure(tenant, id));
+        }
+    }
+
+    fn exposure(&self, id: TenantId, job: JobId) -> Exposure {
+        let (tenant, versions) = (&self.view.tenants[&id], &self.tenants[&id].versions);
+        let earlier = tenant.exposure.as_ref().filter(|earlier| earlier.job == job);
+        let mut exposed: BTreeSet<_> = tenant.revoked_versions().collect();
+        for (version, record) in versions.iter().rev() {
+            // Its copies went to the versions that were active from its revocation to its destruction.
+            let (Some(revoked), Some(destroyed_at)) = (&record.revoked, record.destroyed_at) else {
+                continue;
+            };
+            let took_copies = |heir: &KeyVersion| {
+                let retired_at = versions.get(&heir.next()).map(|next| next.created_at);
+                versions[heir].created_at <= destroyed_at.max(revoked.time)
+                    && retired_at
+                        .is_none_or(|at| at > revoked.time || at < versions[heir].created_at)
+            };
+            if exposed.range(version.next()..).any(took_copies)
+                || earlier.is_some_and(|it| it.includes(*version))
+            {
+                exposed.insert(*version);
+            }
+        }
+        let through = exposed.last().copied().unwrap_or_default();
+        let except = versions
+            .range(..through)
+            .map(|(version, _)| *version)
+            .filter(|version| !exposed.contains(version));
+        Exposure { job, through, except: except.collect() }
     }
 
     pub(super) fn note_held_back(&mut self, tenant: TenantId) {

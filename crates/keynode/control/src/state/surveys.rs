@@ -99,14 +99,10 @@ impl SurveyRecord {
     }
 
     pub fn counts(&self) -> SurveyCounts {
-        let add = |sum: SurveyCounts, part: SurveyCounts| SurveyCounts {
-            chunks: sum.chunks + part.chunks,
-            bytes: sum.bytes + part.bytes,
-            versions: sum.versions + part.versions,
-            held_versions: sum.held_versions + part.held_versions,
-            held_bytes: sum.held_bytes + part.held_bytes,
-        };
-        self.findings.values().map(|finding| finding.counts).fold(SurveyCounts::default(), add)
+        self.findings
+            .values()
+            .map(|finding| finding.counts)
+            .fold(SurveyCounts::default(), std::ops::Add::add)
     }
 
     pub fn lacking(&self) -> impl Iterator<Item = &LackingChunk> {

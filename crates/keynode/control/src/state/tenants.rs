@@ -159,6 +159,9 @@ impl State {
         self.tenant_names.insert(name.clone(), id);
         let (active, steering) = (KeyVersion::FIRST, Steering::default());
         let tenant = Tenant {
+            quota: Default::default(),
+            is_at_quota: false,
+            exposure: None,
             name,
             active,
             live_keys: BTreeMap::new(),

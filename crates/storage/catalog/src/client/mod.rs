@@ -15,10 +15,11 @@ use std::time::Duration;
 
 use keyfall_member::Member;
 use keyfall_net::Net;
-use keyfall_objects::{Command, Query, Reply};
-use keyfall_proto::catalog::Position;
+use keyfall_objects::{Clock, Command, Query, Reply};
+use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::chunk::{ChunkRef, Owner};
-use keyfall_types::{FormatVersion, Revision};
+use keyfall_proto::exposure::{ExposedPage, ListExposed};
+use keyfall_types::{FormatVersion, Revision, Timestamp};
 use tokio::time::{sleep, timeout};
 
 use self::batches::Item;
@@ -76,7 +77,22 @@ impl Catalog {
         let directory = Directory::new(&member.view().first_ranges);
         let client = Arc::new(Client { net, member, directory, sequences });
         tokio::spawn(client.clone().learn_all_routes());
+        let weak = Arc::downgrade(&client);
+        client.net.handle(move |_, call: ListExposed| {
+            let catalog = weak.upgrade().map(Self);
+            async move { catalog.ok_or("the node is stopping")?.exposed(call).await }
+        });
         Self(client)
+    }
+
+    async fn exposed(&self, call: ListExposed) -> Result<ExposedPage, String> {
+        let ListExposed { tenant, exposure, cursor } = call;
+        let from = Position(cursor).max(Span::of_tenant(tenant).start);
+        let (now, steady) = (Timestamp::now(), self.0.member.steady_clock());
+        let query =
+            Query::Exposed((tenant, exposure, from, Clock { now, retention_now: now, steady }));
+        let answer = self.read(query).await.map_err(|error| error.to_string())?;
+        answer.ok().and_then(|page| page.try_into().ok()).ok_or("the catalog gave no list".into())
     }
 
     /// Sees every write that finished before this call.

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use keyfall_disk::{Format, Queue};
 use keyfall_objects::Rows;
-use keyfall_proto::catalog::Span;
+use keyfall_proto::catalog::{Position, Span};
 use keyfall_raft::{Applied, Entry, Founding, GroupKey, Machine, ReplicaId, SnapshotStream};
 use keyfall_types::{NodeId, RangeId};
 use parking_lot::{Mutex, MutexGuard};
@@ -229,6 +229,10 @@ impl Replica {
         })
     }
 
+    pub fn is_erased(&self) -> bool {
+        self.0.erased.is_cancelled()
+    }
+
     pub async fn erased(&self) {
         self.0.erased.cancelled().await;
     }
@@ -254,6 +258,31 @@ impl Replica {
                 .transpose()
         };
         self.0.home.promptly(read).await
+    }
+
+    /// Changes the range outside its log, which is right only if no other replica will count again.
+    pub async fn supersede(&self, cut_at: Option<Position>, generation: u64) -> io::Result<()> {
+        let replica = self.clone();
+        let change = move || {
+            let (writing, mut state) = (replica.0.writing.lock(), replica.0.applying.lock());
+            let Some(mut header) = replica.header().map(Arc::unwrap_or_clone) else {
+                return Ok(());
+            };
+            header.shape.raise_generation(header.applied.index(), generation);
+            let mut reshaped = Reshaped::default();
+            if let Some(start) = cut_at.filter(|at| header.shape.descriptor.span.contains(at)) {
+                let end = header.shape.descriptor.span.end.replace(start.clone());
+                reshaped
+                    .abandoned
+                    .push(Abandoned { shelf: header.shelf, span: Span { start, end } });
+            }
+            replica.0.published.lock().header = Some(Arc::new(header));
+            state.unwritten_bytes += 1;
+            drop(state);
+            replica.write_with(&writing, reshaped)?;
+            replica.0.home.database.sync()
+        };
+        self.0.home.blocking(change).await
     }
 
     /// Applies in memory.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyfall_net::Request;
 use keyfall_objects::{Rows, Table};
-use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
+use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
 use keyfall_proto::control::FindRanges;
 use keyfall_types::{Backoff, FormatVersion};
 use tokio::time::sleep;
@@ -34,7 +34,11 @@ pub async fn merge_when_small(server: &Server, hosted: &Hosted) -> Infallible {
             period = PERIOD;
             continue;
         }
-        let Some(right) = hosted.descriptor() else { continue };
+        // A voter that has no replica yet could be given an empty one later, which nobody would erase.
+        let right = super::shaping::describe(server, hosted).filter(|range| {
+            !range.incarnations.contains(&NO_REPLICA) && hosted.group.status().learners.is_empty()
+        });
+        let Some(right) = right else { continue };
         let ask = |left| AskToMerge { left, right: right.clone() };
         let Some(Some(left)) = ask_left(server, &right, ask).await else {
             period = (period * 2).min(LONGEST_PERIOD);

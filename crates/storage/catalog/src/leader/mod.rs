@@ -3,6 +3,7 @@
 
 mod balance;
 mod cuts;
+mod exposed;
 mod garbage;
 mod merging;
 mod metrics;
@@ -97,6 +98,7 @@ pub async fn lead(server: &Server, hosted: &Hosted) -> Infallible {
     let duties = [
         shaping::keep_in_shape(server, hosted).boxed(),
         merging::merge_when_small(server, hosted).boxed(),
+        exposed::forget_outdated(server, hosted).boxed(),
         garbage::collect(server, hosted).boxed(),
         survey::answer_surveys(server, hosted).boxed(),
     ];

@@ -20,7 +20,7 @@ use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::view::{Survey, changes};
-use keyfall_types::{Backoff, FormatVersion, Revision, SurveyId, Timestamp};
+use keyfall_types::{Backoff, FormatVersion, Revision, SurveyId, TenantId, Timestamp};
 use tokio::time::sleep;
 
 use super::witnesses::find_lacking;
@@ -187,7 +187,7 @@ impl Surveyor<'_> {
             }
             let Census { chunks, counts, rest } = batch;
             let end = rest.as_ref().map(|rest| rest.start.clone()).or(scanned.span.end.clone());
-            add(&mut scanned.counts, counts);
+            scanned.counts = scanned.counts + counts;
             scanned.doubts.extend(self.check(&reader, Span { start, end }, chunks).await?);
             scanned.overflowed |= scanned.doubts.len() >= MAX_DOUBTS;
             scanned.doubts.truncate(MAX_DOUBTS);
@@ -217,7 +217,12 @@ impl Surveyor<'_> {
     ) -> Result<(), Declined> {
         let (now, steady) = (Timestamp::now(), self.server.member.steady_clock());
         let clock = Clock { now, retention_now: now, steady };
-        let read = move |rows: &dyn Rows| extents::census(rows, &span, clock, enough);
+        let view = self.server.member.view();
+        let tenant =
+            self.survey.span.start.0.first_chunk().map(|id| TenantId(u64::from_be_bytes(*id)));
+        let exposure = tenant.and_then(|id| view.tenants.get(&id)?.exposure.clone());
+        let read =
+            move |rows: &dyn Rows| extents::census(rows, &span, exposure.as_ref(), clock, enough);
         let Census { chunks, counts, rest } = match enough {
             // A small tenant's survey does not wait behind other background work.
             FIRST_SLICE_CHUNKS => reader.scan(read).await?,
@@ -228,7 +233,7 @@ impl Surveyor<'_> {
             *copies_needed > 0 && groups.as_ref().is_none_or(|groups| groups.contains(&chunk.group))
         };
         batch.chunks.extend(chunks.into_iter().filter(is_asked));
-        add(&mut batch.counts, counts);
+        batch.counts = batch.counts + counts;
         batch.rest = rest;
         Ok(())
     }
@@ -303,12 +308,4 @@ impl Surveyor<'_> {
         };
         self.server.leaders.findings.post((self.id, range), finding);
     }
-}
-
-fn add(sum: &mut SurveyCounts, more: SurveyCounts) {
-    sum.chunks += more.chunks;
-    sum.bytes += more.bytes;
-    sum.versions += more.versions;
-    sum.held_versions += more.held_versions;
-    sum.held_bytes += more.held_bytes;
 }

@@ -12,7 +12,7 @@ use keyfall_objects::{Clock, Command, RowsMut, extents};
 use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
 use keyfall_proto::chunk::Owner;
 use keyfall_raft::ReplicaId;
-use keyfall_types::{NodeId, RangeId, Revision, Start, Timestamp};
+use keyfall_types::{JobId, NodeId, RangeId, Revision, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::ledger::{Ledger, Seen};
@@ -57,6 +57,9 @@ pub enum Order {
     Thaw(Target),
     #[serde(with = "keyfall_types::only_v2")]
     Absorb(Box<Offer>),
+    /// Forgets these removed versions, if jobs before this one exposed them.
+    #[serde(with = "keyfall_types::only_v2")]
+    ForgetExposed((JobId, Vec<bytes::Bytes>)),
 }
 
 impl Order {
@@ -180,6 +183,11 @@ impl Range {
                 Vec::new()
             }
             _ if is_frozen => Vec::new(),
+            Order::ForgetExposed((newest, keys)) => {
+                let mine = keys.into_iter().map(Position).filter(|key| self.span().contains(key));
+                mine.for_each(|key| keyfall_objects::exposed::forget(rows, &key.0, newest));
+                Vec::new()
+            }
             Order::Freeze(left) => {
                 self.freeze(index, left);
                 Vec::new()

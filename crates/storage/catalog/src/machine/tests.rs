@@ -30,7 +30,12 @@ fn written(owner: &Owner) -> Written {
 }
 
 fn put(owner: Owner) -> Command {
-    let body = Body { written: written(&owner), md5: [0; 16], checksum: None };
+    let body = Body {
+        written: written(&owner),
+        md5: [0; 16],
+        checksum: None,
+        key_versions: Default::default(),
+    };
     let (attributes, commit) = (Attributes::default(), Default::default());
     Command::Object(owner.object, ObjectChange::Put { body, attributes, commit })
 }

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use keyfall_net::Request;
 use keyfall_objects::{Command, Query, Rows};
 use keyfall_proto::catalog::Span;
-use keyfall_proto::operator::SkipRecovery;
+use keyfall_proto::operator::{ListReplicas, RebuildReplica, ReplicaReport, SkipRecovery};
 use keyfall_raft::RaftError;
 use keyfall_types::{FormatVersion, Timestamp};
 
@@ -67,6 +67,21 @@ pub fn serve(server: &Arc<Server>) {
             weak.upgrade().map(|server| space::spare(&server, peer.node, room)).unwrap_or_default(),
         )
     });
+    handle(server, |server, ListReplicas| async move {
+        let report = |hosted: &Arc<Hosted>| {
+            let voters = hosted.group.status().voters.into_iter();
+            let voters = voters.map(|voter| (voter.node, voter.incarnation)).collect();
+            Some(ReplicaReport {
+                range: hosted.descriptor()?,
+                voters,
+                log_end: hosted.group.log_end(),
+            })
+        };
+        Some(server.all_hosted().iter().filter_map(report).collect())
+    });
+    handle(server, |server, order: RebuildReplica| async move {
+        Some(rebuild(&server, order).await.map_err(|error| error.to_string()))
+    });
     handle(server, |server, AskLeaderLoad| async move { leader::leader_load(&server) });
     handle(
         server,
@@ -121,6 +136,14 @@ impl Server {
         }
         RangeReply { result, hint }
     }
+}
+
+async fn rebuild(server: &Server, order: RebuildReplica) -> Result<(), Declined> {
+    let hosted = server.hosted(order.range).ok_or(Declined::NoReplica)?;
+    tracing::warn!(range = %order.range, "rebuilding a range from this replica alone");
+    // First, so that it never serves what another range has.
+    hosted.replica.supersede(order.cut_at, order.generation).await?;
+    Ok(server.host.rebuild_alone(hosted.group.key()).await.map(drop)?)
 }
 
 async fn read(server: &Server, hosted: &Hosted, call: Read) -> Result<Vec<Outcome>, Declined> {

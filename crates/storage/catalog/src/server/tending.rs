@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use keyfall_net::Queue;
 use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::FindRanges;
@@ -34,6 +35,15 @@ async fn tend(server: Arc<Server>, replica: Replica) {
         Some(group) = group_of(&server, &replica) => group,
         () = replica.erased() => return,
     };
+    tend_group(server, replica, group).await;
+}
+
+/// Boxed, since it may start itself again.
+fn tend_group(server: Arc<Server>, replica: Replica, group: Group) -> BoxFuture<'static, ()> {
+    Box::pin(host_until_removed(server, replica, group))
+}
+
+async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group) {
     let hosted =
         Arc::new(Hosted { replica, group, meter: Meter::default(), relayed: Queue::default() });
     server.hosted.write().insert(hosted.replica.id(), hosted.clone());
@@ -45,7 +55,13 @@ async fn tend(server: Arc<Server>, replica: Replica) {
     };
     server.hosted.write().retain(|_, other| !Arc::ptr_eq(other, &hosted));
     let key = hosted.group.key();
-    if removed && server.host.group(key).is_some_and(|group| group.id() == hosted.group.id()) {
+    let Some(present) = server.host.group(key).filter(|_| removed) else { return };
+    if present.id() != hosted.group.id() {
+        // It was rebuilt. Any other successor has a replica of its own.
+        if !hosted.replica.is_erased() {
+            server.spawn(tend_group(server.clone(), hosted.replica.clone(), present));
+        }
+    } else {
         tracing::info!(range = key.0, "erasing a replica that its range has removed");
         if let Err(error) = server.host.destroy(key).await {
             tracing::warn!(range = key.0, %error, "cannot erase the replica");

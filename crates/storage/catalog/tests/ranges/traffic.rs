@@ -28,7 +28,12 @@ pub fn reference(chunk: ChunkId) -> ChunkRef {
 
 pub fn put_command(key: &str, write: WriteId, chunk: ChunkId) -> Command {
     let chunks = vec![reference(chunk)];
-    let body = Body { written: Written { write, chunks }, md5: [0; 16], checksum: None };
+    let body = Body {
+        written: Written { write, chunks },
+        md5: [0; 16],
+        checksum: None,
+        key_versions: Default::default(),
+    };
     let commit = Commit { nonce: rand::random(), ..Commit::default() };
     let put = ObjectChange::Put { body, attributes: Attributes::default(), commit };
     Command::Object(bucket().object(key), put)

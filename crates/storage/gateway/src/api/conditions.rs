@@ -18,7 +18,7 @@ impl Caller {
     pub(super) fn commit(&self, conditions: Vec<Condition>) -> Commit {
         let member = &self.backend.member;
         let sent = retention_start(Timestamp::now(), member.control_clock(), member.steady_clock());
-        Commit { nonce: rand::random(), sent, conditions }
+        Commit { nonce: rand::random(), sent, conditions, exposure: None }
     }
 
     /// A commit under the request's `If-Match` and `If-None-Match`.

@@ -63,6 +63,7 @@ impl Backend {
                     nonce: rand::random(),
                     sent: Timestamp::now(),
                     conditions: Vec::new(),
+                    exposure: None,
                 };
                 let change =
                     ObjectChange::Delete { version: Some(id), bypass_governance: false, commit };

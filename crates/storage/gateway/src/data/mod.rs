@@ -14,7 +14,9 @@ use keyfall_objects::{
 };
 use keyfall_proto::catalog::{ObjectName, Position};
 use keyfall_proto::chunk::MAX_CHUNK_BYTES;
+use keyfall_proto::quota::{Activity, Quota, Usage};
 use keyfall_replicas::Replicas;
+use keyfall_types::TenantId;
 use s3s::{S3Error, S3Result, s3_error};
 
 pub(crate) use self::download::download;
@@ -74,6 +76,22 @@ fn answer_of<T: TryFrom<Answer>>(reply: Result<Reply, CatalogError>) -> Result<T
     })
 }
 
+fn activity_of(change: &ObjectChange) -> Activity {
+    let (bytes, objects) = match change {
+        ObjectChange::Put { body, .. } => (body.written.size(), 1),
+        ObjectChange::PutPart { body, .. } => (body.written.size(), 0),
+        ObjectChange::CompleteUpload { .. } => (0, 1),
+        _ => (0, 0),
+    };
+    let has_deleted = matches!(
+        change,
+        ObjectChange::Delete { .. }
+            | ObjectChange::AbortUpload(_)
+            | ObjectChange::CompleteUpload { .. }
+    );
+    Activity { added: Usage { bytes, objects }, has_deleted }
+}
+
 impl Backend {
     /// Whether a body that has `in_flight` chunks under way may start another.
     fn may_add_chunk(&self, in_flight: usize) -> bool {
@@ -106,8 +124,39 @@ impl Backend {
         Err(Failure::Refused(Refusal::BucketChanging))
     }
 
-    pub async fn change(&self, name: ObjectName, change: ObjectChange) -> Result<Changed, Failure> {
-        self.write_in(&BucketName::of(&name), Command::Object(name, change)).await
+    pub async fn change(
+        &self,
+        name: ObjectName,
+        mut change: ObjectChange,
+    ) -> Result<Changed, Failure> {
+        // As late as can be, so that no commit after a revocation goes without it.
+        if let ObjectChange::Put { commit, .. }
+        | ObjectChange::Delete { commit, .. }
+        | ObjectChange::CompleteUpload { commit, .. } = &mut change
+        {
+            let tenant = self.member.view().tenants.get(&name.tenant).cloned();
+            // A tenant that is being deleted leaves no names behind.
+            commit.exposure =
+                tenant.filter(|it| it.deletion.is_none()).and_then(|it| it.exposure.clone());
+        }
+        let (tenant, activity) = (name.tenant, activity_of(&change));
+        let changed = self.write_in(&BucketName::of(&name), Command::Object(name, change)).await;
+        if self.member.view().tenants.get(&tenant).is_some_and(|it| it.quota != Quota::default()) {
+            self.member.update_load(|load| load.activity.entry(tenant).or_default().add(activity));
+        }
+        changed
+    }
+
+    pub fn check_quota(&self, tenant: TenantId) -> S3Result {
+        if self.member.view().tenants.get(&tenant).is_some_and(|tenant| tenant.is_at_quota) {
+            let message = "This account has reached its quota. Delete objects, or have it raised.";
+            return Err(crate::error::custom(
+                http::StatusCode::FORBIDDEN,
+                "QuotaExceeded",
+                message,
+            ));
+        }
+        Ok(())
     }
 
     /// Up to `listing.limit` entries, from as many ranges as that takes.

@@ -1,6 +1,6 @@
 //! Cuts a body into chunks and stores them, a few at a time, then commits them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use keyfall_catalog::WriteTicket;
 use keyfall_objects::{Algorithm, Body, Changed, Checksum, Command, ObjectChange, Written};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES, Owner};
+use keyfall_types::{FormatVersion, KeyVersion};
 use s3s::{S3Result, s3_error};
 use tokio::task::JoinHandle;
 
@@ -34,7 +35,8 @@ struct Chunks {
     backend: Arc<Backend>,
     owner: Arc<Owner>,
     stored: Vec<ChunkRef>,
-    storing: VecDeque<JoinHandle<S3Result<ChunkRef>>>,
+    storing: VecDeque<JoinHandle<S3Result<(ChunkRef, KeyVersion)>>>,
+    key_versions: BTreeSet<KeyVersion>,
     /// Keeps the floor below this write, so that its chunks cannot be condemned (rule 7).
     _ticket: WriteTicket,
 }
@@ -47,12 +49,14 @@ pub(crate) async fn stage(
     algorithm: Algorithm,
     body: impl Stream<Item = S3Result<Bytes>>,
 ) -> S3Result<Staged> {
+    backend.check_quota(object.tenant)?;
     let ticket = backend.catalog.begin_write();
     let mut chunks = Chunks {
         backend: backend.clone(),
         owner: Arc::new(Owner { object, write: ticket.id() }),
         stored: Vec::new(),
         storing: VecDeque::new(),
+        key_versions: BTreeSet::new(),
         _ticket: ticket,
     };
     let mut digests = Digests::new(algorithm);
@@ -64,9 +68,11 @@ pub(crate) async fn stage(
 
 impl Staged {
     pub async fn commit(mut self, change: impl FnOnce(Body) -> ObjectChange) -> S3Result<Changed> {
-        let Chunks { backend, owner, stored, .. } = &mut self.chunks;
+        let Chunks { backend, owner, stored, key_versions, .. } = &mut self.chunks;
         let written = Written { write: owner.write, chunks: stored.clone() };
-        let body = Body { written, md5: self.md5, checksum: Some(self.checksum) };
+        let can_tell = backend.member.view().format >= FormatVersion::V2;
+        let key_versions = if can_tell { std::mem::take(key_versions) } else { BTreeSet::new() };
+        let body = Body { written, md5: self.md5, checksum: Some(self.checksum), key_versions };
         let changed = backend.change(owner.object.clone(), change(body)).await?;
         stored.clear();
         Ok(changed)
@@ -130,7 +136,9 @@ impl Chunks {
         {
             let stored = oldest.await;
             self.storing.pop_front();
-            self.stored.push(stored.map_err(|error| unavailable("store", error))??);
+            let (chunk, key_version) = stored.map_err(|error| unavailable("store", error))??;
+            self.stored.push(chunk);
+            self.key_versions.insert(key_version);
         }
         Ok(())
     }
@@ -145,7 +153,9 @@ impl Drop for Chunks {
         let (mut chunks, storing) =
             (std::mem::take(&mut self.stored), std::mem::take(&mut self.storing));
         tokio::spawn(async move {
-            chunks.extend(join_all(storing).await.into_iter().flatten().flatten());
+            chunks.extend(
+                join_all(storing).await.into_iter().flatten().flatten().map(|(chunk, _)| chunk),
+            );
             if !chunks.is_empty() {
                 let written = Written { write: owner.write, chunks };
                 // If this is lost, the next scrub finds the chunks.

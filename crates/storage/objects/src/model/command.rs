@@ -1,8 +1,11 @@
 //! The changes that a range commits.
 
+use std::collections::BTreeSet;
+
 use keyfall_proto::catalog::{ObjectName, Position};
 use keyfall_proto::chunk::{ChunkRef, WriteId};
-use keyfall_types::{Timestamp, UploadId, VersionId};
+use keyfall_proto::exposure::Exposure;
+use keyfall_types::{KeyVersion, Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -28,6 +31,7 @@ impl Clock {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every command is the large one")]
 pub enum Command {
     Home(BucketName, HomeChange),
     /// Gives `state` to the range that holds `at`. Answered by [`crate::Installed`].
@@ -95,6 +99,9 @@ pub struct Body {
     pub written: Written,
     pub md5: [u8; 16],
     pub checksum: Option<Checksum>,
+    /// The key versions that its chunks were written under. Empty if unknown.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub key_versions: BTreeSet<KeyVersion>,
 }
 
 /// The parts that make up an object, with what the gateway computed from them.
@@ -114,6 +121,9 @@ pub struct Commit {
     /// A second opinion on the time, so that one slow clock cannot shorten default retention.
     pub sent: Timestamp,
     pub conditions: Vec<Condition>,
+    /// The tenant's newest job. A version that it exposed is remembered if this command removes it.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub exposure: Option<Exposure>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,10 @@
 //! What an object is: versions, their content, and multipart uploads.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use keyfall_proto::chunk::WriteId;
-use keyfall_types::{Timestamp, UploadId, VersionId};
+use keyfall_types::{KeyVersion, Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::Lock;
@@ -28,6 +29,9 @@ pub struct Object {
     pub checksum: Option<Checksum>,
     pub layout: Layout,
     pub attributes: Attributes,
+    /// The key versions that its chunks were written under. Empty if unknown.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub key_versions: BTreeSet<KeyVersion>,
 }
 
 /// What a client says about an object.
@@ -99,4 +103,7 @@ pub struct Part {
     pub md5: [u8; 16],
     pub checksum: Option<Checksum>,
     pub modified: Timestamp,
+    /// The key versions that its chunks were written under. Empty if unknown.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub key_versions: BTreeSet<KeyVersion>,
 }

@@ -2,10 +2,11 @@
 
 use keyfall_proto::catalog::{ObjectName, Position};
 use keyfall_proto::chunk::WriteId;
+use keyfall_proto::exposure::Exposure;
 use keyfall_types::{TenantId, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::BucketName;
+use crate::{BucketName, Clock};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
@@ -21,6 +22,9 @@ pub enum Query {
     Chunks(ObjectName, Piece),
     /// Answered by [`crate::UploadPage`].
     Upload { name: ObjectName, upload: UploadId, after_part: u16, limit: u16 },
+    /// Answered by a page of what the job exposed, from this cursor on.
+    #[serde(with = "keyfall_types::only_v2")]
+    Exposed((TenantId, Exposure, Position, Clock)),
 }
 
 /// What a reader wants to know beyond a version's metadata.
@@ -79,12 +83,16 @@ pub enum Listed {
 impl Query {
     /// Whether answering may read many rows.
     pub fn is_listing(&self) -> bool {
-        matches!(self, Self::Buckets { .. } | Self::List(_) | Self::Upload { .. })
+        matches!(
+            self,
+            Self::Buckets { .. } | Self::List(_) | Self::Upload { .. } | Self::Exposed(_)
+        )
     }
 
     pub fn position(&self) -> Position {
         match self {
             Self::Home(bucket) => bucket.home(),
+            Self::Exposed((_, _, from, _)) => from.clone(),
             Self::Buckets { from, .. } | Self::List(Listing { from, .. }) => from.clone(),
             Self::Version { name, .. } | Self::Chunks(name, _) | Self::Upload { name, .. } => {
                 name.position()

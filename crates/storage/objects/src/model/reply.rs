@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use keyfall_proto::catalog::Position;
 use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::exposure::ExposedPage;
 use keyfall_types::{Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +80,7 @@ answers! {
     Chunks(ChunkPage),
     Upload(UploadPage),
     Page(Page),
+    Exposed(ExposedPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ fn rule_8_a_held_version_is_refused_where_the_delete_is_applied() {
     assert_eq!(ranges.change_bucket(suspend), Err(Refusal::LockNeedsVersioning));
     assert_eq!(ranges.change_bucket(HomeChange::Delete).unwrap().state.phase, Phase::Open);
     let (span, rows) = &ranges.all[0];
-    let counts = extents::census(rows, span, Clock::default(), usize::MAX).counts;
+    let counts = extents::census(rows, span, None, Clock::default(), usize::MAX).counts;
     assert_eq!((counts.versions, counts.held_versions, counts.held_bytes), (2, 1, 10));
 
     ranges

@@ -118,7 +118,12 @@ impl Ranges {
             len,
         };
         let written = Written { write, chunks: lengths.iter().enumerate().map(chunk).collect() };
-        Body { written, md5: u128::from(self.writes).to_be_bytes(), checksum: None }
+        Body {
+            written,
+            md5: u128::from(self.writes).to_be_bytes(),
+            checksum: None,
+            key_versions: Default::default(),
+        }
     }
 
     pub fn commit(&mut self) -> Commit {

@@ -77,8 +77,12 @@ pub async fn lose(node: &Node, chunk: &ChunkRef) {
 impl Scene {
     /// Ends the scene before it, if there was one.
     pub async fn of(storage_nodes: u32) -> Self {
+        Self::shaped(Shape::of(storage_nodes)).await
+    }
+
+    pub async fn shaped(shape: Shape) -> Self {
         keyfall_sim::world::kill_all();
-        let cluster = Cluster::start(Shape::of(storage_nodes)).await;
+        let cluster = Cluster::start(shape).await;
         TENANT.set(Some(cluster.tenants()[0].id));
         Self { clients: Clients::start(&cluster).await, nodes: cluster.storage_nodes(), cluster }
     }

@@ -1,0 +1,75 @@
+//! What a job exposed, beside a client's own record.
+
+use std::collections::BTreeSet;
+
+use keyfall_s3_client::Client;
+
+use crate::assert_says;
+use crate::common::Cluster;
+
+type Line = (String, String, String, u64, bool);
+
+async fn put(client: &Client, bucket: &str, key: &str, size: u64, held: bool) -> Line {
+    let body = vec![7; size as usize].into();
+    let meta = if held {
+        client.put_held(bucket, key, body).await
+    } else {
+        client.put(bucket, key, body).await
+    };
+    (bucket.into(), key.into(), meta.unwrap().version_id.unwrap_or("null".into()), size, held)
+}
+
+#[track_caller]
+fn assert_exposed<'a>(cluster: &Cluster, expected: impl IntoIterator<Item = &'a Line>) {
+    let lines = cluster.json_lines("exposure acme");
+    let listed = lines.iter().map(|line| {
+        let [bucket, key, id] =
+            ["bucket", "key", "version_id"].map(|name| line[name].as_str().unwrap().to_owned());
+        (bucket, key, id, line["size"].as_u64().unwrap(), line["held"] == true)
+    });
+    let expected: BTreeSet<_> = expected.into_iter().cloned().collect();
+    assert_eq!((listed.collect::<BTreeSet<_>>(), lines.len()), (expected.clone(), expected.len()));
+}
+
+#[tokio::test]
+async fn the_list_has_what_existed_at_the_fence_under_a_revoked_key_and_outlasts_the_job() {
+    let cluster = Cluster::up_with("--nodes 3 --set range_split_bytes=20000");
+    let client = &cluster.tenant("acme").remove(0);
+    client.create_bucket("plain").await.unwrap();
+    client.create_locked_bucket("locked").await.unwrap();
+    assert_says(cluster.try_run("exposure acme"), 1, &["has been revoked"]);
+    put(client, "plain", "=1+1", 1, false).await;
+    put(client, "plain", "empty", 0, false).await;
+    let mut first = vec![
+        put(client, "plain", "=1+1", 2, false).await,
+        put(client, "locked", "a", 3, true).await,
+    ];
+    for number in 0..200 {
+        first.push(put(client, "plain", &number.to_string(), 4, false).await);
+    }
+    cluster.run("key rotate acme");
+    let second =
+        [put(client, "locked", "a", 5, false).await, put(client, "plain", "b", 6, false).await];
+
+    cluster.run("sweep pause acme");
+    cluster.run("key revoke acme --version 1 --yes");
+    let third = [put(client, "plain", "=1+1", 7, false).await];
+    client.delete("plain", "0", None).await.unwrap();
+    assert_exposed(&cluster, &first);
+    cluster.run("sweep resume acme");
+    cluster.run("key destroy acme --wait --yes");
+    client.delete("plain", "1", None).await.unwrap();
+    cluster.dev("stop storage-2 --kill");
+    assert_exposed(&cluster, &first);
+    assert!(cluster.run("exposure acme").contains("\"plain\",\"'=1+1\",\"null\",2,false,"));
+    let certificate = cluster.json("certificate show acme").to_string();
+    assert!(certificate.contains("\"exposed_versions\":202"), "{certificate}");
+    cluster.dev("start storage-2");
+
+    // The first job moved its copies to version 3, and left version 2 alone.
+    cluster.run("key revoke acme --version 2 --yes");
+    assert_exposed(&cluster, &second);
+    cluster.run("key revoke acme --version 3 --yes");
+    first.retain(|line| !["=1+1", "0", "1"].contains(&&*line.1));
+    assert_exposed(&cluster, first.iter().chain(&second).chain(&third));
+}

@@ -1,0 +1,71 @@
+//! Most of a range's voters start without their disks.
+
+use std::path::PathBuf;
+
+use crate::common::{Cluster, eventually};
+use crate::{assert_filled, assert_says, audited, fill};
+
+const VICTIMS: [&str; 2] = ["storage-1", "storage-2"];
+
+fn data_dir(cluster: &Cluster, name: &str) -> PathBuf {
+    cluster.nodes().into_iter().find(|node| node.name == name).unwrap().data_dir
+}
+
+/// Starts the victims on what is set aside as `take`, or on nothing, and sets their disks aside as `put`.
+fn swap_disks(cluster: &Cluster, put: &str, take: &str) {
+    VICTIMS.iter().for_each(|name| _ = cluster.dev(&format!("stop {name} --kill")));
+    for name in VICTIMS {
+        let dir = data_dir(cluster, name);
+        std::fs::rename(&dir, dir.with_extension(put)).unwrap();
+        if dir.with_extension(take).exists() {
+            std::fs::rename(dir.with_extension(take), &dir).unwrap();
+        }
+        cluster.dev(&format!("start {name}"));
+    }
+}
+
+fn until_advised(cluster: &Cluster, is_advised: bool) {
+    let advises = || cluster.try_run("status").1.contains("keyfall node rebuild-ranges");
+    eventually("the advice", || (advises() == is_advised).then_some(()));
+}
+
+#[tokio::test]
+async fn a4_everything_reads_again_once_the_disks_are_mounted() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(2);
+    fill(&client).await;
+    cluster.wait_until_settled();
+    swap_disks(&cluster, "real", "none");
+    until_advised(&cluster, true);
+    swap_disks(&cluster, "unmounted", "real");
+    cluster.wait_until_settled();
+    assert_filled(&client).await;
+    assert_says(cluster.try_run("node rebuild-ranges --yes"), 0, &["nothing was changed"]);
+}
+
+#[tokio::test]
+async fn a6_a_range_is_rebuilt_from_its_last_replica_and_the_old_disks_never_vote_again() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(2);
+    fill(&client).await;
+    cluster.wait_until_settled();
+    swap_disks(&cluster, "old", "none");
+    until_advised(&cluster, true);
+    let named = ["storage-1, storage-2", "that storage-3 had not received are lost"];
+    assert_says(cluster.try_run("node rebuild-ranges --dry-run"), 0, &named);
+    assert_says(cluster.try_run("node rebuild-ranges --yes"), 0, &named);
+    assert!(audited(&cluster, "admin", "rebuild-ranges").contains(named[1]));
+    assert_filled(&client).await;
+    client.put(crate::BUCKET, "later", "later".into()).await.unwrap();
+    until_advised(&cluster, false);
+    cluster.wait_until_settled();
+
+    // The old disks know nothing of that write, and would be a majority.
+    swap_disks(&cluster, "new", "old");
+    until_advised(&cluster, true);
+    cluster.run("node rebuild-ranges --yes");
+    cluster.wait_until_settled();
+    client.get(crate::BUCKET, "later", None).await.unwrap();
+    cluster.run("reprotect acme --yes");
+    assert_filled(&client).await;
+}

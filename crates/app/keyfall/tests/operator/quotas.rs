@@ -1,0 +1,45 @@
+//! Each tenant's bytes and objects, and its quota.
+
+use std::time::Duration;
+
+use keyfall_s3_client::Client;
+use keyfall_testing::Polling;
+
+use crate::common::Cluster;
+use crate::{assert_says, audited};
+
+const POLLING: Polling = Polling { every_ms: 100, limit: Duration::from_mins(1) };
+
+async fn is_refused(client: &Client) -> bool {
+    let outcome = client.put("files", "probe", "".into()).await;
+    outcome.is_err_and(|error| error.to_string().contains("QuotaExceeded"))
+}
+
+#[tokio::test]
+async fn a_tenant_at_its_quota_stores_nothing_more_until_it_deletes() {
+    let cluster = Cluster::up(3);
+    let (acme, other) = (cluster.tenant("acme").remove(0), cluster.tenant("other").remove(0));
+    acme.create_bucket("files").await.unwrap();
+    other.create_bucket("files").await.unwrap();
+    assert_says(cluster.try_run("tenant quota acme"), 2, &["--bytes"]);
+    cluster.run("tenant quota acme --bytes 3kB");
+    acme.put("files", "a", vec![0; 1000].into()).await.unwrap();
+    let usage = cluster.json("tenant usage acme");
+    assert_eq!(
+        [&usage[0]["bytes"], &usage[0]["objects"], &usage[0]["quota"]["bytes"]],
+        [1000, 1, 3000]
+    );
+
+    acme.put("files", "b", vec![0; 2000].into()).await.unwrap();
+    POLLING.until("the refusal", async || is_refused(&acme).await).await;
+    assert!(audited(&cluster, "cluster", "quota-reached").starts_with("3000 bytes"));
+    other.put("files", "a", vec![0; 5000].into()).await.unwrap();
+    acme.get("files", "b", None).await.unwrap();
+    acme.delete("files", "b", None).await.unwrap();
+    POLLING.until("room again", async || !is_refused(&acme).await).await;
+
+    cluster.run("tenant quota acme --objects 2");
+    POLLING.until("the refusal", async || is_refused(&acme).await).await;
+    cluster.run("tenant quota acme --none");
+    POLLING.until("no quota", async || !is_refused(&acme).await).await;
+}

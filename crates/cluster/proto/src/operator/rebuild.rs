@@ -1,0 +1,77 @@
+//! Rebuilding catalog ranges that have lost most of their voters' disks.
+
+use keyfall_net::requests;
+use keyfall_types::{Incarnation, NodeId, RangeId};
+use serde::{Deserialize, Serialize};
+
+use super::Order;
+use crate::catalog::{Position, RangeDescriptor};
+use crate::control::ControlResult;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RebuildRanges {
+    pub order: Order,
+    pub dry_run: bool,
+}
+
+/// A range without a majority. It may lose the writes that `rebuilt_from` had not received.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostRange {
+    /// `tenant/bucket/key` of its first name, or `None` for the start of all names.
+    pub from: Option<String>,
+    /// The same for the first name after it.
+    pub to: Option<String>,
+    /// The node with its most advanced replica. `None` if no replica is left.
+    pub rebuilt_from: Option<String>,
+    /// The nodes whose earlier disks are given up.
+    pub lost_disks: Vec<String>,
+}
+
+impl std::fmt::Display for LostRange {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let name = |name: &Option<String>, end: &str| {
+            name.as_ref().map_or(end.into(), |name| format!("{name:?}"))
+        };
+        let (from, to) = (name(&self.from, "the first"), name(&self.to, "the last"));
+        write!(
+            f,
+            "objects from {from} to {to}, without the earlier disks of {}: ",
+            self.lost_disks.join(", ")
+        )?;
+        match &self.rebuilt_from {
+            Some(node) => {
+                write!(f, "writes, deletes and locks that {node} had not received are lost")
+            }
+            None => write!(f, "no replica is left, so only one of those disks can bring them back"),
+        }
+    }
+}
+
+/// From control to a storage node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListReplicas;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub range: RangeDescriptor,
+    /// The latest in its log.
+    pub voters: Vec<(NodeId, Incarnation)>,
+    /// The term and index of its last entry.
+    pub log_end: (u64, u64),
+}
+
+/// From control: this node's replica becomes the range's only voter. Replies with why it could not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebuildReplica {
+    pub range: RangeId,
+    /// It missed a split, and another range has what lies from here on.
+    pub cut_at: Option<Position>,
+    /// The highest generation that anyone may know for its span.
+    pub generation: u64,
+}
+
+requests! {
+    RebuildRanges => ControlResult<Vec<LostRange>>, "operator.rebuild-ranges", Background, [Key];
+    ListReplicas => Option<Vec<ReplicaReport>>, "catalog.replicas", Foreground, [Key];
+    RebuildReplica => Option<Result<(), String>>, "catalog.rebuild", Foreground, [Key];
+}

@@ -1,0 +1,63 @@
+//! What a tenant stores, and may store.
+
+use keyfall_net::requests;
+use serde::{Deserialize, Serialize};
+
+use crate::control::ControlResult;
+
+/// `None` is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Quota {
+    pub bytes: Option<u64>,
+    pub objects: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// Of every version, and of the parts of unfinished uploads.
+    pub bytes: u64,
+    /// Versions, without delete markers.
+    pub objects: u64,
+}
+
+impl Quota {
+    pub fn is_reached_by(self, usage: Usage) -> bool {
+        self.bytes.is_some_and(|most| usage.bytes >= most)
+            || self.objects.is_some_and(|most| usage.objects >= most)
+    }
+}
+
+/// What a gateway has committed for a tenant with a quota, since its last renewal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activity {
+    /// Overwrites count in full.
+    pub added: Usage,
+    pub has_deleted: bool,
+}
+
+impl Activity {
+    pub fn add(&mut self, more: Self) {
+        self.added.bytes = self.added.bytes.saturating_add(more.added.bytes);
+        self.added.objects = self.added.objects.saturating_add(more.added.objects);
+        self.has_deleted |= more.has_deleted;
+    }
+}
+
+/// Has the catalog count.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetUsage {
+    pub tenant: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantUsage {
+    pub tenant: String,
+    pub bytes: u64,
+    pub objects: u64,
+    pub quota: Quota,
+}
+
+requests! {
+    GetUsage => ControlResult<TenantUsage>, "operator.usage", Background, [Key];
+}

@@ -1,0 +1,112 @@
+//! Counts a tenant's data on demand, and whenever its gateways' activity could have taken it across
+//! its quota. So a tenant that is idle, or far from its quota, costs nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use keyfall_net::Peer;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{Administer, Administration, Order};
+use keyfall_proto::quota::{Activity, GetUsage, Quota, TenantUsage, Usage};
+use keyfall_proto::view::Tenant;
+use keyfall_types::TenantId;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::service::Service;
+use crate::state::{CLUSTER_ACTOR, Command};
+
+const TICK: Duration = Duration::from_secs(1);
+const COUNT_WAIT: Duration = Duration::from_secs(100);
+const COUNTS_AT_ONCE: usize = 8;
+/// A tenant that stays close to its quota is being counted for a fifth of the time at most.
+const REST_PER_COUNT: u32 = 4;
+
+/// What one leader has counted.
+#[derive(Default)]
+pub struct Counts(Mutex<BTreeMap<TenantId, Counted>>);
+
+struct Counted {
+    quota: Quota,
+    usage: Usage,
+    not_again_before: Instant,
+}
+
+fn is_due(tenant: &Tenant, counted: Option<&Counted>, since: Activity) -> bool {
+    let Some(Counted { usage, not_again_before, .. }) =
+        counted.filter(|it| it.quota == tenant.quota)
+    else {
+        return true;
+    };
+    // Doubled, since a renewal may be lost.
+    let at_most = Usage {
+        bytes: usage.bytes.saturating_add(since.added.bytes.saturating_mul(2)),
+        objects: usage.objects.saturating_add(since.added.objects.saturating_mul(2)),
+    };
+    let may_have_crossed = match tenant.is_at_quota {
+        true => since.has_deleted,
+        false => tenant.quota.is_reached_by(at_most),
+    };
+    may_have_crossed && Instant::now() >= *not_again_before
+}
+
+impl Service {
+    pub async fn usage(
+        self: Arc<Self>,
+        _: Peer,
+        GetUsage { tenant }: GetUsage,
+    ) -> ControlResult<TenantUsage> {
+        let state = self.read().await?;
+        let id = state.tenant_named(&tenant)?;
+        let Usage { bytes, objects } = self.count_usage(id).await?;
+        Ok(TenantUsage { tenant, bytes, objects, quota: state.view.tenants[&id].quota })
+    }
+
+    async fn count_usage(&self, tenant: TenantId) -> ControlResult<Usage> {
+        let (counts, true) = self.count(tenant, COUNT_WAIT).await? else {
+            return Err(ControlError::Unavailable(
+                "some ranges of the catalog did not answer".into(),
+            ));
+        };
+        Ok(Usage { bytes: counts.bytes, objects: counts.versions })
+    }
+
+    pub async fn enforce_quotas(&self, counts: &Counts) -> ControlResult<()> {
+        sleep(TICK).await;
+        let mut due = Vec::new();
+        for (id, tenant) in self.replica.with(|state| state.view.tenants.clone()) {
+            let since = self.activity.lock().get(&id).copied().unwrap_or_default();
+            if tenant.quota != Quota::default() && is_due(&tenant, counts.0.lock().get(&id), since)
+            {
+                due.push(self.enforce_quota(counts, id, tenant));
+            }
+        }
+        let outcomes: Vec<_> = stream::iter(due).buffer_unordered(COUNTS_AT_ONCE).collect().await;
+        outcomes.into_iter().collect()
+    }
+
+    async fn enforce_quota(
+        &self,
+        counts: &Counts,
+        id: TenantId,
+        tenant: Arc<Tenant>,
+    ) -> ControlResult<()> {
+        counts.0.lock().remove(&id);
+        self.activity.lock().remove(&id);
+        let began = Instant::now();
+        let usage = self.count_usage(id).await?;
+        if tenant.quota.is_reached_by(usage) != tenant.is_at_quota {
+            let change = Administration::NoteUsage { tenant: tenant.name.clone(), usage };
+            self.commit(Command::Administer(Administer {
+                order: Order::by(CLUSTER_ACTOR),
+                change,
+            }))
+            .await?;
+        }
+        let not_again_before = Instant::now() + began.elapsed() * REST_PER_COUNT;
+        counts.0.lock().insert(id, Counted { quota: tenant.quota, usage, not_again_before });
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! The operator's order to rebuild ranges from their last replicas.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keyfall_net::Peer;
+use keyfall_proto::catalog::{ObjectName, Position};
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{Administer, Administration, ListReplicas, LostRange, RebuildRanges};
+use keyfall_types::NodeId;
+
+use super::service::Service;
+use crate::rebuilds::{self, Rebuild};
+use crate::state::{Command, State};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Service {
+    pub async fn rebuild_ranges(
+        self: Arc<Self>,
+        _: Peer,
+        RebuildRanges { order, dry_run }: RebuildRanges,
+    ) -> ControlResult<Vec<LostRange>> {
+        let (state, planned) = self.plan_rebuilds().await?;
+        let report: Vec<_> = planned.iter().map(|one| describe(&state, one)).collect();
+        let possible = planned.iter().filter(|one| one.survivor.is_some());
+        let nodes: BTreeSet<_> = possible.flat_map(|one| one.lost.iter().copied()).collect();
+        if dry_run || nodes.is_empty() {
+            return Ok(report);
+        }
+        let detail = report.iter().map(LostRange::to_string).collect::<Vec<_>>().join("; ");
+        let change = Administration::GiveUpDisks { nodes: nodes.into_iter().collect(), detail };
+        self.commit(Command::Administer(Administer { order, change })).await?;
+        // A disk may have come back just before it was given up.
+        if self.plan_rebuilds().await?.1 != planned {
+            return Err(ControlError::Invalid(
+                "the nodes changed meanwhile; give the order again".into(),
+            ));
+        }
+        for (node, order) in planned.into_iter().filter_map(|one| one.survivor) {
+            let outcome = match self.net.call(node, order, CALL_TIMEOUT).await {
+                Ok(outcome) => outcome.unwrap_or(Err("it is stopping".into())),
+                Err(error) => Err(error.to_string()),
+            };
+            let name = &state.view.nodes[&node].name;
+            outcome.map_err(|why| {
+                ControlError::Invalid(format!("{name}: {why}; give the order again"))
+            })?;
+        }
+        self.await_audit().await;
+        Ok(report)
+    }
+
+    async fn plan_rebuilds(&self) -> ControlResult<(State, Vec<Rebuild>)> {
+        let state = self.read().await?;
+        let ask = async |node: NodeId| {
+            Some((node, self.net.call(node, ListReplicas, CALL_TIMEOUT).await.ok()??))
+        };
+        let up: Vec<_> =
+            state.storage_members().map(|(id, _)| id).filter(|id| state.is_up(*id)).collect();
+        let replicas = join_all(up.into_iter().map(ask)).await.into_iter().flatten().collect();
+        let planned = rebuilds::plan(&state, &replicas).map_err(|node| {
+            let name = &state.view.nodes[&node].name;
+            ControlError::Invalid(format!(
+                "{name} does not answer, and may have the best replica; start it, on an empty disk if its own is gone"
+            ))
+        })?;
+        Ok((state, planned))
+    }
+}
+
+fn describe(state: &State, rebuild: &Rebuild) -> LostRange {
+    let name_at = |position: &Position| match ObjectName::from_row(&position.0) {
+        Some((ObjectName { tenant, bucket, key }, _)) => {
+            let name =
+                state.view.tenants.get(&tenant).map_or(tenant.to_string(), |it| it.name.clone());
+            Some(format!("{name}/{bucket}/{key}"))
+        }
+        // A founding range begins between two tenants.
+        None => {
+            let first = keyfall_types::TenantId(u64::from_be_bytes(*position.0.first_chunk()?));
+            Some(format!("{}/", state.view.tenants.get_next(&first)?.1.name))
+        }
+    };
+    let node_name = |node: &NodeId| state.view.nodes[node].name.clone();
+    LostRange {
+        from: name_at(&rebuild.span.start),
+        to: rebuild.span.end.as_ref().and_then(name_at),
+        rebuilt_from: rebuild.survivor.as_ref().map(|(node, _)| node_name(node)),
+        lost_disks: rebuild.lost.iter().map(node_name).collect(),
+    }
+}

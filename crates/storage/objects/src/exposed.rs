@@ -1,0 +1,168 @@
+//! The versions that a job exposed: those that are still there, and a row for each that has gone.
+//!
+//! So the list costs a job no write, and stays the same until the tenant's next job.
+
+use bytes::Bytes;
+use keyfall_proto::catalog::{ObjectName, Position, Span};
+use keyfall_proto::control::SurveyCounts;
+use keyfall_proto::exposure::{ExposedPage, ExposedVersion, Exposure};
+use keyfall_types::{Digest, JobId, TenantId, VersionId, to_marked};
+
+use crate::history::history_key;
+use crate::rows::{decode, name_of, scan_span, store};
+use crate::{Attributes, Clock, Object, Rows, RowsMut, Table, Version, split_point};
+
+const ROWS_PER_PAGE: usize = 2048;
+
+type Row = (JobId, Version);
+
+/// An empty object has no copies.
+fn exposed_object<'a>(exposure: &Exposure, version: &'a Version) -> Option<&'a Object> {
+    version.object.as_ref().filter(|Object { size, key_versions, .. }| {
+        *size > 0
+            && (key_versions.is_empty() || key_versions.iter().any(|one| exposure.includes(*one)))
+    })
+}
+
+pub(crate) fn remember(
+    rows: &mut dyn RowsMut,
+    at: &Position,
+    exposure: &Exposure,
+    version: &Version,
+) {
+    let Some(object) = exposed_object(exposure, version) else { return };
+    // Sequence numbers start again once a key has no version left.
+    let key = [history_key(at, version.sequence), to_marked(&object.layout)].concat();
+    let object =
+        Some(Object { attributes: Attributes::default(), checksum: None, ..object.clone() });
+    store(rows, Table::Exposed, key, &(exposure.job, Version { object, ..*version }));
+}
+
+/// Forgets a removed version, if it belongs to a job before `newest`.
+pub fn forget(rows: &mut dyn RowsMut, key: &[u8], newest: JobId) {
+    if rows.get(Table::Exposed, key).is_some_and(|row| decode::<Row>(&row).0 < newest) {
+        rows.delete(Table::Exposed, key);
+    }
+}
+
+/// The first tenant with removed versions in `span`.
+pub fn next_tenant(rows: &dyn Rows, span: &Span) -> Option<TenantId> {
+    scan_span(rows, Table::Exposed, span).next().map(|(key, _)| name_of(&key).0.tenant)
+}
+
+/// The keys, among the first rows of `span`, that belong to jobs before `newest`; and where to go on.
+pub fn outdated(rows: &dyn Rows, span: &Span, newest: JobId) -> (Vec<Bytes>, Option<Position>) {
+    let mut scan = scan_span(rows, Table::Exposed, span);
+    let old =
+        scan.by_ref().take(ROWS_PER_PAGE / 2).filter(|(_, row)| decode::<Row>(row).0 < newest);
+    (old.map(|(key, _)| key).collect(), scan.next().map(|(key, _)| Position(key)))
+}
+
+/// A version, with a key that stays the same as it moves between tables.
+struct Placed {
+    place: Vec<u8>,
+    version: Version,
+    /// The job that it was remembered for.
+    removed: Option<JobId>,
+}
+
+fn placed<'a>(
+    rows: &'a dyn Rows,
+    table: Table,
+    span: &Span,
+) -> impl Iterator<Item = Placed> + use<'a> {
+    scan_span(rows, table, span).map(move |(key, row)| {
+        let (removed, version) = if table == Table::Exposed {
+            let (job, version): Row = decode(&row);
+            (Some(job), version)
+        } else {
+            (None, decode(&row))
+        };
+        let at = split_point(&key).expect("a catalog row's key is damaged");
+        Placed { place: history_key(&at, version.sequence), version, removed }
+    })
+}
+
+const TABLES: [Table; 3] = [Table::Current, Table::History, Table::Exposed];
+
+impl Placed {
+    fn exposed_object(&self, exposure: &Exposure) -> Option<&Object> {
+        exposed_object(exposure, &self.version)
+            .filter(|_| self.removed.is_none_or(|job| job == exposure.job))
+    }
+}
+
+pub(crate) fn page(
+    rows: &dyn Rows,
+    bounds: &Span,
+    tenant: TenantId,
+    exposure: &Exposure,
+    from: Position,
+    clock: Clock,
+) -> ExposedPage {
+    let (whole, start) = (Span::of_tenant(tenant), split_point(&from.0).unwrap_or(from.clone()));
+    let span = |start| Span { start, end: bounds.end.clone() }.intersect(&whole);
+    let mut next = bounds.end.clone().filter(|end| whole.contains(end)).map(|end| end.0.to_vec());
+    let mut found = Vec::new();
+    for table in TABLES {
+        let start = if table == Table::Current { start.clone() } else { from.clone() };
+        let scan = span(start).into_iter().flat_map(|span| placed(rows, table, &span));
+        let mut scan = scan.filter(|one| one.place[..] >= from.0[..]);
+        found.extend(scan.by_ref().take(ROWS_PER_PAGE));
+        next = next.into_iter().chain(scan.next().map(|one| one.place)).min();
+    }
+    found.retain(|one| next.as_ref().is_none_or(|next| one.place < *next));
+    found.sort_by(|a, b| a.place.cmp(&b.place));
+    let describe = |one: &Placed| {
+        let (object, ObjectName { bucket, key, .. }) =
+            (one.exposed_object(exposure)?, name_of(&one.place).0);
+        let id = one.version.id;
+        Some(ExposedVersion {
+            bucket,
+            key,
+            version_id: if id == VersionId::NULL { "null".into() } else { id.to_string() },
+            size: object.size,
+            held: object.attributes.lock.protects(clock, false),
+            modified: one.version.modified,
+            deleted: one.removed.is_some(),
+            certain: !object.key_versions.is_empty() || exposure.except.is_empty(),
+        })
+    };
+    ExposedPage {
+        versions: found.iter().filter_map(describe).collect(),
+        next: next.map(Bytes::from),
+    }
+}
+
+/// Counts the versions in `span`, those that are held, and those that the job exposed.
+pub(crate) fn count(
+    rows: &dyn Rows,
+    span: &Span,
+    exposure: Option<&Exposure>,
+    clock: Clock,
+) -> SurveyCounts {
+    let of_one = |one: Placed| {
+        let mut counts = SurveyCounts::default();
+        if let Some(object) = one.version.object.as_ref().filter(|_| one.removed.is_none()) {
+            counts.versions = 1;
+            if object.attributes.lock.protects(clock, false) {
+                (counts.held_versions, counts.held_bytes) = (1, object.size);
+            }
+        }
+        if let Some(object) = exposure.and_then(|exposure| one.exposed_object(exposure)) {
+            let ObjectName { bucket, key, .. } = name_of(&one.place).0;
+            let parts = [
+                bucket.as_bytes(),
+                &[0],
+                key.as_bytes(),
+                &one.version.id.0,
+                &object.size.to_le_bytes(),
+            ];
+            (counts.exposed_versions, counts.exposed_digest) =
+                (1, Digest(blake3::hash(&parts.concat()).into()));
+        }
+        counts
+    };
+    let all = TABLES.into_iter().flat_map(|table| placed(rows, table, span));
+    all.map(of_one).fold(SurveyCounts::default(), std::ops::Add::add)
+}

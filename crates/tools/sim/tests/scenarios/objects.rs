@@ -1,0 +1,163 @@
+//! S3 requests that race with each other, with clocks, or with a client that hangs up.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use keyfall_s3_client::{Method, Request};
+use keyfall_sim::clients::{Answer, Failure, elements, request};
+use keyfall_sim::cluster::{Cluster, LOCKED_BUCKET, PLAIN_BUCKET, Shape};
+use keyfall_sim::simulate;
+use keyfall_types::Timestamp;
+use tokio::time::{sleep, timeout};
+
+use crate::scene::{Scene, name, tenant};
+
+const DAY_MS: i64 = 86_400_000;
+
+async fn send(scene: &Scene, request: Request) -> Result<Answer, Failure> {
+    scene.clients.send(&scene.gateway(), tenant(), request).await
+}
+
+fn set_clocks(cluster: &Cluster, only_storage: bool, ahead_ms: i64) {
+    cluster.a_clock_was_ahead.store(true, Ordering::Relaxed);
+    let nodes = cluster.nodes().into_iter().filter(|node| !only_storage || !node.is_key_node());
+    nodes.for_each(|node| node.wall.set_ahead_ms(ahead_ms));
+}
+
+async fn retain(scene: &Scene, key: &str, period: Duration) -> Request {
+    let object = name(LOCKED_BUCKET, key);
+    let put = request(Method::PUT, &object)
+        .digested_body("")
+        .header("x-amz-object-lock-mode", "COMPLIANCE")
+        .header("x-amz-object-lock-retain-until-date", Timestamp::now().plus(period).to_string());
+    let version = send(scene, put).await.unwrap().meta.version_id;
+    request(Method::DELETE, &object).version(version.as_deref())
+}
+
+#[test]
+fn a7_a_jump_of_every_clock_ends_no_retention() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let for_a_year = retain(&scene, "year", Duration::from_hours(365 * 24)).await;
+        let for_seconds = retain(&scene, "seconds", Duration::from_secs(20)).await;
+        set_clocks(&scene.cluster, false, 400 * DAY_MS);
+        // Nor does control take up the wrong time when it starts again.
+        for node in scene.cluster.nodes().into_iter().filter(|node| node.is_key_node()) {
+            node.crash(&scene.cluster, keyfall_sim::cluster::Crash::Kill);
+            node.start(&scene.cluster);
+        }
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(
+            send(&scene, for_a_year).await.err().and_then(|error| error.status()),
+            Some(403)
+        );
+        send(&scene, for_seconds).await.unwrap();
+    });
+}
+
+#[test]
+fn d20_clocks_that_are_behind_shorten_no_default_retention() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let rule = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
+        <DefaultRetention><Mode>COMPLIANCE</Mode><Days>30</Days></DefaultRetention></Rule>\
+        </ObjectLockConfiguration>";
+        let configure = Request::new(Method::PUT, LOCKED_BUCKET, "").query("object-lock", "");
+        send(&scene, configure.digested_body(rule)).await.unwrap();
+        set_clocks(&scene.cluster, true, -31 * DAY_MS);
+        let object = name(LOCKED_BUCKET, "0");
+        let put = send(&scene, request(Method::PUT, &object).digested_body("")).await.unwrap();
+        set_clocks(&scene.cluster, true, 0);
+        let delete = request(Method::DELETE, &object).version(put.meta.version_id.as_deref());
+        assert_eq!(send(&scene, delete).await.err().and_then(|error| error.status()), Some(403));
+        let retention =
+            send(&scene, request(Method::GET, &object).query("retention", "")).await.unwrap();
+        let until: Timestamp = elements(&retention.body, "RetainUntilDate")[0].parse().unwrap();
+        assert!(until.since(Timestamp::now()) > Duration::from_hours(29 * 24));
+    });
+}
+
+#[test]
+fn d21_a_copy_onto_itself_never_brings_back_what_was_overwritten_or_deleted() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let object = name(PLAIN_BUCKET, "0");
+        for wait_ms in 0..60 {
+            send(&scene, request(Method::PUT, &object).digested_body("old")).await.unwrap();
+            let copy = request(Method::PUT, &object).copy_of(PLAIN_BUCKET, "0");
+            let copy = copy.header("x-amz-metadata-directive", "REPLACE");
+            let (change, expected) = match wait_ms % 2 {
+                0 => (request(Method::PUT, &object).digested_body("new"), Some("new".into())),
+                _ => (request(Method::DELETE, &object), None),
+            };
+            let changing = async {
+                sleep(Duration::from_millis(wait_ms / 2)).await;
+                send(&scene, change).await.unwrap()
+            };
+            let (copied, _) = tokio::join!(send(&scene, copy), changing);
+            assert!(copied.is_ok() || expected.is_none(), "{:?}", copied.err());
+            let found =
+                send(&scene, request(Method::GET, &object)).await.ok().map(|answer| answer.body);
+            assert_eq!(found, expected, "after {wait_ms} half milliseconds");
+        }
+    });
+}
+
+#[test]
+fn d23_an_upload_completes_though_a_part_is_sent_again_meanwhile() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let object = name(PLAIN_BUCKET, "0");
+        for wait_ms in 0..40 {
+            let started =
+                send(&scene, request(Method::POST, &object).query("uploads", "")).await.unwrap();
+            let id = elements(&started.body, "UploadId").remove(0);
+            let part = || {
+                request(Method::PUT, &object)
+                    .query("partNumber", "1")
+                    .query("uploadId", &id)
+                    .digested_body("part")
+            };
+            let etag = send(&scene, part()).await.unwrap().meta.etag;
+            let list = format!(
+                "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part></CompleteMultipartUpload>"
+            );
+            let completing = async {
+                sleep(Duration::from_millis(wait_ms)).await;
+                send(
+                    &scene,
+                    request(Method::POST, &object).query("uploadId", &id).digested_body(list),
+                )
+                .await
+            };
+            let (_, completed) = tokio::join!(send(&scene, part()), completing);
+            assert!(elements(&completed.unwrap().body, "Code").is_empty());
+        }
+    });
+}
+
+#[test]
+fn c7_the_chunks_of_a_client_that_hangs_up_go_after_their_grace() {
+    simulate(async {
+        let mut shape = Shape::of(3);
+        shape.settings.scrub_every = Duration::from_hours(7 * 24);
+        let scene = Scene::shaped(shape).await;
+        for wait_ms in 0..30 {
+            // Its condition fails, so that it leaves nothing even if it gets as far as the commit.
+            let put = request(Method::PUT, &name(PLAIN_BUCKET, "0")).header("if-match", "\"none\"");
+            _ = timeout(Duration::from_millis(wait_ms), send(&scene, put.digested_body("body")))
+                .await;
+        }
+        sleep(Duration::from_secs(10)).await;
+        for node in &scene.nodes {
+            let (store, chunks) = (
+                node.storage().unwrap().store,
+                keyfall_sim::oracle::chunks_under(node, &[crate::scene::first_key()]),
+            );
+            let groups = scene.cluster.control.view().groups.clone();
+            assert!(
+                chunks.iter().all(|chunk| groups.keys().all(|group| !store.has(*group, *chunk)))
+            );
+        }
+    });
+}
