@@ -63,7 +63,7 @@ impl Default for Settings {
             delete_grace: Duration::from_mins(10),
             compare_every: Duration::from_secs(30),
             scrub_every: Duration::from_hours(7 * 24),
-            range_split_bytes: 512 << 20,
+            range_split_bytes: 1 << 30,
         }
     }
 }
