@@ -100,6 +100,9 @@ fn rule_4_a_move_that_may_have_left_a_chunk_behind_voids_the_proof() {
         leaver.crash(cluster, Crash::Kill);
         fail_reads(&scene, &leaver, false);
         leaver.start(cluster);
+        // Of a range's three voters, one that has crashed cannot vote while another is down.
+        eventually("its start", || leaver.serving().is_some()).await;
+        operator::skip_recovery(cluster).await;
         eventually("the copy", || has(&lacker, &chunk)).await;
         holder.start(cluster);
         eventually("the proof", is_proven).await;
