@@ -26,5 +26,12 @@ start's or a lease's.
 | After a move in doubt, a group counts as filled with one copy left | True. Such groups now get a survey, and their members are not settled until it passes |
 | Two rollbacks to diverging images keep a stale clean report | True: an image that counted on while it was cut off passed for a later start's disk. Each start now counts on from 2^32 above the one before |
 
+**What resuming missed at first.** The fault run found two faults. A group whose members had all started without their mounts was filled
+from nobody, took a write, and lost it when the disks returned. Such a group now waits for a disk, or for the operator. Keeping every group
+with two stand-ins closed would be stricter, but would stall the recovery from two lost disks. And a voter whose replica was removed and
+made anew in one process led control without doing its chores. The simulation found that an evicted voter stopped before Raft had dropped it.
+
 **The search.** `tests/model.rs` runs 3,000 random steps a seed over the real state machine and repair's real decisions. Its operator takes a
-disk as soon as the predicate allows.
+disk as soon as the predicate allows. While a key could still be committed after a key node had left, it found that in 20 of 90,000 seeds,
+and nothing else. With that mended, 120,000 seeds passed. It finds eight of its models' rules within 3,000 seeds when they are taken out. It
+did not notice three others: a new key on one voter only, a report without a new counter, and a commit without its own check.

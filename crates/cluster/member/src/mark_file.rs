@@ -133,7 +133,7 @@ mod tests {
         for _ in 0..3 {
             file.advance().await.unwrap();
         }
-        let disk = disk.power_loss(0);
+        let disk = disk.synced_image();
         assert_eq!(read_disk_mark(&disk).unwrap().unwrap().counter, DiskCounter(3));
         disk.flip_bit(FILE_NAME, SLOT_BYTES + 8, 0);
         assert_eq!(read_disk_mark(&disk).unwrap().unwrap().counter, DiskCounter(2));

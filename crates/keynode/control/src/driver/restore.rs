@@ -67,3 +67,19 @@ impl Service {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keyfall_disk::MemoryDisk;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_discarded_backup_does_not_come_back_after_a_power_cut() {
+        let disk = MemoryDisk::new(1 << 20);
+        stage_restore(&disk, &Backup(Default::default())).unwrap();
+        assert!(disk.synced_image().files().contains_key(STAGED));
+        Staged::discard(&(Arc::new(disk.clone()) as _)).await.unwrap();
+        assert!(!disk.synced_image().files().contains_key(STAGED));
+    }
+}

@@ -47,6 +47,7 @@ impl Reporter {
         if !blockers.is_empty() {
             blockers.extend(self.lost_key(tenant).map(|advice| blocker("key-lost", advice)));
         }
+        blockers.extend(self.certificate_waits(tenant));
         sorted(blockers)
     }
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::operator::{Blocker, quoted};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{NodeId, SurveyId};
+use keyfall_types::{NodeId, SurveyId, TenantId};
 
 use super::Reporter;
 
-/// A survey that gets nowhere for this long has its ranges' nodes named.
+/// A step that gets nowhere for this long has its nodes named.
 const STALL: Duration = Duration::from_secs(30);
 
 impl Reporter {
@@ -92,6 +92,21 @@ impl Reporter {
         let mut blockers = self.unfit(partners.filter(|other| *other != node));
         let advice = "Ranges are changing their voters here. If that lasts, see `keyfall status`.";
         blockers.push(self.on_node(node, "ranges-moving", advice));
+        blockers
+    }
+
+    /// Empty unless a destruction has had no certificate for long.
+    pub(super) fn certificate_waits(&self, tenant: TenantId) -> Vec<Blocker> {
+        let serials = self.state.tenants[&tenant].destructions.iter();
+        let mut waiting = serials.filter(|serial| self.state.uncertified.contains(*serial));
+        let is_late = |serial: &u64| self.now.since(self.state.destructions[serial].destroyed_at) >= STALL;
+        if !waiting.any(is_late) {
+            return Vec::new();
+        }
+        let mut blockers = self.unfit(self.state.view.key_nodes().map(|(id, _)| id));
+        let advice = "The key is destroyed, but this node, which leads control, has not issued the \
+                      certificate. That needs the audit on most voters; read its log.";
+        blockers.push(self.on_node(self.leader, "certifying", advice));
         blockers
     }
 

@@ -50,7 +50,14 @@ impl State {
             return Err(ControlError::NotFound(format!("there is no node {id}")));
         };
         let (action, reason) = match change {
-            NodeChange::Resume => return self.resume(&order.actor, id),
+            NodeChange::Resume => {
+                let awaits_disk =
+                    self.groups_kept_on(id).any(|(_, group)| group.witnesses().next().is_none());
+                if node.membership == Membership::Member && awaits_disk {
+                    self.nodes[&id].former_disks.forbid_resuming();
+                }
+                return self.resume(&order.actor, id);
+            }
             NodeChange::Drain => ("drain", Reason::Drain),
             NodeChange::Evict => ("evict", Reason::Evict),
         };

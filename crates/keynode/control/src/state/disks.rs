@@ -29,7 +29,7 @@ struct FormerDisk {
     counter: DiskCounter,
     /// When another was found in its place.
     left: Revision,
-    /// False once the node was evicted: then it comes back only to be erased.
+    /// False once the node was evicted, or an operator has given the disk up.
     may_resume: bool,
 }
 
@@ -37,6 +37,13 @@ impl FormerDisks {
     /// Whether one of them was still in use at `revision`, and so may have what existed then.
     pub fn any_since(&self, revision: Revision) -> bool {
         self.disks.values().any(|disk| disk.left >= revision)
+    }
+
+    /// Whether `present` may only be standing in for the disk that it displaced, as a directory does
+    /// for a missing mount.
+    pub(super) fn awaits_one_before(&self, present: Incarnation) -> bool {
+        let displaced = self.disks.iter().max_by_key(|(_, disk)| disk.left);
+        displaced.is_some_and(|(incarnation, disk)| disk.may_resume && *incarnation < present)
     }
 
     pub(super) fn has(&self, incarnation: Incarnation) -> bool {

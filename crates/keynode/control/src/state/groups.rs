@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use keyfall_proto::control::{ControlResult, GroupFilled};
+use keyfall_proto::operator::quoted;
 use keyfall_proto::view::{COPIES, Group, GroupMember, Membership, Move, NodeKind};
 use keyfall_types::{GroupEpoch, GroupId, NodeId};
 
@@ -88,6 +89,16 @@ impl State {
         else {
             return invalid(format!("group {id} has changed since epoch {}", filled.epoch));
         };
+        // The group would take writes on stand-ins alone, and lose them when the disks return.
+        if group.witnesses().next().is_none()
+            && self.nodes[&node].former_disks.awaits_one_before(filled.incarnation)
+        {
+            return invalid(format!(
+                "all its members have other disks than before; start them on those, or if they are \
+                 lost, run `keyfall node resume {}`",
+                quoted(&self.view.nodes[&node].name)
+            ));
+        }
         let replaced = match group.moving {
             Some(Move { from, to }) if to == node => {
                 self.change_group(id).moving = None;

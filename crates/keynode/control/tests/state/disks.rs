@@ -5,7 +5,7 @@ use keyfall_control::state::{Command, KeyOrder};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::lease::DiskMark;
 use keyfall_proto::operator::NodeChange;
-use keyfall_types::{DiskCounter, Incarnation, NodeId};
+use keyfall_types::{DiskCounter, GroupId, Incarnation, NodeId};
 
 use crate::world::{KEY_NODES, World, order};
 
@@ -105,4 +105,26 @@ fn a8_a_swapped_disk_is_named_but_a_damaged_one_that_stays_is_not() {
     world.disks.get_mut(&3).unwrap().trusted = false;
     world.start(3);
     assert_eq!(outstanding_after_a_job(&mut world), ["node-2", "node-12"]);
+}
+
+#[test]
+fn a4_a_group_takes_no_write_on_stand_ins_alone_until_a_disk_returns_or_is_given_up() {
+    let (mut world, group) = (World::new(3), GroupId(1));
+    let mut real = world.disks.clone();
+    (11..14).for_each(|id| _ = world.wipe(id));
+    // The second time, the directories under the mounts have a past too.
+    for _ in 0..2 {
+        assert!((11..14).all(|id| world.fill(group, NodeId(id)).is_err()));
+        for _ in 0..2 {
+            for id in 11..14 {
+                std::mem::swap(real.get_mut(&id).unwrap(), world.disks.get_mut(&id).unwrap());
+                world.start(id);
+            }
+            if world.disks[&11].incarnation == Incarnation::FIRST {
+                (11..14).for_each(|id| world.refill(id));
+            }
+        }
+    }
+    world.change_node(12, NodeChange::Resume).unwrap();
+    [12, 11, 13].into_iter().for_each(|id| world.refill(id));
 }

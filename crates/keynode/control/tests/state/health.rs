@@ -121,6 +121,18 @@ fn a_survey_that_gets_nowhere_names_the_nodes_that_it_waits_for() {
     assert_eq!(named(&blockers(&world), "node-trouble"), ["node-12"]);
 }
 
+#[test]
+fn a_certificate_that_does_not_come_names_the_key_nodes() {
+    let mut world = World::new(3);
+    world.reprotect();
+    world.prove();
+    world.stand(2, troubled(Work::Audit));
+    assert_eq!(world.reporter().destruction_blockers(TENANT), []);
+    world.pass(MINUTE / 2);
+    let blockers = world.reporter().destruction_blockers(TENANT);
+    assert_eq!([named(&blockers, "node-trouble"), named(&blockers, "certifying")], [["node-2"], ["node-1"]]);
+}
+
 fn with_capacity(world: &mut World, id: u32, megabytes: u64) {
     world.stand(id, Standing { capacity_bytes: megabytes << 20, ..Standing::default() });
 }
