@@ -14,7 +14,7 @@ use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_raft::{Applied, Founding, Group, ReplicaId};
 use keyfall_types::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::orders::override_action;
 use super::service::{GROUP, Service, redirect};
@@ -23,6 +23,8 @@ use crate::state::{Command, State, Without};
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The eviction before this one may have had a new key made.
+const KEYS_SPREAD_IN: Duration = Duration::from_secs(2);
 const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 
 /// Has the node that is asked ever seen the cluster run?
@@ -127,13 +129,17 @@ impl Service {
     }
 
     /// An evicted voter stops at once, so Raft must have dropped it before. If its eviction is then
-    /// not committed, it is added again.
+    /// not committed, it is added again. One that is needed keeps its vote, and the state refuses.
     pub async fn take_vote(&self, node: NodeId) -> ControlResult<()> {
-        let (group, state) = (self.group()?, self.read().await?);
-        let voters = group.status().voters;
-        if voters.iter().all(|voter| voter.node != node) || !state.is_safe(Without::Member(node)) {
+        let group = self.group()?;
+        if group.status().voters.iter().all(|voter| voter.node != node) {
             return Ok(());
         }
+        let may_leave = self.replica.wait_until(|state| state.is_safe(Without::Member(node)));
+        if timeout(KEYS_SPREAD_IN, may_leave).await.is_err() {
+            return Ok(());
+        }
+        let voters = group.status().voters;
         if remove_a_voter(&group, voters, |voter| voter.node == node).await? {
             return Ok(());
         }

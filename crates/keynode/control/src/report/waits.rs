@@ -99,7 +99,8 @@ impl Reporter {
     pub(super) fn certificate_waits(&self, tenant: TenantId) -> Vec<Blocker> {
         let serials = self.state.tenants[&tenant].destructions.iter();
         let mut waiting = serials.filter(|serial| self.state.uncertified.contains(*serial));
-        let is_late = |serial: &u64| self.now.since(self.state.destructions[serial].destroyed_at) >= STALL;
+        let is_late =
+            |serial: &u64| self.now.since(self.state.destructions[serial].destroyed_at) >= STALL;
         if !waiting.any(is_late) {
             return Vec::new();
         }

@@ -130,7 +130,10 @@ fn a_certificate_that_does_not_come_names_the_key_nodes() {
     assert_eq!(world.reporter().destruction_blockers(TENANT), []);
     world.pass(MINUTE / 2);
     let blockers = world.reporter().destruction_blockers(TENANT);
-    assert_eq!([named(&blockers, "node-trouble"), named(&blockers, "certifying")], [["node-2"], ["node-1"]]);
+    assert_eq!(
+        [named(&blockers, "node-trouble"), named(&blockers, "certifying")],
+        [["node-2"], ["node-1"]]
+    );
 }
 
 fn with_capacity(world: &mut World, id: u32, megabytes: u64) {
