@@ -58,6 +58,7 @@ committed entry. The first seed that fails with each part taken out:
 | A crash withdraws every clearance | 58 |
 | A leader hands over before it leaves (no leader) | 121 |
 | A split that is applied again recovers; also after a clean stop | 382; 382 |
+| No split is skipped before its child commits (the child is lost) | 6,640 |
 | The highest term | 6,737 |
 
 With events drawn evenly, three parts were not missed in 50,000 seeds. Two aimed events mended that for two: "answer, forget and recover at once", and "go back to before the split".
@@ -65,5 +66,10 @@ The third, that a learner's log sets no floor, has only a unit test.
 
 **A wrong guess.** With clearance, a leader that removes itself loses nothing, so handing over first seemed needless. The model disagreed: if the last entry of the
 change reaches only the leader's own log, it can neither campaign nor vote, and with one more disk lost the group never elects again.
+
+**A hole that the model found.** About one seed in 40,000 lost a child altogether. A split is committed by a majority, but only the leader may have applied it. The others
+then got a snapshot of the parent, or an empty child, either of which replaces what their own split would have given, and the leader lost its disk. A test on the real code lost the
+child with one lost disk of three. Both now wait for the child's first commit. The wait for an empty child is by a sign, not a proof: the node does not know which group is the parent, so it waits
+while any of its groups has undecided entries and no leader, and two seconds more. Filling an empty child from a late split would be exact, and was not built.
 
 **Price.** Five key nodes that all crashed now need all five back, where four sufficed. Every recovery takes two rounds.

@@ -110,8 +110,10 @@ impl Host {
         let context = &self.0.context;
         let id = ReplicaId::founder(self.0.node, context.config.incarnation);
         let _only = self.lock(group).lock_owned().await;
-        if let Some(existing) = self.group(group) {
-            return Ok(Some(existing));
+        let parent = parent.and_then(|(parent, index)| Some((self.replica(parent)?, index)));
+        if let Some(existing) = self.replica(group) {
+            parent.inspect(|(parent, _)| parent.add_child(&existing));
+            return Ok(Some(Group(existing)));
         }
         if context.wal.was_destroyed(group, id.serial) {
             return Ok(None);
@@ -120,11 +122,10 @@ impl Host {
             return Err(RaftError::Invalid(format!("{id} is not a founder of group {group}")));
         }
         // After a rollback, a split that is applied again founds a replica that has lived before.
-        let parent = parent.and_then(|(parent, index)| Some((self.replica(parent)?, index)));
         let is_first_life =
             parent.as_ref().is_some_and(|(parent, at)| parent.standing().is_new(*at));
         // The other founders must hear of the split's commit now.
-        parent.inspect(|(parent, _)| parent.announce_commit());
+        let parent = parent.inspect(|(parent, _)| parent.announce_commit());
         let past = match is_first_life {
             true => Past::Intact { uncleared: BTreeSet::new() },
             false => Past::Unknown { contact: None },
@@ -132,6 +133,7 @@ impl Host {
         let applied = Some(machine.applied()).filter(|applied| !applied.is_empty());
         let applied = applied.unwrap_or_else(|| Applied::founded(&members));
         let replica = self.add(group, id, machine, applied, past).await.map_err(self.fatal())?;
+        parent.inspect(|(parent, _)| parent.add_child(&replica));
         if first_leader == id.node {
             replica.campaign_first();
         }

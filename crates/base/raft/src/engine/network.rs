@@ -13,6 +13,7 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Followers, MachineIndexes, Snapshot, Types, Vote};
@@ -38,6 +39,8 @@ pub struct Network {
     pub followers: Arc<Followers>,
     pub indexes: Arc<MachineIndexes>,
     pub host_started: Instant,
+    /// Of the groups that this replica has split off, and that may not have committed yet.
+    pub children: Arc<Mutex<Vec<Arc<MachineIndexes>>>>,
     /// Has a subscriber for each snapshot that is being sent.
     pub snapshot_senders: tokio::sync::watch::Sender<()>,
 }

@@ -52,23 +52,31 @@ impl Host {
         }
         find().ok_or_else(|| {
             if envelope.message.is_invitation() {
-                self.consider_invitation(group, to, from);
+                self.consider_invitation(group, to, from, envelope.message.shows_commit());
             }
             Refusal::UnknownReplica
         })
     }
 
-    /// Whether a replica that is not here went with a disk. One that was removed did not.
+    /// Whether a replica that is not here went with a disk, or never came. One that was removed did
+    /// not, and its absence is no answer: the asker's members are out of date.
     fn has_lost(&self, group: GroupKey, id: ReplicaId) -> bool {
         let context = &self.0.context;
         let is_empty =
             self.replica(group).is_none() && !context.wal.was_destroyed(group, id.serial);
         // A node that admits no replica does not know its incarnation yet.
-        id.incarnation < context.config.incarnation || (is_empty && !self.0.factory.admits(group))
+        let may_be_mine = self.is_mine(id) || !self.0.factory.admits(group);
+        id.incarnation < context.config.incarnation || (is_empty && may_be_mine)
     }
 
     /// A member calls a replica that is not here: a new learner, or a founder that missed a split.
-    fn consider_invitation(&self, group: GroupKey, id: ReplicaId, caller: ReplicaId) {
+    fn consider_invitation(
+        &self,
+        group: GroupKey,
+        id: ReplicaId,
+        caller: ReplicaId,
+        has_committed: bool,
+    ) {
         let context = &self.0.context;
         if !self.is_mine(id) || context.stopped.is_cancelled() {
             return;
@@ -79,7 +87,15 @@ impl Host {
             return;
         }
         if id.is_founder() {
-            let since = *self.0.missing_founders.lock().entry(group).or_insert_with(Instant::now);
+            // An empty replica takes the place of what the split would give. Until the group has
+            // committed, that may be one of too few copies.
+            let may_split = !has_committed
+                && self.0.replicas().iter().any(|replica| replica.has_undecided_entries());
+            let mut missing = self.0.missing_founders.lock();
+            let since = missing.entry(group).or_insert_with(Instant::now);
+            if may_split {
+                *since = Instant::now();
+            }
             if since.elapsed() < context.config.timing.ticks(FOUNDER_GRACE_TICKS) {
                 return;
             }

@@ -107,6 +107,7 @@ impl Replica {
             followers,
             indexes: indexes.clone(),
             host_started,
+            children: Arc::default(),
             snapshot_senders,
         };
         let adapter = MachineAdapter::new(machine.clone(), &applied, indexes.clone());
@@ -168,6 +169,18 @@ impl Replica {
 
     pub fn mark_removed(&self) {
         self.status.send_if_modified(|status| !std::mem::replace(&mut status.removed, true));
+    }
+
+    pub fn add_child(&self, child: &Self) {
+        let mut children = self.network.children.lock();
+        children.retain(|child| child.awaits_first_commit());
+        children.push(child.indexes.clone());
+    }
+
+    /// Whether its log has entries that it may yet apply, but no leader to say so.
+    pub fn has_undecided_entries(&self) -> bool {
+        let last = self.log.read().last().map_or(0, |last| last.index);
+        last > *self.indexes.applied_index.borrow() && self.status.borrow().leader.is_none()
     }
 
     /// Tells every follower of the latest commit now.

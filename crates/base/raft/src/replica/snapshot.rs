@@ -59,6 +59,10 @@ pub async fn send(
         sent += pieces.len() as u64;
         link.send(to, Message::SnapshotPieces { transfer, first, pieces }, CALL_TIMEOUT).await?;
     }
+    // The snapshot overwrites what a follower's own split would have given to the child.
+    while network.children.lock().iter().any(|child| child.awaits_first_commit()) {
+        tokio::time::sleep(timing.tick).await;
+    }
     let applied = Applied::new(snapshot.meta.last_log_id, &snapshot.meta.last_membership);
     // An install can take long, and a lost call must not: so ask again until it is answered.
     loop {

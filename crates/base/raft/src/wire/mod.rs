@@ -124,6 +124,11 @@ impl Message {
         )
     }
 
+    /// Whether it shows that a majority holds the group's state.
+    pub fn shows_commit(&self) -> bool {
+        matches!(self, Self::Append { request, .. } if request.leader_commit.is_some_and(|id| id.leader_id.term > 0))
+    }
+
     fn bytes(&self) -> u64 {
         let Self::Append { request, .. } = self else { return 64 };
         request.entries.iter().map(engine::entry_bytes).sum::<u64>() + 64

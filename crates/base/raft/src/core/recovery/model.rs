@@ -31,6 +31,7 @@ enum Flaw {
     OnlyLeadersMakeReplicas,
     LostReplicasAreSilent,
     LeadersRemoveThemselves,
+    SplitsAreSkippedEarly,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -232,12 +233,27 @@ impl World {
         from != to && (!is_slow || self.random.random_ratio(1, 8))
     }
 
+    fn may_skip_split(&self) -> bool {
+        !self.committed[CHILD].is_empty() || self.has(Flaw::SplitsAreSkippedEarly)
+    }
+
     /// Whether the call finds a replica. If not, it may make an empty one.
     fn deliver(&mut self, from: Node, to: Node, group: usize, by_leader: bool) -> bool {
         let exists = self.stored(to, group).is_some();
         let disk = &self.disks[to as usize];
         // A founder is given time to apply the split itself.
-        let is_coming = group == CHILD && (disk.split.is_some() || self.random.random_ratio(7, 8));
+        let may_split = disk.replicas[PARENT]
+            .iter()
+            .any(|parent| parent.log.iter().skip(parent.applied).any(|entry| entry.splits));
+        // A replica that has been removed is destroyed.
+        let is_removed = self.committed[PARENT]
+            .last()
+            .is_some_and(|entry| !entry.members.voters().contains(&id(to)));
+        let may_split = may_split && !is_removed;
+        let is_coming = group == CHILD
+            && (disk.split.is_some()
+                || (may_split && !self.may_skip_split())
+                || self.random.random_ratio(7, 8));
         if !exists && !disk.is_lost && !is_coming {
             if by_leader || !self.has(Flaw::OnlyLeadersMakeReplicas) {
                 self.disks[to as usize].replicas[group] = Some(Stored::default());
@@ -301,7 +317,7 @@ impl World {
                     self.replica(peer, group).1.cleared.keep_only(keeps);
                 }
                 round.handle_answer(id(peer), self.state(peer, group));
-            } else if self.disks[peer as usize].is_lost && !self.has(Flaw::LostReplicasAreSilent) {
+            } else if !self.has(Flaw::LostReplicasAreSilent) {
                 let lost = PeerState { condition: LogCondition::Lost, ..PeerState::default() };
                 round.handle_answer(id(peer), lost);
             }
@@ -423,9 +439,9 @@ impl World {
     }
 
     fn append(&mut self, node: Node, peer: Node, group: usize, own: &Stored) -> Verdict {
-        let as_snapshot: bool = self.random.random();
+        let as_snapshot = self.random.random() && self.may_skip_split();
         let (stored, memory) = self.replica(peer, group);
-        if as_snapshot && stored.log.iter().all(|entry| !entry.splits) {
+        if as_snapshot {
             stored.applied = stored.applied.max(own.applied);
         }
         (stored.log, stored.vote, memory.role) = (own.log.clone(), Some(node), Role::Follower);
@@ -634,7 +650,7 @@ impl World {
                 return Ok(());
             }
         }
-        let exists = self.nodes().any(|node| self.stored(node, group).is_some());
+        let exists = group == PARENT || self.committed[PARENT].iter().any(|entry| entry.splits);
         if exists { Err("a group never commits again") } else { Ok(()) }
     }
 }
@@ -653,6 +669,10 @@ fn run(seed: u64, flaw: Option<Flaw>) -> Verdict {
         return Ok(());
     }
     world.finish(PARENT)?;
+    // Whoever has yet to hear that the split is committed hears it now.
+    for node in world.nodes().cycle().take(4 * world.nodes().len()) {
+        world.nodes().try_for_each(|peer| world.call(node, peer, PARENT))?;
+    }
     world.finish(CHILD)
 }
 
@@ -690,5 +710,6 @@ the_model_finds! {
     a_split_that_is_applied_again_must_recover: ChildIsAlwaysNew,
     d5_any_voter_must_make_a_missing_replica: OnlyLeadersMakeReplicas,
     d8_a_lost_replica_must_answer: LostReplicasAreSilent,
+    a_split_must_not_be_skipped_before_its_child_commits: SplitsAreSkippedEarly,
     a_leader_must_hand_over_before_it_leaves: LeadersRemoveThemselves,
 }
