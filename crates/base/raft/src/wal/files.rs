@@ -240,3 +240,57 @@ fn later_format(name: &str) -> OpenError {
     let message = format!("{name} has a later format than this release reads; upgrade Keyfall");
     io::Error::new(io::ErrorKind::Unsupported, message).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use keyfall_disk::MemoryDisk;
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::GroupKey;
+
+    /// `kept` gains each record that is acknowledged, or that a start has shown.
+    fn work(disk: &MemoryDisk, random: &mut SmallRng, kept: &mut BTreeSet<GroupKey>) -> Option<()> {
+        let (mut files, replayed) = match Files::open(Arc::new(disk.clone()), false) {
+            Err(OpenError::Io(_)) if disk.has_stopped() => return None,
+            opened => opened.unwrap(),
+        };
+        assert!(kept.iter().all(|key| replayed.destroyed.contains_key(key)), "a record is lost");
+        kept.extend(replayed.destroyed.keys());
+        let record = |key: &GroupKey| Record::Destroyed(*key, 0);
+        for _ in 0..random.random_range(0..6) {
+            let key = GroupKey(random.random());
+            match random.random_range(0..5) {
+                0 | 1 => files.start_next().ok()?,
+                2 => {
+                    files.append(&Vec::from_iter(kept.iter().map(record))).ok()?;
+                    files.delete_older_files().ok()?;
+                }
+                // Two large frames, so that the file is zeroed ahead.
+                _ => {
+                    let frame = Vec::from_iter([key; 4000].iter().map(record));
+                    files.append(&frame).and_then(|()| files.append(&frame)).ok()?;
+                    kept.insert(key);
+                }
+            }
+        }
+        Some(())
+    }
+
+    #[test]
+    fn every_record_outlasts_crashes_and_power_cuts_at_any_step() {
+        for seed in 0..400 {
+            let mut random = SmallRng::seed_from_u64(seed);
+            let (mut disk, mut kept) = (MemoryDisk::new(1 << 30), BTreeSet::new());
+            for _ in 0..8 {
+                disk.stop_after(random.random_range(1..24));
+                work(&disk, &mut random, &mut kept);
+                disk =
+                    if random.random() { disk.crash() } else { disk.power_loss(random.random()) };
+            }
+        }
+    }
+}
