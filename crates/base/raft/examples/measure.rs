@@ -82,7 +82,7 @@ fn cluster(count: u32, groups: u32) -> Result<Vec<Node>> {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
             addresses.push((id, listener.local_addr()?.to_string()));
             let net = Net::listen(listener, authority.issue(id, Role::Storage)?);
-            let config = HostConfig::on_disk(
+            let config = HostConfig::new(
                 Arc::new(RealDisk::new(directory.path())?),
                 Incarnation::FIRST,
                 Role::Storage,

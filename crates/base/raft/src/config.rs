@@ -39,7 +39,7 @@ pub struct HostConfig {
 }
 
 impl HostConfig {
-    pub fn on_disk(disk: Arc<dyn Disk>, incarnation: Incarnation, role: Role) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, incarnation: Incarnation, role: Role) -> Self {
         Self {
             disk,
             incarnation,

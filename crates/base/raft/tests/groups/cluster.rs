@@ -89,7 +89,7 @@ impl Cluster {
             log_must_exist: self.disks[&node].files().contains_key("journal-1"),
             checkpoint_entries: self.checkpoint_entries,
             vote_gate: self.vote_gates.get(&node).cloned(),
-            ..HostConfig::on_disk(disk.clone(), incarnation, Role::Storage)
+            ..HostConfig::new(disk.clone(), incarnation, Role::Storage)
         };
         let journals = Journals::new(disk);
         let net = self.network.join(NodeId(node), Role::Storage);

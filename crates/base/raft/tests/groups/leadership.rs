@@ -168,7 +168,7 @@ async fn a_peer_with_another_role_is_not_heard() {
     let cluster = Cluster::of(1).await;
     let disk = Arc::new(keyfall_disk::MemoryDisk::new(1 << 20));
     let net = cluster.network.join(NodeId(2), Role::Key);
-    let config = HostConfig::on_disk(disk.clone(), Incarnation::FIRST, Role::Key);
+    let config = HostConfig::new(disk.clone(), Incarnation::FIRST, Role::Key);
     let other = Host::open(net, config, Journals::new(disk)).await.unwrap();
     cluster.group(1).add_learner(NodeId(2), Incarnation::FIRST).await.unwrap();
     seconds(5).await;

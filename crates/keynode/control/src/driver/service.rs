@@ -96,7 +96,7 @@ impl Service {
         let factory = Arc::new(OneReplica { replica: replica.clone(), confirmed: false.into() });
         let may_vote = config.may_vote.clone();
         // Control's record of a clean stop cannot be read before control runs, so none is assumed.
-        let mut host_config = HostConfig::on_disk(log, incarnation, Role::Key);
+        let mut host_config = HostConfig::new(log, incarnation, Role::Key);
         host_config.log_must_exist = !replica.applied().is_empty();
         host_config.vote_gate = Some(Arc::new(move |_| may_vote()));
         let host = Host::open(net.clone(), host_config, factory.clone()).await?;

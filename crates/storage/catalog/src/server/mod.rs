@@ -96,7 +96,7 @@ impl Ranges {
         let (founder, disk, runtime) = (member.clone(), data_dir.clone(), Handle::current());
         let open = move || open_replicas(&founder, disk, rows_in, runtime);
         let (log, replicas, arrivals) = data_dir.run(DiskQueue::Writes, open).await?;
-        let mut config = HostConfig::on_disk(log, member.incarnation(), Role::Storage);
+        let mut config = HostConfig::new(log, member.incarnation(), Role::Storage);
         config.clean_stop = member.stopped_cleanly();
         config.log_must_exist = !replicas.is_empty();
         let spaces = space::Spaces::default();
