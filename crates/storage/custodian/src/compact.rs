@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use keyfall_disk::Queue;
 use keyfall_sched::{Class, Next, Task};
 use keyfall_types::Backoff;
 use tokio::time::sleep;
@@ -30,10 +31,14 @@ impl Task for Compaction {
         let Self(rewriter) = &*self;
         let (store, member) = (&rewriter.opener.store, &rewriter.opener.member);
         rewriter.buffers.shrink();
-        let (mut segments, is_fenced, view) =
-            (store.segment_infos(), store.fenced(), member.view());
-        segments.retain(|s| !is_fenced(s.name.key) && !s.name.is_foreign(&view));
-        let plan = plan::compaction(segments, store.segment_bytes());
+        let (job_store, view) = (store.clone(), member.view());
+        // With tens of thousands of keys this takes too long for a thread that serves clients.
+        let plan = store.disk().run(Queue::Background, move || {
+            let (mut segments, is_fenced) = (job_store.segment_infos(), job_store.fenced());
+            segments.retain(|s| !is_fenced(s.name.key) && !s.name.is_foreign(&view));
+            plan::compaction(segments, job_store.segment_bytes())
+        });
+        let plan = plan.await;
         let due_bytes: u64 = plan.steps.iter().flatten().map(|s| s.live_bytes).sum();
         member.scheduler().set_need(Self::CLASS, due_bytes as f64 / CATCH_UP_IN.as_secs_f64());
         plan.seal.into_iter().for_each(|key| store.seal(key));
