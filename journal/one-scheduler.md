@@ -37,14 +37,29 @@ worst 10-second p99 of disk waits reached 40 ms, and the worst.
 | Blocks of 25 ms at the rate, doubling in 0.4 s | 77%; 16; 60 ms | 82%; 18; 49 ms |
 | Blocks of 8 ms, doubling in 0.7 s | 93%; 6; 44 ms | 88%; 1; 47 ms |
 | That, and doubling again 2 s after any first stall | 93%; 15; 48 ms | 88%; 17; 57 ms |
-| **The same, but only after a short one** | 93%; 15; 48 ms | 88%; 1; 47 ms |
+| The same, but only after a short one | 93%; 15; 48 ms | 88%; 1; 47 ms |
 | That, for a job past its deadline | The same | The same |
+| **After the run on real machines,** past the deadline | 93%; 19; 49 ms | 88%; 0; 37 ms |
 
-The steady queue gave 92% and 8 ms. Where I looked, in the third row, every window over 40 ms was the first, and the model starts with its budget empty. The last step costs the budget
-model something. It was taken because one chance stall in a job's first seconds otherwise kept a node near 100 MB/s for half a minute, and the slowest node sets the job's time.
+The steady queue gave 92% and 8 ms. Where I looked, in the third row, every window over 40 ms was the first, and the model starts with its budget empty. The early doubling costs the budget
+model something. It was kept because one chance stall in a job's first seconds otherwise kept a node near 100 MB/s for half a minute, and the slowest node sets the job's time.
 
 **Wrong guesses.** I first slowed the climb after every cut, however small. Under chance stalls that began early, a disk of 900 MB/s then averaged 57. And I
 blamed the bucket's repeated stalls on the rate, when three large blocks were emptying it again as soon as it had refilled.
+
+## On real machines
+
+Sixty aged nodes of four cores, 10.7 GB each, with the third row's pacer (c9f57b1), one run. The hosts took up to 1.4 cores from a machine. p99 was 90 and 98 ms before
+the job, and 100 and 110 during it. Over the job the median node swept at 548 MB/s, and the slowest at 210.
+
+From the job's 2nd second to its 12th, 50 nodes ran at 550 MB/s or more, and six more at 458 or more. Disks were busy with the sweep for about 60% of the time, and a
+sweep of 600 MB/s took 0.66 cores. One node, which lost 1.3 cores, ran at 335. **Three ran at 41, 59 and 77,** with next to no harm by their disks in that time.
+
+Those three had come into the job with allowances of 35 to 71 MB/s. Stalls had cut them while only compaction ran, whose bursts are too short to climb back, and
+the climb was then by a fortieth of a peak that had never been measured. Two changes followed, and **neither has run on real machines:**
+
+- An allowance that is mostly unused goes back to the first rate.
+- After a stall the rate doubles again in 2 s. It waits 11 s only once the signs of a cap add up, and a stall below the first rate is a weak sign.
 
 ## The cost of an idle job
 

@@ -26,11 +26,13 @@ const LONG_STALL_CUT: f64 = 0.15;
 const CLIMB_TAKES: Duration = Duration::from_secs(40);
 /// Above the peak, where nothing is known.
 const DOUBLES_IN: Duration = ms(700);
-/// After a stall there is no doubling for a moment. A long one, or a second within the longer time,
-/// suggests that the peak is a cap, so the rate then only creeps up to it.
-const FIRST_STALL_WARNS_FOR: Duration = Duration::from_secs(2);
-const STALL_WARNS_FOR: Duration = Duration::from_secs(30);
-const STALL_LASTS: Duration = Duration::from_secs(1);
+/// A stall may be chance, or a cap. So the rate soon doubles again to find out: at first after a
+/// moment, and once the signs of a cap add up, no more often than p99 has room for a stall.
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+const RETRY_CAP_AFTER: Duration = Duration::from_secs(11);
+const RETRY_LASTS: Duration = Duration::from_secs(3);
+const SIGNS_OF_A_CAP: u32 = 3;
+const SIGNS_FADE_AFTER: Duration = Duration::from_secs(30);
 /// Any disk is taken to give this much, so half of it is always there for a deadline.
 const FIRST_BYTES_PER_S: f64 = 100e6;
 /// What takes a tenth of a core. Below that, lag is not the background's doing, and it yields to
@@ -74,7 +76,7 @@ pub struct Pace {
     /// The highest mean so far.
     peak_bytes_per_s: f64,
     since_stall: Duration,
-    suspects_cap: bool,
+    signs_of_a_cap: u32,
     requests_per_s: f64,
     since_request: Duration,
     /// The longest of late, which fades as fast as time passes.
@@ -89,8 +91,8 @@ impl Pace {
             bytes_per_s: FIRST_BYTES_PER_S,
             mean_bytes_per_s: 0.0,
             peak_bytes_per_s: FIRST_BYTES_PER_S,
-            since_stall: STALL_WARNS_FOR,
-            suspects_cap: false,
+            since_stall: SIGNS_FADE_AFTER,
+            signs_of_a_cap: 0,
             requests_per_s: 0.0,
             since_request: CLIENTS_STAY_FOR,
             recent_lag: Duration::ZERO,
@@ -138,7 +140,9 @@ impl Pace {
             if seen.requests > 0 { Duration::ZERO } else { self.since_request + seen.elapsed };
         let harm = self.harm_in(seen);
         self.since_stall += seen.elapsed;
-        self.suspects_cap &= self.since_stall < STALL_WARNS_FOR;
+        if self.since_stall > SIGNS_FADE_AFTER {
+            self.signs_of_a_cap = 0;
+        }
         let rate = if self.has_clients() {
             self.bytes_per_s - self.cut_for(harm)
                 + self.climb_per_s() * elapsed_s.min(MEAN_OVER.as_secs_f64())
@@ -146,6 +150,10 @@ impl Pace {
             self.bytes_per_s.max(self.mean_bytes_per_s)
         };
         self.bytes_per_s = rate.max(least_bytes_per_s);
+        // Bursts of light work are too short to climb, so their cuts would add up against the next job.
+        if self.mean_bytes_per_s < self.bytes_per_s / 4.0 {
+            self.bytes_per_s = self.bytes_per_s.max(FIRST_BYTES_PER_S);
+        }
         harm
     }
 
@@ -172,8 +180,15 @@ impl Pace {
         let over_share_of_cores = (used - self.cores as f64 * BYTES_PER_S_PER_CORE).max(0.0);
         let cut = (disk * used).max((lag * used).min(over_share_of_cores));
         if cut > STALL_CUT * used && used > rate / 3.0 {
-            let is_second = (STALL_LASTS..STALL_WARNS_FOR).contains(&self.since_stall);
-            self.suspects_cap |= is_second || disk > LONG_STALL_CUT;
+            // Few disks are capped below the first rate, and hosts stall most as a job begins.
+            let signs = match used < 0.9 * FIRST_BYTES_PER_S {
+                true => 1,
+                false if disk < LONG_STALL_CUT => 2,
+                false => SIGNS_OF_A_CAP,
+            };
+            // One stall may be seen several times.
+            let earlier = if self.since_stall >= RETRY_AFTER { self.signs_of_a_cap } else { 0 };
+            self.signs_of_a_cap = self.signs_of_a_cap.max(earlier + signs).min(SIGNS_OF_A_CAP);
             self.since_stall = Duration::ZERO;
             return rate - used + cut;
         }
@@ -181,12 +196,11 @@ impl Pace {
     }
 
     fn climb_per_s(&self) -> f64 {
-        // One stall may be chance, so it is put to the test.
-        let is_unknown = self.bytes_per_s >= self.peak_bytes_per_s
-            || self.since_stall < 2 * FIRST_STALL_WARNS_FOR;
+        let pause = if self.signs_of_a_cap < SIGNS_OF_A_CAP { RETRY_AFTER } else { RETRY_CAP_AFTER };
+        let is_unknown = self.bytes_per_s >= self.peak_bytes_per_s || self.since_stall < pause + RETRY_LASTS;
         if self.bytes_per_s > 1.5 * self.mean_bytes_per_s {
             0.0
-        } else if is_unknown && !self.suspects_cap && self.since_stall > FIRST_STALL_WARNS_FOR {
+        } else if is_unknown && self.since_stall > pause {
             self.bytes_per_s * LN_2 / DOUBLES_IN.as_secs_f64()
         } else {
             self.peak_bytes_per_s / CLIMB_TAKES.as_secs_f64()
@@ -242,8 +256,22 @@ mod tests {
     }
 
     #[test]
-    fn one_stall_as_a_job_begins_does_not_hold_it_back() {
-        assert!(mean_rate(|tick, _| (if tick == 60 { 90 } else { 3 }, 0)) > 0.98 * MOST);
+    fn stalls_as_a_job_begins_do_not_hold_it_back() {
+        let is_stalled = |tick| (40..52).contains(&tick) || (160..166).contains(&tick);
+        assert!(mean_rate(|tick, _| (if is_stalled(tick) { 120 } else { 3 }, 0)) > 0.97 * MOST);
+    }
+
+    #[test]
+    fn stalls_beside_light_work_do_not_hold_back_the_next_job() {
+        let mut pace = Pace::new(4);
+        for tick in 0..11_000 {
+            // A burst of compaction every 10 s, and a stall in each.
+            let background_bytes = if tick % 1000 < 50 { 600_000 } else { 0 };
+            let long_waits = vec![ms(if tick % 1000 == 49 { 90 } else { 0 }); 16];
+            let seen = Observation { elapsed: ms(10), background_bytes, requests: 4, long_waits, lag: ms(0) };
+            pace.observe(&seen, 12e6);
+            assert!(tick % 1000 < 999 || pace.bytes_per_s() >= FIRST_BYTES_PER_S, "{pace:?}");
+        }
     }
 
     #[test]
