@@ -16,4 +16,7 @@ for 29,000 copies, and a megabyte of chunks for eight.
 | Evict other segments' keys to make room | Uniform reads would then unwrap 500 keys for each miss. Past the limit, the old cache serves alone |
 | Keep the keys on the disk, under a key of the node's | A revoked key's data could be read with no audit entry |
 
-These were weighed by arithmetic. Tests count the calls. The effect on p99, on the hits of the cache of chunks, and on a full node's memory was not measured.
+These were weighed by arithmetic. Tests count the calls. One store with six million tiny copies (`examples/sweep_speed`) peaked at 605 MiB after a sweep, against
+399 in [an earlier run](index-from-footers.md) with no keys kept. The effect on p99, on the hits of the cache of chunks, and on a whole node's memory was not measured.
+
+At first the cache shrank only as it was read, so a sweep with no readers would have added its keys to a full cache.

@@ -22,4 +22,4 @@ These were weighed by argument.
 A start also made six reads a file. It now makes one, of the last 28 KiB, and builds the index group by group instead of reading the footers twice. Segments are sealed when their key is rotated.
 
 **Measured** with `examples/start_speed`, on four cores of a machine with a load average over 100: 6,009,000 copies in 39,000 files. With 512 MiB to scan, 5.0 s, and the next
-start 3.7 s. Peak memory was 369 MiB, with the system's allocator. The inodes were cached, so a start after a reboot will be slower.
+start 3.7 s. Peak memory was 369 MiB, with the system's allocator. With the server's, and 6,000,000 tiny copies, it was 516 MiB for a moment, before any cache fills. The inodes were cached, so a start after a reboot will be slower.

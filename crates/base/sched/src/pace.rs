@@ -196,8 +196,10 @@ impl Pace {
     }
 
     fn climb_per_s(&self) -> f64 {
-        let pause = if self.signs_of_a_cap < SIGNS_OF_A_CAP { RETRY_AFTER } else { RETRY_CAP_AFTER };
-        let is_unknown = self.bytes_per_s >= self.peak_bytes_per_s || self.since_stall < pause + RETRY_LASTS;
+        let pause =
+            if self.signs_of_a_cap < SIGNS_OF_A_CAP { RETRY_AFTER } else { RETRY_CAP_AFTER };
+        let is_unknown =
+            self.bytes_per_s >= self.peak_bytes_per_s || self.since_stall < pause + RETRY_LASTS;
         if self.bytes_per_s > 1.5 * self.mean_bytes_per_s {
             0.0
         } else if is_unknown && self.since_stall > pause {
@@ -268,7 +270,13 @@ mod tests {
             // A burst of compaction every 10 s, and a stall in each.
             let background_bytes = if tick % 1000 < 50 { 600_000 } else { 0 };
             let long_waits = vec![ms(if tick % 1000 == 49 { 90 } else { 0 }); 16];
-            let seen = Observation { elapsed: ms(10), background_bytes, requests: 4, long_waits, lag: ms(0) };
+            let seen = Observation {
+                elapsed: ms(10),
+                background_bytes,
+                requests: 4,
+                long_waits,
+                lag: ms(0),
+            };
             pace.observe(&seen, 12e6);
             assert!(tick % 1000 < 999 || pace.bytes_per_s() >= FIRST_BYTES_PER_S, "{pace:?}");
         }

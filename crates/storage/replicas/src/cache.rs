@@ -1,13 +1,13 @@
 //! Hot chunks, in plaintext. A chunk never changes, so nothing here goes stale.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_types::ChunkId;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use tokio::sync::watch;
 
 /// Less what the store's data keys take, which save a call for fewer bytes.
 const CAPACITY_BYTES: u64 = 256 << 20;
@@ -28,23 +28,25 @@ impl Weighter<ChunkId, Bytes> for ByLength {
 }
 
 pub struct ChunkCache {
-    content: Cache<ChunkId, Bytes, ByLength>,
+    content: Arc<Cache<ChunkId, Bytes, ByLength>>,
     /// Large chunks are kept from their second read on. Most have no second, and their memory can
     /// then be used again while it is still in the processor's cache.
     read_once: Cache<ChunkId, ()>,
-    data_key_bytes: Arc<AtomicUsize>,
-    /// What the capacity leaves for them now.
-    left_mib: AtomicUsize,
 }
 
 impl ChunkCache {
-    pub fn new(data_key_bytes: Arc<AtomicUsize>) -> Self {
-        Self {
-            content: Cache::with_weighter(EXPECTED_CHUNKS, CAPACITY_BYTES, ByLength),
-            read_once: Cache::new(REMEMBERED_LARGE_CHUNKS),
-            data_key_bytes,
-            left_mib: AtomicUsize::new(0),
-        }
+    pub fn new(mut data_key_bytes: watch::Receiver<usize>) -> Self {
+        let content = Arc::new(Cache::with_weighter(EXPECTED_CHUNKS, CAPACITY_BYTES, ByLength));
+        let weak = Arc::downgrade(&content);
+        tokio::spawn(async move {
+            while data_key_bytes.changed().await.is_ok()
+                && let Some(content) = weak.upgrade()
+            {
+                let taken_bytes = *data_key_bytes.borrow() as u64;
+                content.set_capacity(CAPACITY_BYTES.saturating_sub(taken_bytes));
+            }
+        });
+        Self { content, read_once: Cache::new(REMEMBERED_LARGE_CHUNKS) }
     }
 
     /// Readers of one chunk at one time share a single `fetch`.
@@ -53,10 +55,6 @@ impl ChunkCache {
         chunk: &ChunkRef,
         fetch: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
-        let mib = self.data_key_bytes.load(Relaxed) >> 20;
-        if self.left_mib.swap(mib, Relaxed) != mib {
-            self.content.set_capacity(CAPACITY_BYTES.saturating_sub((mib as u64) << 20));
-        }
         if chunk.len >= LARGE_CHUNK_BYTES
             && !self.content.contains_key(&chunk.id)
             && self.read_once.get(&chunk.id).is_none()
@@ -74,5 +72,22 @@ fn detach(content: Bytes) -> Bytes {
         Bytes::copy_from_slice(&content)
     } else {
         content
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn it_makes_room_for_data_keys_even_while_nobody_reads() {
+        let data_key_bytes = watch::Sender::new(0);
+        let (cache, content) =
+            (ChunkCache::new(data_key_bytes.subscribe()), Bytes::from(vec![0; 1 << 17]));
+        (0..4096).for_each(|_| cache.content.insert(ChunkId::random(), content.clone()));
+        assert!(cache.content.weight() > 200 << 20);
+        data_key_bytes.send_replace(200 << 20);
+        tokio::task::yield_now().await;
+        assert!(cache.content.weight() <= 56 << 20);
     }
 }

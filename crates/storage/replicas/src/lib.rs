@@ -7,7 +7,6 @@ mod read;
 mod write;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use keyfall_key_client::KeyClient;
@@ -16,7 +15,7 @@ use keyfall_net::{Lane, Net, Score};
 use keyfall_proto::chunk::RecordHeader;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::NodeId;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 /// A chunk's read or write, retries included, gives up after this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
@@ -51,7 +50,7 @@ impl Replicas {
         net: Net,
         member: Member,
         keys: KeyClient,
-        data_key_bytes: Arc<AtomicUsize>,
+        data_key_bytes: watch::Receiver<usize>,
     ) -> Self {
         let watcher = member.clone();
         net.keep_links(move || links_to_storage(&watcher.view(), watcher.me()));

@@ -4,11 +4,10 @@
 //! that does not open its copy is only a miss.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use keyfall_proto::keys::DataKey;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::format::{Place, SegmentId, SegmentKey};
 use crate::store::Store;
@@ -23,7 +22,7 @@ const MAX_BYTES: usize = 208 << 20;
 pub struct DataKeys {
     /// Each segment's in order of offset.
     by_segment: Mutex<BTreeMap<SegmentId, (SegmentKey, Vec<PlacedKey>)>>,
-    bytes: Arc<AtomicUsize>,
+    bytes: watch::Sender<usize>,
 }
 
 fn bytes_of(keys: &Vec<PlacedKey>) -> usize {
@@ -31,9 +30,16 @@ fn bytes_of(keys: &Vec<PlacedKey>) -> usize {
 }
 
 impl DataKeys {
+    fn count(&self, added_bytes: usize, freed_bytes: usize) {
+        self.bytes.send_if_modified(|bytes| {
+            let old = std::mem::replace(bytes, *bytes + added_bytes - freed_bytes);
+            old >> 20 != *bytes >> 20
+        });
+    }
+
     pub fn forget(&self, segment: SegmentId) {
         let forgotten = self.by_segment.lock().remove(&segment);
-        self.bytes.fetch_sub(forgotten.map_or(0, |(_, keys)| bytes_of(&keys)), Relaxed);
+        self.count(0, forgotten.map_or(0, |(_, keys)| bytes_of(&keys)));
     }
 
     /// One segment at a time, since wiping millions of keys takes a while.
@@ -47,13 +53,13 @@ impl DataKeys {
 }
 
 impl Store {
-    /// Follows the memory that the keys take.
-    pub fn data_key_bytes(&self) -> Arc<AtomicUsize> {
-        self.0.data_keys.bytes.clone()
+    /// Follows the memory that the keys take, and wakes for each MiB.
+    pub fn data_key_bytes(&self) -> watch::Receiver<usize> {
+        self.0.data_keys.bytes.subscribe()
     }
 
     pub fn has_room_for_data_keys(&self) -> bool {
-        self.0.data_keys.bytes.load(Relaxed) < MAX_BYTES
+        *self.0.data_keys.bytes.borrow() < MAX_BYTES
     }
 
     pub fn data_key(&self, place: Place) -> Option<DataKey> {
@@ -76,7 +82,7 @@ impl Store {
             // A vector that grew by itself would leave its keys behind in freed memory.
             let mut larger = Vec::with_capacity(keys.len() + new.len().max(keys.len() / 8));
             larger.extend_from_slice(keys);
-            self.0.data_keys.bytes.fetch_add(bytes_of(&larger) - bytes_of(keys), Relaxed);
+            self.0.data_keys.count(bytes_of(&larger), bytes_of(keys));
             *keys = larger;
         }
         for placed in new {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyfall_control::state::Gap;
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::operator::{Destruction, NodeChange, Steer};
+use keyfall_proto::operator::{Destruction, Steer};
 use keyfall_s3_client::{Method, Request};
 use keyfall_sim::clients::{OpenPut, Piece, elements, random_body, request};
 use keyfall_sim::cluster::{Crash, LOCKED_BUCKET, PLAIN_BUCKET};
@@ -96,12 +96,12 @@ fn rule_4_one_lone_old_key_copy_blocks_destruction_wherever_it_is() {
             operator::steer(cluster, Steer::Pause).await.unwrap();
             holder.start(cluster);
             if place == FormerMember {
-                operator::change_node(cluster, holder.id, NodeChange::Drain).await.unwrap();
+                // A drain would erase the disk.
+                let target = scene.placement(chunk.group).1[0].id;
+                scene.take_steps(vec![scene.step_to_move(chunk.group, holder.id, target)]).await;
                 let has_left =
                     || !cluster.control.view().groups[&chunk.group].has_member(holder.id);
                 eventually("the move", has_left).await;
-                // A drain that went on would erase the disk.
-                operator::change_node(cluster, holder.id, NodeChange::Resume).await.unwrap();
             }
 
             assert_refused(&scene, place).await;
@@ -114,7 +114,6 @@ fn rule_4_one_lone_old_key_copy_blocks_destruction_wherever_it_is() {
 
             operator::steer(cluster, Steer::Resume).await.unwrap();
             eventually("the destruction", || scene.is_destroyed()).await;
-            operator::change_node(cluster, holder.id, NodeChange::Resume).await.unwrap();
             match open {
                 Some(Open::Put(put)) => drop(put),
                 Some(Open::Upload(abort)) => {
