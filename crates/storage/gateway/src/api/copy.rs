@@ -182,7 +182,7 @@ impl Caller {
     ) -> S3Result<Staged> {
         let size = source.selected.bytes.end - source.selected.bytes.start;
         check_body_size(size)?;
-        let _buffers = self.buffers(2 * data::window_bytes(size)).await?;
+        let _buffers = self.buffers(data::window_bytes(size)).await?;
         let bytes = data::download(&self.backend, source.name, source.selected).await?;
         let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
         let staged = data::stage(&self.backend, to, size, algorithm, bytes).await?;

@@ -93,11 +93,6 @@ fn activity_of(change: &ObjectChange) -> Activity {
 }
 
 impl Backend {
-    /// Whether a body that has `in_flight` chunks under way may start another.
-    fn may_add_chunk(&self, in_flight: usize) -> bool {
-        in_flight < CHUNKS_IN_FLIGHT
-    }
-
     pub async fn read<T: TryFrom<Answer>>(&self, query: Query) -> Result<T, Failure> {
         answer_of(uncontained(pin!(self.catalog.read(query))).await)
     }

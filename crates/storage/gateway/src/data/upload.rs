@@ -15,7 +15,7 @@ use keyfall_types::{FormatVersion, KeyVersion};
 use s3s::{S3Result, s3_error};
 use tokio::task::JoinHandle;
 
-use super::Backend;
+use super::{Backend, CHUNKS_IN_FLIGHT};
 use crate::checksum::Digests;
 use crate::error::{not_stored, unavailable};
 
@@ -114,9 +114,7 @@ impl Chunks {
 
     /// Sends the chunk on its way first, and hashes it while the replicas sync.
     async fn store(&mut self, chunk: Bytes, digests: &mut Digests) -> S3Result {
-        while !self.backend.may_add_chunk(self.storing.len()) {
-            self.wait_until_storing(self.storing.len() - 1).await?;
-        }
+        self.wait_until_storing(CHUNKS_IN_FLIGHT - 1).await?;
         let (backend, owner, plain) = (self.backend.clone(), self.owner.clone(), chunk.clone());
         self.storing.push_back(tokio::spawn(async move {
             backend.replicas.write(&owner, plain).await.map_err(not_stored)

@@ -1,4 +1,4 @@
-//! Who is asking, whether they may, and whether there is room for them.
+//! Who is asking, and whether they may.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,7 +15,6 @@ use s3s::{S3Result, s3_error};
 use super::body::{DocumentCheck, Exchange};
 use super::guards::{self, Parameters};
 use super::signature::{Chain, Claim};
-use crate::admission::Gate;
 use crate::api::{self, Caller};
 use crate::budget::Share;
 use crate::checksum::Claims;
@@ -51,16 +50,13 @@ pub(super) async fn authenticate(
 }
 
 /// Runs once the signature holds, and before any of the body is read.
-pub(super) struct Admission {
-    pub requests: Arc<Gate>,
-}
+pub(super) struct Rights;
 
 #[async_trait]
-impl S3Access for Admission {
+impl S3Access for Rights {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
         let caller: Caller = request.extensions_mut().remove().expect("the front adds it");
         check_operation(request, &caller)?;
-        let pass = self.requests.admit(caller.tenant).await?;
         let operation = request.s3_op().name();
         let is_timed =
             matches!(operation, "GetObject" | "HeadObject" | "PutObject" | "DeleteObject");
@@ -73,8 +69,7 @@ impl S3Access for Admission {
         let extensions = request.extensions_mut();
         extensions.insert(caller);
         let mut state = extensions.get::<Exchange>().expect("the front adds it").lock();
-        (state.is_timed, state.document) = (is_timed, document);
-        (state.pass, state.document_memory) = (Some(pass), memory);
+        (state.is_timed, state.document, state.document_memory) = (is_timed, document, memory);
         Ok(())
     }
 }

@@ -13,8 +13,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, EXPECT};
-use http::{HeaderValue, Method, Request, StatusCode};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
 use hyper::body::Body as _;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
@@ -46,6 +47,7 @@ pub(crate) struct Front {
     member: Member,
     keys: KeyClient,
     pub backend: Arc<Backend>,
+    gate: Arc<Gate>,
     pub limits: Limits,
     metrics: Metrics,
 }
@@ -59,17 +61,17 @@ impl Front {
     ) -> Self {
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_XML_BYTES as usize;
-        let requests = Gate::new(config.limits.requests);
+        let gate = Gate::new(config.limits.requests);
         let mut s3 = S3ServiceBuilder::new(Operations);
         s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits))));
         // s3s sees no signature, but checks access only if it has this.
         s3.set_auth(SimpleAuth::new());
-        s3.set_access(access::Admission { requests });
+        s3.set_access(access::Rights);
         if let Some(domain) = &config.domain {
             s3.set_host(guards::Domain(domain.to_ascii_lowercase()));
         }
         let metrics = Metrics::register(&member);
-        Self { s3: s3.build(), member, keys, backend, limits: config.limits.clone(), metrics }
+        Self { s3: s3.build(), member, keys, backend, gate, limits: config.limits.clone(), metrics }
     }
 
     pub async fn handle(&self, request: Request<Body>) -> HttpResponse {
@@ -129,6 +131,13 @@ impl Front {
         let (mut caller, chain) =
             access::authenticate(&self.backend, &self.keys, &head, &parameters).await?;
         exchange.lock().access_key = Some(caller.access_key.0.clone());
+        match self.gate.admit(caller.tenant).await {
+            Ok(pass) => exchange.lock().pass = Some(pass),
+            Err(refusal) => {
+                exchange.lock().body_unread &= !self.discard_if_small(&head.headers, body);
+                return Err(refusal);
+            }
+        }
         caller.withheld = guards::prepare(&mut head, &parameters)?;
         let payload = Payload::of(&mut head.headers, chain)?;
         let body = RequestBody::new(body, payload, exchange.clone(), self.limits.client_timeout);
@@ -150,6 +159,17 @@ impl Front {
             tracing::error!(?error, "an S3 response could not be encoded");
             s3_error!(InternalError, "The response could not be encoded.")
         })
+    }
+
+    /// Skips, behind the answer, a body that is on its way. That costs less than a new connection.
+    fn discard_if_small(&self, headers: &HeaderMap, mut body: Body) -> bool {
+        let bytes = api::number_header(headers, CONTENT_LENGTH.as_str()).unwrap_or(0);
+        let is_small = (1..=SMALL_BYTES).contains(&bytes) && !headers.contains_key(EXPECT);
+        if is_small {
+            let discard = async move { while let Some(Ok(_)) = body.next().await {} };
+            tokio::spawn(tokio::time::timeout(self.limits.client_timeout, discard));
+        }
+        is_small
     }
 }
 
