@@ -10,14 +10,17 @@ for the old layout, so it stands in well for the real count. One run each:
 |---|---|---|---|---|
 | None: seven ranges a node | 982 | 702 | 13 | |
 | All of a leader's ranges on the same five voters | 952 | 674 | 13 | No |
-| **Ranges of 512 MiB: one a node** | **594** | 326 | 4 | Yes |
+| **Larger ranges: one a node** | **594** | 326 | 4 | Yes |
 | Both | 594 | 326 | 4 | No |
 
 **Wrong guess.** I expected shared voters to save most of the difference. Messages travel together only if they leave in the same moment, and at 40 requests a second for each
 range they seldom do. Fixed teams would also make three failed nodes stop all their ranges at once.
 
-Batching garbage by node could save at most the 4 calls that are left, so it was not built. Ranges of 1 GiB would save nothing, since a range splits at 300 requests a second
-and a node brings 279. The cost of 512 MiB is in `docs/scaling.md`: a move takes 23 s, and no client noticed. A cluster founded by 0.1.0 keeps its setting and its ranges.
+Batching garbage by node could save at most the 4 calls that are left, so it was not built. A cluster founded by 0.1.0 keeps its setting and its ranges.
+
+**Second wrong guess.** I first chose 512 MiB, from seven ranges a node at 64 MiB. But 60 real machines with the old limit, scaled to their data, made 18 a node: 1,104 splits by size and 26
+by load. That implies larger rows and emptier ranges than I had assumed, and over two ranges a node at 512 MiB. So the limit is 1 GiB. A move took 23 s at 2.6 million objects and 36 s at 5 million, with no error;
+`docs/scaling.md` has the rest.
 
 ## Merging
 

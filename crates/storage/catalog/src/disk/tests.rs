@@ -8,7 +8,7 @@ use keyfall_raft::{Entry, Machine, ReplicaId};
 use keyfall_types::{Incarnation, NodeId, RangeId, TenantId, Timestamp};
 
 use super::*;
-use crate::machine::{Order, Stamp};
+use crate::machine::{Order, Split, Stamp};
 use crate::store::{RowScan, RowStore, RowView, RowsIn, Writes};
 use crate::wire::{Commit, Progress, encode};
 
@@ -178,4 +178,69 @@ fn had_unsynced_bytes(path: &std::path::PathBuf) -> bool {
     let before = cancelled();
     std::fs::write(path, []).unwrap();
     cancelled() != before
+}
+
+fn open_on(disk: &MemoryDisk) -> Database {
+    let disk: Arc<dyn Disk> = Arc::new(disk.clone());
+    Database::open(RowsIn::Memory.open(&disk).unwrap(), disk, Incarnation::FIRST).unwrap()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Found,
+    MakeDurable,
+    Split,
+    Supersede,
+    Erase,
+}
+
+#[tokio::test]
+async fn each_step_that_raft_or_control_relies_on_outlasts_a_power_cut() {
+    const STEPS: [Step; 5] =
+        [Step::Found, Step::MakeDurable, Step::Split, Step::Supersede, Step::Erase];
+    let stored = |database: &Database| {
+        [keys::HEADERS, b"l"].map(|prefix| database.view().under(prefix).unwrap())
+    };
+    for (step, seed) in STEPS.into_iter().flat_map(|step| (0..16).map(move |seed| (step, seed))) {
+        let disk = MemoryDisk::new(1 << 20);
+        let (home, replica) = found_in(open_on(&disk));
+        match step {
+            Step::Found => {}
+            Step::MakeDurable => {
+                install(&replica, bucket(1), 2).await;
+                replica.make_durable().await.unwrap();
+            }
+            Step::Split => {
+                let (at, founders) =
+                    (bucket(1).home(), vec![ReplicaId::founder(ME, Incarnation::FIRST)]);
+                let split = Split {
+                    at,
+                    child: RangeId(2),
+                    founders,
+                    left_bytes: 0,
+                    right_bytes: 0,
+                    scatter: false,
+                };
+                let entry =
+                    Entry { index: 2, term: 1, command: Order::Split(split).encode().into() };
+                replica.apply(vec![entry], replica.applied()).await.unwrap();
+            }
+            Step::Supersede => replica.supersede(None, 100).await.unwrap(),
+            Step::Erase => replica.erase().await.unwrap(),
+        }
+        let before = stored(&home.database);
+        assert_eq!(stored(&open_on(&disk.power_loss(seed))), before, "{step:?}, seed {seed}");
+        home.close().await;
+    }
+}
+
+#[test]
+fn a_damaged_mark_that_was_forgotten_stays_gone_after_a_power_cut() {
+    for seed in 0..16 {
+        let disk = MemoryDisk::new(1 << 20);
+        let data_dir: Arc<dyn Disk> = Arc::new(disk.clone());
+        data_dir.replace_file("catalog.mark", b"damaged").unwrap();
+        Database::forget_damaged_mark(&data_dir).unwrap();
+        open_on(&disk.power_loss(seed));
+    }
 }

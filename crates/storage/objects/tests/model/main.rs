@@ -2,6 +2,7 @@
 
 mod buckets;
 mod contents;
+mod exposed;
 mod formats;
 mod locks;
 mod ranges;

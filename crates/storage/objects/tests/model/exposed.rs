@@ -1,0 +1,88 @@
+//! The list of what a job exposed.
+
+use std::collections::BTreeSet;
+
+use keyfall_objects::*;
+use keyfall_proto::catalog::{Position, Span};
+use keyfall_proto::control::SurveyCounts;
+use keyfall_proto::exposure::{ExposedPage, Exposure};
+use keyfall_types::{JobId, KeyVersion, VersionId};
+
+use crate::ranges::{Ranges, answer, bucket};
+
+fn job(id: u64) -> Exposure {
+    Exposure { job: JobId(id), through: KeyVersion(1), except: BTreeSet::new() }
+}
+
+fn put(ranges: &mut Ranges, key: &str, key_version: u32) -> VersionId {
+    let body = Body { key_versions: [KeyVersion(key_version)].into(), ..ranges.body(&[1]) };
+    let (attributes, commit) = (Attributes::default(), ranges.commit());
+    let command =
+        Command::Object(bucket().object(key), ObjectChange::Put { body, attributes, commit });
+    apply_fast(ranges, command).version.unwrap()
+}
+
+/// Without the copy of all rows that `Ranges::write` makes.
+fn apply_fast(ranges: &mut Ranges, command: Command) -> Changed {
+    let at = command.position();
+    let (span, rows) = ranges.all.iter_mut().find(|(span, _)| span.contains(&at)).unwrap();
+    answer(apply(rows, span, Clock::default(), command)).unwrap()
+}
+
+fn counts(ranges: &Ranges, exposure: &Exposure) -> SurveyCounts {
+    let mut sum = SurveyCounts::default();
+    for (span, rows) in &ranges.all {
+        let mut rest = Some(span.clone());
+        while let Some(span) = rest {
+            let census = extents::census(rows, &span, Some(exposure), Clock::default(), 700);
+            (sum, rest) = (sum + census.counts, census.rest);
+        }
+    }
+    sum
+}
+
+#[test]
+fn each_version_is_listed_once_though_versions_go_between_the_pages() {
+    let mut ranges = Ranges::with_bucket(true);
+    ranges.split("m");
+    let keys =
+        (0..3000).map(|n| format!("a{n}")).chain((0..5000).map(|_| "b".into())).chain(["z".into()]);
+    let mut live: Vec<_> = keys.map(|key| (put(&mut ranges, &key, 1), key)).collect();
+    let mut expected: Vec<_> = live.iter().map(|(id, key)| (key.clone(), id.to_string())).collect();
+    put(&mut ranges, "c", 2);
+    let before = counts(&ranges, &job(1));
+
+    let (mut listed, mut next) = (Vec::new(), Some(Span::of_tenant(bucket().tenant).start));
+    while let Some(from) = next {
+        let query = Query::Exposed((bucket().tenant, job(1), from, Clock::default()));
+        let page: ExposedPage = answer(ranges.read(query)).unwrap();
+        listed.extend(page.versions.into_iter().map(|one| (one.key, one.version_id)));
+        next = page.next.map(Position);
+        let mut nth = 0;
+        for (id, key) in live.extract_if(.., |_| {
+            nth += 1;
+            nth % 3 == 0
+        }) {
+            let commit = Commit { exposure: Some(job(1)), ..Commit::default() };
+            let delete =
+                ObjectChange::Delete { version: Some(id), bypass_governance: false, commit };
+            apply_fast(&mut ranges, Command::Object(bucket().object(key), delete));
+        }
+    }
+    listed.sort();
+    expected.sort();
+    assert!(listed == expected, "{} listed, of {}", listed.len(), expected.len());
+    let after = counts(&ranges, &job(1));
+    assert_eq!((after.exposed_versions, after.exposed_digest), (8001, before.exposed_digest));
+
+    // The next job does not list what went before it, and its rows can go.
+    assert_eq!(counts(&ranges, &job(2)).exposed_versions, live.len() as u64);
+    for (span, rows) in &mut ranges.all {
+        assert!(exposed::outdated(rows, span, JobId(1)).0.is_empty());
+        while exposed::next_tenant(rows, span).is_some() {
+            let (keys, _) = exposed::outdated(rows, span, JobId(2));
+            keys.iter().for_each(|key| exposed::forget(rows, key, JobId(2)));
+        }
+    }
+    assert_eq!(counts(&ranges, &job(1)).exposed_versions, live.len() as u64);
+}
