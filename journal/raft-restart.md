@@ -54,14 +54,14 @@ committed entry. The first seed that fails with each part taken out:
 | Doubtful logs do not count | 23 |
 | A leader commits before it is cleared | 26 |
 | A lost replica answers (no leader) | 35 |
-| Any member makes a missing replica (no leader) | 36 |
 | A crash withdraws every clearance | 58 |
 | A leader hands over before it leaves (no leader) | 121 |
+| Any member makes a missing replica (no leader) | 146 |
 | A split that is applied again recovers; also after a clean stop | 382; 382 |
 | No split is skipped before its child commits (the child is lost) | 6,640 |
 | The highest term | 6,737 |
 
-With events drawn evenly, three parts were not missed in 50,000 seeds. Two aimed events mended that for two: "answer, forget and recover at once", and "go back to before the split".
+With the whole rule, 400,000 seeds pass; CI runs 3,000. With events drawn evenly, the removal of three parts went unnoticed in 50,000 seeds. Two aimed events mended that for two: "answer, forget and recover at once", and "go back to before the split".
 The third, that a learner's log sets no floor, has only a unit test.
 
 **A wrong guess.** With clearance, a leader that removes itself loses nothing, so handing over first seemed needless. The model disagreed: if the last entry of the

@@ -81,7 +81,8 @@ impl Service {
         self.handle(Self::administer);
         self.handle(Self::record_lock_release);
         self.handle(|service, _, IsRecovering| async move {
-            service.group().is_ok_and(|group| group.status().recovering)
+            let status = service.group().map(|group| group.status());
+            status.is_ok_and(|status| status.recovering || !status.waiting_for.is_empty())
         });
         self.handle(|service, _, RevokeAccessKey { order, tenant, access_key }| async move {
             let tenant = service.read().await?.tenant_named(&tenant)?;
