@@ -375,6 +375,12 @@ paths:
       responses:
         "200": { description: The key, content: { application/json: { schema: { type: object, properties: { tenant: { type: string }, key: { $ref: "#/components/schemas/Key" } } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/unused-keys:
+    get:
+      summary: The retired versions that no storage node has data under, of tenants with no open job
+      responses:
+        "200": { description: By tenant, content: { application/json: { schema: { type: array, items: { type: object, properties: { tenant: { type: string }, versions: { type: array, items: { type: integer } } } } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/audit/close:
     post:
       summary: Have every key node begin a new chain, for `keyfall audit archive`

@@ -247,3 +247,15 @@ async fn b2_a_key_node_that_is_drained_erases_its_keys_and_its_root_key() {
     assert!(left.iter().all(|file| file.ends_with("roster")) && !root_key(&nodes[2]).exists());
     read(&s3[1], "first").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn e11_retired_versions_are_pruned_unless_data_is_under_them() {
+    let (cluster, s3, _) = with_an_object().await;
+    for _ in 0..3 {
+        cluster.run("key rotate acme");
+    }
+    assert_eq!(cluster.json("key prune --all --yes")[0]["versions"], serde_json::json!([2, 3]));
+    let pruned = ["retired", "destroyed", "destroyed", "retired", "active"];
+    eventually("the destruction", || (cluster.key_states("acme") == pruned).then_some(()));
+    read(&s3[1], "first").await;
+}

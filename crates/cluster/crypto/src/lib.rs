@@ -7,4 +7,6 @@ pub use record::{
     OpenError, TAG_BYTES, digest, header_for, open, open_in_place, open_into, rekeyed, seal,
     seal_in_place,
 };
-pub use wrap::{RootKey, SealedKey, TenantKey, derive_secret, fingerprint, node_sealing_key, random_material};
+pub use wrap::{
+    RootKey, SealedKey, TenantKey, derive_secret, fingerprint, node_sealing_key, random_material,
+};

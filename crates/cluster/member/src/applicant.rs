@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keyfall_disk::{Disk, Queue};
 use keyfall_net::Net;
 use keyfall_proto::control::ControlError;
-use keyfall_proto::lease::{DiskMark, Register, Registered, WhichProcess};
+use keyfall_proto::lease::{DiskMark, REGISTERS, Register, Registered, WhichProcess};
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{FormatVersion, Incarnation, NodeId, Start};
 use parking_lot::Mutex;
@@ -159,7 +159,9 @@ impl Applicant {
         let MemberConfig { name, kind, address, zone, .. } = self.config.clone();
         let (nonce, disk, reads) = (self.nonce, self.mark, FormatVersion::NEWEST);
         let follows = Some(Start(0));
-        let mut request = Register { nonce, name, kind, address, zone, disk, reads, follows };
+        let identity = self.finder.net().identity().map(|identity| identity.sign(REGISTERS));
+        let mut request =
+            Register { nonce, name, kind, address, zone, disk, reads, follows, identity };
         loop {
             match self.finder.call(request.clone(), CALL_PATIENCE).await {
                 Ok(registered) => return Ok(registered),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use keyfall_net::pki::Signature;
 use keyfall_net::requests;
 use keyfall_types::{
     DiskCounter, FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, TenantId,
@@ -46,7 +47,12 @@ pub struct Register {
     /// that has died cannot unseat a later one.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub follows: Option<Start>,
+    /// The caller's signature of [`REGISTERS`], which shows control the terms of its identity.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub identity: Option<Signature>,
 }
+
+pub const REGISTERS: &[u8] = b"keyfall register";
 
 /// The nonce of the process that answers, unless that is about to end.
 #[derive(Clone, Debug, Serialize, Deserialize)]

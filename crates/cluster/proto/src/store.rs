@@ -76,7 +76,12 @@ pub struct MendCopies {
     pub chunks: Vec<ChunkRef>,
 }
 
+/// The key versions that the node has a segment under. A hint, and never part of a proof.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionsInUse;
+
 requests! {
+    VersionsInUse => Vec<(keyfall_types::TenantId, keyfall_types::KeyVersion)>, "store.versions", Background, [Key];
     PutCopy => Result<(), StoreError>, "store.put", Foreground, [Storage] {
         fn attachment(&mut self) -> Option<&mut Bytes> {
             Some(&mut self.record.ciphertext)

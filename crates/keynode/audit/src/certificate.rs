@@ -83,7 +83,7 @@ pub fn verify(json: &str, trust: &Trust) -> Result<Verified, CertificateError> {
         if peer.role != Role::Key {
             return Err(CertificateError::NotAKeyNode(peer));
         }
-        let quorum = signature.quorum();
+        let quorum = signature.terms().quorum;
         needed = needed.max(quorum.map_or(1, |quorum| quorum.signers));
         signers.extend(quorum.is_none_or(|quorum| quorum.votes).then_some(peer.node));
         peers.push(peer);
@@ -158,7 +158,7 @@ impl<'de> Visitor<'de> for CanonicalVisitor {
 
 #[cfg(test)]
 mod tests {
-    use keyfall_net::pki::{Authority, Quorum};
+    use keyfall_net::pki::{Authority, Quorum, Terms};
     use serde_json::json;
 
     use super::*;
@@ -227,7 +227,8 @@ mod tests {
     fn b3_a_certificate_takes_as_many_voters_as_their_identities_say() {
         let authority = Authority::generate().unwrap();
         let issue = |node, votes| {
-            authority.issue_for_key_node(NodeId(node), &[], Quorum { signers: 2, votes }).unwrap()
+            let terms = Terms { quorum: Some(Quorum { signers: 2, votes }), join_by: None };
+            authority.issue_with(NodeId(node), Role::Key, &[], terms).unwrap()
         };
         let (one, renewed, two, learner) =
             (issue(1, true), issue(1, true), issue(2, true), issue(3, false));

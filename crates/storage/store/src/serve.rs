@@ -1,8 +1,10 @@
 //! The calls that other nodes make of the store. The custodian serves reads.
 
+use std::collections::BTreeSet;
+
 use keyfall_net::Net;
 use keyfall_proto::chunk::{ChunkRef, RecordHeader};
-use keyfall_proto::store::{ConfirmCopies, DropCopies, PutCopy, StoreError};
+use keyfall_proto::store::{ConfirmCopies, DropCopies, PutCopy, StoreError, VersionsInUse};
 use keyfall_types::NodeId;
 
 use crate::bulk::ENTRIES_PER_LOCK;
@@ -20,6 +22,12 @@ impl Store {
         net.handle(move |peer, call: PutCopy| {
             observe_write(peer.node, &call.record.header);
             store.clone().put(call)
+        });
+        let store = self.clone();
+        net.handle(move |_, VersionsInUse| {
+            let keys = store.segment_infos().into_iter().map(|info| info.name.key);
+            let versions: BTreeSet<_> = keys.map(|key| (key.tenant, key.version)).collect();
+            std::future::ready(versions.into_iter().collect())
         });
         let store = self.clone();
         net.handle(move |_, call: ConfirmCopies| store.clone().witness(call));

@@ -44,6 +44,14 @@ pub enum Command {
         #[arg(long, short)]
         yes: bool,
     },
+    /// Revoke the retired versions that no data is under, and have them destroyed on proof
+    Prune {
+        #[command(flatten)]
+        tenants: TenantsArg,
+        /// Do not ask
+        #[arg(long, short)]
+        yes: bool,
+    },
     /// Destroy revoked versions on proof. Without proof, exits 3 and names each blocker
     Destroy(DestroyArgs),
 }
@@ -123,6 +131,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 },
             )
         }
+        Command::Prune { tenants, yes } => super::prune::run(&api, &tenants, yes, out).await,
         Command::Find(args) => super::find_key::run(&api, args, out).await,
         Command::Destroy(args) => destroy(&api, args, session).await,
     }

@@ -12,6 +12,7 @@ mod find_key;
 pub mod key;
 pub mod node;
 mod progress;
+mod prune;
 pub mod reprotect;
 pub mod root_key;
 pub mod settings;

@@ -36,8 +36,8 @@ pub struct Bundle {
     pub genesis: Option<Genesis>,
 }
 
-/// An old token would bring back admins and CAs that were withdrawn since. The time does not bind a
-/// thief, who can read the private keys.
+/// An old token would bring back admins and CAs that were withdrawn since. Control goes by the same
+/// time in the identities, which only the CA can change.
 #[derive(Serialize, Deserialize)]
 struct Token {
     expires_at: Timestamp,

@@ -12,10 +12,11 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keyfall_net::pki::{Authority, Quorum, Trust};
+use keyfall_net::pki::{Authority, Identity, Quorum, Terms, Trust};
 use keyfall_node::{TRUST_FILE, identity_file, read_toml};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
+use keyfall_types::Timestamp;
 
 use super::bundle::{self, Bundle, GENESIS_FILE, IDENTITY_DIR, create_private_dir, write_toml};
 use super::inventory::{FORMAT, check_name};
@@ -83,7 +84,7 @@ impl ClusterDir {
         for node in &cluster.inventory.nodes {
             let genesis = (node.kind == NodeKind::KeyVoter).then(|| genesis.clone());
             cluster
-                .bundle(node, cluster.issue(&authority, node)?, genesis)?
+                .bundle(node, cluster.issue(&authority, node, None)?, genesis)?
                 .install(&cluster.node_dir(&node.name))?;
         }
         cluster.write_client_config(&cluster.client_config_path(), token)?;
@@ -130,7 +131,7 @@ impl ClusterDir {
     pub fn add(&mut self, new: NewNode) -> Result<NodeEntry> {
         let authority = Authority::load(&self.authority_path())?;
         let node = self.inventory.add(new)?;
-        self.bundle(&node, self.issue(&authority, &node)?, None)?
+        self.bundle(&node, self.issue(&authority, &node, None)?, None)?
             .install(&self.node_dir(&node.name))?;
         self.save()?;
         if node.kind == NodeKind::KeyVoter {
@@ -162,16 +163,32 @@ impl ClusterDir {
         self.bundle(node, identities, genesis.as_deref().map(read_toml).transpose()?)
     }
 
+    /// For a join token: the same, with identities of its own that name their deadline.
+    pub fn bundle_to_join_by(&self, node: &NodeEntry, deadline: Timestamp) -> Result<Bundle> {
+        let (mut bundle, authority) =
+            (self.current_bundle(node)?, Authority::load(&self.authority_path())?);
+        // Between `pki new-ca` and `pki renew` the nodes do not yet trust the only CA that can issue.
+        if Identity::from_pem(&bundle.identities[0], authority.trust().clone()).is_ok() {
+            bundle.identities = self.issue(&authority, node, Some(deadline))?;
+        }
+        Ok(bundle)
+    }
+
     /// Brings a node's folder up to date, with new certificates if `authority` is given.
     pub fn refresh(&self, node: &NodeEntry, authority: Option<&Authority>) -> Result<()> {
         let mut bundle = self.current_bundle(node)?;
         if let Some(authority) = authority {
-            bundle.identities = self.issue(authority, node)?;
+            bundle.identities = self.issue(authority, node, None)?;
         }
         bundle.install(&self.node_dir(&node.name))
     }
 
-    fn issue(&self, authority: &Authority, node: &NodeEntry) -> Result<Vec<String>> {
+    fn issue(
+        &self,
+        authority: &Authority,
+        node: &NodeEntry,
+        join_by: Option<Timestamp>,
+    ) -> Result<Vec<String>> {
         let mut hosts = vec![node.host.clone()];
         if node.is_storage() {
             hosts.extend_from_slice(&self.inventory.s3_hosts);
@@ -179,15 +196,10 @@ impl ClusterDir {
         if node.listen(node.port).ip().is_loopback() {
             hosts.push("localhost".into());
         }
-        if !node.is_storage() {
-            let quorum =
-                Quorum { signers: self.signers()?, votes: node.kind == NodeKind::KeyVoter };
-            return Ok(vec![
-                authority.issue_for_key_node(node.id, &hosts, quorum)?.secret_pem().into(),
-            ]);
-        }
+        let quorum = Quorum { signers: self.signers()?, votes: node.kind == NodeKind::KeyVoter };
+        let terms = Terms { quorum: (!node.is_storage()).then_some(quorum), join_by };
         let issue =
-            |role| Ok(authority.issue_for_hosts(node.id, role, &hosts)?.secret_pem().into());
+            |role| Ok(authority.issue_with(node.id, role, &hosts, terms)?.secret_pem().into());
         bundle::roles(node).iter().copied().map(issue).collect()
     }
 

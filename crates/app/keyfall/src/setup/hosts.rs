@@ -164,7 +164,7 @@ fn report(cluster: &ClusterDir, nodes: &[NodeEntry], out: Output) -> Result<()> 
 #[derive(clap::Args)]
 pub struct Token {
     name: String,
-    /// How long `keyfall join` accepts it
+    /// How long `keyfall join` accepts it. A new node must also have started by then
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
     valid_for: Duration,
     #[command(flatten)]
@@ -175,7 +175,8 @@ pub fn token(args: &Token, out: Output) -> Result<()> {
     let cluster = ClusterDir::open(&args.at.dir)?;
     ensure!(args.valid_for <= LONGEST_TOKEN_LIFE, "--valid-for may be 30 days at most");
     let expires_at = Timestamp::now().plus(args.valid_for);
-    let token = cluster.current_bundle(cluster.find(&args.name)?)?.into_token(expires_at)?;
+    let token =
+        cluster.bundle_to_join_by(cluster.find(&args.name)?, expires_at)?.into_token(expires_at)?;
     out.report(&json!({ "token": token, "expires_at": expires_at }), || &token)
 }
 

@@ -150,3 +150,28 @@ async fn d18_a_drained_node_has_no_ciphertext_and_no_certificate_lists_it() {
     assert_eq!(cluster.json("certificate list acme")[0]["disks_outstanding"], 0);
     assert_filled(&client).await;
 }
+
+#[test]
+fn b4_control_refuses_an_expired_token_whose_date_was_edited() {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+    let cluster = Cluster::up(3);
+    cluster.run("node add late=127.0.0.1 --role key-learner --dir .");
+    let token = cluster.run("node token late --valid-for 1ms --dir .");
+    let json = BASE64_URL_SAFE_NO_PAD.decode(token.trim().strip_prefix("kfj1_").unwrap()).unwrap();
+    let mut json: serde_json::Value = serde_json::from_slice(&json).unwrap();
+    json["expires_at"] = "2999-01-01T00:00:00Z".into();
+    json["bundle"]["config"]["data_dir"] = "data".into();
+    cluster
+        .run(&format!("join kfj1_{} --dir host", BASE64_URL_SAFE_NO_PAD.encode(json.to_string())));
+    assert_says(cluster.try_run("server --config host/keyfall.toml"), 1, &["token expired"]);
+    assert_eq!(keyfall_testing::files_under(&cluster.dir().join("host/data/keys")).len(), 0);
+
+    let token = cluster.run("node token late --dir .");
+    cluster.run(&format!("join {token} --dir host"));
+    let mut node = cluster.command("server --config host/keyfall.toml").spawn().unwrap();
+    let has_joined = || cluster.run("node list").contains("late").then_some(());
+    let joined =
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| eventually("it", has_joined)));
+    node.kill().and(node.wait()).unwrap();
+    joined.unwrap();
+}

@@ -10,7 +10,7 @@ use rcgen::{
 };
 use zeroize::Zeroizing;
 
-use super::{DOMAIN, Identity, PkiError, Quorum, Trust, files, holder_name, invalid};
+use super::{DOMAIN, Identity, PkiError, Terms, Trust, files, holder_name, invalid};
 use crate::{Peer, Role};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -78,31 +78,22 @@ impl Authority {
         role: Role,
         hosts: &[String],
     ) -> Result<Identity, PkiError> {
-        self.issue_with(node, role, hosts, None)
+        self.issue_with(node, role, hosts, Terms::default())
     }
 
-    pub fn issue_for_key_node(
-        &self,
-        node: NodeId,
-        hosts: &[String],
-        quorum: Quorum,
-    ) -> Result<Identity, PkiError> {
-        self.issue_with(node, Role::Key, hosts, Some(quorum))
-    }
-
-    fn issue_with(
+    pub fn issue_with(
         &self,
         node: NodeId,
         role: Role,
         hosts: &[String],
-        quorum: Option<Quorum>,
+        terms: Terms,
     ) -> Result<Identity, PkiError> {
         let reserved = |host: &&String| host.to_lowercase().trim_end_matches('.').ends_with(DOMAIN);
         if let Some(host) = hosts.iter().find(reserved) {
             return Err(invalid(format!("the host name {host:?} is reserved")));
         }
         let mut names = vec![holder_name(Peer { node, role })];
-        names.extend(quorum.map(Quorum::name));
+        names.extend(terms.names());
         let mut usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if role != Role::Custodian {
             names.push(format!("{node}{DOMAIN}"));

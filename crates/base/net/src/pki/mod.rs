@@ -11,7 +11,7 @@ mod trust;
 
 use std::path::PathBuf;
 
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, Timestamp};
 use rustls::pki_types::{CertificateDer, ServerName};
 
 pub use authority::{Authority, IDENTITY_LIFE};
@@ -55,18 +55,31 @@ pub struct Quorum {
     pub votes: bool,
 }
 
-impl Quorum {
-    fn name(self) -> String {
-        format!("{}.quorum-{}{DOMAIN}", if self.votes { "voter" } else { "learner" }, self.signers)
+/// What the CA says of an identity beyond its holder. Release 0.1.0 said nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Terms {
+    pub quorum: Option<Quorum>,
+    /// In a join token: a node that has never started is refused after this.
+    pub join_by: Option<Timestamp>,
+}
+
+impl Terms {
+    fn names(self) -> impl Iterator<Item = String> {
+        let quorum = self.quorum.map(|Quorum { signers, votes }| {
+            format!("{}.quorum-{signers}{DOMAIN}", if votes { "voter" } else { "learner" })
+        });
+        quorum.into_iter().chain(self.join_by.map(|time| format!("join-by-{}{DOMAIN}", time.0)))
     }
 
-    /// `None` for an identity that release 0.1.0 issued.
     fn of(certificate: &CertificateDer<'_>) -> Option<Self> {
-        let parse = |name: &str| {
-            let (kind, signers) = name.strip_suffix(DOMAIN)?.split_once(".quorum-")?;
-            Some(Self { signers: signers.parse().ok()?, votes: kind == "voter" })
-        };
-        webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().find_map(parse)
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let names = || certificate.valid_dns_names().filter_map(|name| name.strip_suffix(DOMAIN));
+        let quorum = names().find_map(|name| {
+            let (kind, signers) = name.split_once(".quorum-")?;
+            Some(Quorum { signers: signers.parse().ok()?, votes: kind == "voter" })
+        });
+        let join_by = names().find_map(|name| name.strip_prefix("join-by-")?.parse().ok());
+        Some(Self { quorum, join_by: join_by.map(Timestamp) })
     }
 }
 

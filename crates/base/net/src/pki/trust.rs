@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use webpki::aws_lc_rs::ECDSA_P256_SHA256;
 use webpki::{EndEntityCert, KeyUsage};
 
-use super::{PkiError, Quorum, files, holder, invalid};
+use super::{PkiError, Terms, files, holder, invalid};
 use crate::Peer;
 
 /// Keeps a signed message from ever being a valid part of a TLS handshake.
@@ -29,8 +29,8 @@ pub struct Signature {
 
 impl Signature {
     /// What the signer's identity says. It counts only once the signature is verified.
-    pub fn quorum(&self) -> Option<Quorum> {
-        Quorum::of(&files::certificate(&self.certificate).ok()?)
+    pub fn terms(&self) -> Terms {
+        files::certificate(&self.certificate).ok().as_ref().and_then(Terms::of).unwrap_or_default()
     }
 }
 

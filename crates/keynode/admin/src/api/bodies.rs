@@ -181,6 +181,12 @@ pub struct EndBackup {
 }
 
 #[derive(Serialize, Deserialize)]
+pub struct UnusedKeys {
+    pub tenant: String,
+    pub versions: Vec<KeyVersion>,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct ClosedAudit {
     pub open_chains: Vec<String>,
     pub names: keyfall_proto::operator::Names,

@@ -9,7 +9,8 @@ use futures::future::join_all;
 use keyfall_proto::audit::{ChainHead, CloseChain, OperatorAction, RecordActions};
 use keyfall_proto::keys::{KeyError, RotateRootKey};
 use keyfall_proto::operator::*;
-use keyfall_proto::view::Node;
+use keyfall_proto::store::VersionsInUse;
+use keyfall_proto::view::{Node, NodeKind};
 use keyfall_types::{FormatVersion, Timestamp};
 
 use super::bodies::{
@@ -110,6 +111,34 @@ pub async fn end_backup(caller: Caller, Json(body): Json<EndBackup>) -> Answer<D
 pub async fn find_key(caller: Caller, Path(fingerprint): Path<String>) -> Answer<FoundKey> {
     let invalid = |_| ApiError::new(ErrorCode::Invalid, "a fingerprint has 32 hexadecimal digits");
     caller.control(FindKey { fingerprint: fingerprint.parse().map_err(invalid)? }).await
+}
+
+/// Leaves out tenants with an open job, whose proof a revocation would start again.
+pub async fn unused_keys(caller: Caller) -> Answer<Vec<bodies::UnusedKeys>> {
+    let (view, mut in_use) = (caller.member()?.view(), std::collections::BTreeSet::new());
+    let stores = view
+        .nodes
+        .iter()
+        .filter(|(id, node)| node.kind == NodeKind::Storage && !view.is_evicted(**id));
+    let ask = async |id, name: String| {
+        caller.node.net.call(id, VersionsInUse, RECORD_TIMEOUT).await.map_err(|error| {
+            ApiError::new(
+                ErrorCode::Unavailable,
+                format!("{name} cannot say which keys it uses: {error}"),
+            )
+        })
+    };
+    let calls: Vec<_> = stores.map(|(id, node)| ask(*id, node.name.clone())).collect();
+    for versions in join_all(calls).await {
+        in_use.extend(versions?);
+    }
+    let unused =
+        view.tenants.iter().filter(|(_, tenant)| tenant.job.is_none()).map(|(id, tenant)| {
+            let retired = tenant.live_keys.range(..tenant.active).map(|(version, _)| *version);
+            let versions = retired.filter(|version| !in_use.contains(&(*id, *version))).collect();
+            bodies::UnusedKeys { tenant: tenant.name.clone(), versions }
+        });
+    Ok(Json(unused.filter(|keys| !keys.versions.is_empty()).collect()))
 }
 
 pub async fn close_audit(caller: Caller) -> Answer<ClosedAudit> {

@@ -56,6 +56,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/backup", post(key_nodes::back_up_control))
         .route("/backups", get(key_nodes::backups).post(key_nodes::end_backup))
         .route("/keys/{fingerprint}", get(key_nodes::find_key))
+        .route("/unused-keys", get(key_nodes::unused_keys))
         .route("/audit/close", post(key_nodes::close_audit))
         .route("/audit/archived", get(key_nodes::archived_chains).post(key_nodes::archive_audit))
         .route("/settings", get(administration::settings).post(administration::change_settings))

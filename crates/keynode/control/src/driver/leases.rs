@@ -79,6 +79,7 @@ impl Service {
         let reads = request.reads;
         self.check_release(reads)?;
         self.check_leader().await?;
+        let request = self.check_join_token(peer, request).await?;
         self.refuse_twin(peer.node, &request).await?;
         match self.propose(Command::Register(peer.node, request)).await? {
             Outcome::Registered(registered) => {

@@ -11,6 +11,7 @@ mod directories;
 mod format;
 #[cfg(feature = "inspect")]
 mod inspect;
+mod join_tokens;
 mod key_nodes;
 mod leases;
 mod node_calls;

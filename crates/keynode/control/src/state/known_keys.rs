@@ -13,9 +13,13 @@ use keyfall_types::{KeyVersion, NodeId, Start, TenantId};
 use super::{About, CLUSTER_ACTOR, FreshKey, State};
 
 impl State {
+    pub fn was_restored(&self) -> bool {
+        self.least_start > Start(0)
+    }
+
     /// Whether control was restored, and the node has not yet said which keys it knows.
     pub fn awaits_known_keys(&self, node: NodeId) -> bool {
-        let is_news = |told: Start| self.least_start > Start(0) && told <= self.least_start;
+        let is_news = |told: Start| self.was_restored() && told <= self.least_start;
         self.nodes.get(&node).is_some_and(|record| is_news(record.told_known_keys))
     }
 

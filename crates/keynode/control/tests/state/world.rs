@@ -114,6 +114,7 @@ impl World {
                 self.state.view.nodes.get(&NodeId(id)).map_or(Start(0), |node| node.start),
             ),
             reads: FormatVersion::NEWEST,
+            identity: None,
         }
     }
 

@@ -1,0 +1,48 @@
+//! `keyfall key prune`: destroying the retired versions that nothing is under.
+//!
+//! The storage nodes' word only picks the versions. They go by the usual revocation and proof, so a
+//! copy that turns up under one is rewritten first.
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_admin::bodies::{Destroy, Revoke, UnusedKeys, When, Which};
+use keyfall_proto::operator::{KeyChange, KeyInfo};
+use keyfall_types::Timestamp;
+
+use super::{TenantsArg, versions};
+use crate::client::{Api, tenant_path};
+use crate::output::{self, Output};
+
+const TENANTS_AT_ONCE: usize = 4;
+
+pub async fn run(api: &Api, tenants: &TenantsArg, yes: bool, out: Output) -> Result<()> {
+    let chosen = tenants.summaries(api).await?;
+    let chosen: std::collections::BTreeSet<_> = chosen.iter().map(|each| &each.tenant).collect();
+    let mut unused: Vec<UnusedKeys> = api.get("/unused-keys").await?;
+    unused.retain(|keys| chosen.contains(&keys.tenant));
+    let count: usize = unused.iter().map(|keys| keys.versions.len()).sum();
+    if count > 0 {
+        let whose = tenants.describe();
+        output::confirm(yes, &format!("This destroys {count} unused key versions of {whose}."))?;
+    }
+    let order = async |UnusedKeys { tenant, versions }: &UnusedKeys| {
+        let tenants = Which::Named(vec![tenant.clone()]);
+        let revoke = Revoke { tenants, versions: versions.clone() };
+        api.post::<Vec<KeyChange>>("/revoke", &revoke).await?;
+        let destroy = Destroy { versions: versions.clone(), when: When::At(Timestamp(0)) };
+        api.post::<Vec<KeyInfo>>(&tenant_path(tenant, "/destroy"), &destroy).await.map(drop)
+    };
+    stream::iter(&unused).map(order).buffer_unordered(TENANTS_AT_ONCE).try_collect::<()>().await?;
+    out.report(&unused, || {
+        let line = |keys: &UnusedKeys| {
+            format!("{}: revoked {}\n", output::plain(&keys.tenant), versions(&keys.versions))
+        };
+        match count {
+            0 => "No retired version is unused, among tenants with no open job.".into(),
+            _ => format!(
+                "{}The cluster destroys them on proof; follow it with `keyfall status`.",
+                unused.iter().map(line).collect::<String>()
+            ),
+        }
+    })
+}
