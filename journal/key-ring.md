@@ -27,3 +27,23 @@ After a restore, control gave a forgotten version's number to a new key, and eve
 
 A new version waits for all storage nodes but one. Behind that, a key node keeps a rival for a number until that number is
 destroyed, and a backup loses a key only when control has destroyed that fingerprint.
+
+## Many keys
+
+One run each, on a dev cluster of 3,000 tenants, on the shared 32-core machine at a load of about 100 to 120, with a warm page cache.
+
+| | Key files | Result |
+|---|---|---|
+| A start that reads every file from the disk and syncs it, 16 at a time | 36,003 | 4.8 s, 5.5 s; 123 MB |
+| A start that serves what it reads, and syncs behind that | 180,003 | 3.9 s, 3.6 s; 402 MB |
+| A revocation during `root-key rotate` | 36,003 | 0.25 s. The rotation itself took 87 s |
+
+A node reports that it holds its keys only once the syncs are done. A start after a reboot was not measured.
+
+The 20 syncs and drops of the cache in the ring and the audit were taken out in turn, and each failed a test.
+
+## The sealing key
+
+The cluster makes a sealing key once its format is 2, and a key node gives each storage node its own key from it. Nothing is sealed
+with it yet: the catalog's names are its sort keys, so sealing them needs a store of pages, and sealing only the log or records'
+heads would leave the same names beside them. It exists already so that backups have it before any data depends on it.

@@ -1,0 +1,17 @@
+# What one stolen identity or token can do
+
+**Problem.** Any key node's identity could sign a certificate of destruction, even an evicted one's. A join token's expiry
+was a field that its holder could edit.
+
+An auditor has only the CA, so a list of voters inside the certificate proves nothing: a forger lists itself alone. Whatever
+must bind a thief has to come from the CA. So the CA writes *terms* into an identity: how many voters must sign, whether the
+holder is one, and for a token the time by which a new node must first start.
+
+| Option | Why not |
+|---|---|
+| A signing key that each host makes for itself | The identity would have to vouch for it, so its thief could vouch for another |
+| Further signatures beside `signature` | Scripts that compare or check `del(.signature)` would break. They are inside it instead |
+| Identities made on the host, from a signing request | The only way to make a token single-use, and to keep private keys on their hosts. It needs a second exchange with the CA, which `node token | ssh join` lacks. Not built |
+
+**Left open.** The identities of two evicted voters of three still make a valid certificate until the CA is replaced. A token of a
+founder, or of a node that has started, is a working identity whatever its deadline.
