@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: Over 1% of S3 requests fail
           advice: "`keyfall status` names the nodes and the cause, such as full disks or a range with no quorum."
+      - alert: KeyfallNodeTrouble
+        expr: keyfall_trouble > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot do its work: {{ $labels.work }}"
+          advice: "`keyfall status` gives the cause, such as a full or failing disk, and the next step."
       - alert: KeyfallGroupsDegraded
         expr: max(keyfall_cluster_groups_degraded) > 0
         for: 30m

@@ -102,7 +102,7 @@ export function showCluster(s) {
     );
   const overdue = s.jobs_past_deadline ? `, ${s.jobs_past_deadline} overdue` : "";
   const isPartial = s.jobs_open > 0 && s.storage_nodes_up < s.storage_nodes;
-  const left = !isPartial ? bytes(s.bytes_left) : s.bytes_left ? `${bytes(s.bytes_left)} or more` : "unknown";
+  const left = !isPartial ? bytes(s.bytes_left) : s.bytes_left ? `≥ ${bytes(s.bytes_left)}` : "unknown";
   show(
     "summary",
     tile("Storage nodes up", `${s.storage_nodes_up} of ${s.storage_nodes}`, s.storage_nodes_up < s.storage_nodes),

@@ -72,7 +72,7 @@ impl RootKeyFile {
             hex::decode_to_slice(line.strip_prefix(LINE_PREFIX)?, &mut material.0).ok()?;
             Some(material)
         };
-        let text = str::from_utf8(&bytes).unwrap_or_default().trim_start_matches('\u{feff}');
+        let text = keyfall_disk::decode_text(&bytes).map_err(|cause| self.explain("use", cause))?;
         let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
         match lines.map(parse).collect::<Option<Vec<_>>>() {
             Some(materials) if !materials.is_empty() => {

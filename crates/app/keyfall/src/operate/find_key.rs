@@ -52,7 +52,8 @@ fn of_file(path: &Path) -> Result<Fingerprint> {
 }
 
 fn fingerprint_in(bytes: &[u8]) -> Option<Fingerprint> {
-    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii();
+    let text = keyfall_disk::decode_text(bytes).unwrap_or_default();
+    let text = text.trim();
     let decoded = [hex::decode(text).ok(), BASE64_STANDARD.decode(text).ok(), Some(bytes.into())];
     let key = decoded.into_iter().flatten().find_map(|key: Vec<u8>| key.try_into().ok());
     let of_key = key.map(|key| keyfall_crypto::fingerprint(&KeyMaterial(key)));

@@ -1,4 +1,4 @@
-use keyfall_control::state::{Command, FreshKey, KeyOrder};
+use keyfall_control::state::{Command, DeletionStep, FreshKey, KeyOrder};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::{Destruction, NodeChange, Steer};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
@@ -128,4 +128,30 @@ fn an_access_key_id_that_was_made_again_can_be_revoked_again() {
         world.apply(command).unwrap();
     }
     assert!(world.state.view.access_keys.is_empty());
+}
+
+#[test]
+fn a_deletion_that_meets_a_lock_keeps_every_key_whatever_arrives_late() {
+    let mut world = World::new(3);
+    let begin = Command::DeleteTenant(DeletionStep::Begin(order(), TENANT));
+    let late_report = Command::DeleteTenant(DeletionStep::Emptied(TENANT));
+    for command in [begin.clone(), Command::DeleteTenant(DeletionStep::Abandon(TENANT)), begin, late_report] {
+        world.apply(command).unwrap();
+    }
+    assert_eq!(world.state.view.tenants[&TENANT].deletion, None);
+    assert_eq!(world.key_states(), [Active]);
+}
+
+#[test]
+fn a_deleted_tenants_keys_go_only_on_proof_but_before_any_scheduled_time() {
+    let mut world = World::new(3);
+    world.revoke();
+    world.destroy(Destruction::At(keyfall_types::Timestamp(u64::MAX))).unwrap();
+    world.prove();
+    for step in [DeletionStep::Begin(order(), TENANT), DeletionStep::Emptied(TENANT)] {
+        world.apply(Command::DeleteTenant(step)).unwrap();
+    }
+    assert_eq!(world.key_states(), [Revoked, Revoked]);
+    world.prove();
+    assert_eq!(world.key_states(), [Destroyed, Destroyed]);
 }
