@@ -1,13 +1,14 @@
 // Signs in, then asks the admin API for the state of the cluster every second. It changes nothing.
 
 import { WINDOW_MS, drawChart } from "./chart.js";
-import { byId, bytes, element, show } from "./dom.js";
+import { byId, bytes, element, quoted, show, withCommands } from "./dom.js";
 import * as views from "./views.js";
 
 const REFRESH_MS = 1000;
 const ANSWER_TIMEOUT_MS = 20_000;
 const LATENCY_TARGET_MS = 50;
 const OLD_AFTER_MS = 4000;
+const MAX_EXPOSED = 500_000;
 const JOBS_SHOWN = 5;
 const AUDIT_ENTRIES = 15;
 /** A search for orders may read much of the audit. */
@@ -77,9 +78,45 @@ async function saveCertificate({ tenant, serial }, html) {
   }
 }
 
+/**
+ * The browser holds the whole list, so a long one is left to the command line.
+ * @param {string} tenant
+ */
+async function saveExposure(tenant) {
+  /** @type {ExposurePage["versions"]} */
+  const versions = [];
+  for (let /** @type {string | null} */ cursor = ""; cursor !== null;) {
+    /** @type {ExposurePage} */
+    const page = await get(`/tenants/${encodeURIComponent(tenant)}/exposure?${new URLSearchParams({ cursor })}`);
+    if (versions.push(...page.versions) > MAX_EXPOSED) {
+      return `The list is too long for a browser. Run \`keyfall exposure ${quoted(tenant)}\`.`;
+    }
+    cursor = page.next;
+  }
+  const href = URL.createObjectURL(new Blob(versions.map((version) => `${JSON.stringify(version)}\n`)));
+  element("a", { href, download: "exposure.jsonl" }).click();
+  const [size, held] = [versions.reduce((sum, one) => sum + one.size, 0), versions.filter((one) => one.held).length];
+  return `${versions.length} object versions were exposed, with ${bytes(size)}. Of those, ${held} were held.`;
+}
+
+/**
+ * For what scans the catalog, and so runs only when it is asked for.
+ * @param {(tenant: string) => Promise<string>} question
+ */
+async function askOnce(question) {
+  const { tenant } = history;
+  if (tenant === undefined) return;
+  show("data", "Asking the catalog…");
+  const answer = await question(tenant).catch((/** @type {Error} */ error) => error.message);
+  if (history.tenant === tenant) show("data", element("p", {}, ...withCommands(answer)));
+}
+
 /** @param {TenantStatus} job */
 function chart(job) {
-  if (history.tenant !== job.tenant) history = { tenant: job.tenant, rate: [], latency: [] };
+  if (history.tenant !== job.tenant) {
+    history = { tenant: job.tenant, rate: [], latency: [] };
+    show("data");
+  }
   const timeMs = Date.now();
   /** @type {(samples: Sample[], value: number) => Sample[]} */
   const extend = (samples, value) => [...samples.filter((s) => timeMs - s.timeMs < WINDOW_MS), { timeMs, value }];
@@ -108,12 +145,15 @@ const getJob = (tenant) => get(`/tenants/${encodeURIComponent(tenant)}`);
  */
 async function askAbout(tenant) {
   const name = encodeURIComponent(tenant);
-  try {
-    return await Promise.all([getJob(tenant), get(`/tenants/${name}/keys`), get(`/certificates?tenant=${name}`)]);
-  } catch (error) {
-    if (error instanceof Error && error.cause === 404) return undefined;
-    throw error;
-  }
+  /** @type {[Promise<TenantStatus>, Promise<KeyInfo[]>, Promise<CertificateSummary[]>]} */
+  const answers = [getJob(tenant), get(`/tenants/${name}/keys`), get(`/certificates?tenant=${name}`)];
+  return Promise.all(answers).catch(unlessNotFound);
+}
+
+/** @param {unknown} error */
+function unlessNotFound(error) {
+  if (error instanceof Error && error.cause === 404) return undefined;
+  throw error;
 }
 
 /**
@@ -143,15 +183,18 @@ async function load(overtaken) {
   tenants.sort((a, b) => Number(views.isBusy(b)) - Number(views.isBusy(a)));
   const open = tenants.filter(views.isBusy).sort((a, b) => Number(b.paused) - Number(a.paused));
   const chosen = new URLSearchParams(location.hash.slice(1)).get("tenant") ?? history.tenant ?? tenants[0]?.tenant;
-  const [jobs, details] = await Promise.all([
+  const fingerprint = filterInput.value.trim().match(/^[\da-f]{32}$/i)?.[0];
+  const [jobs, details, foundKey] = await Promise.all([
     Promise.all(open.slice(0, JOBS_SHOWN).map(({ tenant }) => getJob(tenant))),
     chosen ? askAbout(chosen) : undefined,
+    fingerprint && get(`/keys/${fingerprint}`).catch(unlessNotFound),
   ]);
   if (overtaken()) return;
 
   views.showAttention(cluster, jobs, open.length);
   views.showCluster(cluster);
   views.showTenants(tenants, filterInput.value, chosen);
+  views.showFoundKey(foundKey || undefined);
   views.showNodes(nodes, details?.[0]);
   if (details) {
     const [job, keys, certificates] = details;
@@ -203,6 +246,10 @@ byId("sign-out").addEventListener("click", () => {
   location.reload();
 });
 filterInput.addEventListener("input", refresh);
+byId("count").addEventListener("click", () =>
+  askOnce(async (tenant) => views.usageSentence(await get(`/tenants/${encodeURIComponent(tenant)}/usage`))),
+);
+byId("exposure").addEventListener("click", () => askOnce(saveExposure));
 auditKind.addEventListener("change", () => searchAudit([]));
 auditText.addEventListener("input", () => searchAudit([]));
 newer.addEventListener("click", () => searchAudit(audit.cursors.slice(0, -1)));

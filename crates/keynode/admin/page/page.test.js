@@ -147,6 +147,27 @@ test("c14: who revoked a key is found behind any number of newer entries", async
   assert.match(await audit.innerText(), /admin\s+revoke\s+version 2.*admin\s+revoke\s+version 1/s);
 });
 
+test("a key's fingerprint leads to its tenant, its usage and what was exposed", async () => {
+  const page = await signIn();
+  await page.getByLabel("Find a tenant").fill(JSON.parse(keyfall("key list acme --json"))[1].fingerprint);
+  await page.locator("#found-key", { hasText: "version 2 of acme" }).getByRole("link").click();
+  await page.getByRole("button", { name: "Count its objects" }).click();
+  await page.locator("#data").getByText("Quota: none").waitFor();
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "exposed objects" }).click(),
+  ]);
+  /** @param {string} lines */
+  const keys = (lines) =>
+    lines
+      .trim()
+      .split("\n")
+      .map((line) => JSON.parse(line).key);
+  const saved = keys(readFileSync(await download.path(), "utf8"));
+  assert.ok(saved.length >= 600);
+  assert.deepEqual(saved, keys(keyfall("exposure acme --json")));
+});
+
 test("c17, a13, a14: on a phone a blocked job comes first, and a name finds its own tenant", async () => {
   keyfall(`tenant create x ${Array.from({ length: 16 }, (_, index) => `a${index}x`).join(" ")}`);
   const name = "it's `x` corp";

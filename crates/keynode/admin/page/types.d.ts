@@ -106,3 +106,20 @@ interface Sample {
   timeMs: number;
   value: number;
 }
+
+interface Usage {
+  bytes: number;
+  objects: number;
+  quota: { bytes: number | null; objects: number | null };
+}
+
+interface ExposurePage {
+  job: number;
+  next: string | null;
+  versions: { size: number; held: boolean }[];
+}
+
+interface FoundKey {
+  tenant: string;
+  key: KeyInfo;
+}

@@ -253,3 +253,19 @@ export function showAudit(newest, tenant) {
     element("p", { className: "muted" }, ...withCommands(`For all of it: \`keyfall audit list ${quoted(tenant)}\``)),
   );
 }
+
+/** @param {FoundKey | undefined} found */
+export function showFoundKey(found) {
+  if (!found) return show("found-key");
+  const { version, state } = found.key;
+  show("found-key", element("p", {}, `That is version ${version} of `, tenantLink(found.tenant), `. It is ${state}.`));
+}
+
+/** @param {Usage} usage */
+export function usageSentence({ bytes: size, objects, quota }) {
+  const limits = [
+    quota.bytes === null ? [] : bytes(quota.bytes),
+    quota.objects === null ? [] : `${quota.objects} versions`,
+  ];
+  return `${bytes(size)} in ${objects} object versions. Quota: ${limits.flat().join(" and ") || "none"}.`;
+}

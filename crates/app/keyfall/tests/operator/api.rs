@@ -228,7 +228,8 @@ fn the_api_needs_a_token_and_a_repeated_order_applies_once() {
     let alerts = include_str!("../../../../../deploy/alerts.yaml");
     let words = alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
     for metric in words.filter(|word| word.starts_with("keyfall_")) {
-        assert!(metrics.contains(&format!("\n{metric} ")), "an alert uses {metric}:\n{metrics}");
+        let is_there = [' ', '{'].iter().any(|next| metrics.contains(&format!("\n{metric}{next}")));
+        assert!(is_there, "an alert uses {metric}:\n{metrics}");
     }
 
     for node in ["key-1", "key-3"] {

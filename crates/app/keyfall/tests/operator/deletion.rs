@@ -61,6 +61,7 @@ async fn a_tenant_is_deleted_on_proof_and_only_when_nothing_is_held() {
     assert_says(cluster.try_run("tenant delete acme --yes"), 0, &["the tenant is deleted"]);
     assert_eq!(cluster.key_states("acme"), ["destroyed", "destroyed"]);
     assert_eq!(cluster.json("tenant list").as_array().unwrap().len(), 1);
+    assert_eq!(cluster.json("status")["tenants"], 1);
     audited(&cluster, "admin", "delete-tenant");
     for node in cluster.storage_nodes() {
         let holdings = cluster.json(&format!("inspect {}", node.data_dir.display()));

@@ -112,7 +112,7 @@ impl Reporter {
             groups_moving: count(view.groups.values().filter(|group| group.moving.is_some())),
             groups_degraded: count(view.degraded_groups()),
             ranges: state.directory.range_count() as u32,
-            tenants: view.tenants.len() as u32,
+            tenants: count(view.tenants.keys().filter(|id| !state.is_deleted(**id))),
             jobs_open: (state.jobs.len() + state.uncertified.len()) as u32,
             jobs_past_deadline: count(deadlines.filter(|deadline| *deadline < self.now)),
             bytes_left: self.bytes_left().values().sum(),

@@ -203,10 +203,13 @@ impl Reporter {
             let (unknown, progress) = (progress.is_none(), progress.clone().unwrap_or_default());
             let works = !(unknown || steering.paused || self.seems_down(*node));
             let load = self.loads.get(node).filter(|_| works);
+            let bytes_per_s = match load.map(|load| load.sweep_bytes_per_s) {
+                // A node of release 0.1.0 gives the rate of an instant, which may lie between two bursts.
+                Some(0) => rate(progress.bytes_done, self.now.since(started_at)),
+                present => present.unwrap_or(0),
+            };
             // The node's rate is that of all its sweeps together.
-            let bytes_per_s = load
-                .map_or(0, |load| load.sweep_bytes_per_s)
-                .min(steering.limit_bytes_per_s.unwrap_or(u64::MAX));
+            let bytes_per_s = bytes_per_s.min(steering.limit_bytes_per_s.unwrap_or(u64::MAX));
             NodeSweep {
                 node: self.name(*node).into(),
                 clean: false,

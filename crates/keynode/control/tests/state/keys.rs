@@ -135,7 +135,9 @@ fn a_deletion_that_meets_a_lock_keeps_every_key_whatever_arrives_late() {
     let mut world = World::new(3);
     let begin = Command::DeleteTenant(DeletionStep::Begin(order(), TENANT));
     let late_report = Command::DeleteTenant(DeletionStep::Emptied(TENANT));
-    for command in [begin.clone(), Command::DeleteTenant(DeletionStep::Abandon(TENANT)), begin, late_report] {
+    for command in
+        [begin.clone(), Command::DeleteTenant(DeletionStep::Abandon(TENANT)), begin, late_report]
+    {
         world.apply(command).unwrap();
     }
     assert_eq!(world.state.view.tenants[&TENANT].deletion, None);
