@@ -56,6 +56,18 @@ fn d10_a_voter_is_not_settled_or_relied_on_before_it_has_copied_the_audit() {
 }
 
 #[test]
+fn d24_the_keys_that_a_voter_held_lapse_with_its_start_and_with_its_own_word() {
+    let mut world = World::new(3);
+    world.start(3);
+    assert!(gaps(&world).contains(&Gap::KeyNotHeld(NodeId(3))));
+    world.report_keys(&KEY_NODES);
+    let rotten = KeyReport { audit_level_with: KEY_NODES.map(NodeId).into(), ..Default::default() };
+    world.renew(3, Vec::new(), Some(rotten));
+    assert_eq!(gaps(&world), [Gap::KeyNotHeld(NodeId(3))]);
+    assert!(!world.state.is_safe(Without::Member(NodeId(2))));
+}
+
+#[test]
 fn d11_missing_copies_are_counted_and_unsettle_their_node() {
     let mut world = World::new(3);
     let copies_missing = [(GroupId(1), 300), (GroupId(2), 29)].into();
