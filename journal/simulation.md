@@ -1,5 +1,7 @@
 # The simulation defines `getrandom`, and runs each seed in its own process
 
+This entry is about the simulation while Raft and the key service were stand-ins. [The real node](real-node-simulation.md) has since taken their place.
+
 **Problem.** A seed must replay exactly, but the product draws from `rand`'s thread generator in about twenty places,
 and tokio draws for `select!` and for the order in which a `watch` wakes its receivers. Tokio's generator can be seeded
 only with `--cfg tokio_unstable`, and otherwise mixes in a counter that belongs to the process.

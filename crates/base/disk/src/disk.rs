@@ -173,8 +173,7 @@ impl dyn Disk {
         self.rename(name, &format!("{SET_ASIDE}/{kept}"))?;
         let (from, to) = (self.path().join(name), aside.path().join(kept));
         tracing::warn!(from = %from.display(), to = %to.display(), "set aside");
-        aside.sync_dir()?;
-        self.sync_dir()
+        [&*aside, self].iter().try_for_each(|folder| folder.sync_dir())
     }
 
     /// The names of the files and folders in [`SET_ASIDE`].
