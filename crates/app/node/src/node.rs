@@ -21,6 +21,8 @@ pub struct Host {
     /// The data directory.
     pub data: Arc<dyn Disk>,
     pub rows: RowsIn,
+    /// Where the gateway cuts a body.
+    pub chunk_bytes: usize,
     /// Founding voters only.
     pub genesis: Option<Genesis>,
     /// Key nodes only.

@@ -75,6 +75,7 @@ fn host(config: &NodeConfig, identities: &Identities) -> Result<Host> {
     Ok(Host {
         data: Arc::new(RealDisk::new(&config.data_dir)?),
         rows: RowsIn::Fjall,
+        chunk_bytes: keyfall_proto::chunk::MAX_CHUNK_BYTES,
         genesis: config.load_genesis()?,
         root_key: root_key.transpose()?,
         segments: segments.transpose()?.map(|disk| Arc::new(disk) as _),

@@ -34,8 +34,12 @@ impl StorageParts {
         let custodian_net = host.custodian.context("no custodian identity")?;
         let segments = host.segments.context("no folder for segments")?;
         let s3 = config.s3.clone().context("a storage node needs an [s3] table")?;
-        let gateway_config =
-            GatewayConfig { domain: s3.domain, region: s3.region, limits: s3.limits };
+        let gateway_config = GatewayConfig {
+            domain: s3.domain,
+            region: s3.region,
+            limits: s3.limits,
+            chunk_bytes: host.chunk_bytes,
+        };
 
         release_ballast_if_full(&segments).await?;
         let member = Member::join(net.clone(), member).await?;

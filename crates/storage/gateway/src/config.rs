@@ -35,6 +35,8 @@ pub struct GatewayConfig {
     /// Reported to clients. A request signed for any region is accepted.
     pub region: String,
     pub limits: Limits,
+    /// Where a body is cut. At most `MAX_CHUNK_BYTES`.
+    pub chunk_bytes: usize,
 }
 
 /// For one node.

@@ -73,6 +73,7 @@ impl Gateway {
             replicas,
             buffers: budget::Budget::new(config.limits.buffer_memory.0),
             region: config.region.clone(),
+            chunk_bytes: config.chunk_bytes,
         });
         let front = front::Front::new(&config, member, keys, backend);
         Ok(Self { front: Arc::new(front) })

@@ -40,6 +40,7 @@ pub(crate) struct Backend {
     /// In bytes.
     pub buffers: Budget,
     pub region: String,
+    pub chunk_bytes: usize,
 }
 
 /// The memory that storing a body of this size holds at most.

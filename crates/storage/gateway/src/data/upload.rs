@@ -10,7 +10,7 @@ use futures::{Stream, TryStreamExt};
 use keyfall_catalog::WriteTicket;
 use keyfall_objects::{Algorithm, Body, Changed, Checksum, Command, ObjectChange, Written};
 use keyfall_proto::catalog::ObjectName;
-use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES, Owner};
+use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_types::{FormatVersion, KeyVersion};
 use s3s::{S3Result, s3_error};
 use tokio::task::JoinHandle;
@@ -90,7 +90,7 @@ impl Chunks {
         let mut body = pin!(body);
         let (mut left, mut unused) = (size, Bytes::new());
         while left > 0 {
-            let chunk_bytes = left.min(MAX_CHUNK_BYTES as u64) as usize;
+            let chunk_bytes = left.min(self.backend.chunk_bytes as u64) as usize;
             // Always a copy: a slice would keep the connection's whole buffer alive in a cache.
             let mut chunk = BytesMut::with_capacity(chunk_bytes);
             while chunk.len() < chunk_bytes {

@@ -27,7 +27,9 @@ impl Clients {
         let ((event, outcome), me) = (self.ask(&node).await, node.member.me());
         let Err(failure) = outcome else { return self.cluster.trace.note(event, me) };
         // A node that has been drained restarts, and refuses its clients.
-        let has_left = !node.process.is_alive() || node.member.is_evicted() || self.cluster.control.view().is_evicted(me);
+        let has_left = !node.process.is_alive()
+            || node.member.is_evicted()
+            || self.cluster.control.view().is_evicted(me);
         assert!(
             !faultless || has_left,
             "P3: a {event} on node {me} failed with no fault: {failure:?}"

@@ -40,8 +40,7 @@ impl OpenPut {
 }
 
 pub fn random_body(chunks: usize) -> Bytes {
-    let bytes =
-        (chunks.min(1) * CHUNK_BYTES).saturating_sub(rand::random_range(0..CHUNK_BYTES - 16));
+    let bytes = (chunks * CHUNK_BYTES).saturating_sub(rand::random_range(0..CHUNK_BYTES - 16));
     let mut body = vec![0; bytes];
     rand::fill(&mut body[..]);
     body.into()

@@ -261,6 +261,7 @@ impl Node {
             data: Arc::new(data),
             segments,
             rows: RowsIn::Memory,
+            chunk_bytes: CHUNK_BYTES,
             genesis: (is_founder && self.is_key_node()).then(|| cluster.genesis.clone()),
             root_key: self.is_key_node().then(|| self.root_key()),
             custodian: (!self.is_key_node())
