@@ -13,6 +13,8 @@ for the old layout, so it stands in well for the real count. One run each:
 | **Larger ranges: one a node** | **594** | 326 | 4 | Yes |
 | Both | 594 | 326 | 4 | No |
 
+With the later changes to Raft and the client, one range a node gave 615, and two gave 710.
+
 **Wrong guess.** I expected shared voters to save most of the difference. Messages travel together only if they leave in the same moment, and at 40 requests a second for each
 range they seldom do. Fixed teams would also make three failed nodes stop all their ranges at once.
 

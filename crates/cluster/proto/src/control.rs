@@ -80,18 +80,41 @@ pub struct SurveyFinding {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct SurveyCounts {
     pub chunks: u64,
     pub bytes: u64,
     pub versions: u64,
     pub held_versions: u64,
     pub held_bytes: u64,
-    /// What `keyfall exposure` lists.
+    /// What `keyfall exposure` lists. `None` for a job that began before format 2.
     #[serde(default, with = "keyfall_types::since_v2")]
-    pub exposed_versions: u64,
+    pub exposed_versions: Option<u64>,
     /// The exclusive or of a hash of each.
     #[serde(default, with = "hex_since_v2")]
     pub exposed_digest: keyfall_types::Digest,
+}
+
+/// A certificate says nothing of an exposure that was not counted.
+impl Serialize for SurveyCounts {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if self.exposed_versions.is_some() || !to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        to.collect_map([
+            ("chunks", self.chunks),
+            ("bytes", self.bytes),
+            ("versions", self.versions),
+            ("held_versions", self.held_versions),
+            ("held_bytes", self.held_bytes),
+        ])
+    }
+}
+
+impl<'de> Deserialize<'de> for SurveyCounts {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Self::deserialize(from)
+    }
 }
 
 /// A certificate shows it in hex.
@@ -126,7 +149,11 @@ impl std::ops::Add for SurveyCounts {
             versions: self.versions + more.versions,
             held_versions: self.held_versions + more.held_versions,
             held_bytes: self.held_bytes + more.held_bytes,
-            exposed_versions: self.exposed_versions + more.exposed_versions,
+            exposed_versions: self
+                .exposed_versions
+                .into_iter()
+                .chain(more.exposed_versions)
+                .reduce(std::ops::Add::add),
             exposed_digest: keyfall_types::Digest(std::array::from_fn(|at| {
                 std::ops::BitXor::bitxor(mine[at], theirs[at])
             })),

@@ -159,10 +159,11 @@ pub(crate) fn count(
                 &object.size.to_le_bytes(),
             ];
             (counts.exposed_versions, counts.exposed_digest) =
-                (1, Digest(blake3::hash(&parts.concat()).into()));
+                (Some(1), Digest(blake3::hash(&parts.concat()).into()));
         }
         counts
     };
     let all = TABLES.into_iter().flat_map(|table| placed(rows, table, span));
-    all.map(of_one).fold(SurveyCounts::default(), std::ops::Add::add)
+    let none = SurveyCounts { exposed_versions: exposure.map(|_| 0), ..SurveyCounts::default() };
+    all.map(of_one).fold(none, std::ops::Add::add)
 }

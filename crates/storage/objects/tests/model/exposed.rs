@@ -73,10 +73,10 @@ fn each_version_is_listed_once_though_versions_go_between_the_pages() {
     expected.sort();
     assert!(listed == expected, "{} listed, of {}", listed.len(), expected.len());
     let after = counts(&ranges, &job(1));
-    assert_eq!((after.exposed_versions, after.exposed_digest), (8001, before.exposed_digest));
+    assert_eq!((after.exposed_versions, after.exposed_digest), (Some(8001), before.exposed_digest));
 
     // The next job does not list what went before it, and its rows can go.
-    assert_eq!(counts(&ranges, &job(2)).exposed_versions, live.len() as u64);
+    assert_eq!(counts(&ranges, &job(2)).exposed_versions, Some(live.len() as u64));
     for (span, rows) in &mut ranges.all {
         assert!(exposed::outdated(rows, span, JobId(1)).0.is_empty());
         while exposed::next_tenant(rows, span).is_some() {
@@ -84,5 +84,5 @@ fn each_version_is_listed_once_though_versions_go_between_the_pages() {
             keys.iter().for_each(|key| exposed::forget(rows, key, JobId(2)));
         }
     }
-    assert_eq!(counts(&ranges, &job(1)).exposed_versions, live.len() as u64);
+    assert_eq!(counts(&ranges, &job(1)).exposed_versions, Some(live.len() as u64));
 }
