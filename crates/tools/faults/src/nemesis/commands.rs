@@ -73,7 +73,8 @@ pub async fn fumble(context: &Context<'_>, rng: &mut SmallRng) -> Result<()> {
     context.order(&format!("sweep resume {TENANT}")).await?;
     context.order(&format!("key revoke {TENANT} --yes")).await?;
     context.order(&format!("key destroy {TENANT} --wait --yes")).await?;
-    canaries.read(context).await.map(drop)
+    canaries.read(context).await?;
+    super::deletion::delete_a_tenant(context).await
 }
 
 impl Claim {
