@@ -10,6 +10,7 @@
 mod aging;
 #[path = "../common/mod.rs"]
 mod common;
+mod records;
 
 use std::fs;
 use std::net::TcpListener;
@@ -45,6 +46,8 @@ struct Seen {
     details: Option<Value>,
     #[serde(default)]
     busy_admins_entries: usize,
+    /// Since format 2.
+    records: Option<Value>,
 }
 
 fn fixtures_dir() -> PathBuf {
@@ -128,6 +131,7 @@ async fn make_fixture(archive: &Path, ages: bool) {
          --set range_split_bytes={RANGE_SPLIT_BYTES}"
     ));
     cluster.dev("up");
+    records::write(&cluster).await;
     let [finished, paused] = TENANTS.map(|tenant| cluster.tenant(tenant).remove(0));
     write_objects(&finished).await;
     write_objects(&paused).await;
@@ -161,6 +165,7 @@ async fn make_fixture(archive: &Path, ages: bool) {
         audit,
         busy_admins_entries,
         details,
+        records: Some(records::read(&cluster)),
         signed_certificate: cluster.json("certificate show finished"),
         open_upload_id: upload.id,
         open_upload_etag,
@@ -189,6 +194,9 @@ async fn assert_as_seen(cluster: &Cluster, seen: &Seen) {
     assert_eq!(read_objects(cluster).await, seen.objects);
     assert_eq!(read_keys(cluster), seen.keys);
     cluster.run("audit verify");
+    if let Some(records) = &seen.records {
+        assert_eq!(records::read(cluster), *records);
+    }
     if let Some(details) = &seen.details {
         let now = aging::read_details(&cluster.tenant("finished")[0]).await;
         assert!(has_all_of(&now, details), "{now} was {details}");
