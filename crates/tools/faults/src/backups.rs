@@ -140,6 +140,8 @@ pub async fn lose_every_voter(context: &Context<'_>) -> bool {
         }
         Err(error) => {
             context.find(Problem::BadBackup, format!("{error:#}"));
+            context.note_status().await;
+            crate::round::read_back(context).await;
             false
         }
     }

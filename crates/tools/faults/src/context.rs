@@ -99,6 +99,10 @@ impl Context<'_> {
     pub async fn give_up(&self, detail: String) {
         self.find(Problem::Stuck, detail);
         self.winding_down.cancel();
+        self.note_status().await;
+    }
+
+    pub async fn note_status(&self) {
         let statuses = ALL_TENANTS.map(|tenant| format!("status {tenant}"));
         for line in ["node list", "status"].into_iter().chain(statuses.iter().map(String::as_str)) {
             let seen = self.cluster.cli.json::<serde_json::Value>(line).await;

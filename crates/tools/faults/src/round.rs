@@ -287,7 +287,7 @@ fn is_one_sickness(faults: &str) -> bool {
     !faults.contains('+') && kind.is_some_and(|kind| kind.family() == Family::Sickness)
 }
 
-async fn read_back(context: &Context<'_>) {
+pub(crate) async fn read_back(context: &Context<'_>) {
     context.note("reading everything back");
     for key in context.recorder.read_back().await {
         context.find(Problem::Unreadable, format!("{key} gives only errors"));

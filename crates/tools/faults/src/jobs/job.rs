@@ -84,7 +84,12 @@ impl<'a> Job<'a> {
             false if rng.random_bool(0.3) => job.unattended().await?,
             false => Self::reprotect(context, tenant, std::slice::from_ref(&job)).await?,
         }
-        Self::check_and_count(context, vec![job], started.elapsed()).await
+        let elapsed = started.elapsed();
+        // The first release has no such command.
+        if let Some(canaries) = job.canaries.as_ref().filter(|_| !context.round.options.upgrade) {
+            canaries.confirm_exposed(context).await?;
+        }
+        Self::check_and_count(context, vec![job], elapsed).await
     }
 
     /// One command for every tenant, which counts as one job.
