@@ -1,4 +1,4 @@
-//! A short round of the fault run, with faults that need no root. `docs/testing.md` has the long one.
+//! Short rounds of the fault run, with faults that need no root. `docs/testing.md` has the long one.
 
 mod common;
 
@@ -14,9 +14,17 @@ struct Line {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_promise_holds_through_a_short_fault_run() {
+    assert_round_passes("kill,stop,freeze,empty-disk,old-disk,restart-all").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_through_an_operators_slips() {
+    assert_round_passes("commands,missing-mount,wrong-disk,old-backup").await;
+}
+
+async fn assert_round_passes(faults: &str) {
     let ports = common::eventually("free ports", common::reserve_ports);
     let mut dir = tempfile::TempDir::with_prefix("keyfall-faults-").unwrap();
-    let faults = "kill,stop,freeze,empty-disk,old-disk,restart-all";
     let line = format!("run --duration 20s --clients 10 --rate 300 --faults {faults}");
     let round = Round {
         options: Line::parse_from(line.split(' ')).options,
