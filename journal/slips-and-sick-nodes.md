@@ -37,6 +37,7 @@ A drained node with data was caught on 0ef5ceb. `WrongStart`, `ErasedUnknown`, `
 | a0fd4a8, 860146 | `missing-mount` of a key node | A voter that was removed and added again led control without its chores: no certificate, schedule or expiry of leases, while `status` was healthy |
 | 1db9b1d, 808817 | `full-disks` | The catalog met the full disk before the store did, and the node ended for good with its ballast still in place |
 | c9f57b1, 633478 | `missing-mounts` | An acknowledged write was lost. A group whose members all ran on empty folders took it, and then the real disks came back |
+| 540d161, 451498 | `hasty-eviction`, then `--backups` | Under a backup from before three nodes were evicted and had rejoined, those nodes never settled, and jobs named readable objects as lost. Restoring the newest backup did not help, probably since an update under the old control had replaced its state |
 
 ## Wrong guesses
 

@@ -38,7 +38,8 @@ impl Canaries {
     /// They were written before the tenant's newest job, so that job exposed each.
     pub async fn confirm_exposed(&self, context: &Context<'_>) -> Result<()> {
         let line = format!("exposure {} --json", self.tenant);
-        let listed = context.eventually("`exposure`", async || context.cluster.cli.run(&line).await).await?;
+        let listed =
+            context.eventually("`exposure`", async || context.cluster.cli.run(&line).await).await?;
         let listed = String::from_utf8_lossy(&listed);
         if let Some((key, _)) = self.objects.iter().find(|(key, _)| !listed.contains(key)) {
             context.find(Problem::BadEvidence, format!("`{line}` leaves out {key}"));

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use keyfall_bench::Tenant;
-use keyfall_s3_client::{Client, Credentials};
+use keyfall_s3_client::{Client, Credentials, Endpoint};
 
 use crate::cluster::{KeyState, Role};
 use crate::context::Context;
@@ -19,9 +19,9 @@ pub async fn delete_a_tenant(context: &Context<'_>) -> Result<()> {
     let create = async || cli.json::<Tenant>(&format!("tenant create {name}")).await;
     let keys = context.eventually("a tenant", create).await?;
     let credentials = Credentials::new(&keys.access_key, &keys.secret_key);
-    let client = |number: usize| Client::new(endpoints[number].clone(), credentials.clone());
+    let client = |endpoint: &Endpoint| Client::new(endpoint.clone(), credentials.clone());
     let fill = async || {
-        let client = client(rand::random_range(0..endpoints.len()));
+        let client = client(&endpoints[rand::random_range(0..endpoints.len())]);
         client.create_bucket(BUCKET).await?;
         client.put(BUCKET, "whole", fresh_body(2000)).await?;
         let upload = client.start_upload(BUCKET, "open").await?;
@@ -45,9 +45,9 @@ pub async fn delete_a_tenant(context: &Context<'_>) -> Result<()> {
             left.push(format!("files on {}", node.name));
         }
     }
-    for number in 0..endpoints.len() {
-        if client(number).create_bucket("revived").await.is_ok() {
-            left.push(format!("access at {}", endpoints[number].authority()));
+    for endpoint in endpoints {
+        if client(endpoint).create_bucket("revived").await.is_ok() {
+            left.push(format!("access at {}", endpoint.authority()));
         }
     }
     if !left.is_empty() {
