@@ -119,6 +119,10 @@ impl State {
         let on_disk = disk.map(|mark| mark.incarnation).unwrap_or_default();
         // A disk is ahead of control only after a restore. Its Raft replicas are then still good.
         let is_ahead = on_disk > highest && disk.is_some_and(|mark| mark.trusted);
+        if is_ahead {
+            // It is no stand-in: the control that was lost had given up the disks before it.
+            record.former_disks.forbid_resuming();
+        }
         node.incarnation =
             resumed.unwrap_or(if is_ahead { on_disk } else { highest.max(on_disk).next() });
         record.counter = disk.map(|mark| mark.counter).unwrap_or_default();

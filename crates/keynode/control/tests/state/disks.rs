@@ -128,3 +128,13 @@ fn a4_a_group_takes_no_write_on_stand_ins_alone_until_a_disk_returns_or_is_given
     world.change_node(12, NodeChange::Resume).unwrap();
     [12, 11, 13].into_iter().for_each(|id| world.refill(id));
 }
+
+#[test]
+fn a_disk_that_is_ahead_of_a_restored_control_is_no_stand_in() {
+    let mut world = World::new(3);
+    for id in 11..14 {
+        world.disks.get_mut(&id).unwrap().incarnation = Incarnation(2);
+        world.start(id);
+    }
+    (11..14).for_each(|id| world.refill(id));
+}
