@@ -16,16 +16,16 @@ const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(4);
 /// A refusal counts for this long, and slowness halves in it, so that the peer is tried again.
 const MEMORY: Duration = Duration::from_secs(2);
 /// A peer is slow once its calls take this many times what the same calls take elsewhere.
-const SLOW: f32 = 2.5;
+const SLOW: f32 = 1.5;
 /// One call alone does not make a peer slow.
-const WORST_SAMPLE: f32 = 8.0;
+const WORST_SAMPLE: f32 = 4.9;
 
 /// How good a choice a peer is, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Score {
     Good,
     Slow,
-    /// It has just refused a call, or is behind in a job. Others should do the work if they can.
+    /// It has just refused a call, or is behind the others. Others should do the work if they can.
     Spared,
     /// It cannot be reached, or has left a probe unanswered.
     Silent,
@@ -160,7 +160,7 @@ mod tests {
         assert_eq!(peers.judge(NODE).0, Score::Slow);
         peers.refused(NODE);
         assert_eq!(peers.judge(NODE).0, Score::Spared);
-        advance(MEMORY).await;
+        advance(MEMORY * 2).await;
         assert_eq!(peers.judge(NODE).0, Score::Good);
     }
 }

@@ -150,8 +150,9 @@ impl Shared {
         let activity = std::mem::take(&mut self.load.lock().activity);
         let mut load = NodeLoad { activity, ..self.load.lock().clone() };
         load.time = Timestamp::now();
-        let p99 = self.foreground.recent(Duration::from_secs(2)).p99;
-        load.foreground_p99_us = p99.as_micros().try_into().unwrap_or(u32::MAX);
+        let recent = self.foreground.recent(Duration::from_secs(3));
+        [load.foreground_p90_us, load.foreground_p99_us] =
+            [recent.p90, recent.p99].map(|time| time.as_micros().try_into().unwrap_or(u32::MAX));
         load.sweeps.truncate(MAX_SWEEPS_PER_RENEWAL);
         load
     }

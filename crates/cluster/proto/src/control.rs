@@ -264,6 +264,9 @@ pub struct NodeLoad {
     /// When an S3 request last failed through no fault of its own, and what its client was told.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub last_failure: Option<(Timestamp, String)>,
+    /// Steadier than the p99, so it tells a slow machine from an unlucky one.
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub foreground_p90_us: u32,
 }
 
 requests! {

@@ -172,7 +172,7 @@ pub struct Condition {
     /// It reports work that it cannot do.
     pub sick: bool,
     pub full: bool,
-    /// It would finish its sweeps well after the others, so they take what they can of its clients' work.
+    /// It sweeps or answers much more slowly than the others, so they take what they can of its work.
     pub behind: bool,
     /// An operator has ordered its eviction. It gets no key while its data is rebuilt.
     pub barred: bool,

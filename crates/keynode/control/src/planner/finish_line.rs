@@ -1,4 +1,5 @@
-//! A job ends with its slowest node, so the others take what they can of that node's clients' work.
+//! A job ends with its slowest node, and the slowest nodes set every client's p99. So the others take
+//! what they can of those nodes' leaderships, chunk reads and new copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,6 +16,11 @@ const CATCHES_UP_AT: f64 = 1.1;
 const LEAST_SECONDS_LEFT: u64 = 10;
 /// The rest must carry what these shed.
 const NODES_PER_NODE_BEHIND: usize = 4;
+/// How much longer than at the median node its own clients must wait. It stays so down to the median.
+const SLOW_AT: f64 = 1.3;
+/// Clients that wait less than this are served well enough.
+const LEAST_P90_US: u32 = 15_000;
+const NODES_PER_SLOW_NODE: usize = 7;
 
 /// Time left is measured in the time spent so far, which is the same for all.
 fn time_left(load: &NodeLoad) -> f64 {
@@ -36,5 +42,35 @@ pub fn nodes_behind(state: &State, loads: &BTreeMap<NodeId, Arc<NodeLoad>>) -> B
         let seconds_left = left.checked_div(load.sweep_bytes_per_s).unwrap_or(0);
         time_left(load) > median * limit && seconds_left >= LEAST_SECONDS_LEFT
     });
-    behind.map(|(id, _)| *id).collect()
+    let mut behind: BTreeSet<_> = behind.map(|(id, _)| *id).collect();
+    let waits = nodes.iter().map(|(id, load)| (load.foreground_p90_us, *id)).collect();
+    behind.extend(slow_nodes(waits, |id| state.view.condition(id).behind));
+    behind
+}
+
+fn slow_nodes(mut p90s_us: Vec<(u32, NodeId)>, was_slow: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    p90s_us.sort_unstable_by(|a, b| b.cmp(a));
+    let median = p90s_us.get(p90s_us.len() / 2).map_or(0, |(p90, _)| *p90).max(LEAST_P90_US);
+    p90s_us.truncate(p90s_us.len() / NODES_PER_SLOW_NODE);
+    let limit = |id| f64::from(median) * if was_slow(id) { 1.0 } else { SLOW_AT };
+    p90s_us.into_iter().filter(|(p90, id)| f64::from(*p90) > limit(*id)).map(|(_, id)| id).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn slow(usual_ms: u32, first_ms: &[u32], was_slow: bool) -> Vec<u32> {
+        let waits = first_ms.iter().copied().chain(std::iter::repeat(usual_ms)).take(14);
+        let waits = waits.zip(0..).map(|(ms, id)| (ms * 1000, NodeId(id))).collect();
+        slow_nodes(waits, |_| was_slow).into_iter().map(|id| id.0).collect()
+    }
+
+    #[test]
+    fn only_a_few_nodes_are_slow_and_only_beside_quicker_ones() {
+        assert_eq!(slow(30, &[50, 90, 70, 35], false), [1, 2]);
+        assert_eq!(slow(30, &[35], false), [0; 0]);
+        assert_eq!(slow(30, &[35], true), [0]);
+        assert_eq!(slow(2, &[14], false), [0; 0]);
+    }
 }
