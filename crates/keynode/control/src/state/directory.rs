@@ -39,21 +39,35 @@ impl Directory {
 
     /// Whether `range` says anything that is not known or outdated.
     pub fn is_news(&self, range: &RangeDescriptor) -> bool {
+        let range = &self.completed(range.clone());
         range.span.intersect(&range.span).is_some()
             && self
                 .overlapping(&range.span)
                 .all(|old| old.generation <= range.generation && old != range)
     }
 
-    pub(super) fn insert(&mut self, mut range: RangeDescriptor) {
-        // A new leader has not yet heard from every voter that its predecessor had.
-        let earlier = self.by_start.get(&range.span.start);
-        if let Some(old) =
-            earlier.filter(|old| (old.id, old.generation) == (range.id, range.generation))
-        {
-            let pairs = range.incarnations.iter_mut().zip(&old.incarnations);
-            pairs.filter(|(new, _)| **new == NO_REPLICA).for_each(|(new, old)| *new = *old);
-        }
+    /// Joins what `range` and the entry for the same replicas know of their disks.
+    fn completed(&self, range: RangeDescriptor) -> RangeDescriptor {
+        let old = self.by_start.get(&range.span.start).filter(|old| {
+            (old.id, &old.span, &old.voters) == (range.id, &range.span, &range.voters)
+                && old.generation >= range.generation
+                && !range.incarnations.is_empty()
+        });
+        let Some(old) = old else { return range };
+        // A new leader has not yet heard from every voter that its predecessor had. And one that
+        // ran under version 1 may number the same change of voters lower than its predecessor.
+        let (mut newer, other) = match old.generation == range.generation {
+            true => (range, old.incarnations.clone()),
+            false => (old.clone(), range.incarnations),
+        };
+        newer.incarnations.resize(newer.voters.len(), NO_REPLICA);
+        let pairs = newer.incarnations.iter_mut().zip(other);
+        pairs.filter(|(known, _)| **known == NO_REPLICA).for_each(|(known, other)| *known = other);
+        newer
+    }
+
+    pub(super) fn insert(&mut self, range: RangeDescriptor) {
+        let range = self.completed(range);
         if !self.is_news(&range) {
             return;
         }

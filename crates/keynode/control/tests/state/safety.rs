@@ -43,6 +43,21 @@ fn d9_a_node_is_settled_only_once_both_halves_of_a_split_have_its_new_disk() {
 }
 
 #[test]
+fn d9_a_leader_with_a_lower_generation_adds_what_is_unknown_and_undoes_nothing() {
+    let mut world = World::new(3);
+    let range = world.ranges().remove(0);
+    let unknown = vec![Gap::RangesToMove(range.voters[2])];
+    for (generation, disks, lacking) in
+        [(8, [1, 1, 0], unknown), (7, [0, 1, 1], vec![]), (6, [9, 9, 9], vec![])]
+    {
+        let incarnations = disks.map(Incarnation).into();
+        let report = RangeDescriptor { generation, incarnations, ..range.clone() };
+        world.apply(Command::Ranges(vec![report])).unwrap();
+        assert_eq!((gaps(&world), world.ranges()[0].generation), (lacking, 8));
+    }
+}
+
+#[test]
 fn d10_a_voter_is_not_settled_or_relied_on_before_it_has_copied_the_audit() {
     let mut world = World::new(3);
     world.wipe(3);
