@@ -77,12 +77,19 @@ def test_a12_c2_c3_an_objects_headers_come_back_as_sent(tenant: Tenant, s3: S3Cl
             "content-type": "not a type",
             "x-amz-meta-a": "Größe",
             "x-amz-meta-b": "=?=",
+            "x-amz-meta-c": "=?UTF-8?Q?a?= =?=",
         }
         assert raw.send_signed(tenant, "PUT", KEY, headers, b"body").status == 200
         for method in ("GET", "HEAD"):
             assert raw.send_signed(tenant, method, KEY).headers.items() >= headers.items()
     url = tenant.presign("get_object", Bucket="data", Key="key", ResponseContentDisposition="é x")
     assert raw.send(tenant, "GET", url).headers["content-disposition"] == "é x"
+
+
+def test_metadata_may_come_in_the_query(tenant: Tenant, s3: S3Client) -> None:
+    query = "x-amz-checksum-crc32=AAAAAA%3D%3D&x-amz-meta-checksum=abc"
+    assert raw.send_signed(tenant, "PUT", f"{KEY}?{query}", body=b"body").status == 200
+    assert s3.head_object(Bucket="data", Key="key")["Metadata"] == {"checksum": "abc"}
 
 
 def test_c2_a_retention_date_with_no_zone_is_utc(tenant: Tenant, s3: S3Client) -> None:
@@ -135,6 +142,14 @@ def test_c3_signed_chunks_of_any_size_are_checked(tenant: Tenant, s3: S3Client) 
     body = signed_chunks(tenant, headers, chunks)
     for forged in (body.replace(b"the end", b"THE END"), body[:-68] + b"0" * 64 + body[-4:]):
         assert raw.send(tenant, "PUT", KEY, headers, forged).code == "SignatureDoesNotMatch"
+    last_chunk, trailer = body.rindex(b"0;chunk-signature="), body.rindex(b"x-amz-checksum-")
+    for cut, code in [
+        (body[:last_chunk], "IncompleteBody"),
+        (body[:last_chunk] + b"0\r\n" + body[trailer:], "SignatureDoesNotMatch"),
+        (body[:trailer] + b"\r\n", "InvalidRequest"),
+        (body[: body.rindex(b"x-amz-trailer-signature")] + b"\r\n", "SignatureDoesNotMatch"),
+    ]:
+        assert raw.send(tenant, "PUT", KEY, headers, cut).code == code
     with refused("NoSuchKey"):
         s3.get_object(Bucket="data", Key="key")
     assert raw.send(tenant, "PUT", KEY, headers, body).status == 200

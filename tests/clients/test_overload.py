@@ -65,6 +65,45 @@ def test_a_greedy_tenant_is_slowed_down_and_another_is_served(tenant: Tenant, s3
     s3.put_object(Bucket="data", Key="a", Body=body * 8)
 
 
+def test_a_slow_download_holds_the_memory_of_one_chunk(tenant: Tenant, s3: S3Client) -> None:
+    """The tenant's 25 MiB hold 16 chunks and the 8 MiB for reading ahead, but not 16 times two."""
+    body = os.urandom(12 * MIB)
+    s3.put_object(Bucket="data", Key="large", Body=body)
+    with ExitStack() as stack, ThreadPoolExecutor(16) as pool:
+        connections = [stack.enter_context(closing(raw.connect(tenant))) for _ in range(16)]
+        unread = []
+        for connection in connections:
+            connection.request("GET", "/data/large", headers=raw.sign(tenant, "GET", "/data/large"))
+            unread.append(connection.getresponse())
+        assert [response.status for response in unread] == [200] * 16
+        assert all(pool.map(lambda response: response.read() == body, unread))
+
+
+def test_more_copies_than_fit_in_memory_take_turns(tenant: Tenant, s3: S3Client) -> None:
+    """None may hold the memory for its writes while it waits for that for its reads."""
+    s3.put_object(Bucket="data", Key="source", Body=os.urandom(MIB))
+
+    with ExitStack() as stack:
+
+        def begin(key: str, headers: raw.Headers) -> http.client.HTTPConnection:
+            connection = stack.enter_context(closing(raw.connect(tenant)))
+            connection.request("PUT", key, headers=raw.sign(tenant, "PUT", key, headers))
+            return connection
+
+        hogs = [
+            begin("/data/hog", {"Content-Length": str(size * MIB), "Expect": "100-continue"})
+            for size in [4] * 6 + [1]
+        ]
+        assert all(b"100 Continue" in hog.sock.recv(100) for hog in hogs)
+        copies = [begin(f"/data/{n}", {"X-Amz-Copy-Source": "data/source"}) for n in range(30)]
+        time.sleep(0.3)
+        for hog in hogs:
+            hog.close()
+        statuses = [copy.getresponse().status for copy in copies]
+    # Twelve fit at once. On a slow machine the rest may run out of patience.
+    assert statuses[:4] == [200] * 4, statuses
+
+
 @pytest.mark.usefixtures("s3")
 def test_idle_connections_make_room_for_a_working_one(tenant: Tenant) -> None:
     with ExitStack() as stack:

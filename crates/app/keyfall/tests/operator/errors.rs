@@ -193,3 +193,18 @@ fn b9_the_operators_folder_has_no_root_key_and_every_file_is_private() {
         assert_eq!(mode & 0o077, 0, "{}", file.display());
     }
 }
+
+#[test]
+fn a_data_directory_is_no_place_for_an_archive_or_a_backup_under_any_name() {
+    let cluster = Cluster::up(3);
+    std::os::unix::fs::symlink("nodes/key-1/data", cluster.dir().join("link")).unwrap();
+    for line in [
+        "audit archive link --node nodes/key-1/keyfall.toml --yes",
+        "audit archive nodes/key-1/data --node nodes/key-2/../key-1/keyfall.toml --yes",
+        "audit archive nodes/key-2/data --node nodes/key-1/keyfall.toml --yes",
+        "backup create link/new --node nodes/key-1/keyfall.toml --backup-key key",
+        "backup create nodes/../new --node nodes/key-1/keyfall.toml --backup-key new/key",
+    ] {
+        assert_says(cluster.try_run(line), 2, &["apart"]);
+    }
+}

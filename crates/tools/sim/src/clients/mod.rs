@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::history::{ChangeId, Fate, History, Piece};
-pub use self::s3::{Answer, Failure, elements};
+pub use self::s3::{Answer, Failure, elements, send};
 use crate::cluster::{CHUNK_BYTES, Cluster, LOCKED_BUCKET, PLAIN_BUCKET, Storage};
 use crate::oracle;
 

@@ -3,14 +3,17 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use keyfall_control::state::{Command, DeletionStep};
+use keyfall_proto::operator::Order;
 use keyfall_s3_client::{Method, Request};
-use keyfall_sim::clients::{Answer, Failure, elements, request};
+use keyfall_sim::clients::{self, Answer, Failure, elements, request};
 use keyfall_sim::cluster::{Cluster, LOCKED_BUCKET, PLAIN_BUCKET, Shape};
 use keyfall_sim::simulate;
+use keyfall_sim::world::State;
 use keyfall_types::Timestamp;
 use tokio::time::{sleep, timeout};
 
-use crate::scene::{Scene, name, tenant};
+use crate::scene::{LONG, Scene, name, tenant};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -158,6 +161,49 @@ fn c7_the_chunks_of_a_client_that_hangs_up_go_after_their_grace() {
             assert!(
                 chunks.iter().all(|chunk| groups.keys().all(|group| !store.has(*group, *chunk)))
             );
+        }
+    });
+}
+
+#[test]
+fn a_panic_in_a_request_fails_that_request_alone() {
+    simulate(async {
+        let (scene, object) = (Scene::of(3).await, name(PLAIN_BUCKET, "key"));
+        scene.put(&object).await;
+        let put = request(Method::PUT, &object).digested_body("other");
+        // Unlike `panic!`, this passes the hook by which any panic ends a simulation.
+        let bug = async { std::panic::resume_unwind(Box::new(())) };
+        let credentials = &scene.cluster.tenant(tenant()).credentials;
+        let failure = clients::send(&scene.gateway(), credentials, put, Some(bug)).await.err();
+        assert_eq!(failure.and_then(|failure| failure.status()), Some(500));
+        assert_eq!(scene.clients.get(&scene.gateway(), &object).await, Ok(true));
+    });
+}
+
+#[test]
+fn a_node_that_sleeps_through_the_end_of_a_tenants_deletion_deletes_nothing_more() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        scene.put_off_evictions().await;
+        let objects = [PLAIN_BUCKET, LOCKED_BUCKET].map(|bucket| name(bucket, "key"));
+        for object in &objects {
+            scene.put(object).await;
+        }
+        // The one node that is left gets the work, and waits for the catalog.
+        let (sleeper, others) = scene.nodes.split_first().unwrap();
+        others.iter().for_each(|node| node.freeze(State::Frozen));
+        sleep(Duration::from_secs(10)).await;
+        let take = |step| scene.cluster.commit(Command::DeleteTenant(step));
+        take(DeletionStep::Begin(Order::by("sim"), tenant())).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        sleeper.freeze(State::Paused);
+        take(DeletionStep::Abandon(tenant())).await.unwrap();
+        others.iter().for_each(|node| node.thaw());
+        sleep(LONG).await;
+        sleeper.thaw();
+        sleep(LONG).await;
+        for object in &objects {
+            assert_eq!(scene.chunks_of(object).await.len(), 1, "{object:?}");
         }
     });
 }
