@@ -10,8 +10,8 @@ use keyfall_proto::operator::Names;
 use serde_json::json;
 
 use super::Session;
-use super::backup::{place, voter_config};
-use crate::{exit, output};
+use super::backup::{check_apart_from_nodes, place, voter_config};
+use crate::output;
 
 const NAMES_FILE: &str = "names.json";
 /// Keeps a request well under the API's limit.
@@ -32,9 +32,7 @@ pub struct Args {
 pub async fn run(args: Args, session: &Session) -> Result<()> {
     let (api, config) = (session.api()?, voter_config(&args.node)?);
     let dir = std::path::absolute(&args.dir)?;
-    if dir.starts_with(&config.data_dir) {
-        return Err(exit::usage("keep the archive and the data directory apart"));
-    }
+    check_apart_from_nodes(&dir, &config)?;
     let shown = dir.display();
     output::confirm(args.yes, &format!("The audit so far will be kept only in {shown}."))?;
     let ClosedAudit { open_chains, mut names } = api.post("/audit/close", &()).await?;

@@ -11,8 +11,9 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use keyfall_admin::bodies::{BeginBackup, ControlBackup, Done, EndBackup};
 use keyfall_audit::{copy_chains, wait_for_heads};
 use keyfall_control::state::{Backup, VersionRecord};
-use keyfall_disk::Format;
+use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{KeyName, KeyPlace, back_up_keys, live_keys, restore_keys};
+use keyfall_member::read_disk_mark;
 use keyfall_node::NodeConfig;
 use keyfall_proto::audit::ChainHead;
 use keyfall_proto::operator::BackupInfo;
@@ -77,6 +78,28 @@ pub fn place(node: &NodeConfig, dir: &Path) -> String {
     format!("{}:{}", node.name, dir.components().as_path().display())
 }
 
+/// With links and `..` resolved, as far as the path exists.
+fn resolved(path: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let resolve =
+        |start: &Path| Some(start.canonicalize().ok()?.join(path.strip_prefix(start).ok()?));
+    Ok(path.ancestors().find_map(resolve).unwrap_or(path.clone()))
+}
+
+/// A node erases archived chains and destroyed keys from its data directory, whoever put them there.
+pub fn check_apart_from_nodes(dir: &Path, node: &NodeConfig) -> Result<()> {
+    let dir = resolved(dir)?;
+    if dir.starts_with(resolved(&node.data_dir)?)
+        || dir.is_dir() && read_disk_mark(&RealDisk::read_only(&dir)?)?.is_some()
+    {
+        let dir = dir.display();
+        return Err(exit::usage(format!(
+            "{dir} is a node's; keep this apart from data directories"
+        )));
+    }
+    Ok(())
+}
+
 fn keys_of(node: &NodeConfig) -> KeyPlace<'_> {
     KeyPlace {
         dir: &node.data_dir,
@@ -123,8 +146,9 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
     let (api, config) = (session.api()?, voter_config(&places.node)?);
     let data_dir = config.data_dir.clone();
     let dir = std::path::absolute(&places.dir)?;
-    if std::path::absolute(&places.backup_key)?.starts_with(&dir) || dir.starts_with(&data_dir) {
-        return Err(exit::usage("keep the backup key, the backup and the data directory apart"));
+    check_apart_from_nodes(&dir, &config)?;
+    if resolved(&places.backup_key)?.starts_with(resolved(&dir)?) {
+        return Err(exit::usage("keep the backup key and the backup apart"));
     }
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);
@@ -205,8 +229,8 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let unfinished =
         || format!("{} holds no finished backup; check the path", places.dir.display());
     let backup = load_control(&places.dir)?.with_context(unfinished)?;
-    let disk = keyfall_disk::RealDisk::new(&data_dir)?;
-    if let Some(mark) = keyfall_member::read_disk_mark(&disk)? {
+    let disk = RealDisk::new(&data_dir)?;
+    if let Some(mark) = read_disk_mark(&disk)? {
         ensure!(
             Some(mark.cluster) == backup.0.cluster,
             "that backup is another cluster's; check the path"

@@ -1,4 +1,4 @@
-//! Each error names its cause and the next step. None of these needs a running cluster.
+//! Each error names its cause and the next step. Few of these need a running cluster.
 
 use std::fs;
 use std::net::TcpListener;
@@ -196,7 +196,7 @@ fn b9_the_operators_folder_has_no_root_key_and_every_file_is_private() {
 
 #[test]
 fn a_data_directory_is_no_place_for_an_archive_or_a_backup_under_any_name() {
-    let cluster = Cluster::up(3);
+    let cluster = crate::common::Cluster::up(3);
     std::os::unix::fs::symlink("nodes/key-1/data", cluster.dir().join("link")).unwrap();
     for line in [
         "audit archive link --node nodes/key-1/keyfall.toml --yes",
