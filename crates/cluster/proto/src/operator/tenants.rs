@@ -66,6 +66,10 @@ pub struct DeleteTenant {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EmptyTenant(pub TenantId);
 
+/// Asks control whether that work is still wanted, now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsBeingEmptied(pub TenantId);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Emptiness {
     NoBucketLeft,
@@ -77,6 +81,7 @@ pub enum Emptiness {
 requests! {
     DeleteTenant => ControlResult<()>, "operator.delete-tenant", Background, [Key];
     EmptyTenant => Result<Emptiness, String>, "gateway.empty-tenant", Background, [Key];
+    IsBeingEmptied => ControlResult<bool>, "control.is-being-emptied", Background, [Storage];
     CreateTenants => ControlResult<Vec<CreatedTenant>>, "operator.create-tenants", Background, [Key];
     AddAccessKey => ControlResult<AccessKeyInfo>, "operator.add-access-key", Background, [Key];
     ListAccessKeys => ControlResult<Vec<AccessKeyInfo>>, "operator.access-keys", Background, [Key];

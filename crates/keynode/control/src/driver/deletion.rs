@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_net::Peer;
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{Blocker, DeleteTenant, Emptiness, EmptyTenant};
+use keyfall_proto::operator::{Blocker, DeleteTenant, Emptiness, EmptyTenant, IsBeingEmptied};
 use keyfall_proto::view::Deletion;
 use keyfall_types::TenantId;
 use rand::seq::IteratorRandom;
@@ -56,6 +56,15 @@ impl Service {
         }
         self.fence().await;
         Ok(())
+    }
+
+    pub async fn is_being_emptied(
+        self: Arc<Self>,
+        _: Peer,
+        IsBeingEmptied(tenant): IsBeingEmptied,
+    ) -> ControlResult<bool> {
+        let state = self.read().await?;
+        Ok(being_emptied(&state).any(|id| id == tenant))
     }
 
     /// Tenants take turns at random, so that one that cannot go on holds up no other.

@@ -25,6 +25,7 @@ impl Service {
         self.handle(Self::dry_run);
         self.handle(Self::usage);
         self.handle(Self::delete_tenant);
+        self.handle(Self::is_being_emptied);
         self.handle(Self::certificate);
         self.handle(|service, _, BackUpControl| async move {
             let backup = Backup(service.read().await?);

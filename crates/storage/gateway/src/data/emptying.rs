@@ -1,18 +1,22 @@
 //! Deletes the objects and buckets of a tenant that is being deleted. The catalog checks each
 //! version's locks as it does for a client (rule 8).
+//!
+//! A deletion that meets a lock ends, and the tenant may write again, while a node that has stalled
+//! still has its turn. So only what was listed before control's word that it goes on is deleted.
 
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_objects::{
-    BucketName, Commit, Entry, HomeChange, Item, Listed, Listing, ObjectChange, Refusal,
+    BucketName, Commit, Condition, Entry, HomeChange, Item, Listed, Listing, ObjectChange, Refusal,
 };
-use keyfall_proto::operator::Emptiness;
+use keyfall_proto::operator::{Emptiness, IsBeingEmptied};
 use keyfall_types::{TenantId, Timestamp};
 use s3s::{S3Result, s3_error};
 use tokio::time::Instant;
 
 use super::{Backend, Failure};
+use crate::error::unavailable;
 
 const TURN: Duration = Duration::from_secs(5);
 const PAGE: u32 = 1000;
@@ -52,17 +56,23 @@ impl Backend {
             limit: PAGE,
         };
         let entries = self.list(listing).await.map_err(Failure::Unknown)?;
+        let goes_on = self.member.call_control(IsBeingEmptied(bucket.tenant)).await;
+        if !goes_on.map_err(|error| Failure::Unknown(unavailable("key service", error)))? {
+            return Err(Failure::Unknown(s3_error!(OperationAborted, "The deletion has ended.")));
+        }
         if entries.is_empty() {
             return self.change_bucket(&bucket, HomeChange::Delete).await.map(drop);
         }
         let delete = |Entry { name, item }| {
             let name = bucket.object(name);
             async move {
-                let Item::Version { id, .. } = item else { return Ok(()) };
+                let Item::Version { id, modified, object, .. } = item else { return Ok(()) };
+                // The id `null` passes to whatever overwrites the version.
+                let etag = object.map(|object| Condition::Etag(object.etag.to_string()));
                 let commit = Commit {
                     nonce: rand::random(),
                     sent: Timestamp::now(),
-                    conditions: Vec::new(),
+                    conditions: etag.into_iter().chain([Condition::Modified(modified)]).collect(),
                     exposure: None,
                 };
                 let change =
