@@ -153,7 +153,7 @@ mod tests {
     proptest! {
         #[test]
         fn chunks_give_their_data_however_they_arrive_and_only_at_the_stated_length(
-            chunks in vec(vec(any::<u8>(), 1..200), 1..5),
+            chunks in vec(vec(any::<u8>(), 1..200), 0..5),
             read_bytes in 1..64usize,
         ) {
             let (body, data) = (encode(&chunks), chunks.concat());
@@ -161,7 +161,7 @@ mod tests {
             prop_assert_eq!(&decoded, &data);
             prop_assert_eq!(&trailers["x-amz-checksum-crc32"], "AAAAAA==");
             prop_assert!(decode(&body, data.len() + 1, read_bytes).is_err());
-            prop_assert!(decode(&body, data.len() - 1, read_bytes).is_err());
+            prop_assert!(decode(&body, data.len().wrapping_sub(1), read_bytes).is_err());
             prop_assert!(decode(&body[..body.len() - 36], data.len(), read_bytes).is_err());
         }
 

@@ -104,7 +104,8 @@ fn adopt_query_headers(head: &mut Parts, parameters: &Parameters) -> S3Result {
     for (name, value) in parameters {
         let name = name.to_ascii_lowercase();
         let is_header = name.starts_with("x-amz-") && !SIGNATURE_PARAMETERS.contains(&&*name);
-        if is_header && !name.contains("checksum") || name.starts_with("response-") {
+        let is_checksum = name.contains("checksum") && !name.starts_with("x-amz-meta-");
+        if is_header && !is_checksum || name.starts_with("response-") {
             let header =
                 HeaderName::try_from(name).ok().zip(HeaderValue::from_bytes(value.as_bytes()).ok());
             let (name, value) = header.ok_or_else(|| {
@@ -184,6 +185,14 @@ mod tests {
             prepared("PUT", "/b/k?x-amz-acl=public-read", &[]).unwrap_err(),
             "NotImplemented"
         );
+    }
+
+    #[test]
+    fn a_signatures_own_parameters_become_no_headers() {
+        let uri = "/b/k?X-Amz-Credential=A&X-Amz-SignedHeaders=host&X-Amz-Signature=0";
+        let (mut head, uri) = (http::Request::new(()).into_parts().0, uri.parse().unwrap());
+        prepare(&mut head, &parameters(&uri).collect()).unwrap();
+        assert!(head.headers.is_empty());
     }
 
     #[test]
