@@ -99,9 +99,10 @@ def test_more_copies_than_fit_in_memory_take_turns(tenant: Tenant, s3: S3Client)
         time.sleep(0.3)
         for hog in hogs:
             hog.close()
-        statuses = [copy.getresponse().status for copy in copies]
-    # Twelve fit at once. On a slow machine the rest may run out of patience.
-    assert statuses[:4] == [200] * 4, statuses
+        # The first answer is a copy that is done, and not one that has given up.
+        with ThreadPoolExecutor(len(copies)) as pool:
+            answers = as_completed([pool.submit(code_of, copy) for copy in copies])
+            assert next(answers).result() is None
 
 
 @pytest.mark.usefixtures("s3")

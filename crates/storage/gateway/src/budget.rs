@@ -121,6 +121,13 @@ impl Budget {
     }
 }
 
+impl Share {
+    pub fn split_off(&mut self, amount: u64) -> Self {
+        self.amount = self.amount.checked_sub(amount).expect("a part is no more than the whole");
+        Self { budget: self.budget.clone(), tenant: self.tenant, amount }
+    }
+}
+
 impl Drop for Share {
     fn drop(&mut self) {
         self.budget.settle(|accounts| {

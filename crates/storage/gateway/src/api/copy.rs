@@ -182,8 +182,11 @@ impl Caller {
     ) -> S3Result<Staged> {
         let size = source.selected.bytes.end - source.selected.bytes.start;
         check_body_size(size)?;
-        let _buffers = self.buffers(data::window_bytes(size)).await?;
-        let bytes = data::download(&self.backend, source.name, source.selected).await?;
+        // At once, or copies that each held one part would wait for each other.
+        let for_reads = data::download_bytes(&source.selected);
+        let mut buffers = self.buffers(data::window_bytes(size) + for_reads).await?;
+        let memory = buffers.split_off(for_reads);
+        let bytes = data::download(&self.backend, source.name, source.selected, memory).await?;
         let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
         let staged = data::stage(&self.backend, to, size, algorithm, bytes).await?;
         self.confirm_access().await.map(|()| staged)

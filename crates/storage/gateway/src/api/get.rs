@@ -50,7 +50,8 @@ impl Caller {
         let read = read_of!(self, request);
         let name = read.name.clone();
         let (headers, selected) = self.describe(read, &request.headers, Wanted::Chunks).await?;
-        let bytes = data::download(&self.backend, name, selected).await?;
+        let memory = self.buffers(data::download_bytes(&selected)).await?;
+        let bytes = data::download(&self.backend, name, selected, memory).await?;
         let body = Some(StreamingBlob::wrap(ResponseBody(Mutex::new(bytes))));
         Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, headers))
     }

@@ -53,19 +53,23 @@ impl AsRef<[u8]> for Counted {
     }
 }
 
+/// The memory that a download must own. A slice keeps its whole chunk in memory.
+pub(crate) fn download_bytes(selected: &Selected) -> u64 {
+    match selected.first.rest.is_none() && selected.later.is_empty() {
+        true => selected.first.slices.iter().map(|(chunk, _)| chunk.len.into()).max().unwrap_or(0),
+        false => MAX_CHUNK_BYTES as u64,
+    }
+}
+
 /// Reads the first chunk before it returns, so that most failures can still be told in a status.
 pub(crate) async fn download(
     backend: &Arc<Backend>,
     name: ObjectName,
     selected: Selected,
+    memory: Share,
 ) -> S3Result<impl Stream<Item = S3Result<Bytes>> + Send + Unpin + use<>> {
-    // A slice keeps its whole chunk in memory.
-    let largest_chunk = match selected.first.rest.is_none() && selected.later.is_empty() {
-        true => selected.first.slices.iter().map(|(chunk, _)| chunk.len.into()).max().unwrap_or(0),
-        false => MAX_CHUNK_BYTES as u64,
-    };
     let mut download = Download {
-        own_memory: Arc::new(Mutex::new(backend.buffers.take(name.tenant, largest_chunk).await?)),
+        own_memory: Arc::new(Mutex::new(memory)),
         backend: backend.clone(),
         name,
         reading: VecDeque::new(),
