@@ -31,7 +31,8 @@ pub trait Machine: Send + Sync + 'static {
     fn applied(&self) -> Applied;
 
     /// Returns one reply for each entry, and stores `applied` atomically with the state.
-    /// `entries` may be empty, and never spans a change of membership.
+    /// `entries` may be empty, and never spans a change of membership. Each change comes in a call of
+    /// its own, so that every replica sees the same ones.
     async fn apply(&self, entries: Vec<Entry>, applied: Applied) -> io::Result<Vec<Bytes>>;
 
     /// Once this returns, all that was applied before the call survives a crash.

@@ -86,6 +86,7 @@ struct Batch {
     responders: Vec<Option<ApplyResponder<Types>>>,
     /// Of entries that hold no command.
     other_responders: Vec<ApplyResponder<Types>>,
+    changes_members: bool,
 }
 
 impl MachineAdapter {
@@ -151,9 +152,10 @@ impl RaftStateMachine<Types> for MachineAdapter {
                 }
                 EntryPayload::Blank => batch.other_responders.extend(responder),
                 EntryPayload::Membership(membership) => {
-                    if !batch.entries.is_empty() {
+                    if !batch.entries.is_empty() || batch.changes_members {
                         self.flush(std::mem::take(&mut batch)).await?;
                     }
+                    batch.changes_members = true;
                     self.meta.last_membership = StoredMembership::new(Some(id), membership);
                     batch.other_responders.extend(responder);
                 }

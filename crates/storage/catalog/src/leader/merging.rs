@@ -141,7 +141,8 @@ pub async fn may_merge(
     let shape = reader.shape();
     let is_willing = shape.borders(right) && shape.bytes <= small_bytes(server) && is_idle(hosted);
     // A survey would have to read both again.
-    Ok((is_willing && server.member.view().surveys.is_empty()).then(|| shape.target()))
+    let is_due = is_willing && server.member.view().surveys.is_empty();
+    Ok(is_due.then(|| shape.target_as_of(reader.applied().index())))
 }
 
 pub async fn absorb(

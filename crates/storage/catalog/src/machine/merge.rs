@@ -1,8 +1,8 @@
 //! How a small range becomes part of its small neighbour to the left.
 //!
-//! The right one freezes, naming the left one and its generation, and sends it all its rows. The left
-//! one takes them only at that generation, and leaves it whether it takes them or not. So the offer is
-//! decided once, however often and late it arrives, and a refusal lets the right one thaw.
+//! The right one freezes, naming the left one and a generation, and sends it all its rows. The left
+//! one takes them only up to that generation, and passes it whether it takes them or not. So the offer
+//! is decided once, however often and late it arrives, and a refusal lets the right one thaw.
 
 use bytes::Bytes;
 use keyfall_objects::{Rows, RowsMut, Table};
@@ -37,8 +37,16 @@ impl Offer {
 }
 
 impl Shape {
-    pub fn target(&self) -> Target {
-        Target { range: self.descriptor.id, generation: self.descriptor.generation }
+    /// What the next range may freeze for, once the entry at `index` is applied here. Format 1 left
+    /// replicas with different generations, but none is above this one until a later change.
+    pub fn target_as_of(&self, index: u64) -> Target {
+        Target { range: self.descriptor.id, generation: self.first_generation + index }
+    }
+
+    fn is_unchanged_since(&self, target: Target) -> bool {
+        self.descriptor.id == target.range
+            && self.descriptor.generation <= target.generation
+            && !self.is_frozen()
     }
 
     pub fn is_frozen(&self) -> bool {
@@ -52,8 +60,7 @@ impl Shape {
     }
 
     pub fn takes(&self, offer: &Offer) -> bool {
-        offer.shape.frozen_for == Some(self.target())
-            && !self.is_frozen()
+        offer.shape.frozen_for.is_some_and(|left| self.is_unchanged_since(left))
             && self.borders(&offer.shape.descriptor)
             && self.bytes <= MAX_MERGED_BYTES
     }
@@ -90,7 +97,7 @@ impl Range {
         };
         let (shape, right) = (&mut self.shape, &offer.shape.descriptor);
         if !shape.takes(&offer) {
-            if left == shape.target() && !shape.is_frozen() {
+            if shape.is_unchanged_since(left) {
                 shape.raise_generation(index, 0);
             }
             // Generations only grow along the ranges that have ended at this border.

@@ -118,7 +118,7 @@ pub struct Shape {
     pub bytes: u64,
     /// The range is still on the nodes of its overloaded parent.
     pub scatter: bool,
-    /// The generation is this plus the log index of the latest change, which all replicas agree on.
+    /// The generation is this plus the log index of the latest change. All replicas agree on this.
     first_generation: u64,
     /// No chunks are adopted that were stored before this view and not confirmed since (rule 4).
     #[serde(default, with = "keyfall_types::since_v2")]
@@ -182,6 +182,11 @@ impl Range {
                 self.thaw(index, left);
                 Vec::new()
             }
+            // A frozen range may thaw before the survey reads it.
+            Order::Surveying(revision) => {
+                self.shape.surveyed = self.shape.surveyed.max(revision);
+                Vec::new()
+            }
             _ if is_frozen => Vec::new(),
             Order::ForgetExposed((newest, keys)) => {
                 let mine = keys.into_iter().map(Position).filter(|key| self.span().contains(key));
@@ -199,10 +204,6 @@ impl Range {
             Order::Split(split) => return (Vec::new(), self.split(rows, index, split)),
             Order::Weighed { excess_bytes } => {
                 self.shape.bytes = self.shape.bytes.saturating_sub(excess_bytes);
-                Vec::new()
-            }
-            Order::Surveying(revision) => {
-                self.shape.surveyed = self.shape.surveyed.max(revision);
                 Vec::new()
             }
         };

@@ -200,3 +200,33 @@ fn rule_9_relayed_commits_apply_in_order_and_once() {
     assert!(outcomes[0] == outcomes[2] && outcomes[0] != outcomes[1]);
     assert_eq!(range.versions(), 2);
 }
+
+/// Format 1 numbered a change of voters by the end of whichever batch it was applied in.
+#[test]
+fn d9_replicas_that_format_1_gave_different_generations_decide_a_merge_alike() {
+    let voters = [ReplicaId::founder(NodeId(1), Incarnation::FIRST)];
+    let [(mut leader, mut right), (mut follower, _)] = [7, 9].map(|batch_end| {
+        let mut left = Whole::new();
+        left.commit(progress(1, 0, 0), 0, &put(owner("z", 0)));
+        let right = left.split("m").unwrap();
+        left.0.change_voters(batch_end, &voters);
+        (left, right)
+    });
+    right.0.apply(&mut right.1, 2, Order::Freeze(leader.0.shape.target_as_of(9)));
+    let offer = Offer::of(right.0.shape.clone(), &right.0.ledger, &right.1);
+    for left in [&mut leader, &mut follower] {
+        left.0.apply(&mut left.1, 10, Order::Absorb(offer.clone().into()));
+        assert_eq!((left.versions(), left.0.span()), (1, &Span::everything()));
+    }
+    assert_eq!(leader.0, follower.0);
+}
+
+#[test]
+fn d13_a_survey_that_is_announced_just_before_a_thaw_still_stops_older_writes() {
+    let (mut range, left) = (Whole::new(), Target { range: RangeId(7), generation: 1 });
+    for order in [Order::Freeze(left), Order::Surveying(Revision(5)), Order::Thaw(left)] {
+        range.0.apply(&mut range.1, 2, order);
+    }
+    let outcome = range.commit(progress(1, 0, 0), 0, &put(owner("a", 0)));
+    assert_eq!(outcome, Outcome::Unsurveyed(Revision(5)));
+}

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::settings::Settings;
 use keyfall_proto::view::Membership;
 use keyfall_types::NodeId;
@@ -143,5 +144,36 @@ async fn emptied_ranges_merge_and_keep_what_is_left_through_crashes() {
     put_many(&cluster.catalog, 2000).await;
     eventually("splits again", || cluster.leaders().len() >= 10).await;
     assert_eq!(all_versions(&cluster.catalog).await.len(), 2008);
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn d9_every_replica_takes_part_in_a_merge_after_the_voters_have_grown() {
+    let delete_grace = Duration::from_secs(2);
+    let settings = Settings { range_split_bytes: 30_000, delete_grace, ..Settings::default() };
+    let (mut cluster, away) = (Cluster::in_memory(5, 3, settings).await, NodeId(2));
+    let stored = put_many(&cluster.catalog, 200).await;
+    eventually("a split", || cluster.leaders().len() >= 2).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    // It will apply both steps of the change together.
+    cluster.kill(away).await;
+    cluster.world.lock().placement = nodes(1..=5);
+    let has_grown = || cluster.world.lock().ranges.values().all(|range| range.voters.len() == 5);
+    eventually("five voters", has_grown).await;
+    cluster.start_node(away).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let ranges_of = |cluster: &Cluster| {
+        nodes(1..=5).into_iter().map(|node| cluster.ranges_on(node)).collect::<Vec<_>>()
+    };
+    let grown = ranges_of(&cluster);
+    for one in &stored[..199] {
+        delete(&cluster.catalog, one).await;
+    }
+    tokio::time::sleep(Duration::from_mins(15)).await;
+    let merged = ranges_of(&cluster);
+    let is_whole = |all: &Vec<RangeDescriptor>| all.len() == 1 && all[0].span == Span::everything();
+    assert!(merged.iter().all(is_whole), "{merged:?}");
+    assert!(grown.iter().all(|ranges| *ranges == grown[0]), "{grown:?}");
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 1);
     cluster.stop().await;
 }
