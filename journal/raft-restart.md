@@ -69,7 +69,7 @@ change reaches only the leader's own log, it can neither campaign nor vote, and 
 
 **A hole that the model found.** About one seed in 40,000 lost a child altogether. A split is committed by a majority, but only the leader may have applied it. The others
 then got a snapshot of the parent, or an empty child, either of which replaces what their own split would have given, and the leader lost its disk. A test on the real code lost the
-child with one lost disk of three. Both now wait for the child's first commit. The wait for an empty child is by a sign, not a proof: the node does not know which group is the parent, so it waits
-while any of its groups has undecided entries and no leader, and two seconds more. Filling an empty child from a late split would be exact, and was not built.
+child with one lost disk of three. Both now wait for the child's first commit. The node does not know which group is the parent, so it makes no empty child until it has applied or dropped
+all that any of its logs held at the child's first call. A first version waited by the clock, and [lost a child](reading-raft-and-catalog.md).
 
 **Price.** Five key nodes that all crashed now need all five back, where four sufficed. Every recovery takes two rounds.

@@ -46,8 +46,7 @@ struct Inner {
     replica_added: Notify,
     /// Held while a group's replica is opened, made or destroyed.
     locks: Mutex<BTreeMap<GroupKey, Arc<tokio::sync::Mutex<()>>>>,
-    /// When a peer first called each founder that is not here.
-    missing_founders: Mutex<BTreeMap<GroupKey, Instant>>,
+    missing_founders: Mutex<BTreeMap<GroupKey, route::FirstCall>>,
 }
 
 impl Drop for Inner {

@@ -1,5 +1,6 @@
 //! Finds the replica that a message is for, and makes one that is missing.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
@@ -16,6 +17,13 @@ use crate::{GroupKey, ReplicaId};
 /// How long a founder has to make its own replica, before its peers' calls make an empty one.
 const FOUNDER_GRACE_TICKS: u32 = 40;
 const FIRST_VOTE_WAIT_TICKS: u32 = 5;
+
+/// A peer's first call to a founder that is not here. Its split had committed by then, so if this
+/// node acknowledged that, it is at or before one of `log_ends`.
+pub(super) struct FirstCall {
+    at: Instant,
+    log_ends: BTreeMap<GroupKey, u64>,
+}
 
 impl Host {
     pub(super) fn serve(&self, net: &Net) {
@@ -86,23 +94,28 @@ impl Host {
         if superseded || context.wal.was_destroyed(group, id.serial) {
             return;
         }
-        if id.is_founder() {
-            // An empty replica takes the place of what the split would give. Until the group has
-            // committed, that may be one of too few copies.
-            let may_split = !has_committed
-                && self.0.replicas().iter().any(|replica| replica.has_undecided_entries());
-            let mut missing = self.0.missing_founders.lock();
-            let since = missing.entry(group).or_insert_with(Instant::now);
-            if may_split {
-                *since = Instant::now();
-            }
-            if since.elapsed() < context.config.timing.ticks(FOUNDER_GRACE_TICKS) {
-                return;
-            }
+        if id.is_founder() && self.may_yet_found(group, has_committed) {
+            return;
         }
         if self.0.factory.admits(group) {
             tokio::spawn(self.clone().join(group, id, caller, only));
         }
+    }
+
+    /// An empty replica takes the place of what the split would give. Until the group has committed,
+    /// that may be one of too few copies. After that, waiting only saves a snapshot.
+    fn may_yet_found(&self, group: GroupKey, has_committed: bool) -> bool {
+        let replicas = self.0.replicas();
+        let mut missing = self.0.missing_founders.lock();
+        let first = missing.entry(group).or_insert_with(|| FirstCall {
+            at: Instant::now(),
+            log_ends: replicas.iter().map(|replica| (replica.key, replica.last_index())).collect(),
+        });
+        let may_split = |replica: &Arc<Replica>| {
+            first.log_ends.get(&replica.key).is_some_and(|end| replica.has_yet_to_apply(*end))
+        };
+        first.at.elapsed() < self.0.context.config.timing.ticks(FOUNDER_GRACE_TICKS)
+            || (!has_committed && replicas.iter().any(may_split))
     }
 
     async fn join(

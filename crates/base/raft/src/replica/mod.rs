@@ -177,10 +177,13 @@ impl Replica {
         children.push(child.indexes.clone());
     }
 
-    /// Whether its log has entries that it may yet apply, but no leader to say so.
-    pub fn has_undecided_entries(&self) -> bool {
-        let last = self.log.read().last().map_or(0, |last| last.index);
-        last > *self.indexes.applied_index.borrow() && self.status.borrow().leader.is_none()
+    pub fn last_index(&self) -> u64 {
+        self.log.read().last().map_or(0, |last| last.index)
+    }
+
+    /// Whether its log has an entry at or before `index` that its machine lacks.
+    pub fn has_yet_to_apply(&self, index: u64) -> bool {
+        self.last_index().min(index) > *self.indexes.applied_index.borrow()
     }
 
     /// Tells every follower of the latest commit now.
