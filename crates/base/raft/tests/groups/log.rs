@@ -158,3 +158,19 @@ async fn a_failed_write_stops_the_host_and_acknowledges_nothing_more() {
     assert!(group.propose("more".into()).await.is_err());
     assert!(cluster.host(1).failed().await.contains("no storage space"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_next_file_that_cannot_be_made_stops_the_host_too() {
+    let cluster = Cluster::of(1).await;
+    // The next file is written under this name first.
+    keyfall_disk::Disk::folder(&cluster.disks[&1], "next.tmp").unwrap();
+    let group = cluster.group(1);
+    for _ in 0..1000 {
+        if group.propose(vec![1; 100_000].into()).await.is_err() {
+            break;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    assert!(group.propose("more".into()).await.is_err());
+    assert!(cluster.host(1).failed().await.contains("is a directory"));
+}

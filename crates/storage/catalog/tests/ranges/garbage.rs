@@ -85,7 +85,9 @@ async fn a_floor_leaves_an_evicted_nodes_later_writes_open() {
     let write = |start, sequence| WriteId { node: evicted, start: Start(start), sequence };
     for (last, first_open) in [(write(4, 9), write(5, 0)), (write(5, 3), write(5, 4))] {
         let floors = higher_floors(&net, &member, &[write(4, 1), last].into()).await;
-        assert!(floors[&evicted].has_closed(last) && !floors[&evicted].has_closed(first_open));
+        let floor = &floors[&evicted];
+        assert_eq!(write(floor.start.0, floor.write_floor), first_open);
+        assert!(floor.has_closed(last) && !floor.has_closed(first_open));
     }
 }
 
