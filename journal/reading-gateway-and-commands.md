@@ -1,7 +1,7 @@
 # Reading the gateway and the commands
 
 A reading of `storage/gateway`, `keynode/admin` and `app/keyfall` against [the promises](../docs/promises.md), after the
-gateway had taken over signatures from s3s. It found two ways to lose data. Each fault below was first shown by a test that failed.
+gateway had taken over signatures from s3s. It found two ways to lose data. Each fault below was first shown on a cluster: the audit's by hand, the others by their tests.
 
 ## Found and fixed
 
@@ -41,6 +41,8 @@ succeed, which they do once another has given up.
 | Guards and chunks | The empty body, and the check that a signature's parameters become no headers, are back |
 
 The cache of secrets has a test now, `a_secret_is_cached_until_its_access_key_is_made_again_under_the_same_id`.
+That test, the panic's and the slow download's each failed when their mechanism was taken out: the salt from the cache's key,
+the containment from the front, and with two chunks for a download.
 
 ## Left
 
