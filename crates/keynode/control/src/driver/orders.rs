@@ -314,10 +314,14 @@ impl Service {
         let ChangeNode { order, node, change } = request;
         let node = self.read().await?.node_named(&node)?;
         let turn = self.changing_voters.lock().await;
-        if change != NodeChange::Resume {
-            self.take_vote(node).await?;
-        }
-        let outcome = self.commit(Command::ChangeNode { order, node, change }).await;
+        let outcome = if change == NodeChange::Resume || self.take_vote(node).await? {
+            self.commit(Command::ChangeNode { order, node, change }).await
+        } else {
+            // By the time of its commit the state might allow the order, and evict a node that votes.
+            let name = self.replica.with(|state| state.view.nodes[&node].name.clone());
+            let action = if change == NodeChange::Drain { "drain-refused" } else { "evict-refused" };
+            self.commit(audit_entry(order.actor, action, None, name)).await.and(Err(ControlError::Blocked(Vec::new())))
+        };
         drop(turn);
         let reporter = self.reporter();
         self.await_audit().await;

@@ -129,19 +129,19 @@ impl Service {
     }
 
     /// An evicted voter stops at once, so Raft must have dropped it before. If its eviction is then
-    /// not committed, it is added again. One that is needed keeps its vote, and the state refuses.
-    pub async fn take_vote(&self, node: NodeId) -> ControlResult<()> {
+    /// not committed, it is added again. One that is needed keeps its vote, and this returns false.
+    pub async fn take_vote(&self, node: NodeId) -> ControlResult<bool> {
         let group = self.group()?;
         if group.status().voters.iter().all(|voter| voter.node != node) {
-            return Ok(());
+            return Ok(true);
         }
         let may_leave = self.replica.wait_until(|state| state.is_safe(Without::Member(node)));
         if timeout(KEYS_SPREAD_IN, may_leave).await.is_err() {
-            return Ok(());
+            return Ok(false);
         }
         let voters = group.status().voters;
         if remove_a_voter(&group, voters, |voter| voter.node == node).await? {
-            return Ok(());
+            return Ok(true);
         }
         Err(ControlError::Unavailable("too few of the other voters answer; try again".into()))
     }

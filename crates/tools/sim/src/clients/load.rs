@@ -24,12 +24,11 @@ impl Clients {
     }
 
     async fn ask_and_note(self, node: Storage, faultless: bool) {
+        let began = node.member.view().revision;
         let ((event, outcome), me) = (self.ask(&node).await, node.member.me());
         let Err(failure) = outcome else { return self.cluster.trace.note(event, me) };
         // A node that has been drained restarts, and refuses its clients.
-        let has_left = !node.process.is_alive()
-            || node.member.is_evicted()
-            || self.cluster.control.view().is_evicted(me);
+        let has_left = !node.process.is_alive() || self.cluster.control.was_evicted_since(me, began);
         assert!(
             !faultless || has_left,
             "P3: a {event} on node {me} failed with no fault: {failure:?}"

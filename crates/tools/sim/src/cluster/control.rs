@@ -1,11 +1,13 @@
 //! What control has decided so far: the furthest state that any key node has applied.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_control::state::{Command, Outcome, State};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::view::{ClusterView, changes};
+use keyfall_types::{NodeId, Revision};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -18,11 +20,17 @@ pub struct Control {
     pub views: watch::Sender<Arc<ClusterView>>,
     /// With its place in the log.
     furthest: Mutex<(u64, State)>,
+    /// The last view in which each node was evicted.
+    evicted: Mutex<BTreeMap<NodeId, Revision>>,
 }
 
 impl Control {
     pub fn view(&self) -> Arc<ClusterView> {
         self.views.borrow().clone()
+    }
+
+    pub fn was_evicted_since(&self, node: NodeId, revision: Revision) -> bool {
+        self.evicted.lock().get(&node).is_some_and(|last| *last >= revision)
     }
 }
 
@@ -61,6 +69,8 @@ impl Cluster {
             let (old, new) = (self.control.view(), views.borrow_and_update().clone());
             if new.revision > old.revision {
                 self.control.views.send_replace(new.clone());
+                let evicted = new.nodes.keys().filter(|id| new.is_evicted(**id));
+                self.control.evicted.lock().extend(evicted.map(|id| (*id, new.revision)));
                 self.note_changes(&old, &new);
                 oracle::check_new_view(&self, &old, &new);
             }

@@ -82,10 +82,11 @@ impl<'a> Losses<'a> {
                     || (node.settled && !hidden.contains(&node.id));
                 if is_safe && cluster.losses.lock().remove(&node.id) {
                     cluster.trace.note("settled", node.id);
-                    return true;
                 }
             }
-            sleep(random_ms(0..=200)).await;
+            if !cluster.losses.lock().is_empty() {
+                sleep(random_ms(0..=200)).await;
+            }
         }
         waited
     }

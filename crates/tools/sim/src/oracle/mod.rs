@@ -8,6 +8,7 @@ mod rest;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
+use keyfall_control::state::SurveyPurpose;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, changes};
 use keyfall_store::SegmentKey;
@@ -18,7 +19,7 @@ pub use self::fences::Fences;
 pub use self::keys::Keys;
 pub use self::rest::come_to_rest;
 use crate::clients::{Fate, Piece};
-use crate::cluster::{Cluster, Storage};
+use crate::cluster::Cluster;
 
 /// As a write is acknowledged. `revoked` are the keys whose revocation had returned when it began.
 pub fn check_write(
@@ -56,19 +57,17 @@ fn check_majority(
             |id: &NodeId| !cluster.node(*id).hides_a_loss() && !copies.is_kept(cluster, *id, chunk);
         view.groups[&chunk.group].witnesses().filter(lacks).collect()
     };
-    // A fill goes on without a copy that no node that is up can read, and the copy follows later.
+    // A fill goes on without a copy that no node that is up can read. Control must know that.
     let is_left_behind = |chunk: &ChunkRef| {
-        let could_not_give = |id: NodeId| {
-            let has_failed = |Storage { store, .. }| {
-                store.has_unread_segments() || !store.has(chunk.group, chunk.id)
-            };
-            !view.groups[&chunk.group].has_member(id)
-                || cluster.node(id).storage().is_some_and(has_failed)
+        let is_in_doubt = || {
+            let surveys = cluster.state().surveys.into_iter();
+            let mut doubts = surveys.filter(|(_, survey)| matches!(survey.purpose, SurveyPurpose::Doubt(())));
+            doubts.any(|(id, _)| view.surveys.get(&id).is_some_and(|survey| survey.groups.iter().any(|ids| ids.contains(&chunk.group))))
         };
-        let mut keepers = copies.holders(chunk).filter(|id| copies.is_kept(cluster, *id, chunk));
         let mut left_behind = cluster.left_behind.lock();
         let is_so = cluster.reads_have_failed.load(Ordering::Relaxed)
-            && keepers.any(|id| left_behind.contains(&chunk.id) || could_not_give(id));
+            && (left_behind.contains(&chunk.id) || is_in_doubt())
+            && copies.holders(chunk).any(|id| copies.is_kept(cluster, id, chunk));
         if is_so {
             left_behind.insert(chunk.id);
         }
