@@ -26,9 +26,8 @@ The old checks read the one stand-in range to learn what was live. With real ran
 would make its chunks garbage, and pass. Now the clients' answers decide what must be stored, and the synced bytes of the files what is.
 The count of copies after a write used to ask the stores' indexes; it now also demands a synced record that opens.
 
-Two checks are looser. The gateway answers 503 for a chunk that is lost and for one that is out of reach, so "no live chunk is called lost" is
-checked only on the disks and by the last reads. And the excuse for a fill in doubt no longer sees control's messages: it holds
-for a chunk that a node still keeps, and could not read or had handed on, in a run with failed reads.
+One check is looser. The gateway answers 503 for a chunk that is lost and for one that is out of reach, so "no live chunk is called lost" is
+checked only on the disks and by the last reads.
 
 Porting the scenarios showed one that had passed by accident: its oracle had panicked in a task that nobody awaited. Any panic now fails a scenario.
 
@@ -48,3 +47,46 @@ tokio has 17%, and no function of the product 1%. These were timed on a busy mac
 | 1 of 120 | A voter's Raft log failed while it waited for a majority that needed it. It waited for ever | The start ends with that error |
 | 1 of 900, then 2 of 300 | A leader of control did no chores after its replica had been replaced, so no certificate was issued | The wait ends with the replica |
 | 1 of 900, then 1 of 300 | A cut lost one call with a new key. Every revocation then waited a minute behind it | That call's limit follows its number of keys |
+| 1 of 15,800 | An order to evict a voter went to the log with its vote not taken, since the state would refuse it. The gap closed first, and control lost its majority | The driver refuses it. No test forces this order of events |
+| 1 of 15,800 | A key node's figure of used space went below zero when its disk shrank | It stops at zero |
+
+That run of 15,800 seeds, before bodies had several chunks, had 23 failures. Besides those two, seven never settled while ranges changed their voters, one job's survey
+never ended, and one write at rest was refused. The other twelve were put down to the simulation:
+
+| Seeds | Its mistake |
+|---|---|
+| 2 | After damage to two logs, it took the next disk once one of them was settled |
+| 2 | It blamed a node for a refusal, though that node had been evicted for a moment |
+| 4 | It guessed from the stores whether a fill had been in doubt, and missed a read that had failed just once. It now asks control's state |
+| 4 | A chunk was kept or gone against its last reads. It took a write that those had not seen for one that never applies, so it now reads again. This cause was inferred, not traced |
+
+## How many seeds find a fault
+
+One build had 25 of the patches in `tests/rule-removal` behind a switch. Each ran from seed 0 for about two minutes on four cores, which is 300 to 600 seeds
+and far from the 20,000 that were wanted. With no patch, seeds 0 to 399 passed.
+
+| Taken out | First failing seed | Failing | Seen as |
+|---|---|---|---|
+| `d14-former-groups` | 37 | 6 of 500 | No disk has a good copy |
+| `d9-range-disks` | 84 | 7 of 400 | A survey never ends |
+| `d34-failed-read` | 254 | 3 of 300 | An object has no good copy; a survey never ends |
+| `d2-crash-clears`, `d6-late-start`, `d33-restart` | 118, 363, 80 | 1 or 2 each | Not counted: ranges never settled, as happens without any patch too |
+| The other 19 | None | 0 | |
+
+So the simulation found 3 of 25 in that time, against a goal of four in five. The searches over control, the catalog and the restart rule were not part of this count.
+The reasons below come from reading the faults and checks, and were not tested.
+
+| Patches | Why seeds miss them |
+|---|---|
+| `d1` to `d5` | They need a rollback, a cut and a change of voters or a split within a few messages of each other. An old disk here is a whole renewal behind, and no log grows enough to be cut |
+| `d6-late-start` | A needless new incarnation lost nothing, and no check objected to it. One does now |
+| `d7-other-cluster`, `d27-earlier-lease` | There is no disk of another cluster, and no second process of one node |
+| `d8`, `d24`, `d25`, `d26`, `d30` | One loss is borne without the fix. It takes a second or third on the right nodes, and a run has about two |
+| `d17`, `d28`, `d35` | The checks allow a node 15 s after its lease, and look for destroyed keys and garbage only at rest |
+| `d29`, `d31`, `d32`, `d33` | They need damage, a failed read and a restart or an outage around one chain or chunk |
+
+## Taking out each sync
+
+`tests/sync-removal/run` switches one sync off in the disk in memory. The first run tried each of 43 against its crate's integration tests and 64 seeds.
+The seeds alone noticed 15, the Raft log's among them. Most of the rest matter only when a kill is followed by a power cut, or when a log moves to its next file,
+so those got tests in their own crates.

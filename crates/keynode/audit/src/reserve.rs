@@ -84,7 +84,8 @@ impl Reserve {
             loop {
                 let Space { total_bytes, free_bytes } = *space.borrow_and_update();
                 member.update_load(|load| {
-                    (load.stored_bytes, load.free_bytes) = (total_bytes.saturating_sub(free_bytes), free_bytes)
+                    (load.stored_bytes, load.free_bytes) =
+                        (total_bytes.saturating_sub(free_bytes), free_bytes)
                 });
                 if space.changed().await.is_err() {
                     return;

@@ -319,8 +319,11 @@ impl Service {
         } else {
             // By the time of its commit the state might allow the order, and evict a node that votes.
             let name = self.replica.with(|state| state.view.nodes[&node].name.clone());
-            let action = if change == NodeChange::Drain { "drain-refused" } else { "evict-refused" };
-            self.commit(audit_entry(order.actor, action, None, name)).await.and(Err(ControlError::Blocked(Vec::new())))
+            let action =
+                if change == NodeChange::Drain { "drain-refused" } else { "evict-refused" };
+            self.commit(audit_entry(order.actor, action, None, name))
+                .await
+                .and(Err(ControlError::Blocked(Vec::new())))
         };
         drop(turn);
         let reporter = self.reporter();

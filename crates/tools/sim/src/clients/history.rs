@@ -192,12 +192,20 @@ impl Inner {
         object.sightings.push(Sighting { body, from, to });
     }
 
-    /// Once no request can still be applied, a change that nobody has seen never happened.
-    pub fn give_up_on_unanswered(&mut self) {
-        let plain = self.objects.iter_mut().filter(|(name, _)| name.bucket != LOCKED_BUCKET);
-        for change in plain.flat_map(|(_, object)| &mut object.changes) {
-            change.is_refused |= change.applied_by.is_none() && change.body.is_some();
-        }
+    /// As `pieces`, just after every object has been read: a plain one has what that read gave. A
+    /// write that got no answer may still change that, so it takes another read to be sure.
+    pub fn pieces_as_last_read(&self) -> impl Iterator<Item = (Piece, Fate)> {
+        self.objects.iter().flat_map(|(name, object)| {
+            let last = object.sightings.last().and_then(|seen| seen.body.as_ref());
+            object.changes.iter().flat_map(move |change| {
+                let fate = match change.body.as_ref() == last {
+                    _ if name.bucket == LOCKED_BUCKET => object.fate(change, true),
+                    true => Fate::Live,
+                    false => Fate::Garbage,
+                };
+                change.pieces.iter().map(move |piece| (*piece, fate))
+            })
+        })
     }
 
     pub fn fate_of(&self, (name, index): &ChangeId) -> Fate {

@@ -28,7 +28,8 @@ impl Clients {
         let ((event, outcome), me) = (self.ask(&node).await, node.member.me());
         let Err(failure) = outcome else { return self.cluster.trace.note(event, me) };
         // A node that has been drained restarts, and refuses its clients.
-        let has_left = !node.process.is_alive() || self.cluster.control.was_evicted_since(me, began);
+        let has_left =
+            !node.process.is_alive() || self.cluster.control.was_evicted_since(me, began);
         assert!(
             !faultless || has_left,
             "P3: a {event} on node {me} failed with no fault: {failure:?}"

@@ -236,7 +236,6 @@ impl Clients {
             let found: BTreeSet<_> = found.map(|(name, _)| name.key.clone()).collect();
             assert!(listed.iter().eq(&found), "P2: listed {listed:?}, but read {found:?}");
         }
-        history.lock().give_up_on_unanswered();
         Ok(())
     }
 }

@@ -62,6 +62,8 @@ struct Life {
     running: Option<Running>,
     /// Its drive was swapped or damaged, and no start has ended since.
     hides_a_loss: bool,
+    has_had_a_loss: bool,
+    has_ever_started: bool,
     clock_has_stopped: bool,
     thawed_at: Duration,
 }
@@ -235,6 +237,7 @@ impl Node {
     pub fn swap_drive(&self, cluster: &Cluster, drive: Drive) -> Drive {
         self.crash(cluster, Crash::Kill);
         self.life.lock().hides_a_loss = true;
+        self.life.lock().has_had_a_loss = true;
         cluster.losses.lock().insert(self.id);
         std::mem::replace(&mut self.drive.lock(), drive)
     }
@@ -242,6 +245,12 @@ impl Node {
     /// Whether its drive was swapped, and control may not know that yet.
     pub fn hides_a_loss(&self) -> bool {
         self.life.lock().hides_a_loss
+    }
+
+    /// Whether its drive has been given an incarnation, and has never been swapped or damaged.
+    pub fn has_its_first_drive(&self) -> bool {
+        let life = self.life.lock();
+        life.has_ever_started && !life.has_had_a_loss
     }
 
     /// Returns why the process ends.
@@ -281,7 +290,7 @@ impl Node {
         {
             let mut life = self.life.lock();
             life.running.as_mut().expect("it runs").node = Some(node.clone());
-            life.hides_a_loss = false;
+            (life.hides_a_loss, life.has_ever_started) = (false, true);
         }
         if let Some(control) = node.control() {
             tokio::spawn(cluster.follow(control.view()));

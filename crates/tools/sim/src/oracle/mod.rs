@@ -61,8 +61,13 @@ fn check_majority(
     let is_left_behind = |chunk: &ChunkRef| {
         let is_in_doubt = || {
             let surveys = cluster.state().surveys.into_iter();
-            let mut doubts = surveys.filter(|(_, survey)| matches!(survey.purpose, SurveyPurpose::Doubt(())));
-            doubts.any(|(id, _)| view.surveys.get(&id).is_some_and(|survey| survey.groups.iter().any(|ids| ids.contains(&chunk.group))))
+            let mut doubts =
+                surveys.filter(|(_, survey)| matches!(survey.purpose, SurveyPurpose::Doubt(())));
+            doubts.any(|(id, _)| {
+                view.surveys.get(&id).is_some_and(|survey| {
+                    survey.groups.iter().any(|ids| ids.contains(&chunk.group))
+                })
+            })
         };
         let mut left_behind = cluster.left_behind.lock();
         let is_so = cluster.reads_have_failed.load(Ordering::Relaxed)
@@ -117,6 +122,15 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         if !destroyed.is_empty() {
             check_destruction(cluster, new, *id, &destroyed);
         }
+    }
+    for (id, node) in changes(&old.nodes, &new.nodes) {
+        let is_new_disk =
+            old.nodes.get(id).zip(node).is_some_and(|(was, is)| was.incarnation != is.incarnation);
+        let has_cause = || {
+            !cluster.node(*id).has_its_first_drive()
+                || cluster.control.was_evicted_since(*id, old.revision)
+        };
+        assert!(!is_new_disk || has_cause(), "P6: node {id}'s sound disk was taken for a lost one");
     }
     let has_other_members =
         |id| old.groups.get(&id).is_some_and(|was| was.members != new.groups[&id].members);

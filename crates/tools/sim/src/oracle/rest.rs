@@ -14,6 +14,8 @@ use crate::clients::{Clients, Fate};
 use crate::cluster::Cluster;
 use crate::{operator, pick};
 
+const READ_EVERY: Duration = Duration::from_secs(30);
+
 /// Waits until every node serves, all work is done, everything reads back, and every copy is in its
 /// place with no other left.
 pub async fn come_to_rest(cluster: &Cluster, clients: &Clients, limit: Duration) {
@@ -27,15 +29,22 @@ pub async fn come_to_rest(cluster: &Cluster, clients: &Clients, limit: Duration)
     while wait_while(unfinished_work(cluster)).await
         || wait_while(unsettled_node(cluster).await).await
     {}
-    let node = pick(cluster.storage_nodes().iter().filter_map(|node| node.serving()));
-    let read = clients.read_everything(&node.expect("every node serves")).await;
-    read.expect("P1: a cluster at rest answers every read");
     let flaw = || {
         unfinished_work(cluster)
             .or_else(|| flaw_in_key_files(cluster))
             .or_else(|| flaw_in_copies(cluster))
     };
-    while wait_while(flaw()).await {}
+    loop {
+        let node = pick(cluster.storage_nodes().iter().filter_map(|node| node.serving()));
+        let read = clients.read_everything(&node.expect("every node serves")).await;
+        read.expect("P1: a cluster at rest answers every read");
+        let next_read = Instant::now() + READ_EVERY;
+        while Instant::now() < next_read {
+            if !wait_while(flaw()).await {
+                return;
+            }
+        }
+    }
 }
 
 fn unfinished_work(cluster: &Cluster) -> Option<String> {
@@ -96,12 +105,14 @@ fn flaw_in_copies(cluster: &Cluster) -> Option<String> {
             indexed.entry(entry.chunk).or_default().insert(node.id);
         }
     }
-    for (_, piece, fate) in
-        cluster.history.lock().pieces().filter(|(.., fate)| *fate != Fate::Garbage)
+    for (piece, fate) in
+        cluster.history.lock().pieces_as_last_read().filter(|(_, fate)| *fate != Fate::Garbage)
     {
         let chunks = copies.chunks_of(piece);
         let Some(chunk) = chunks.iter().find(|chunk| indexed.contains_key(&chunk.id)) else {
-            assert!(fate != Fate::Live, "P1: no store has {piece:?}, which was in {chunks:?}");
+            if fate == Fate::Live {
+                return Some(format!("P1: no store has {piece:?}, which was in {chunks:?}"));
+            }
             continue;
         };
         let holders = indexed.get_mut(&chunk.id).expect("it was found there");
