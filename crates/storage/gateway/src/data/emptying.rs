@@ -24,9 +24,7 @@ const DELETES_IN_FLIGHT: usize = 64;
 
 impl Backend {
     pub async fn empty_tenant(&self, tenant: TenantId) -> S3Result<Emptiness> {
-        if self.member.view().tenants.get(&tenant).is_none_or(|tenant| tenant.deletion.is_none()) {
-            return Err(s3_error!(InternalError, "This node has not heard of the deletion."));
-        }
+        self.check_deletion(tenant)?;
         let started = Instant::now();
         while started.elapsed() < TURN {
             let first = BucketName { tenant, name: String::new() }.home();
@@ -40,6 +38,14 @@ impl Backend {
             }
         }
         Ok(Emptiness::MoreToDo)
+    }
+
+    /// A deletion may be abandoned, and the tenant used again, while this node hears nothing.
+    fn check_deletion(&self, tenant: TenantId) -> S3Result<()> {
+        let is_on = self.member.has_lease()
+            && self.member.view().tenants.get(&tenant).is_some_and(|it| it.deletion.is_some());
+        let unheard = || s3_error!(InternalError, "This node has no fresh word of the deletion.");
+        is_on.then_some(()).ok_or_else(unheard)
     }
 
     /// A page of versions, or else the bucket, which takes its unfinished uploads along.
@@ -60,6 +66,8 @@ impl Backend {
         if !goes_on.map_err(|error| Failure::Unknown(unavailable("key service", error)))? {
             return Err(Failure::Unknown(s3_error!(OperationAborted, "The deletion has ended.")));
         }
+        // Only now, so that the page has nothing that was written after the deletion.
+        self.check_deletion(bucket.tenant).map_err(Failure::Unknown)?;
         if entries.is_empty() {
             return self.change_bucket(&bucket, HomeChange::Delete).await.map(drop);
         }
