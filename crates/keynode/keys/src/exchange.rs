@@ -109,10 +109,16 @@ impl KeyRing {
         })
     }
 
-    /// Asks every other key node at once, and stops listening when nothing is missing any more.
     pub(crate) async fn fetch_missing(&self) -> io::Result<()> {
-        let (roster, mut names) = (self.roster(), self.missing());
-        names.truncate(MAX_KEYS_PER_FETCH);
+        for names in self.missing().chunks(MAX_KEYS_PER_FETCH) {
+            self.fetch(names.to_vec()).await?;
+        }
+        Ok(())
+    }
+
+    /// Asks every other key node at once, and stops listening when nothing is missing any more.
+    async fn fetch(&self, names: Vec<KeyName>) -> io::Result<()> {
+        let roster = self.roster();
         let asked = FetchKeys { names, revision: roster.revision };
         let mut unheard: BTreeSet<_> = roster.voters.iter().copied().collect();
         unheard.remove(&self.net().me());

@@ -171,7 +171,7 @@ impl KeyRing {
                 "no key node has this key; restore it from a backup"
             );
         }
-        self.change(|state| state.lost = names);
+        self.change(|state| state.lost.extend(names));
     }
 
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
