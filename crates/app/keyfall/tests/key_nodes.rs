@@ -283,3 +283,51 @@ async fn writes_need_few_key_calls_and_a_listing_none() {
     // The fetch of the secret may have been hedged to the two other key nodes.
     assert!(key_calls(&cluster).await <= before + 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_archive_or_backup_rests_on_files_that_the_key_nodes_erase() {
+    let (cluster, _) = with_an_object().await;
+    let nodes = cluster.key_nodes();
+    let (config, before) = (nodes[0].config_path(), cluster.json_lines("audit list acme"));
+    std::os::unix::fs::symlink(&nodes[0].data_dir, cluster.dir().join("link")).unwrap();
+    let (config, other) = (config.display(), nodes[1].data_dir.display());
+    let slips = [
+        format!("audit archive link --node {config} --yes"),
+        format!("audit archive {other} --node {config} --yes"),
+        format!("backup create new --node {config} --backup-key {}", root_key(&nodes[0]).display()),
+    ];
+    let outcomes = slips.map(|slip| cluster.try_run(&slip));
+    let after = cluster.json_lines("audit list acme");
+    assert!(!before.is_empty() && before.iter().all(|line| after.contains(line)), "{outcomes:#?}");
+    assert!(outcomes.iter().all(|(code, said)| *code != 0 && said.contains("apart")), "{outcomes:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a2_a_control_that_was_restored_does_not_overwrite_the_state_in_a_newer_backup() {
+    let (cluster, _) = with_an_object().await;
+    let (nodes, newer) = (cluster.key_nodes(), cluster.dir().join("new/control.state"));
+    let create = |dir| {
+        let line = backup("create", dir, &nodes[0]);
+        eventually("the backup", || (cluster.try_run(&line).0 == 0).then_some(()));
+    };
+    create("old");
+    cluster.run("key rotate acme");
+    create("new");
+    let state = fs::read(&newer).unwrap();
+    cluster.dev("down");
+    for node in &nodes {
+        lose_disk_and_root_key(node);
+        cluster.run(&format!("{} --control", backup("restore", "old", node)));
+    }
+    cluster.dev("up");
+    eventually("the recall", || (cluster.key_states("acme").len() == 2).then_some(()));
+    let (code, said) = cluster.try_run(&backup("create", "new", &nodes[0]));
+    assert!(code == 1 && fs::read(&newer).unwrap() == state, "{code}: {said}");
+
+    cluster.dev(&format!("stop {}", nodes[0].name));
+    cluster.run(&backup("restore", "new", &nodes[0]));
+    cluster.dev(&format!("start {}", nodes[0].name));
+    create("new");
+    let files = files_under(&cluster.dir().join("new"));
+    assert!(files.iter().any(|file| *file != newer && fs::read(file).unwrap() == state));
+}

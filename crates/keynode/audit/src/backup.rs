@@ -37,7 +37,13 @@ pub async fn wait_for_heads(dir: &Path, heads: impl Iterator<Item = &ChainHead>)
 /// Adds the entries that `to` lacks, checking each, and returns how many each chain then has.
 /// Blocks. `from` is only read, so its node may be running.
 pub fn copy_chains(from: &Path, to: &Path) -> io::Result<BTreeMap<String, u64>> {
-    copy(&RealDisk::read_only(&audit_dir(from))?, &(Arc::new(RealDisk::new(&audit_dir(to))?) as _))
+    let (from, to) = (audit_dir(from), audit_dir(to));
+    let (source, target) = (RealDisk::read_only(&from)?, RealDisk::new(&to)?);
+    if from.canonicalize().ok() == Some(to.canonicalize()?) {
+        let (from, to) = (from.display(), to.display());
+        return Err(io::Error::other(format!("{from} and {to} are one folder; keep them apart")));
+    }
+    copy(&source, &(Arc::new(target) as _))
 }
 
 fn copy(source: &dyn Disk, target: &Arc<dyn Disk>) -> io::Result<BTreeMap<String, u64>> {

@@ -64,6 +64,8 @@ impl KeyPlace<'_> {
 pub struct BackedUp {
     /// Live keys that neither the node nor the backup has.
     pub lacking: Vec<KeyName>,
+    /// Whether the backup has a live key that the node lacks.
+    pub has_more: bool,
     /// Files of destroyed keys, which are gone from the backup.
     pub erased: usize,
 }
@@ -77,6 +79,10 @@ pub async fn back_up_keys(
 ) -> io::Result<BackedUp> {
     let mut theirs = node.read().await?;
     let sealing_key = RootKeyFile::at(backup.sealing_key)?;
+    if sealing_key.path() == RootKeyFile::at(node.sealing_key)?.path() {
+        let why = "that is the node's root key, which a rotation replaces; keep the backup key apart";
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
+    }
     let files = KeyFiles::open(Arc::new(RealDisk::new(backup.dir)?)).await?;
     let mut dead = files.list().await?;
     if dead.is_empty() {
@@ -87,6 +93,7 @@ pub async fn back_up_keys(
         loaded => Arc::new(loaded?),
     };
     let ours = backup.check_opened(read(&files, roots.clone(), Reading::Synced).await?)?;
+    let has_more = live.iter().any(|name| ours.contains_key(name) && !theirs.contains_key(name));
     let (mut new, mut lacking) = (Vec::new(), Vec::new());
     for name in live.iter().filter(|name| !ours.contains_key(name)) {
         match theirs.remove_entry(name) {
@@ -98,7 +105,7 @@ pub async fn back_up_keys(
     dead.retain(|file| destroyed.contains(&file.key.fingerprint));
     let erased = dead.len();
     files.erase(dead).await?.check()?;
-    Ok(BackedUp { lacking, erased })
+    Ok(BackedUp { lacking, has_more, erased })
 }
 
 #[derive(Debug)]

@@ -154,13 +154,14 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
     let place = place(&config, &dir);
     let answer: ControlBackup = api.post("/backup", &BeginBackup { place: place.clone() }).await?;
     let backup = Backup::decode(&BASE64_STANDARD.decode(answer.control)?)?;
-    if let Some(earlier) = load_control(&dir)? {
+    let earlier = load_control(&dir)?;
+    if let Some(earlier) = &earlier {
         ensure!(
             earlier.0.cluster == backup.0.cluster,
             "{} is another cluster's backup; give another folder",
             dir.display()
         );
-        check_not_newer(&earlier, &backup, &dir)?;
+        check_not_newer(earlier, &backup, &dir)?;
     }
     let live = live_keys(&backup.0.view);
     let keys = back_up_keys(keys_of(&config), places.backup(), &live, &destroyed(&backup)).await?;
@@ -169,6 +170,16 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
             "this node lacks a key (version {version}, fingerprint {fingerprint}), or it was destroyed \
              just now; check that the node is up, see `keyfall status`, and run this again"
         );
+    }
+    // Control may have come from an older backup, and know less than this one's state does.
+    if let Some(earlier) = earlier.filter(|earlier| backup.0.was_restored_since(&earlier.0)) {
+        ensure!(
+            !keys.has_more,
+            "{} has a key that this node lacks, so control was restored from an older backup; \
+             restore from this one first, or give another folder",
+            dir.display()
+        );
+        earlier.save(&dir.join(format!("{CONTROL_FILE}.{}", earlier.0.view.revision)))?;
     }
     // A gap in the audit must not stand in the way of backing up the keys.
     backup.save(&dir.join(CONTROL_FILE))?;

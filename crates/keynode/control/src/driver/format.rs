@@ -1,23 +1,12 @@
 //! Learning which release each node runs, and raising the cluster's format when all can read it.
 
-use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::control::ControlResult;
 use keyfall_types::{FormatVersion, NodeId, Start};
 
 use super::service::Service;
 use crate::state::{Command, RaiseFormat};
 
 impl Service {
-    pub fn check_release(&self, reads: FormatVersion) -> ControlResult<()> {
-        let format = self.replica.with(|state| state.format());
-        if reads < format {
-            return Err(ControlError::Invalid(format!(
-                "the cluster has format version {format}, but this release reads only {reads}; \
-                 upgrade Keyfall on this node"
-            )));
-        }
-        Ok(())
-    }
-
     pub fn note_release(&self, node: NodeId, start: Start, reads: FormatVersion) {
         if reads >= FormatVersion::NEWEST {
             self.upgraded.send_if_modified(|upgraded| {

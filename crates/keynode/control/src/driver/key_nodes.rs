@@ -132,7 +132,9 @@ impl Service {
         peer: Peer,
         ReportKnownKeys { start, ahead }: ReportKnownKeys,
     ) -> ControlResult<Revision> {
-        if self.read().await?.awaits_known_keys(peer.node) {
+        let state = self.read().await?;
+        // An earlier start may have reported for a directory that stood in for this disk.
+        if state.awaits_known_keys(peer.node) || state.was_restored() && !ahead.is_empty() {
             self.commit_keys(KeyCommand::KnownKeys(peer.node, start, ahead)).await?;
         }
         Ok(self.replica.with(|state| state.view.revision))

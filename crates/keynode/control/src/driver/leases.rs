@@ -77,7 +77,7 @@ impl Service {
             return Err(ControlError::Invalid(why));
         }
         let reads = request.reads;
-        self.check_release(reads)?;
+        self.replica.with(|state| state.check_release(reads))?;
         self.check_leader().await?;
         let request = self.check_join_token(peer, request).await?;
         self.refuse_twin(peer.node, &request).await?;

@@ -8,6 +8,7 @@ use keyfall_member::read_disk_mark;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::view::Node;
+use keyfall_types::FormatVersion;
 
 use super::service::Service;
 use crate::state::{Backup, BackupPiece, Command};
@@ -23,7 +24,10 @@ pub fn stage_restore(disk: &dyn Disk, backup: &Backup) -> io::Result<()> {
             "{dir} has been in use; control is restored only to empty data directories"
         )));
     }
-    disk.save(STAGED, backup)
+    // The cluster's format may have risen since, and only then can nodes tell of later keys.
+    let mut state = backup.0.clone();
+    state.view.format = FormatVersion::NEWEST;
+    disk.save(STAGED, &Backup(state))
 }
 
 pub(super) struct Staged(Backup);
@@ -81,5 +85,13 @@ mod tests {
         assert!(disk.synced_image().files().contains_key(STAGED));
         Staged::discard(&(Arc::new(disk.clone()) as _)).await.unwrap();
         assert!(!disk.synced_image().files().contains_key(STAGED));
+    }
+
+    #[tokio::test]
+    async fn a2_a_backup_from_before_an_upgrade_does_not_take_the_format_back() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new(1 << 20));
+        stage_restore(&*disk, &Backup(Default::default())).unwrap();
+        let Staged(Backup(state)) = Staged::load(&disk).await.unwrap().unwrap();
+        assert_eq!(state.format(), FormatVersion::NEWEST);
     }
 }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use keyfall_proto::control::ControlResult;
 use keyfall_proto::view::Membership;
 use keyfall_types::{FormatVersion, NodeId, Start};
 use serde::{Deserialize, Serialize};
 
-use super::{About, CLUSTER_ACTOR, State};
+use super::{About, CLUSTER_ACTOR, State, invalid};
 
 /// These starts run a release that reads `to`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +20,17 @@ impl State {
     /// New fields and variants may be stored and sent from this version on.
     pub fn format(&self) -> FormatVersion {
         self.view.format
+    }
+
+    pub fn check_release(&self, reads: FormatVersion) -> ControlResult<()> {
+        let format = self.format();
+        if reads < format {
+            return invalid(format!(
+                "the cluster has format version {format}, but this release reads only {reads}; \
+                 upgrade Keyfall on this node"
+            ));
+        }
+        Ok(())
     }
 
     /// A founder that has never started has no release yet, and is checked when it registers.

@@ -1,6 +1,6 @@
 //! What the storage nodes know of keys outranks a control that was restored from an older backup.
 //!
-//! Each reports once after a restore. Control takes over the versions and revocations that it had
+//! Each reports at every start. Control takes over the versions and revocations that it had
 //! forgotten, so a leaked key stays out of use, and no version's number goes to a second key. The
 //! keys themselves come back only from a newer backup.
 
@@ -37,7 +37,7 @@ impl State {
         start: Start,
         known: BTreeMap<TenantId, KnownKeys>,
     ) {
-        if !self.awaits_known_keys(node) || self.view.nodes[&node].start != start {
+        if !self.was_restored() || !self.is_present_start(node, start) {
             return;
         }
         self.nodes[&node].told_known_keys = start;

@@ -124,7 +124,7 @@ impl State {
             self.change_disk(id, disk);
         }
         let counter = self.first_counter(id, disk);
-        self.lapse_with_start(id);
+        self.lapse_with_start(id, disk);
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
         (node.address, node.zone, node.start) =
             (address, zone, node.start.max(self.least_start).next());
@@ -149,6 +149,7 @@ impl State {
 
     fn check_registration(&self, id: NodeId, request: &Register) -> ControlResult<()> {
         check_name("node", &request.name)?;
+        self.check_release(request.reads)?;
         if request.disk.is_some_and(|mark| Some(mark.cluster) != self.cluster) {
             return invalid(
                 "this data directory belongs to another cluster; check `key_nodes`, or if the key \
@@ -178,12 +179,13 @@ impl State {
         }
     }
 
-    fn lapse_with_start(&mut self, id: NodeId) {
+    fn lapse_with_start(&mut self, id: NodeId, disk: Option<DiskMark>) {
         if self.format() >= FormatVersion::V2 {
             let record = &mut self.nodes[&id];
             (record.standing, record.interrupted_at) = (None, self.now);
-            if self.view.nodes[&id].start == Start(0) && record.former_groups.is_none() {
-                record.former_groups = Some(BTreeSet::new());
+            // A disk that has run may have joined after the backup that control was restored from.
+            if self.view.nodes[&id].start == Start(0) && disk.is_none() {
+                record.former_groups.get_or_insert_default();
             }
         }
     }
@@ -240,7 +242,7 @@ impl State {
         true
     }
 
-    fn is_present_start(&self, id: NodeId, start: Start) -> bool {
+    pub(super) fn is_present_start(&self, id: NodeId, start: Start) -> bool {
         self.view.nodes.get(&id).is_some_and(|node| node.start == start)
     }
 

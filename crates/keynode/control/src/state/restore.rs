@@ -6,7 +6,7 @@
 
 use keyfall_disk::Format;
 use keyfall_proto::control::ControlResult;
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{Deletion, NodeKind};
 use keyfall_types::{GroupEpoch, Incarnation, Revision, Start};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,11 @@ pub struct BackupPiece {
 }
 
 impl State {
+    /// Then this state need not descend from `earlier`.
+    pub fn was_restored_since(&self, earlier: &Self) -> bool {
+        self.least_start != earlier.least_start
+    }
+
     pub(super) fn restore(&mut self, piece: BackupPiece) -> ControlResult<()> {
         if self.cluster.is_some() {
             return Ok(());
@@ -73,7 +78,15 @@ impl State {
             }
             (node.up, record.closed, record.stopped_cleanly) = (false, true, false);
             (record.standing, record.unfit_since) = (None, None);
+            // Groups may have moved to it since.
+            record.former_groups = None;
             self.void_disk_reports(id);
+        }
+        // It may have been abandoned since, and the tenant used again.
+        for (id, tenant) in self.view.tenants.clone() {
+            if tenant.deletion == Some(Deletion::Emptying) {
+                (self.tenant_mut(id).deletion, self.record_mut(id).deleted_by) = (None, None);
+            }
         }
         self.void_surveys();
     }

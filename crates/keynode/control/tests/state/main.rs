@@ -8,6 +8,7 @@ mod key_nodes;
 mod keys;
 mod nodes;
 mod placement;
+mod restore;
 mod safety;
 mod status;
 mod world;

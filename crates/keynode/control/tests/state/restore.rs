@@ -1,0 +1,62 @@
+//! What a restored control must not take for granted, nor one whose format has just risen.
+
+use keyfall_control::state::{Command, DeletionStep, KeyCommand};
+use keyfall_proto::control::ControlError;
+use keyfall_proto::keys::KnownKeys;
+use keyfall_proto::lease::Register;
+use keyfall_proto::operator::NodeChange;
+use keyfall_proto::view::KeyState::{Active, Revoked};
+use keyfall_types::{FormatVersion, NodeId};
+
+use crate::world::{TENANT, World, order};
+
+#[test]
+fn a2_a_restored_control_hears_a_disk_that_was_not_mounted_at_its_nodes_first_start() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    world.revoke();
+    let ahead = [(TENANT, KnownKeys::of(&world.state.view.tenants[&TENANT]))].into();
+    world.restore(&backup);
+    let real = world.disks[&11];
+    let start = world.wipe(11).start;
+    let nothing = KeyCommand::KnownKeys(NodeId(11), start, Default::default());
+    world.apply(Command::Keys(nothing)).unwrap();
+    world.disks.insert(11, real);
+    let start = world.start(11).start;
+    world.apply(Command::Keys(KeyCommand::KnownKeys(NodeId(11), start, ahead))).unwrap();
+    assert_eq!(world.key_states(), [Revoked, Active]);
+}
+
+#[test]
+fn d14_after_a_restore_an_eviction_surveys_the_groups_that_moved_since_the_backup() {
+    // The first joined after the backup.
+    for leaver in [17, 11] {
+        let mut world = World::new(6);
+        let backup = world.state.clone();
+        world.start(17);
+        assert!(world.settle_groups() > 0);
+        world.restore(&backup);
+        (11..=17).for_each(|id| _ = world.start(id));
+        world.kill(leaver);
+        world.change_node(leaver, NodeChange::Evict).unwrap();
+        world.settle_groups();
+        assert_eq!(world.state.view.surveys[&world.survey()].groups, None, "node {leaver}");
+    }
+}
+
+#[test]
+fn a_restore_does_not_take_up_a_deletion_that_may_have_been_abandoned() {
+    let mut world = World::new(3);
+    world.apply(Command::DeleteTenant(DeletionStep::Begin(order(), TENANT))).unwrap();
+    let backup = world.state.clone();
+    world.restore(&backup);
+    assert_eq!(world.state.view.tenants[&TENANT].deletion, None);
+}
+
+#[test]
+fn a_start_of_the_first_release_is_refused_if_the_format_rose_while_it_was_checked() {
+    let mut world = World::new(3);
+    let request = Register { reads: FormatVersion::V1, ..world.registration(11) };
+    let outcome = world.apply(Command::Register(NodeId(11), request));
+    assert!(matches!(outcome, Err(ControlError::Invalid(_))), "{outcome:?}");
+}
