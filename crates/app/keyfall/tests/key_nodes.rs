@@ -299,7 +299,10 @@ async fn no_archive_or_backup_rests_on_files_that_the_key_nodes_erase() {
     let outcomes = slips.map(|slip| cluster.try_run(&slip));
     let after = cluster.json_lines("audit list acme");
     assert!(!before.is_empty() && before.iter().all(|line| after.contains(line)), "{outcomes:#?}");
-    assert!(outcomes.iter().all(|(code, said)| *code != 0 && said.contains("apart")), "{outcomes:#?}");
+    assert!(
+        outcomes.iter().all(|(code, said)| *code != 0 && said.contains("apart")),
+        "{outcomes:#?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -80,7 +80,8 @@ pub async fn back_up_keys(
     let mut theirs = node.read().await?;
     let sealing_key = RootKeyFile::at(backup.sealing_key)?;
     if sealing_key.path() == RootKeyFile::at(node.sealing_key)?.path() {
-        let why = "that is the node's root key, which a rotation replaces; keep the backup key apart";
+        let why =
+            "that is the node's root key, which a rotation replaces; keep the backup key apart";
         return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
     }
     let files = KeyFiles::open(Arc::new(RealDisk::new(backup.dir)?)).await?;

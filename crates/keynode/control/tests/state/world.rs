@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use keyfall_control::planner::{self, Ages};
 use keyfall_control::report::Reporter;
+use keyfall_control::state::{
+    Backup, BackupPiece, Command, FreshKey, KeyOrder, NewTenant, Outcome, RaiseFormat, State,
+};
 use keyfall_disk::Format;
-use keyfall_control::state::{Backup, BackupPiece, Command, FreshKey, KeyOrder, NewTenant, Outcome, RaiseFormat, State};
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::control::{
     ControlResult, GroupFilled, KeyReport, SurveyCounts, SurveyFinding, SweepTotals,
@@ -130,7 +132,8 @@ impl World {
 
     /// Every voter has lost its disk. No storage node has started yet.
     pub fn restore(&mut self, backup: &State) {
-        (self.state, self.copy, self.now) = (State::default(), Default::default(), Timestamp(1 << 40));
+        (self.state, self.copy, self.now) =
+            (State::default(), Default::default(), Timestamp(1 << 40));
         let bytes = Backup(backup.clone()).encode();
         self.apply(Command::Restore(BackupPiece { is_first: true, is_last: true, bytes })).unwrap();
         KEY_NODES.into_iter().for_each(|id| _ = self.wipe(id));
