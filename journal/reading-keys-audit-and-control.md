@@ -7,7 +7,8 @@ state machine, a certificate or "settled" was read.
 
 ## Found and mended
 
-Each has a test that failed before its fix, except that the test of the format was written with it.
+Each has a test that fails without its fix. The tests of the restores' format, surveys and deletion show control's state;
+what would follow from that state was read, not run.
 
 | Steps | Got | Now |
 |---|---|---|
@@ -39,7 +40,7 @@ made unknown again, and every order in progress may have been taken back.
 
 | Test | Verdict |
 |---|---|
-| D26, and D16 through the driver | Weaker: tests of the state alone left out the driver's part. Both now run on Raft too, in `group/races.rs` |
+| D26, and D16 through the driver | Weaker: tests of the state alone left out the driver's part. Both now run on Raft too, in `group/races.rs`, and fail with their checks taken out |
 | D30 with five voters | Losing the disks at once is harder. The 150 ms case runs again beside it |
 | D30's heads | As strict. The cut is needed, as every voter is now sent each entry |
 | `a_release_waits_for_any_two_disks_and_no_third` | Stricter: 10 ms where it allowed 30 |
@@ -54,6 +55,7 @@ made unknown again, and every order in progress may have been taken back.
 Only read, but for the first.
 
 - After a restore from before groups moved, a fault run had nodes that did not settle, and a job that advised deleting readable objects. The manual warns of it.
+- A node that was evicted in the backup and has rejoined since is erased after a restore. It offers its chunks first, but not its catalog replicas.
 - While any live key is lost for good, no key node is settled, and a replaced voter gets no vote, until that version is destroyed.
 - After a restore, an empty directory counts as a node that has told of its keys. Two of them let a version's number be used twice.
 - A storage node that freezes between its check and its deletes, through an abandoned deletion, can still delete a `null` version written since.
