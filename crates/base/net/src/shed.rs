@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -64,10 +65,18 @@ impl Transit {
     }
 }
 
+/// A run of calls of which none was prompt.
+#[derive(Clone, Copy)]
+struct LateCalls {
+    first: Instant,
+    latest: Instant,
+    /// `None` once they have come from several. One caller's may only have queued on its own link.
+    only_from: Option<NodeId>,
+}
+
 #[derive(Default)]
 struct Backlog {
-    /// The first and the latest of a run of calls that were not prompt.
-    late: Option<(Instant, Instant)>,
+    late: Option<LateCalls>,
     standing: u32,
 }
 
@@ -75,7 +84,13 @@ struct Backlog {
 pub(crate) struct Shedder(Mutex<[Backlog; Lane::ALL.len()]>);
 
 impl Shedder {
-    pub fn admit(&self, lane: Lane, due: Instant, deadline: Deadline) -> Result<(), RpcError> {
+    pub fn admit(
+        &self,
+        from: NodeId,
+        lane: Lane,
+        due: Instant,
+        deadline: Deadline,
+    ) -> Result<(), RpcError> {
         let now = Instant::now();
         if now - due > Duration::from_millis(deadline.left_ms) {
             return Err(RpcError::Overloaded);
@@ -85,10 +100,14 @@ impl Shedder {
             backlog.late = None;
             return Ok(());
         }
-        let run = backlog.late.filter(|(_, latest)| now - *latest < STANDING_AFTER);
-        let first = run.map_or(now, |(first, _)| first);
-        backlog.late = Some((first, now));
-        if now - first < STANDING_AFTER {
+        backlog.late.take_if(|late| now - late.latest >= STANDING_AFTER);
+        let late = backlog.late.get_or_insert(LateCalls {
+            first: now,
+            latest: now,
+            only_from: Some(from),
+        });
+        (late.latest, late.only_from) = (now, late.only_from.filter(|only| *only == from));
+        if now - late.first < STANDING_AFTER || late.only_from.is_some() {
             return Ok(());
         }
         backlog.standing = (backlog.standing + 1) % LEAST_BACKGROUND_SHARE;
@@ -105,11 +124,23 @@ mod tests {
 
     /// Calls arrive 10 ms apart, after these waits, and have a second. Says which are served.
     async fn served(lane: Lane, waits_ms: impl IntoIterator<Item = u64>) -> Vec<bool> {
+        served_from(2, lane, waits_ms).await
+    }
+
+    async fn served_from(
+        callers: u32,
+        lane: Lane,
+        waits_ms: impl IntoIterator<Item = u64>,
+    ) -> Vec<bool> {
         let (shedder, mut transit, mut served) = (Shedder::default(), Transit::default(), vec![]);
         advance(Duration::from_secs(10)).await;
         for (nth, wait_ms) in (0..).zip([0].into_iter().chain(waits_ms)) {
             let deadline = Deadline { sent_ms: 70_000 + nth * 10 - wait_ms, left_ms: 1000 };
-            served.push(shedder.admit(lane, transit.due(deadline), deadline).is_ok());
+            served.push(
+                shedder
+                    .admit(NodeId(nth as u32 % callers), lane, transit.due(deadline), deadline)
+                    .is_ok(),
+            );
             advance(Duration::from_millis(10)).await;
         }
         served.split_off(1)
@@ -130,6 +161,11 @@ mod tests {
                 assert_eq!(served.iter().filter(|served| **served).count(), expected, "{lane:?}");
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_slow_link_is_no_standing_queue() {
+        assert_eq!(served_from(1, Lane::Foreground, [150; 100]).await, [true; 100]);
     }
 
     #[tokio::test(start_paused = true)]

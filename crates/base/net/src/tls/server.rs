@@ -165,7 +165,7 @@ impl Connection {
             let lane = if self.carries_load() { self.lane } else { Lane::Consensus };
             let (host, peer, outbox) = (self.host.clone(), self.peer, outbox.clone());
             self.host.spawn(async move {
-                let admit = |(due, deadline)| host.shedder.admit(lane, due, deadline);
+                let admit = |(due, deadline)| host.shedder.admit(peer.node, lane, due, deadline);
                 let reply = timing.map_or(Ok(()), admit);
                 let reply = reply.map(|()| host.handlers.serve_encoded(peer, version, &payload));
                 drop(payload);
