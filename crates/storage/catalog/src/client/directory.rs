@@ -53,7 +53,7 @@ struct Known {
     written: Option<Instant>,
     used: Instant,
     trouble: String,
-    /// Another range has taken its place.
+    /// Another range has taken its place, though it may not be known yet which.
     is_retired: bool,
 }
 
@@ -147,7 +147,7 @@ impl Directory {
 
     pub fn nearest(&self, position: &Position) -> Arc<Route> {
         let routes = self.by_start.read();
-        let nearest = routes.range(..=position).next_back();
+        let nearest = routes.range(..=position).rfind(|(_, route)| !route.is_retired());
         nearest.expect("the founding ranges cover the key space").1.clone()
     }
 
@@ -159,10 +159,15 @@ impl Directory {
             known.spread_until = Some((hint.spread, known.used + jittered(SPREAD_FOR)));
         }
         // `route` may have been evicted while the call was under way.
-        if let Some(own) =
-            hint.ranges.iter().find(|range| range.span.start == known.descriptor.span.start)
-        {
-            known.update(own);
+        match hint.ranges.iter().find(|range| range.span.start == known.descriptor.span.start) {
+            Some(own) if !known.is_retired => known.update(own),
+            // Control lists a range that has not reported under its ancestor's id. That ancestor may
+            // not know it, so the walk must come from the left. The route stays, or control would
+            // only teach it again.
+            _ => {
+                known.is_retired |= !route.founding
+                    && hint.ranges.iter().any(|range| range.id == known.descriptor.id)
+            }
         }
         drop(known);
         self.learn(hint.ranges);
@@ -182,9 +187,10 @@ impl Directory {
             let is_replaced = |start: &Position, route: &mut Arc<Route>| {
                 let mut known = route.known.lock();
                 let is_same = known.descriptor.id == range.id && *start == range.span.start;
-                known.is_retired =
+                let is_replaced =
                     !is_same && !route.founding && known.descriptor.generation < range.generation;
-                known.is_retired
+                known.is_retired |= is_replaced;
+                is_replaced
             };
             routes
                 .extract_if((Bound::Included(range.span.start.clone()), end), is_replaced)
@@ -270,7 +276,37 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
+    use keyfall_proto::catalog::Span;
+    use keyfall_types::RangeId;
+
     use super::*;
+
+    fn at(name: &'static str) -> Position {
+        Position(name.into())
+    }
+
+    /// An empty `end` is the end of the key space.
+    fn range(id: u64, start: &'static str, end: &'static str, generation: u64) -> RangeDescriptor {
+        let span = Span { start: at(start), end: (!end.is_empty()).then(|| at(end)) };
+        let (voters, incarnations) = Default::default();
+        RangeDescriptor { id: RangeId(id), span, generation, voters, incarnations }
+    }
+
+    #[tokio::test]
+    async fn a_range_that_control_has_not_heard_of_is_found_from_the_left() {
+        let directory = Directory::new(&[range(1, "", "", 1)]);
+        let (parent, child) = (range(1, "", "m", 5), range(2, "m", "s", 9));
+        let listed = vec![parent.clone(), child.clone(), range(1, "s", "", 1)];
+        let hints = [vec![parent, range(2, "m", "", 6)], vec![child, range(3, "s", "", 10)]];
+        for (id, ranges) in (1..).zip(hints) {
+            directory.learn(listed.clone());
+            let route = directory.nearest(&at("x"));
+            assert_eq!(route.target().range, RangeId(id));
+            directory.take_hint(&route, Hint { ranges, ..Hint::default() });
+        }
+        directory.learn(listed);
+        assert_eq!(directory.nearest(&at("x")).target().range, RangeId(3));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_thousand_gateways_ask_control_about_slow_ranges_250_times_a_second_at_most() {
