@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 const REPORTS_PER_CALL: usize = 256;
+/// A call may be lost, and all of the node's reports wait behind it.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(250);
 
 /// Holds only the newest report for each key.
@@ -42,8 +44,9 @@ impl<K: Ord, V: Clone> Reports<K, V> {
                 continue;
             }
             let call = request(batch.iter().map(|(_, report)| report.clone()).collect());
-            if let Err(error) = member.call_control(call).await {
-                tracing::debug!(%error, "control did not take {}", R::METHOD);
+            let answer = tokio::time::timeout(CALL_TIMEOUT, member.call_control(call)).await;
+            if !matches!(answer, Ok(Ok(()))) {
+                tracing::debug!(?answer, "control did not take {}", R::METHOD);
                 for (key, report) in batch {
                     self.waiting.lock().entry(key).or_insert(report);
                 }

@@ -166,6 +166,10 @@ impl Surveyor<'_> {
 
     async fn scan(&self) -> Result<Option<Scanned>, Declined> {
         self.announce().await?;
+        if self.survey.span == Span::everything() {
+            // It may be a leaving node's.
+            super::voters::report_leaving_voters(self.server, self.hosted).await?;
+        }
         let reader = self.hosted.current().await?;
         let Some(span) = reader.span().intersect(&self.survey.span) else { return Ok(None) };
         let mut scanned = Scanned {

@@ -1,17 +1,22 @@
 //! Moves a range's voters to the nodes that control names. A newcomer is a learner first, and takes
 //! a voter's place only once it has caught up, so a move never weakens the range.
+//!
+//! Control lets a node go once every range has answered its survey, and none is listed on it. So a
+//! leaving node gets no new vote, and control hears of those that it has before any answer.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keyfall_proto::control::PlaceRange;
+use keyfall_proto::control::{PlaceRange, ReportRanges};
 use keyfall_proto::view::{ClusterView, Membership, NodeKind};
-use keyfall_raft::{Group, RaftError, ReplicaId};
+use keyfall_raft::{RaftError, ReplicaId};
 use keyfall_types::NodeId;
 use tokio::time::{Instant, timeout};
 
 use crate::jittered;
+use crate::machine::Order;
 use crate::server::{Hosted, Server};
 use crate::wire::Declined;
 
@@ -65,7 +70,7 @@ impl Placer {
         let Ok(Ok(nodes)) = asked else { return Ok(()) };
         self.scattered = true;
         // Control names no nodes if too few are up for a fresh placement.
-        if !nodes.is_empty() && move_to(&hosted.group, &server.member.view(), &nodes).await? {
+        if !nodes.is_empty() && move_to(server, hosted, &nodes).await? {
             self.ask_at = Some(Instant::now() + jittered(ASK_EVERY));
         }
         Ok(())
@@ -106,7 +111,8 @@ fn exists(view: &ClusterView, replica: ReplicaId) -> bool {
 }
 
 /// True if the range was on exactly `nodes` already. After a change, control may want another.
-async fn move_to(group: &Group, view: &ClusterView, nodes: &[NodeId]) -> Result<bool, RaftError> {
+async fn move_to(server: &Server, hosted: &Hosted, nodes: &[NodeId]) -> Result<bool, RaftError> {
+    let (group, view) = (&hosted.group, &*server.member.view());
     let status = group.status();
     let is_wanted = |replica: &ReplicaId| nodes.contains(&replica.node) && exists(view, *replica);
     for learner in status.learners.iter().filter(|learner| !is_wanted(learner)) {
@@ -121,7 +127,12 @@ async fn move_to(group: &Group, view: &ClusterView, nodes: &[NodeId]) -> Result<
     }
     let waits = learners.iter().map(|learner| group.wait_caught_up(*learner, CATCH_UP));
     let caught_up = learners.iter().zip(join_all(waits).await).filter(|(_, wait)| wait.is_ok());
-    ready.extend(caught_up.map(|(learner, _)| *learner));
+    let _changing = hosted.changing_voters.lock().await;
+    let view = &*server.member.view();
+    let may_vote = |learner: &ReplicaId| {
+        is_sound(view, *learner) || status.voters.iter().any(|voter| voter.node == learner.node)
+    };
+    ready.extend(caught_up.map(|(learner, _)| *learner).filter(may_vote));
 
     let complete = ready.len() == nodes.len();
     let voters = next_voters(view, &status.voters, ready, nodes.len());
@@ -131,6 +142,28 @@ async fn move_to(group: &Group, view: &ClusterView, nodes: &[NodeId]) -> Result<
         group.change_voters(voters).await?;
     }
     Ok(complete && !changes)
+}
+
+/// Returns once control has heard of every voter whose node is leaving.
+pub async fn report_leaving_voters(server: &Server, hosted: &Hosted) -> Result<(), Declined> {
+    let _changing = hosted.changing_voters.lock().await;
+    let (view, status) = (server.member.view(), hosted.group.status());
+    let is_leaving = |replica: &ReplicaId| {
+        view.nodes.get(&replica.node).is_some_and(|node| node.membership == Membership::Leaving)
+    };
+    if !status.voters.iter().chain(&status.learners).any(is_leaving) {
+        return Ok(());
+    }
+    // An entry behind any change that is still on its way.
+    hosted.commit(&Order::Weighed { excess_bytes: 0 }).await?;
+    // In the middle of some changes, the descriptor still has the old voters.
+    let range = super::shaping::describe(server, hosted).filter(|range| {
+        let mut leaving = hosted.group.status().voters.into_iter().filter(is_leaving);
+        leaving.all(|voter| range.voters.contains(&voter.node))
+    });
+    let ranges = vec![range.ok_or(RaftError::Busy)?];
+    let told = timeout(ASK_TIMEOUT, server.member.call_control(ReportRanges { ranges })).await;
+    Ok(told.map_err(io::Error::other)?.map_err(io::Error::other)?)
 }
 
 /// The `ready` replicas, and as many of the present voters as it takes to have `count`.

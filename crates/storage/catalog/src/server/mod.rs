@@ -62,6 +62,8 @@ pub struct Hosted {
     pub replica: Replica,
     pub group: Group,
     pub meter: Meter,
+    /// Held from the choice of new voters until they have been proposed.
+    pub changing_voters: tokio::sync::Mutex<()>,
     relayed: Queue<Submission, Vec<Outcome>>,
 }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use keyfall_net::Queue;
 use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::FindRanges;
 use keyfall_raft::{Group, GroupKey, Machine};
@@ -13,7 +12,7 @@ use keyfall_types::Backoff;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::{Hosted, Meter, Server};
+use super::{Hosted, Server};
 use crate::disk::Replica;
 use crate::wire::AskMembership;
 use crate::{jittered, leader};
@@ -44,8 +43,8 @@ fn tend_group(server: Arc<Server>, replica: Replica, group: Group) -> BoxFuture<
 }
 
 async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group) {
-    let hosted =
-        Arc::new(Hosted { replica, group, meter: Meter::default(), relayed: Queue::default() });
+    let (meter, changing_voters, relayed) = Default::default();
+    let hosted = Arc::new(Hosted { replica, group, meter, changing_voters, relayed });
     server.hosted.write().insert(hosted.replica.id(), hosted.clone());
     let removed = tokio::select! {
         biased;

@@ -1,9 +1,10 @@
 //! What the catalog needs from control and from the stores.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::ready;
+use std::future::{pending, ready};
 use std::sync::Arc;
 
+use futures::FutureExt;
 use keyfall_net::Net;
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::{FindRanges, PlaceRange, ReportRanges, ReportSurveys, SurveyFinding};
@@ -14,6 +15,8 @@ use parking_lot::Mutex;
 #[derive(Default)]
 pub struct World {
     pub ranges: BTreeMap<RangeId, RangeDescriptor>,
+    /// So many calls that report ranges are never answered.
+    pub reports_to_lose: u32,
     /// Where every range should be.
     pub placement: Vec<NodeId>,
     pub findings: BTreeMap<(SurveyId, RangeId), SurveyFinding>,
@@ -26,13 +29,17 @@ pub struct World {
 pub fn serve_control(net: &Net, world: &Arc<Mutex<World>>) {
     let shared = world.clone();
     net.handle(move |_, ReportRanges { ranges }| {
+        let mut world = shared.lock();
+        if let Some(left) = world.reports_to_lose.checked_sub(1) {
+            world.reports_to_lose = left;
+            return pending().left_future();
+        }
         for range in ranges {
-            let mut world = shared.lock();
             if world.ranges.get(&range.id).is_none_or(|old| old.generation <= range.generation) {
                 world.ranges.insert(range.id, range);
             }
         }
-        ready(Ok(()))
+        ready(Ok(())).right_future()
     });
     let shared = world.clone();
     net.handle(move |_, FindRanges { from, .. }| {
