@@ -2,7 +2,8 @@
 //!
 //! A *round* tries each candidate once. Moving on from one that has missed or gone silent is free in
 //! the first round, and so is following a redirect. Every other try is paid from one budget, which successes fill, so that trouble
-//! cannot multiply the calls. Without budget a hedge waits, and retries slow down.
+//! cannot multiply the calls. Without budget a hedge waits, and retries slow down: each question's, or
+//! on the background lane, where calls are large and no client waits, those of all of a kind together.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -83,11 +84,14 @@ pub(crate) struct Asking(Mutex<Account>);
 struct Account {
     saved_tries: f32,
     hedge_after: HashMap<&'static str, Duration>,
+    /// Of the background kinds that have not succeeded since.
+    last_unpaid: HashMap<&'static str, Instant>,
 }
 
 impl Default for Asking {
     fn default() -> Self {
-        Self(Mutex::new(Account { saved_tries: MOST_SAVED_TRIES, hedge_after: HashMap::new() }))
+        let (hedge_after, last_unpaid) = Default::default();
+        Self(Mutex::new(Account { saved_tries: MOST_SAVED_TRIES, hedge_after, last_unpaid }))
     }
 }
 
@@ -98,11 +102,22 @@ impl Asking {
 
     /// Steps up and down are so sized that they cancel at the quantile.
     fn succeeded(&self, ask: &Ask, took: Duration) {
-        let Account { saved_tries, hedge_after } = &mut *self.0.lock();
+        let Account { saved_tries, hedge_after, last_unpaid } = &mut *self.0.lock();
+        last_unpaid.remove(ask.name);
         *saved_tries = MOST_SAVED_TRIES.min(*saved_tries + TRIES_EARNED_BY_A_SUCCESS);
         let after = hedge_after.entry(ask.name).or_insert(ask.soonest_hedge);
         let share = if took > *after { HEDGE_QUANTILE } else { HEDGE_QUANTILE - 1.0 };
         *after = ask.bounded(after.mul_f32(1.0 + QUANTILE_STEP * share));
+    }
+
+    /// For a question that has waited long enough itself.
+    fn try_unpaid(&self, ask: &Ask, now: Instant) -> bool {
+        let last_unpaid = &mut self.0.lock().last_unpaid;
+        let is_due = last_unpaid.get(ask.name).is_none_or(|at| now >= *at + BETWEEN_UNPAID_TRIES);
+        if is_due && ask.lane == Lane::Background {
+            last_unpaid.insert(ask.name, now);
+        }
+        is_due
     }
 
     fn try_pay(&self) -> bool {
@@ -162,9 +177,10 @@ impl<C: Candidate> Tries<'_, C> {
         if (is_hedge || self.done.len() == self.answered.len() && is_retry) && now < since + wait {
             return Step::WaitUntil(since + wait);
         }
-        let mut free = candidates.iter().copied().filter(|free| self.is_free(*free, now));
-        let Some(next) = free.clone().find(|free| !self.is_silent(*free)).or_else(|| free.next())
-        else {
+        let free = candidates.iter().copied().filter(|free| self.is_free(*free, now));
+        // Or a peer that hangs, and is due again by each hedge, would keep the others from their turn.
+        let unanswered = |free: C| self.running.iter().filter(|(asked, _)| *asked == free).count();
+        let Some(next) = free.min_by_key(|free| (self.is_silent(*free), unanswered(*free))) else {
             if !self.ask.retries || candidates.is_empty() {
                 return if is_hedge {
                     Step::WaitUntil(now + self.hedge_after)
@@ -179,10 +195,11 @@ impl<C: Candidate> Tries<'_, C> {
         };
         let unpaid_after =
             if is_hedge { self.hedge_after.max(LATEST_HEDGE) * 4 } else { BETWEEN_UNPAID_TRIES };
-        if (is_hedge || is_retry) && now < since + unpaid_after {
-            // Opening a link costs more than a hedge could gain.
+        let (asking, has_waited) = (&self.net.host.asking, now >= since + unpaid_after);
+        if (is_hedge || is_retry) && !(has_waited && asking.try_unpaid(self.ask, now)) {
+            // Opening a link costs more than an early hedge could gain.
             let is_cold = next.peer().is_some_and(|peer| !self.net.has_link(peer, self.ask.lane));
-            if (is_hedge && is_cold) || !self.net.host.asking.try_pay() {
+            if (is_hedge && is_cold && !has_waited) || !asking.try_pay() {
                 return Step::WaitUntil(now + jittered(LATEST_HEDGE / 4));
             }
         }

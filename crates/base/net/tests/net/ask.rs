@@ -93,3 +93,24 @@ async fn the_hedge_follows_the_slow_end_of_its_kind() {
     }
     assert!((3060..=3200).contains(&rig.tries.get()), "{}", rig.tries.get());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_hangs_is_not_asked_again_before_the_others_are_asked_at_all() {
+    let rig = Rig::new();
+    // That spends what was saved up.
+    join_all((0..50).map(|_| rig.ask(ASK, 1, &[(1, false)]))).await;
+    let peers = [(60_000, true), (60_000, true), (1, true)];
+    assert_eq!(rig.ask(ASK, 1, &peers).await.0, [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_questions_share_their_retries_until_one_succeeds() {
+    let (rig, bulk) = (Rig::new(), Ask { lane: Lane::Background, ..ASK });
+    join_all((0..100).map(|_| rig.ask(bulk, 1, &[(1, false); 3]))).await;
+    // The first rounds, what was saved, and three tries a second for them all.
+    assert!((410..=420).contains(&rig.tries.get()), "{}", rig.tries.get());
+    let back_at = Instant::now() + ms(1000);
+    let attempt = async |_: NodeId, _| (Instant::now() >= back_at).then_some(()).ok_or(Miss::Refused(()));
+    let answers = join_all((0..100).map(|_| rig.net.ask(&bulk, || vec![NodeId(0)], attempt))).await;
+    assert!(answers.iter().all(Result::is_ok) && back_at.elapsed() < ms(1000));
+}
