@@ -140,6 +140,9 @@ pub enum Outcome {
 pub struct Judge {
     pub target: Target,
     pub chunks: Vec<(ChunkRef, Owner)>,
+    /// As for a [`Write`].
+    #[serde(default, with = "keyfall_types::since_v2")]
+    pub may_relay: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

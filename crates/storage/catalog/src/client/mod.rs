@@ -205,7 +205,7 @@ impl Client {
                 .take(CHUNKS_PER_JUDGEMENT)
                 .map(|(_, (key, chunk))| (key.clone(), (*chunk).clone()))
                 .unzip();
-            let request = Judge { target: route.target(), chunks };
+            let request = Judge { target: route.target(), chunks, may_relay: false };
             let verdicts = self.reach(&route, request, &JUDGEMENT).await.unwrap_or_default();
             let has_moved = !verdicts.is_empty();
             let judged: Vec<_> =

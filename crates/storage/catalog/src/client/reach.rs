@@ -86,6 +86,10 @@ impl RangeCall for Write {
 
 impl RangeCall for Judge {
     type Answer = Vec<Option<bool>>;
+
+    fn go_around_leader(&mut self) {
+        self.may_relay = true;
+    }
 }
 
 impl Client {

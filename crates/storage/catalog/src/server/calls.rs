@@ -11,7 +11,7 @@ use keyfall_proto::operator::{ListReplicas, RebuildReplica, ReplicaReport, SkipR
 use keyfall_raft::RaftError;
 use keyfall_types::{FormatVersion, Timestamp};
 
-use super::relay::relay;
+use super::relay::{relay, relay_judgement};
 use super::{Hosted, Server, space};
 use crate::leader;
 use crate::machine::{Order, Stamp};
@@ -33,9 +33,14 @@ pub fn serve(server: &Arc<Server>) {
         let target = call.target;
         server.in_range(target, moved, async |hosted| write(&server, hosted, call).await).await
     });
-    handle(server, |server, Judge { target, chunks }| async move {
+    handle(server, |server, Judge { target, chunks, may_relay }| async move {
         let moved = |verdicts: &Vec<_>| verdicts.contains(&None);
-        let judge = async |hosted: &Arc<Hosted>| leader::judge(&server, hosted, chunks).await;
+        let judge = async |hosted: &Arc<Hosted>| {
+            if may_relay && !hosted.group.is_leader() {
+                return relay_judgement(&server, hosted, chunks).await;
+            }
+            leader::judge(&server, hosted, chunks).await
+        };
         server.in_range(target, moved, judge).await
     });
     handle(server, |server, call: AskMembership| async move {

@@ -1,19 +1,22 @@
 //! A follower passes writes on to its leader, many gateways' in one call.
 //!
 //! Names that only ascend all go to one range, which no split can relieve, and each gateway alone has
-//! too few writes to batch. It also serves a gateway that cannot reach a healthy leader.
+//! too few writes to batch. It also serves a node that cannot reach a healthy leader, whose repairs
+//! would stop without judgements.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_raft::RaftError;
 
 use super::{Hosted, Server};
-use crate::wire::{Declined, Outcome, Submission, Target, Write};
+use crate::wire::{Declined, Judge, Outcome, Submission, Target, Write};
 
 /// The slower the leader, the fewer and fuller its calls.
 const CALLS_UNDER_WAY: usize = 1;
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const JUDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub async fn relay(
     server: &Arc<Server>,
@@ -24,6 +27,18 @@ pub async fn relay(
     let outcomes =
         hosted.relayed.push(submission, CALLS_UNDER_WAY, start).map_err(|_| RaftError::Busy)?;
     Ok(outcomes.await.map_err(|_| RaftError::Uncertain)?)
+}
+
+pub async fn relay_judgement(
+    server: &Server,
+    hosted: &Hosted,
+    chunks: Vec<(ChunkRef, Owner)>,
+) -> Result<Vec<Option<bool>>, Declined> {
+    let leader = hosted.group.status().leader.ok_or(RaftError::NotLeader { leader: None })?;
+    let target = Target { range: hosted.replica.id(), generation: u64::MAX };
+    let judge = Judge { target, chunks, may_relay: false };
+    let reply = server.net.call(leader.node, judge, JUDGEMENT_TIMEOUT).await;
+    reply.map_err(|_| RaftError::Uncertain)?.result
 }
 
 async fn send_queued(server: Arc<Server>, hosted: Arc<Hosted>) {

@@ -7,9 +7,10 @@ use std::time::Duration;
 use keyfall_control::state::{KeyOrder, Stage};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::operator::Destruction;
-use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, until};
+use keyfall_sim::cluster::{Storage, Crash, Node, PLAIN_BUCKET, until};
 use keyfall_sim::{operator, simulate};
 use keyfall_types::KeyVersion;
+use tokio::time::sleep;
 
 use crate::scene::{LONG, Scene, eventually, has, lose, name, rot, tenant};
 
@@ -176,10 +177,38 @@ fn rule_10_forged_copies_do_not_let_a_former_member_drop_the_good_one() {
         let (scene, chunk, [leaver, first, second, target]) = one_chunk().await;
         scene.forge(&first, &chunk).await;
         scene.forge(&second, &chunk).await;
+        // With one good copy left, the move may end before most members have it again.
+        scene.cluster.rotted.lock().insert(chunk.id);
         scene.cluster.network.cut(target.id, leaver.id);
         scene.take_steps(vec![scene.step_to_move(chunk.group, leaver.id, target.id)]).await;
         eventually("the move", || is_member(&scene, &target, &chunk)).await;
         scene.cluster.network.heal();
         scene.come_to_rest().await;
+    });
+}
+
+#[test]
+fn e1_a_node_gets_judgements_whichever_one_link_is_cut() {
+    simulate(async {
+        let (scene, chunk, [node, others @ ..]) = one_chunk().await;
+        scene.put_off_evictions().await;
+        let Storage { process, catalog, store, .. } = node.storage().unwrap();
+        let owner = store.read(chunk.group, chunk.id).await.unwrap().header.owner;
+        // Time for the leaders to find their places.
+        sleep(LONG).await;
+        // Whoever leads the range, one of these two is cut off from it in turn.
+        let other = others[0].storage().unwrap();
+        for (asker, process, catalog) in
+            [(&node, process, catalog), (&others[0], other.process, other.catalog)]
+        {
+            for peer in scene.nodes.iter().filter(|peer| peer.id != asker.id) {
+                scene.cluster.network.cut(asker.id, peer.id);
+                let (catalog, asked) = (catalog.clone(), vec![(chunk, owner.clone())]);
+                let verdicts = process.run(async move { catalog.condemned(asked).await }).await;
+                assert_eq!(verdicts.unwrap().unwrap(), [false]);
+                scene.cluster.network.heal();
+                sleep(LONG / 4).await;
+            }
+        }
     });
 }
