@@ -299,6 +299,10 @@ pub struct ReportKnownKeys {
     pub ahead: BTreeMap<TenantId, KnownKeys>,
 }
 
+/// The fingerprints that control has on record for these versions, destroyed or not. Needs format 2.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindFingerprints(pub Vec<(TenantId, KeyVersion)>);
+
 /// From a key node that control has turned away: must it erase its keys? `Blocked` until the voters
 /// hold them all. The node asks again with `has_erased`, for the audit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -321,6 +325,7 @@ requests! {
     MustEraseKeys => ControlResult<bool>, "control.must-erase-keys", Consensus, [Key], OPEN_TO_EVICTED;
     NodeSealingKey => Result<KeyMaterial, KeyError>, "keys.sealing-key", Foreground, [Storage], OPEN_TO_EVICTED;
     ReportKnownKeys => ControlResult<Revision>, "control.known-keys", Foreground, [Storage];
+    FindFingerprints => ControlResult<Vec<Option<Fingerprint>>>, "control.fingerprints", Foreground, [Storage], OPEN_TO_EVICTED;
     RotateRootKey => Result<RootKeyRotated, KeyError>, "keys.rotate-root", Background, [Key];
     PrepareKeys => Result<Vec<Fingerprint>, KeyError>, "keys.prepare", Foreground, [Key];
     Mint => MintReply, "keys.mint", Foreground, [Storage, Custodian];

@@ -1,25 +1,30 @@
 //! Builds the inventory from the files, at each start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use std::io;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use keyfall_disk::{Access, Disk, Queue};
 use keyfall_proto::view::{ClusterView, KeyState};
-use keyfall_types::GroupId;
+use keyfall_member::Member;
+use keyfall_proto::keys::FindFingerprints;
+use keyfall_types::{Fingerprint, GroupId};
+use tokio::time::sleep;
 
 use crate::append::append_footer;
 use crate::drops;
 use crate::format::footer::{Entry, Footer, footer_len};
 use crate::format::window::Window;
-use crate::format::{Place, SegmentHeader, SegmentId, SegmentName, scan};
+use crate::format::{Place, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
 use crate::index::IndexBuilder;
 use crate::inventory::{Inventory, Phase};
 use crate::space::can_spare;
 
 /// More than there are threads, so that one long scan leaves none of them idle.
 const FILES_AT_ONCE: usize = 256;
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Loaded {
@@ -31,18 +36,20 @@ pub struct Loaded {
 /// has judged those records.
 pub async fn load(
     disk: &Arc<dyn Disk>,
-    view: Arc<ClusterView>,
+    member: &Member,
 ) -> io::Result<(Inventory, Vec<SegmentId>)> {
-    let job_disk = disk.clone();
-    let (names, (drops, rewritten)) = disk
+    let (job_disk, view) = (disk.clone(), member.view());
+    let ((names, outdated), (drops, rewritten)) = disk
         .run(Queue::Reads, move || {
             io::Result::Ok((
-                list_live_segments(&*job_disk, &view)?,
+                list_segments(&*job_disk, &view)?,
                 drops::read_with_totals(&*job_disk)?,
             ))
         })
         .await?;
     let (mut inventory, mut builder) = (Inventory::default(), IndexBuilder::default());
+    outdated.iter().for_each(|name| inventory.never_reuse(name.id));
+    erase_destroyed(disk, member, outdated).await?;
     inventory.rewritten = rewritten;
     if let Some(last) = drops.last() {
         inventory.never_reuse(last.segment);
@@ -72,13 +79,15 @@ pub async fn load(
     Ok((inventory, contested))
 }
 
-/// Deletes what an old disk holds under destroyed keys, and returns the other segments.
-fn list_live_segments(disk: &dyn Disk, view: &ClusterView) -> io::Result<Vec<SegmentName>> {
-    let mut names: BTreeMap<SegmentId, SegmentName> = BTreeMap::new();
+/// Those to load, and those that an old disk holds under the numbers of destroyed versions.
+fn list_segments(
+    disk: &dyn Disk,
+    view: &ClusterView,
+) -> io::Result<(Vec<SegmentName>, Vec<SegmentName>)> {
+    let (mut names, mut outdated) = (BTreeMap::<SegmentId, SegmentName>::new(), Vec::new());
     for name in disk.list()?.iter().filter_map(|file_name| SegmentName::parse(file_name)) {
         if view.key_state(name.key.tenant, name.key.version) == Some(KeyState::Destroyed) {
-            tracing::warn!(file = name.file_name(), "deleting a segment under a destroyed key");
-            disk.remove(&name.file_name())?;
+            outdated.push(name);
         } else if let Some(other) = names.insert(name.id, name) {
             let (a, b) = (name.file_name(), other.file_name());
             let advice = "two disks were mixed; empty the data directory and the node refills";
@@ -87,7 +96,56 @@ fn list_live_segments(disk: &dyn Disk, view: &ClusterView) -> io::Result<Vec<Seg
     }
     // The last process may have died before it synced a name that this one is about to rely on.
     disk.sync_dir()?;
-    Ok(names.into_values().collect())
+    Ok((names.into_values().collect(), outdated))
+}
+
+/// A control that was restored from an older backup may have given a number to a second key, and
+/// destroyed that one. The view has forgotten which key it was, so control is asked.
+async fn erase_destroyed(
+    disk: &Arc<dyn Disk>,
+    member: &Member,
+    mut outdated: Vec<SegmentName>,
+) -> io::Result<()> {
+    let marked = outdated.iter().filter(|name| name.fingerprint.is_some());
+    let recorded = recorded_fingerprints(member, marked.map(|name| name.key).collect()).await;
+    outdated.retain(|name| {
+        let is_destroyed = name.fingerprint.is_none_or(|it| recorded.get(&name.key) == Some(&it));
+        if !is_destroyed {
+            let advice = "keeping it; remove it unless a backup has its key";
+            tracing::error!(file = name.file_name(), "control never had this segment's key: {advice}");
+        }
+        is_destroyed
+    });
+    if outdated.is_empty() {
+        return Ok(());
+    }
+    let job_disk = disk.clone();
+    let job = move || {
+        for name in outdated {
+            tracing::warn!(file = name.file_name(), "deleting a segment under a destroyed key");
+            job_disk.remove(&name.file_name())?;
+        }
+        job_disk.sync_dir()
+    };
+    disk.run(Queue::Writes, job).await
+}
+
+/// Waits for control, as the start has just done to register.
+async fn recorded_fingerprints(
+    member: &Member,
+    keys: BTreeSet<SegmentKey>,
+) -> BTreeMap<SegmentKey, Fingerprint> {
+    let request = FindFingerprints(keys.iter().map(|key| (key.tenant, key.version)).collect());
+    while !keys.is_empty() {
+        match member.call_control(request.clone()).await {
+            Ok(found) => {
+                return keys.into_iter().zip(found).filter_map(|(k, it)| Some((k, it?))).collect();
+            }
+            Err(error) => tracing::warn!(%error, "cannot ask which keys were destroyed"),
+        }
+        sleep(ASK_AGAIN_AFTER).await;
+    }
+    BTreeMap::new()
 }
 
 pub fn load_segment(disk: &dyn Disk, name: SegmentName) -> io::Result<Loaded> {

@@ -89,7 +89,7 @@ impl Store {
             })
             .await?;
         let door = Door::new(member.clone(), Arc::new(fence_file.fences().clone()));
-        let (inventory, contested) = load(&disk, member.view()).await?;
+        let (inventory, contested) = load(&disk, &member).await?;
         let shared = Arc::new(Shared {
             disk,
             door,

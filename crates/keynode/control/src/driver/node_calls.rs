@@ -5,6 +5,7 @@ use std::sync::Arc;
 use keyfall_proto::control::{
     ControlError, DiskErased, FindRanges, GroupFilled, PlaceRange, ReportRanges, ReportSurveys,
 };
+use keyfall_proto::keys::FindFingerprints;
 
 use super::service::Service;
 use crate::state::Command;
@@ -34,6 +35,13 @@ impl Service {
                 0 => Err(ControlError::NotLeader(None)),
                 _ => Ok(directory.onward_from(&from).take(limit).cloned().collect()),
             }
+        });
+        self.handle_relayed(|service, _, FindFingerprints(keys)| async move {
+            let state = service.read().await?;
+            let find = |(tenant, version)| {
+                Some(state.tenants.get(&tenant)?.versions.get(&version)?.fingerprint)
+            };
+            Ok(keys.into_iter().map(find).collect())
         });
         self.handle_relayed(|service, _, PlaceRange { range }| async move {
             let state = service.read().await?;

@@ -8,7 +8,8 @@ use keyfall_proto::control::{
     ControlError, ControlResult, DiskErased, GroupFilled, PlaceRange, ReportRanges, ReportSurveys,
 };
 use keyfall_proto::lease::{Register, Registered, StopCleanly};
-use keyfall_types::NodeId;
+use keyfall_proto::keys::FindFingerprints;
+use keyfall_types::{Fingerprint, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::service::Service;
@@ -26,6 +27,7 @@ requests! {
     Relayed<DiskErased> => ControlResult<()>, "control.relayed-disk-erased", Foreground, [Key];
     Relayed<ReportRanges> => ControlResult<()>, "control.relayed-ranges", Foreground, [Key];
     Relayed<ReportSurveys> => ControlResult<()>, "control.relayed-surveys", Foreground, [Key];
+    Relayed<FindFingerprints> => ControlResult<Vec<Option<Fingerprint>>>, "control.relayed-fingerprints", Foreground, [Key];
     Relayed<PlaceRange> => ControlResult<Vec<NodeId>>, "control.relayed-place-range", Foreground, [Key];
 }
 

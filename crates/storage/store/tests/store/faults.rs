@@ -10,7 +10,11 @@ use keyfall_member::Member;
 use keyfall_proto::standing::Work;
 use keyfall_proto::store::StoreError;
 use keyfall_store::{Admission, Phase, SegmentKey, Store, release_ballast_if_full};
-use keyfall_types::{KeyVersion, Start};
+use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, NodeId, Start};
+use keyfall_net::Role;
+use keyfall_net::memory::Network;
+use keyfall_proto::keys::FindFingerprints;
+use keyfall_proto::view::ClusterView;
 
 use crate::fixture::*;
 
@@ -18,17 +22,26 @@ use crate::fixture::*;
 async fn acknowledged_records_outlast_power_cuts_and_only_a_torn_write_is_doubted() {
     for seed in 0..150 {
         let (mut node, mut acknowledged) = (Node::new().await, Vec::new());
+        let mut interrupted = Vec::new();
         for life in 0..3 {
             node.disk.stop_after((seed * 7 + u64::from(life) * 31) % 200);
+            let mut first_failed = None;
             for number in life * 1000..life * 1000 + 100 {
                 // Some are large enough to be written direct.
                 let max_len = if number % 8 == 0 { 60_000 } else { 6000 };
                 let record = record(number, 1, (number as usize * 977 + seed as usize) % max_len);
-                acknowledged.extend(node.put(&record).await.map(|()| record));
+                match node.put(&record).await {
+                    Ok(()) => acknowledged.push(record),
+                    Err(_) => _ = first_failed.get_or_insert((GROUP, id(number))),
+                }
             }
+            interrupted.extend(first_failed);
             node = Node::start(node.disk.power_loss(seed), view(1)).await;
             node.assert_holds(&acknowledged).await;
-            assert!(node.store.damaged().len() <= life as usize + 1, "seed {seed}");
+            for torn in node.store.damaged() {
+                assert!(interrupted.contains(&torn), "seed {seed}");
+                assert_eq!(node.store.check(GROUP, torn.1).await, Err(StoreError::Damaged));
+            }
         }
     }
 }
@@ -265,6 +278,34 @@ async fn an_old_disk_loses_its_segments_under_destroyed_keys() {
     let node = Node::start(node.disk.image(), destroyed).await;
     assert!(node.store.groups().is_empty());
     assert!(!node.disk.power_loss(0).files().keys().any(|name| name.ends_with(".seg")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a2_a_start_erases_only_what_is_under_the_very_key_that_was_destroyed() {
+    let view = |active| ClusterView { format: FormatVersion::NEWEST, ..view(active) };
+    let node = Node::start(MemoryDisk::new(DISK_BYTES), view(1)).await;
+    let records = node.fill(3, 500).await;
+    let own = node.store.segment_infos()[0].name.fingerprint;
+    let mut destroyed = view(2);
+    Arc::make_mut(&mut destroyed.tenants[&TENANT]).live_keys.remove(&KeyVersion(1));
+    for recorded in [Some(Fingerprint([9; 16])), None, own] {
+        let (network, control, disk) = (Network::new(0), NodeId(9), node.disk.image());
+        let (member, _control) =
+            Member::fake_calling(network.join(ME, Role::Storage), control, destroyed.clone());
+        let start = tokio::spawn(Store::open(Arc::new(disk.clone()), member));
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let net = network.join(control, Role::Key);
+        net.handle(move |_, _: FindFingerprints| std::future::ready(Ok(vec![recorded])));
+        let store = start.await.unwrap().unwrap();
+        assert!(store.groups().is_empty());
+        store.admit(record(9, 2, 500), WRITE).await.unwrap();
+        let with_the_right_backup = Node::start(disk.power_loss(0), view(2)).await;
+        if recorded == own {
+            assert_eq!(with_the_right_backup.store.segments().len(), 1);
+        } else {
+            with_the_right_backup.assert_holds(&records).await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
