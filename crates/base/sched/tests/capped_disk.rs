@@ -22,6 +22,8 @@ const PERIOD_S: f64 = 0.1;
 enum Cap {
     /// One queue for reads and writes, served at their two caps together.
     Steady,
+    /// A queue for each, served at its cap.
+    Duplex,
     /// Fast until a period's budget is spent, then stopped until the next period.
     Periods,
     /// Fast until a bucket of tokens is empty, then stopped for a whole period.
@@ -43,6 +45,7 @@ impl Direction {
         let mut took_s = 0.0;
         match self.cap {
             Cap::Steady => took_s = bytes / (2.0 * CAP_BYTES_PER_S),
+            Cap::Duplex => took_s = bytes / CAP_BYTES_PER_S,
             Cap::Periods if period(start_s) > period(self.free_at_s) => self.budget_bytes = full,
             Cap::Periods if self.budget_bytes < bytes => {
                 (start_s, self.budget_bytes) = ((period(start_s) + 1.0) * PERIOD_S, full);
@@ -75,8 +78,7 @@ impl Node {
     async fn transfer(&self, direction: usize, bytes: f64) {
         let direction = &self.directions[direction % self.directions.len()];
         let done_s = direction.lock().serve(self.began.elapsed().as_secs_f64(), bytes);
-        // The timer rounds up to a millisecond.
-        sleep_until(self.began + Duration::from_secs_f64(done_s + 0.0001)).await;
+        sleep_until(self.began + Duration::from_secs_f64(done_s + 0.001)).await;
     }
 
     async fn sweep(self: Arc<Self>) {
@@ -135,11 +137,15 @@ async fn run(cap: Cap, needed_bytes_per_s: f64) -> (f64, Duration) {
 
 async fn assert_clients_stay_fast(needed_bytes_per_s: f64) {
     let mut results = Vec::new();
-    for cap in [Cap::Steady, Cap::Periods, Cap::Bucket] {
+    for cap in [Cap::Steady, Cap::Duplex, Cap::Periods, Cap::Bucket] {
         results.push((cap, run(cap, needed_bytes_per_s).await));
     }
+    // One transfer at a time leaves one of two queues idle, which halves what the sweep gets.
+    let least_share = |cap: &Cap| if matches!(cap, Cap::Duplex) { 0.35 } else { 0.7 };
     // What is left of the 50 ms is for the network and the catalog.
-    let holds = |(_, (share, p99)): &(_, (f64, Duration))| *share >= 0.7 && p99.as_millis() < 40;
+    let holds = |(cap, (share, p99)): &(_, (f64, Duration))| {
+        *share >= least_share(cap) && p99.as_millis() < 40
+    };
     assert!(results.iter().all(holds), "{results:.2?}");
 }
 

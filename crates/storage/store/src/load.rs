@@ -1,15 +1,15 @@
 //! Builds the inventory from the files, at each start.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use keyfall_disk::{Access, Disk, Queue};
-use keyfall_proto::view::{ClusterView, KeyState};
 use keyfall_member::Member;
 use keyfall_proto::keys::FindFingerprints;
+use keyfall_proto::view::{ClusterView, KeyState};
 use keyfall_types::{Fingerprint, GroupId};
 use tokio::time::sleep;
 
@@ -112,7 +112,10 @@ async fn erase_destroyed(
         let is_destroyed = name.fingerprint.is_none_or(|it| recorded.get(&name.key) == Some(&it));
         if !is_destroyed {
             let advice = "keeping it; remove it unless a backup has its key";
-            tracing::error!(file = name.file_name(), "control never had this segment's key: {advice}");
+            tracing::error!(
+                file = name.file_name(),
+                "control never had this segment's key: {advice}"
+            );
         }
         is_destroyed
     });

@@ -110,7 +110,8 @@ async fn background_questions_share_their_retries_until_one_succeeds() {
     // The first rounds, what was saved, and three tries a second for them all.
     assert!((410..=420).contains(&rig.tries.get()), "{}", rig.tries.get());
     let back_at = Instant::now() + ms(1000);
-    let attempt = async |_: NodeId, _| (Instant::now() >= back_at).then_some(()).ok_or(Miss::Refused(()));
+    let attempt =
+        async |_: NodeId, _| (Instant::now() >= back_at).then_some(()).ok_or(Miss::Refused(()));
     let answers = join_all((0..100).map(|_| rig.net.ask(&bulk, || vec![NodeId(0)], attempt))).await;
     assert!(answers.iter().all(Result::is_ok) && back_at.elapsed() < ms(1000));
 }

@@ -7,8 +7,8 @@ use keyfall_net::{Peer, Request, requests};
 use keyfall_proto::control::{
     ControlError, ControlResult, DiskErased, GroupFilled, PlaceRange, ReportRanges, ReportSurveys,
 };
-use keyfall_proto::lease::{Register, Registered, StopCleanly};
 use keyfall_proto::keys::FindFingerprints;
+use keyfall_proto::lease::{Register, Registered, StopCleanly};
 use keyfall_types::{Fingerprint, NodeId};
 use serde::{Deserialize, Serialize};
 

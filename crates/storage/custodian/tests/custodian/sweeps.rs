@@ -197,11 +197,17 @@ async fn rule_7_a_forged_copys_condemnation_spares_the_good_one_that_came_meanwh
     let forged = Chunk { plaintext: vec![7; 900], ..good.clone() };
     node.put(forged.sealed(1)).await.unwrap();
     node.damage(&forged, 4).await;
-    node.store.admit(good.sealed(1), Admission::Repair).await.unwrap();
-    node.store.drop_matching(&[(GROUP, good.id, forged.reference().digest.into())]).await;
     node.set_view(view(2)).await;
+    until(|| !node.store.damaged().is_empty()).await;
+    node.store.admit(good.sealed(2), Admission::Repair).await.unwrap();
+    let condemn = async |copy: &Chunk| {
+        node.store.drop_matching(&[(GROUP, copy.id, copy.reference().digest.into())]).await;
+    };
+    condemn(&forged).await;
     node.swept(2).await;
-    node.assert_holds(&[good]).await;
+    node.assert_holds(std::slice::from_ref(&good)).await;
+    condemn(&good).await;
+    assert!(!node.store.has(GROUP, good.id));
 }
 
 #[tokio::test(start_paused = true)]

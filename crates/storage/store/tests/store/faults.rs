@@ -7,14 +7,14 @@ use futures::future::join_all;
 use keyfall_disk::{Access, Disk, MemoryDisk};
 use keyfall_key_client::FakeKeyService;
 use keyfall_member::Member;
-use keyfall_proto::standing::Work;
-use keyfall_proto::store::StoreError;
-use keyfall_store::{Admission, Phase, SegmentKey, Store, release_ballast_if_full};
-use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, NodeId, Start};
 use keyfall_net::Role;
 use keyfall_net::memory::Network;
 use keyfall_proto::keys::FindFingerprints;
+use keyfall_proto::standing::Work;
+use keyfall_proto::store::StoreError;
 use keyfall_proto::view::ClusterView;
+use keyfall_store::{Admission, Phase, SegmentKey, Store, release_ballast_if_full};
+use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, NodeId, Start};
 
 use crate::fixture::*;
 

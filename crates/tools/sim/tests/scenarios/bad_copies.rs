@@ -7,7 +7,7 @@ use std::time::Duration;
 use keyfall_control::state::{KeyOrder, Stage};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::operator::Destruction;
-use keyfall_sim::cluster::{Storage, Crash, Node, PLAIN_BUCKET, until};
+use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, Storage, until};
 use keyfall_sim::{operator, simulate};
 use keyfall_types::KeyVersion;
 use tokio::time::sleep;

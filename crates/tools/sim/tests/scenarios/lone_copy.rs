@@ -97,21 +97,29 @@ fn rule_4_one_lone_old_key_copy_blocks_destruction_wherever_it_is() {
             holder.start(cluster);
             if place == FormerMember {
                 // A drain would erase the disk.
+                scene.put_off_evictions().await;
                 let target = scene.placement(chunk.group).1[0].id;
                 scene.take_steps(vec![scene.step_to_move(chunk.group, holder.id, target)]).await;
                 let has_left =
                     || !cluster.control.view().groups[&chunk.group].has_member(holder.id);
                 eventually("the move", has_left).await;
+                let has_handed_over = || holder.serving().is_some() && !has(&holder, &chunk);
+                eventually("the hand-over", has_handed_over).await;
+                // Or the planner would move the group back.
+                let members = scene.placement(chunk.group).0;
+                members.iter().for_each(|member| cluster.network.cut(holder.id, member.id));
             }
 
             assert_refused(&scene, place).await;
             assert!(holder.serving().is_some());
+            assert!(place != FormerMember || !has(&holder, &chunk));
             assert!(oracle::chunks_under(&holder, &[first_key()]).contains(&chunk.id));
             assert_eq!(
                 cluster.state().destruction_gaps(tenant()),
                 [Gap::DiskUnreported(holder.id)]
             );
 
+            cluster.network.heal();
             operator::steer(cluster, Steer::Resume).await.unwrap();
             eventually("the destruction", || scene.is_destroyed()).await;
             match open {
