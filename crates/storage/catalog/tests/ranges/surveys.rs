@@ -82,8 +82,9 @@ async fn thousands_of_surveys_are_answered_and_again_by_a_new_leader() {
     });
     eventually("all findings", || cluster.world.lock().findings.len() == 3000).await;
     let leader = cluster.a_leader().await;
-    cluster.kill(leader).await;
+    // First, since the next leader may report while this one is still stopping.
     cluster.world.lock().findings.clear();
+    cluster.kill(leader).await;
     eventually("all findings again", || cluster.world.lock().findings.len() == 3000).await;
     cluster.stop().await;
 }

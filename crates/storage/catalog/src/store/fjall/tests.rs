@@ -60,11 +60,6 @@ fn is_whole(dir: &Path) -> io::Result<bool> {
     (0..ROWS).try_fold(true, |whole, number| holds(number).map(|held: bool| whole && held))
 }
 
-/// No checksum covers fjall's version, so a flipped bit there may pass for a later one.
-fn is_refusal(error: &io::Error) -> bool {
-    is_damage(error) || error.kind() == io::ErrorKind::Unsupported
-}
-
 fn contents(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let of = |path: PathBuf| {
         if path.is_dir() { contents(&path) } else { vec![(path.clone(), fs::read(path).unwrap())] }
@@ -93,7 +88,7 @@ fn rule_11_a_flipped_bit_is_harmless_or_reported_as_damage() {
                 1 << if flipped[at] == 0 { at % 8 } else { flipped[at].ilog2() as usize };
             fs::write(victim, flipped).unwrap();
             let outcome = is_whole(dir);
-            let is_safe = outcome.as_ref().map_or_else(is_refusal, |whole| *whole);
+            let is_safe = outcome.as_ref().map_or_else(is_damage, |whole| *whole);
             assert!(is_safe, "byte {at} of {}: {outcome:?}", victim.display());
         }
     }
