@@ -69,7 +69,7 @@ change reaches only the leader's own log, it can neither campaign nor vote, and 
 
 **A hole that the model found.** About one seed in 40,000 lost a child altogether. A split is committed by a majority, but only the leader may have applied it. The others
 then got a snapshot of the parent, or an empty child, either of which replaces what their own split would have given, and the leader lost its disk. A test on the real code lost the
-child with one lost disk of three. Both now wait for the child's first commit. The node does not know which group is the parent, so it makes no empty child until it has applied or dropped
-all that any of its logs held at the child's first call. A first version waited by the clock, and [lost a child](reading-raft-and-catalog.md).
+child with one lost disk of three. A snapshot now waits for the child's first commit, and an empty child for its first leader, or until the node has caught up
+in all its groups. Two earlier rules for the empty child [each lost one](reading-raft-and-catalog.md).
 
 **Price.** Five key nodes that all crashed now need all five back, where four sufficed. Every recovery takes two rounds.

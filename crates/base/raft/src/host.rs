@@ -46,7 +46,7 @@ struct Inner {
     replica_added: Notify,
     /// Held while a group's replica is opened, made or destroyed.
     locks: Mutex<BTreeMap<GroupKey, Arc<tokio::sync::Mutex<()>>>>,
-    missing_founders: Mutex<BTreeMap<GroupKey, route::FirstCall>>,
+    missing_founders: Mutex<BTreeMap<GroupKey, route::MissingFounder>>,
 }
 
 impl Drop for Inner {

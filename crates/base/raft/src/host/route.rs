@@ -1,9 +1,8 @@
 //! Finds the replica that a message is for, and makes one that is missing.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use keyfall_net::{Net, Peer, RpcError};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
@@ -18,11 +17,10 @@ use crate::{GroupKey, ReplicaId};
 const FOUNDER_GRACE_TICKS: u32 = 40;
 const FIRST_VOTE_WAIT_TICKS: u32 = 5;
 
-/// A peer's first call to a founder that is not here. Its split had committed by then, so if this
-/// node acknowledged that, it is at or before one of `log_ends`.
-pub(super) struct FirstCall {
-    at: Instant,
-    log_ends: BTreeMap<GroupKey, u64>,
+/// A founder that peers call, but that is not here.
+pub(super) struct MissingFounder {
+    first_called: Instant,
+    last_checked: Instant,
 }
 
 impl Host {
@@ -60,7 +58,7 @@ impl Host {
         }
         find().ok_or_else(|| {
             if envelope.message.is_invitation() {
-                self.consider_invitation(group, to, from, envelope.message.shows_commit());
+                self.consider_invitation(group, to, from, envelope.message.shows_election());
             }
             Refusal::UnknownReplica
         })
@@ -83,7 +81,7 @@ impl Host {
         group: GroupKey,
         id: ReplicaId,
         caller: ReplicaId,
-        has_committed: bool,
+        may_skip_split: bool,
     ) {
         let context = &self.0.context;
         if !self.is_mine(id) || context.stopped.is_cancelled() {
@@ -94,28 +92,36 @@ impl Host {
         if superseded || context.wal.was_destroyed(group, id.serial) {
             return;
         }
-        if id.is_founder() && self.may_yet_found(group, has_committed) {
-            return;
+        if id.is_founder() {
+            let (now, grace) = (Instant::now(), context.config.timing.ticks(FOUNDER_GRACE_TICKS));
+            let mut founders = self.0.missing_founders.lock();
+            let missing = (founders.entry(group))
+                .or_insert(MissingFounder { first_called: now, last_checked: now });
+            // An empty replica takes the place of what the split would give. Until the group has
+            // had a leader, that may be one of too few copies.
+            if !may_skip_split && now >= missing.last_checked + grace {
+                missing.last_checked = now;
+                tokio::spawn(self.clone().invite_once_caught_up(group, id, caller));
+            }
+            if !may_skip_split || now < missing.first_called + grace {
+                return;
+            }
         }
         if self.0.factory.admits(group) {
             tokio::spawn(self.clone().join(group, id, caller, only));
         }
     }
 
-    /// An empty replica takes the place of what the split would give. Until the group has committed,
-    /// that may be one of too few copies. After that, waiting only saves a snapshot.
-    fn may_yet_found(&self, group: GroupKey, has_committed: bool) -> bool {
+    /// The split had committed before its child called. So if a group here is the parent, its
+    /// barrier has applied the split, unless a snapshot has skipped that for good.
+    async fn invite_once_caught_up(self, group: GroupKey, id: ReplicaId, caller: ReplicaId) {
         let replicas = self.0.replicas();
-        let mut missing = self.0.missing_founders.lock();
-        let first = missing.entry(group).or_insert_with(|| FirstCall {
-            at: Instant::now(),
-            log_ends: replicas.iter().map(|replica| (replica.key, replica.last_index())).collect(),
-        });
-        let may_split = |replica: &Arc<Replica>| {
-            first.log_ends.get(&replica.key).is_some_and(|end| replica.has_yet_to_apply(*end))
-        };
-        first.at.elapsed() < self.0.context.config.timing.ticks(FOUNDER_GRACE_TICKS)
-            || (!has_committed && replicas.iter().any(may_split))
+        let is_caught_up = try_join_all(replicas.iter().map(Replica::read_barrier)).await.is_ok();
+        // A group that has come meanwhile may be the parent.
+        let was_asked = |now: &Arc<Replica>| replicas.iter().any(|asked| Arc::ptr_eq(asked, now));
+        if is_caught_up && self.0.replicas().iter().all(was_asked) {
+            self.consider_invitation(group, id, caller, true);
+        }
     }
 
     async fn join(

@@ -177,15 +177,6 @@ impl Replica {
         children.push(child.indexes.clone());
     }
 
-    pub fn last_index(&self) -> u64 {
-        self.log.read().last().map_or(0, |last| last.index)
-    }
-
-    /// Whether its log has an entry at or before `index` that its machine lacks.
-    pub fn has_yet_to_apply(&self, index: u64) -> bool {
-        self.last_index().min(index) > *self.indexes.applied_index.borrow()
-    }
-
     /// Tells every follower of the latest commit now.
     pub fn announce_commit(self: &Arc<Self>) {
         self.network.followers.hurry();

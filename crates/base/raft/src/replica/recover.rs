@@ -102,14 +102,15 @@ impl Replica {
         let (heard, silent) = keep.cloned().unzip();
         let mut round = Round::new(self.id, self.state().await?, heard.clone());
         let mut contacts = self.contacts.lock().clone();
+        let shows_election = self.log.read().last().is_some_and(|last| last.leader_id.term > 0);
         let mut asked = BTreeSet::new();
         let mut answers = FuturesUnordered::new();
         while !round.is_complete() {
             for peer in round.silent_voters().into_iter().chain(std::mem::take(&mut contacts)) {
                 if asked.insert(peer) {
                     let keep = heard.clone().map_or(Keep::Everybody, Keep::Only);
-                    let message =
-                        Message::Recover { silent: silent.clone().unwrap_or_default(), keep };
+                    let silent = silent.clone().unwrap_or_default();
+                    let message = Message::Recover { silent, keep, shows_election };
                     answers.push(async move {
                         (peer, self.send(peer, message, PROBE_TIMEOUT_TICKS).await)
                     });

@@ -29,7 +29,7 @@ impl Replica {
             self.contacts.lock().insert(from);
         }
         match message {
-            Message::Recover { silent, keep } => {
+            Message::Recover { silent, keep, .. } => {
                 let answer = self.answer_recovery(silent, keep).await;
                 self.spawn(|replica| async move { replica.clear(from).await });
                 answer

@@ -86,6 +86,9 @@ pub enum Message {
         silent: BTreeSet<ReplicaId>,
         #[serde(with = "keyfall_types::since_v2")]
         keep: Keep,
+        /// My log has an entry that a leader wrote.
+        #[serde(with = "keyfall_types::since_v2")]
+        shows_election: bool,
     },
     /// Say when you wait for no quorum that you had begun to gather before now.
     Clear,
@@ -124,9 +127,14 @@ impl Message {
         )
     }
 
-    /// Whether it shows that a majority holds the group's state.
-    pub fn shows_commit(&self) -> bool {
-        matches!(self, Self::Append { request, .. } if request.leader_commit.is_some_and(|id| id.leader_id.term > 0))
+    /// Whether it shows that the group has had a leader, and so a majority of replicas.
+    pub fn shows_election(&self) -> bool {
+        match self {
+            Self::Append { .. } | Self::SnapshotOffer => true,
+            Self::PreVote(request) => request.last_log_id.is_some_and(|id| id.leader_id.term > 0),
+            Self::Recover { shows_election, .. } => *shows_election,
+            _ => false,
+        }
     }
 
     fn bytes(&self) -> u64 {

@@ -26,6 +26,7 @@ pub struct Cluster {
     pub checkpoint_entries: u64,
     pub ages_are_checked: bool,
     pub vote_gates: BTreeMap<u32, VoteGate>,
+    pub entry_gates: BTreeMap<u32, VoteGate>,
     pub incarnations: BTreeMap<u32, Incarnation>,
     pub nets: BTreeMap<u32, keyfall_net::Net>,
     pub disks: BTreeMap<u32, MemoryDisk>,
@@ -44,6 +45,7 @@ impl Cluster {
             checkpoint_entries: 40,
             ages_are_checked: true,
             vote_gates: BTreeMap::new(),
+            entry_gates: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             nets: BTreeMap::new(),
             disks: BTreeMap::new(),
@@ -89,6 +91,7 @@ impl Cluster {
             log_must_exist: self.disks[&node].files().contains_key("journal-1"),
             checkpoint_entries: self.checkpoint_entries,
             vote_gate: self.vote_gates.get(&node).cloned(),
+            entry_gate: self.entry_gates.get(&node).cloned(),
             ..HostConfig::new(disk.clone(), incarnation, Role::Storage)
         };
         let journals = Journals::new(disk);
