@@ -29,7 +29,8 @@ The count of copies after a write used to ask the stores' indexes; it now also d
 One check is looser. The gateway answers 503 for a chunk that is lost and for one that is out of reach, so "no live chunk is called lost" is
 checked only on the disks and by the last reads.
 
-Porting the scenarios showed one that had passed by accident: its oracle had panicked in a task that nobody awaited. Any panic now fails a scenario.
+Any panic in any task now fails a scenario. Two scenarios went on passing with their rule taken out, after they had been ported: a PUT was refused by a catalog
+that could now be down, and a check of the oracle's had become trivial. Running every patch of `tests/rule-removal` against its test showed that, and both assert more now.
 
 ## Cost
 
@@ -68,18 +69,18 @@ and far from the 20,000 that were wanted. With no patch, seeds 0 to 399 passed.
 | Taken out | First failing seed | Failing | Seen as |
 |---|---|---|---|
 | `d14-former-groups` | 37 | 6 of 500 | No disk has a good copy |
+| `d6-late-start` | 20 | 15 of 200 | A sound disk became a new incarnation. That check was added after this fault had been missed in 500 seeds |
 | `d9-range-disks` | 84 | 7 of 400 | A survey never ends |
 | `d34-failed-read` | 254 | 3 of 300 | An object has no good copy; a survey never ends |
-| `d2-crash-clears`, `d6-late-start`, `d33-restart` | 118, 363, 80 | 1 or 2 each | Not counted: ranges never settled, as happens without any patch too |
+| `d2-crash-clears`, `d33-restart` | 118, 80 | 1 or 2 each | Not counted: ranges never settled, as happens without any patch too |
 | The other 19 | None | 0 | |
 
-So the simulation found 3 of 25 in that time, against a goal of four in five. The searches over control, the catalog and the restart rule were not part of this count.
+So the simulation found 3 of 25 unaided in that time, and a fourth with one more check, against a goal of four in five. The searches over control, the catalog and the restart rule were not part of this count.
 The reasons below come from reading the faults and checks, and were not tested.
 
 | Patches | Why seeds miss them |
 |---|---|
 | `d1` to `d5` | They need a rollback, a cut and a change of voters or a split within a few messages of each other. An old disk here is a whole renewal behind, and no log grows enough to be cut |
-| `d6-late-start` | A needless new incarnation lost nothing, and no check objected to it. One does now |
 | `d7-other-cluster`, `d27-earlier-lease` | There is no disk of another cluster, and no second process of one node |
 | `d8`, `d24`, `d25`, `d26`, `d30` | One loss is borne without the fix. It takes a second or third on the right nodes, and a run has about two |
 | `d17`, `d28`, `d35` | The checks allow a node 15 s after its lease, and look for destroyed keys and garbage only at rest |
@@ -89,4 +90,5 @@ The reasons below come from reading the faults and checks, and were not tested.
 
 `tests/sync-removal/run` switches one sync off in the disk in memory. The first run tried each of 43 against its crate's integration tests and 64 seeds.
 The seeds alone noticed 15, the Raft log's among them. Most of the rest matter only when a kill is followed by a power cut, or when a log moves to its next file,
-so those got tests in their own crates.
+so those got tests in their own crates. On a later build, no test that was tried failed without the sync in the audit's backup, the one that discards
+a staged restore, or four in the catalog; the catalog's unit tests were not among those tried, and the seeds had noticed two of its syncs before.

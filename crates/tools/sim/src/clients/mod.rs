@@ -227,15 +227,23 @@ impl Clients {
         let mut names: Vec<_> = history.lock().objects.keys().cloned().collect();
         names.retain(|name| name.bucket == PLAIN_BUCKET);
         try_join_all(versions.iter().map(|id| self.get_version(node, id))).await?;
-        let exist = try_join_all(names.iter().map(|name| self.get(node, name))).await?;
+        let read_all = || try_join_all(names.iter().map(|name| self.get(node, name)));
+        let (before, mut listed) = (read_all().await?, BTreeSet::new());
         for tenant in self.cluster.tenants() {
             let list = Request::new(Method::GET, PLAIN_BUCKET, "").query("list-type", "2");
-            let listed = elements(&self.send(node, tenant.id, list).await?.body, "Key");
-            let found =
-                names.iter().zip(&exist).filter(|(name, is)| **is && name.tenant == tenant.id);
-            let found: BTreeSet<_> = found.map(|(name, _)| name.key.clone()).collect();
-            assert!(listed.iter().eq(&found), "P2: listed {listed:?}, but read {found:?}");
+            let keys = elements(&self.send(node, tenant.id, list).await?.body, "Key");
+            assert!(keys.is_sorted_by(|a, b| a < b), "P2: listed {keys:?}");
+            listed.extend(keys.into_iter().map(|key| (tenant.id, key)));
         }
+        // A write that got no answer may apply in between.
+        for ((name, before), after) in names.iter().zip(before).zip(read_all().await?) {
+            let is_listed = listed.remove(&(name.tenant, name.key.clone()));
+            assert!(
+                [before, after].contains(&is_listed),
+                "P2: {name:?} exists: {after}; is listed: {is_listed}"
+            );
+        }
+        assert!(listed.is_empty(), "P2: nobody stored {listed:?}");
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use keyfall_disk::Disk;
 use keyfall_member::read_disk_mark;
 use keyfall_proto::operator::{ListNodes, NodeChange, NodeState};
+use keyfall_proto::view::NodeKind;
 use keyfall_store::SegmentName;
 use keyfall_types::NodeId;
 use tokio::time::{sleep, timeout};
@@ -101,6 +102,15 @@ impl<'a> Losses<'a> {
             return flip_last_frames(cluster).await;
         } else if kind == Loss::TakenDisk {
             return take_disks_that_have_left(cluster).await;
+        }
+        if node.is_key_node() && cluster.key_nodes().len() > cluster.founding_key_nodes() {
+            // Until a new voter votes, one disk may be half of the voters.
+            let nodes = operator::ask(cluster, ListNodes).await.ok()?;
+            let mut voters = nodes
+                .iter()
+                .filter(|n| n.kind != NodeKind::Storage && n.state != NodeState::Evicted);
+            (voters.all(|voter| voter.settled) && nodes.len() == cluster.nodes().len())
+                .then_some(())?;
         }
         has_no_last_copy(cluster, node).then_some(())?;
         let (event, drive) = match kind {

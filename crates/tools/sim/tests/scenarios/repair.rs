@@ -8,6 +8,7 @@ use keyfall_proto::operator::{NodeChange, Steer};
 use keyfall_proto::view::Membership;
 use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET, until};
 use keyfall_sim::{operator, oracle, simulate};
+use keyfall_types::Incarnation;
 use tokio::time::{Instant, sleep};
 
 use crate::scene::{LONG, Scene, eventually, first_key, has, lose, name, rot, tenant};
@@ -167,7 +168,9 @@ fn rule_11_a_member_that_is_being_refilled_makes_no_write_durable() {
         emptied.start(&scene.cluster);
         eventually("its start", || emptied.serving().is_some()).await;
         let (gateway, object) = (emptied.serving().unwrap(), name(PLAIN_BUCKET, "0"));
-        assert!(scene.clients.put(&gateway, &object, 1, false).await.is_err());
+        // The catalog is down too, and must not be what refuses it.
+        let refusal = scene.clients.put(&gateway, &object, 1, false).await.unwrap_err();
+        assert!(format!("{refusal:?}").contains("The store"), "{refusal:?}");
         down.start(&scene.cluster);
         scene.follow_the_runbook().await;
         scene.clients.put(&gateway, &object, 1, false).await.unwrap();
@@ -218,7 +221,7 @@ fn rule_11_a_disk_from_before_the_job_is_noticed_and_spreads_nothing() {
         assert_eq!(scene.holders_of_first_key(), [node.id]);
         node.start(&scene.cluster);
         eventually("its start", || node.storage().is_some()).await;
-        assert!(!node.hides_a_loss());
+        assert_ne!(scene.cluster.control.view().nodes[&node.id].incarnation, Incarnation::FIRST);
         assert_eq!(scene.holders_of_first_key(), []);
         scene.come_to_rest().await;
     });
