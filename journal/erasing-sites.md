@@ -26,7 +26,7 @@ This is the list that the rule was checked against. Paths are short for those un
 | `raft/engine/machine.rs` `install_snapshot` | The machine's state | Replaced by a later committed state, which has arrived whole and is checksummed |
 | `raft/host.rs` `dismantle` | A replica's log and machine | The owner learned from a leader that it was removed, or a member calls a later id on this node, which is given only after the removal |
 | `raft/host.rs` `rebuild_alone` | The former voters, and what only they held | Only on an audited order that names the loss. The whole local log is kept |
-| `raft/host/route.rs` `join`; `replica/snapshot.rs` | What a split not yet applied would give its child | Snapshots wait for the child's first commit. An empty child waits for that commit too, or until no local group has had undecided entries without a leader for 2 s (a sign, not a proof) |
+| `raft/host/route.rs` `join`; `replica/snapshot.rs` | What a split not yet applied would give its child | Snapshots wait for the child's first commit. An empty child waits until the child has had a leader, or every local group has passed a read barrier |
 
 ## Control and membership
 

@@ -40,6 +40,7 @@ Nothing was found in reads, the log's files, the rounds of recovery, condemnatio
 | Test | Verdict |
 |---|---|
 | The leaving leader (D1) | It asserted only the handover. The assertion that no write is lost is back, at two moments of the change. It was not seen to fail on today's code |
+| A missing replica (D5) | It passes even if only leaders make replicas, since a node that has none now says so. The removal of that rule names a test that does fail |
 | Two flipped bits (D4) | It tried only two restarts. It now tries one as well |
 | The failed write | A full disk fails an append, not the start of the next file. That case is back |
 | Stale answers | 40 readers again, from 8. It stays on simulated time, with two fixed seeds |
