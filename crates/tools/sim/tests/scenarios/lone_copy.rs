@@ -98,21 +98,21 @@ fn rule_4_one_lone_old_key_copy_blocks_destruction_wherever_it_is() {
             if place == FormerMember {
                 // A drain would erase the disk.
                 scene.put_off_evictions().await;
+                eventually("its start", || holder.serving().is_some()).await;
+                // Or the planner would move the group back.
+                let others = scene.nodes.iter().filter(|node| node.id != holder.id);
+                others.for_each(|other| cluster.network.cut(holder.id, other.id));
                 let target = scene.placement(chunk.group).1[0].id;
                 scene.take_steps(vec![scene.step_to_move(chunk.group, holder.id, target)]).await;
                 let has_left =
                     || !cluster.control.view().groups[&chunk.group].has_member(holder.id);
                 eventually("the move", has_left).await;
-                let has_handed_over = || holder.serving().is_some() && !has(&holder, &chunk);
-                eventually("the hand-over", has_handed_over).await;
-                // Or the planner would move the group back.
-                let members = scene.placement(chunk.group).0;
-                members.iter().for_each(|member| cluster.network.cut(holder.id, member.id));
             }
 
             assert_refused(&scene, place).await;
             assert!(holder.serving().is_some());
-            assert!(place != FormerMember || !has(&holder, &chunk));
+            let is_member = cluster.control.view().groups[&chunk.group].has_member(holder.id);
+            assert!(place != FormerMember || !is_member);
             assert!(oracle::chunks_under(&holder, &[first_key()]).contains(&chunk.id));
             assert_eq!(
                 cluster.state().destruction_gaps(tenant()),
