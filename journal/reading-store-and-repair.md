@@ -21,6 +21,9 @@ The cut link was not found by reading. `rule_10_forged_copies_…` failed in 8 o
 two of its three copies are forged, and the move may end just after both are dropped. The former member keeps its copy, but the oracle asked for a majority. The scenario
 now declares the harm, as the others do.
 
+The relay at first let a forged copy spread, in 23 of 60 runs of `a_forged_copy_replaces_…`. A leader that cannot reach a write's gateway takes the write for open, and condemned
+nothing of it; before, the missing judgement had hidden that. A copy whose chunk a row lists with another digest is now condemned at once.
+
 The fingerprints could have gone into the view instead. That changes a stored format, and every node would hold every destroyed key's for good.
 
 ## Can the tests fail?

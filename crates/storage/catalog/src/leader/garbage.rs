@@ -156,27 +156,28 @@ async fn verdicts_of(
 ) -> Result<(Vec<Option<bool>>, BTreeSet<WriteId>), Declined> {
     let (span, asked) = (reader.span().clone(), chunks.clone());
     let scan = reader.scan(move |rows| {
-        // A copy with another digest is forged, and nothing refers to that.
+        // A chunk has one digest, so a copy with another is forged even while its write is open.
         let content_of = |chunk: &ChunkRef| (chunk.id, chunk.digest);
-        let mut listed = (None, BTreeSet::new());
-        let unlisted = |(chunk, owner): &(ChunkRef, Owner)| {
+        let mut listed = (None, BTreeMap::new());
+        let is_forged = |(chunk, owner): &(ChunkRef, Owner)| {
             span.contains(&owner.object.position()).then(|| {
                 // The chunks of one large write come together, and its row is long.
                 if listed.0.as_ref() != Some(owner) {
                     let row = extents::find(rows, owner).unwrap_or_default();
                     listed = (Some(owner.clone()), row.iter().map(content_of).collect());
                 }
-                !listed.1.contains(&content_of(chunk))
+                listed.1.get(&chunk.id).map(|digest| *digest != chunk.digest)
             })
         };
-        asked.iter().map(unlisted).collect::<Vec<_>>()
+        asked.iter().map(is_forged).collect::<Vec<_>>()
     });
-    let unlisted = scan.await?;
-    let writes = || unlisted.iter().zip(chunks.iter().map(|(_, owner)| owner.write));
-    let doubtful = writes().filter(|(unlisted, _)| **unlisted == Some(true));
+    // `Some(None)` for a chunk of this range that no row lists.
+    let forged = scan.await?;
+    let writes = || forged.iter().zip(chunks.iter().map(|(_, owner)| owner.write));
+    let doubtful = writes().filter(|(forged, _)| **forged == Some(None));
     let open = open_writes(&reader, doubtful.map(|(_, write)| write).collect()).await?;
     let verdicts =
-        writes().map(|(unlisted, write)| unlisted.map(|no| no && !open.contains(&write)));
+        writes().map(|(forged, write)| forged.map(|known| known.unwrap_or(!open.contains(&write))));
     Ok((verdicts.collect(), open))
 }
 
