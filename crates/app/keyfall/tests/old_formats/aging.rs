@@ -9,7 +9,7 @@ use keyfall_s3_client::{Client, Method, Request};
 use keyfall_testing::files_under;
 use serde_json::{Value, json};
 
-use crate::common::{Cluster, eventually};
+use crate::common::{Cluster, Node, eventually};
 use crate::{HOST, body};
 
 pub const RANGE_SPLIT_BYTES: usize = 1 << 20;
@@ -17,6 +17,7 @@ pub const RANGE_SPLIT_BYTES: usize = 1 << 20;
 pub const BUSY_ADMIN: &str = "an-admin-who-gives-the-same-order-again-and-again-and-yet-again";
 /// A little more than makes the catalog write a table, and a Raft group purge its log.
 const BULK_BYTES: usize = 18 << 20;
+const MOST_BULKS: usize = 4;
 const METADATA_BYTES: usize = 7000;
 const BULK_BUCKET: &str = "bulk";
 const DETAILED_BUCKET: &str = "detailed";
@@ -35,11 +36,17 @@ pub async fn age_catalog(cluster: &Cluster, client: &Client) {
     // Overwrites of one name would merge before they reach the database.
     let names_in_a_range = RANGE_SPLIT_BYTES / METADATA_BYTES;
     let overwrites = (0..names_in_a_range * 3 / 4).cycle().take(BULK_BYTES / METADATA_BYTES);
-    stream::iter(overwrites).for_each_concurrent(4, put).await;
-    for node in cluster.storage_nodes() {
-        let tables = node.data_dir.join("catalog/1/rows/keyspaces/1/tables");
-        wait_for_file(&tables, "a table", |_| true);
+    let has_table = |node: &Node| {
+        !files_under(&node.data_dir.join("catalog/1/rows/keyspaces/1/tables")).is_empty()
+    };
+    // How many overwrites merge all the same depends on the machine's speed.
+    for _ in 0..MOST_BULKS {
+        stream::iter(overwrites.clone()).for_each_concurrent(4, put).await;
+        if cluster.storage_nodes().iter().all(has_table) {
+            break;
+        }
     }
+    eventually("tables", || cluster.storage_nodes().iter().all(has_table).then_some(()));
     let ranges = || cluster.json("status")["ranges"].as_u64().unwrap();
     let before = ranges();
     stream::iter(0..2 * names_in_a_range).for_each_concurrent(4, put).await;
