@@ -20,7 +20,7 @@ pub struct Control {
     pub views: watch::Sender<Arc<ClusterView>>,
     /// With its place in the log.
     furthest: Mutex<(u64, State)>,
-    /// The last view in which each node was evicted.
+    /// The last view in which each node was evicted, or under an order to be.
     evicted: Mutex<BTreeMap<NodeId, Revision>>,
 }
 
@@ -69,7 +69,7 @@ impl Cluster {
             let (old, new) = (self.control.view(), views.borrow_and_update().clone());
             if new.revision > old.revision {
                 self.control.views.send_replace(new.clone());
-                let evicted = new.nodes.keys().filter(|id| new.is_evicted(**id));
+                let evicted = new.nodes.keys().filter(|id| new.is_denied_keys(**id));
                 self.control.evicted.lock().extend(evicted.map(|id| (*id, new.revision)));
                 self.note_changes(&old, &new);
                 oracle::check_new_view(&self, &old, &new);

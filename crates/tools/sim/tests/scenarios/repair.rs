@@ -7,6 +7,7 @@ use keyfall_control::state::Gap;
 use keyfall_proto::operator::{NodeChange, Steer};
 use keyfall_proto::view::Membership;
 use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET, until};
+use keyfall_sim::world::State;
 use keyfall_sim::{operator, oracle, simulate};
 use keyfall_types::Incarnation;
 use tokio::time::{Instant, sleep};
@@ -163,7 +164,8 @@ fn rule_11_a_member_that_is_being_refilled_makes_no_write_durable() {
     simulate(async {
         let scene = Scene::of(3).await;
         let [_, down, emptied] = &scene.nodes[..] else { unreachable!() };
-        down.crash(&scene.cluster, Crash::Kill);
+        // A dead node's refusal would end the write before any other member has answered.
+        down.freeze(State::Frozen);
         emptied.swap_drive(&scene.cluster, Drive::default());
         emptied.start(&scene.cluster);
         eventually("its start", || emptied.serving().is_some()).await;
@@ -171,7 +173,7 @@ fn rule_11_a_member_that_is_being_refilled_makes_no_write_durable() {
         // The catalog is down too, and must not be what refuses it.
         let refusal = scene.clients.put(&gateway, &object, 1, false).await.unwrap_err();
         assert!(format!("{refusal:?}").contains("The store"), "{refusal:?}");
-        down.start(&scene.cluster);
+        down.thaw();
         scene.follow_the_runbook().await;
         scene.clients.put(&gateway, &object, 1, false).await.unwrap();
         scene.come_to_rest().await;
