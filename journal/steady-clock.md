@@ -16,3 +16,7 @@ The gateway converts an explicit date just after the signature check, when the c
 slow upload shorten the lock to nothing. Locks from 0.1.0 have one date, which both clocks must pass.
 
 `delete_grace` runs on the same clock. Before, a leader whose clock was behind gave deleted chunks no grace at all; a test confirmed that.
+
+**A default retention with no steady clock.** A node learns the steady clock with its first lease under format 2, so a new or just upgraded cluster has none for up to a second.
+`d20_clocks_that_are_behind…` failed in one run of 150. By reading, a gateway that was a month behind then cut control's time down to its own plus 15 minutes, and the retention was over at once. It now takes the later
+of the two. The cost is a retention that is too long if control's clock leaps ahead within that second, or during an upgrade. Refusing such writes would avoid both, and was not built.

@@ -33,13 +33,14 @@ impl Caller {
 
 /// This node may lead the range too, so control's clock gives the second opinion. It counts only
 /// within bounds or as far as the steady clock agrees, since nobody can shorten a retention that is
-/// too long.
+/// too long. With no steady clock to settle it, the later time is the one that loses no data.
 fn retention_start(
     own: Timestamp,
     control: Option<Timestamp>,
     steady: Option<Timestamp>,
 ) -> Timestamp {
-    control.unwrap_or(own).clamp(own, steady.unwrap_or(own).max(own).plus(MAX_CLOCK_SKEW))
+    let later = control.unwrap_or(own).max(own);
+    steady.map_or(later, |steady| later.min(steady.max(own).plus(MAX_CLOCK_SKEW)))
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -150,6 +151,7 @@ mod tests {
     fn one_wrong_clock_starts_no_retention_early_nor_much_too_late() {
         let (now, minutes) = (Timestamp(1 << 40), |count: u64| count * 60_000);
         assert_eq!(retention_start(Timestamp(now.0 - minutes(14)), Some(now), None), now);
+        assert_eq!(retention_start(Timestamp(1), Some(now), None), now);
         assert_eq!(retention_start(now, Some(Timestamp(0)), Some(now)), now);
         assert_eq!(
             retention_start(now, Some(Timestamp(1 << 50)), Some(now)),
