@@ -83,3 +83,6 @@ raises the bar for what the compiler treats as hot.
 | MD5 from `fast-md5` | 200 against 240 us for 128 KiB, which is under 2% of that PUT, for assembly from a little-known crate |
 | Not copying a PUT's body into its chunk | 0.3% of a 128 KiB PUT. The other copies were between nodes |
 | A cheaper load generator | A read takes it one write, 1.5 reads and 2.6 waits, and signing and checking are under a quarter of its CPU |
+
+**The settings moved into the binary,** as the symbol that the allocator reads, because `cargo install` from a registry or git ignores `.cargo/config.toml`. `stats_print` shows the same options both ways.
+It also shows a thread cache's limit of 32 KiB both ways, and not the 256 KiB that is asked for. Why is not known, so do not credit that option with any gain.

@@ -63,6 +63,7 @@ This is the list that the rule was checked against. Paths are short for those un
 | `member/known_keys.rs` | The earlier `known-keys` | Merged with the view; what was ahead is dropped only after control has heard it |
 | `control/state/backups.rs` | A backup's record | An audited order |
 | `keys/leaving.rs` | All key files, and the root key | Control's leader says that the node has left, and that most remaining voters hold every key |
+| `keyfall/operate/backup.rs` `create`, after a restore | The folder's `control.state` from before the restore | It is first saved under another name, and the node has every live key that the folder has |
 
 ## Segments and repair
 
@@ -72,7 +73,7 @@ This is the list that the rule was checked against. Paths are short for those un
 | `store/inventory.rs` `swap` | The source record of a rewrite | The new record was opened again, and its file and name are synced. The index still pointed at the source |
 | `store/inventory.rs` `install`, from `append.rs` | An earlier record of the chunk | The new one is synced. Repair admits only the digest that it asked for, and not over a sound copy |
 | `store/reload.rs` `decide` | One of two records of a chunk | Both segments were just read with no unknown block. The loser is unsound, or the winner is sound |
-| `store/load.rs` `list_live_segments` | Segments under a destroyed version | Control destroyed it on both proofs. This goes by number: the view keeps no fingerprint of a destroyed key |
+| `store/load.rs` `erase_destroyed` | Segments under a destroyed version | Control destroyed it on both proofs, and has that fingerprint on record. A name of format 1 has none, and goes by number |
 | `store/load.rs` `load_segment` | The listing of a record whose head is damaged, or on a block that the drive calls lost | Its wrapped key went with the head. Any other read error keeps the segment unread |
 | `store/append.rs` `add_footer` | Bytes past the last synced record | Zeroes, or a batch that failed and was not acknowledged |
 | `store/serve.rs` `DropCopies`; `repair/compare.rs` `discard` | Copies | Their range has condemned them (rule 7). `discard` spares a copy with another digest |
@@ -108,7 +109,7 @@ This is the list that the rule was checked against. Paths are short for those un
 
 | Site | What goes | Why that is safe |
 |---|---|---|
-| `gateway/data/emptying.rs` | Every version, upload and bucket of a tenant | Only for a tenant whose audited deletion is in this node's view. Each delete is an ordinary command, so the range refuses a locked version (rule 8) |
+| `gateway/data/emptying.rs` | Every version, upload and bucket of a tenant | Only what was listed before control confirmed that the audited deletion goes on, and only with the listed ETag and date. Each delete is an ordinary command, so the range refuses a locked version (rule 8) |
 | `custodian/sweep.rs`, for an emptied tenant | All of its copies on this node | Control marks it so only after its access keys were fenced off and a storage node found it without a bucket. A bucket is deleted only once its ranges are closed and empty |
 | `control/state/deletion.rs` | The tenant's access keys; its keys, through the one place that destroys any | Ordered by the operator; the keys go on the same two proofs as in a job |
 | `control/state/repeats.rs` | Orders and idempotency keys beyond the latest 4,096 | A documented limit; only a repeat that late is obeyed again |
