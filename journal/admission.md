@@ -38,7 +38,7 @@ A gateway now bounds the requests that are working, and the rest queue by tenant
 | a4aed57: refuse after waiting | 95 / 97 / 69% | 184 to 229 ms | 88 to 160 ms | Errors after about 6 s; quiet tenant 0.3 to 4 s |
 | 5299351: refuse on arrival, before parsing, and keep the connection | 78 / 75 / 68% | 117 to 557 ms | 82 to 238 ms | Errors after 5 to 6 s; quiet tenant 4.6 to 5.9 s |
 
-**A wrong guess:** that quick refusals on kept connections would stop the connections from filling at five times. They still fill, most errors are failures to connect, and the quiet tenant waits with everyone else.
+**A wrong guess:** that quick refusals on kept connections would stop the connections from filling at five times. Most errors are still failures to connect, and the quiet tenant waits with everyone else. Whether the gateway or the load tool runs out first was not found.
 The three changes were not measured apart. Connections have no tenant, so fairness would have to start at the accept queue. That is not built.
 
 One run of the first version reported wrong answers. Two load processes had overlapped on the same objects, each checking against its own writes. With a bucket for each, the second row had none.

@@ -57,6 +57,8 @@ Alternating runs, release builds with no link-time optimisation. The round's che
 | CPU for a write, µs | 5,090 / 4,471 / 4,663 | 4,759 / 5,035 / 5,208 |
 | An idle job on 4 GB, CPU-s | 23.5 / 23.9 / 22.6 | 23.6 / 25.2 / 23.9 |
 
+Beside a job, 156868d's read p99 was 21 / 25 / 23 ms to 021fbf0's 29 / 29 / 26, and its write p99 113 / 74 / 82 to 70 / 56 / 102. The job took 21.6 / 19.0 / 19.8 s to 19.2 / 17.9 / 18.5.
+
 Against 8a1b900, 5299351 took 1,333 / 1,357 / 2,054 µs for a read to its 1,363 / 1,463 / 1,460, and 5,354 / 5,156 / 7,261 for a write to its 6,208 / 6,488 / 6,588. The host withheld CPU in the third.
 
 ## A restart that went wrong
