@@ -1,10 +1,10 @@
 # Aged clusters on separate machines
 
-**Problem.** 021fbf0 looked fast on young clusters with few ranges and tenants, and missed p99 on aged ones. All runs here use `bench run --aged` at the reference load, on four-core machines.
+**Problem.** 021fbf0 looked fast on young clusters with few ranges and tenants, and missed p99 on aged ones. All runs here use `bench run --aged` at the reference load, on four-core machines unless it says two.
 Each figure is one run, as read and write p99 in ms. Sets of machines differ by more than any change below, so compare only within a table.
 
 **The limit.** A node's share is 200 reads and 53 writes a second: about 35 MB/s and 160 synced copies. The *floor* is a program that sends only those messages, bytes and syncs.
-It kept 1.1 cores busy where the product kept 2.2, and its own p99 ran from 29 to 69 ms between sets. So on most sets no code reaches 50 ms without avoiding the slow machines.
+It kept 1.1 cores busy where the product kept 2.2, and its own p99 ran from 29 to 93 ms between sets. So on most sets no code reaches 50 ms without avoiding the slow machines.
 
 | Nodes, commit | Ranges | No job | Job | Floor | Calls a second, a node | Sweep, slowest and median |
 |---|---|---|---|---|---|---|
@@ -65,3 +65,19 @@ Against 8a1b900, 5299351 took 1,333 / 1,357 / 2,054 µs for a read to its 1,363 
 
 The first try at restarting all 155 nodes started each as soon as its killed process had lost its executable, and 111 found their port still taken. That is the script's fault.
 But the rest, with most ranges out of quorum, each sent about 2,500 catalog reads and 1,700 writes a second. Retries for clients are bounded for each request, and not for the node.
+
+## 150 machines of two cores
+
+8ae8366, 266 ranges, with results from 149 machines. The floor kept 1.13 cores busy here, with p99 of 89, 93 and then 76, 78. The product kept 1.46 busy, the hosts took 0.28 more, and it could not keep up.
+021fbf0 did not run on this set, so whether it would have is not known.
+
+| Run | Served, reads and writes a second | Failed | p50 |
+|---|---|---|---|
+| 90 s, with a job from 25 s | 29,104 and 7,754 | 11%, all `SlowDown` | 2.1 s |
+| 55 s; all 155 nodes killed at 8 s, and ready again 3 to 6 s later | 26,245 and 7,003 | 20% | 2.1 s |
+| 65 s with a job, 96 requests always at work in place of 24; no profile in the build, just after a restart. Only 25 machines had finished | A half and a third of those machines' load | The rest, mostly timeouts | 7.3 s for reads |
+
+After the restart a node made 891 to 923 calls a second, against 919 before it, and every object that was read back was right. Whether errors would end 5 s after a restart cannot be told on a set that fails requests anyway.
+
+**A wrong guess:** with half a core seemingly idle, I took the gateway's limit of 24 for the bottleneck. With 96, catalog reads and writes rose from 270 to 850 a second, which are retries, and the cluster served far less.
+So the limit is what keeps these machines serving, and it stays. The retries behind it need a bound for each node.

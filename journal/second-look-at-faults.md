@@ -18,3 +18,15 @@ answered from a gateway's cache of plaintext, which uses no key. The check now r
 
 **Left as it is.** `audit verify --repair` still follows flipped bits on a key node: a copy that healed itself would hide tampering.
 With two storage nodes of five out at once, a chunk with only two copies, or a range with a voter still recovering, must wait for one.
+
+## The independent check of 8ae8366
+
+27 of 30 rounds on one machine passed, with fresh seeds, 800 faults, 647 jobs and 4.3 million checked operations. No data was lost, no answer was wrong, and no key went early. The three failures are open:
+
+| Seed | Finding |
+|---|---|
+| 284172 | After `pki renew` in the middle of an upgrade, a certificate had one signature and did not verify. The manual now gives the order, but the command does not refuse |
+| 789570 | A backup from before a voter was replaced gave no leader, and `status` asked for the retired node and not for a newer backup. The newest backup brought everything back |
+| 199633 | One revocation took 7.3 s against a limit of 6, with a key node frozen, on a machine with a load of 60 |
+
+On nine separate machines, 17 power cuts of one node or of every node of a kind, four partitions and then a cut of all nine broke no promise in 309,246 checked operations. 45 certificates verified.
