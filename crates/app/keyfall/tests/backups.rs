@@ -5,9 +5,8 @@ mod common;
 use std::fs;
 use std::path::PathBuf;
 
-use common::{Cluster, Node, eventually};
+use common::{Cluster, Node, eventually, read, root_key, write};
 use keyfall_keys::{RootKeys, read_key_file};
-use keyfall_node::NodeConfig;
 use keyfall_s3_client::Client;
 use keyfall_testing::files_under;
 use serde_json::Value;
@@ -19,18 +18,6 @@ async fn with_an_object() -> (Cluster, Vec<Client>, Vec<Node>) {
     write(&s3[0], "first").await;
     let nodes = cluster.key_nodes();
     (cluster, s3, nodes)
-}
-
-async fn write(s3: &Client, key: &str) {
-    s3.put("data", key, key.repeat(1000).into()).await.unwrap();
-}
-
-async fn read(s3: &Client, key: &str) {
-    assert_eq!(s3.get("data", key, None).await.unwrap().body, key.repeat(1000));
-}
-
-fn root_key(node: &Node) -> PathBuf {
-    NodeConfig::load(&node.config_path()).unwrap().root_key.unwrap()
 }
 
 fn backup(verb: &str, dir: &str, node: &Node) -> String {

@@ -7,11 +7,10 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use common::{Cluster, Node, eventually};
+use common::{Cluster, Node, eventually, read, root_key, write};
 use futures::StreamExt;
 use keyfall_audit::copy_chains;
 use keyfall_keys::{RootKeys, read_key_file};
-use keyfall_node::NodeConfig;
 use keyfall_proto::audit::ChainHead;
 use keyfall_s3_client::{Client, Credentials, Endpoint, Method, Request};
 use keyfall_testing::{copy_dir, files_under};
@@ -23,18 +22,6 @@ async fn with_an_object() -> (Cluster, Vec<Client>) {
     s3[0].create_bucket("data").await.unwrap();
     write(&s3[0], "first").await;
     (cluster, s3)
-}
-
-async fn write(s3: &Client, key: &str) {
-    s3.put("data", key, key.repeat(1000).into()).await.unwrap();
-}
-
-async fn read(s3: &Client, key: &str) {
-    assert_eq!(s3.get("data", key, None).await.unwrap().body, key.repeat(1000));
-}
-
-fn root_key(node: &Node) -> PathBuf {
-    NodeConfig::load(&node.config_path()).unwrap().root_key.unwrap()
 }
 
 fn lose_disk_and_root_key(node: &Node) {

@@ -14,7 +14,6 @@ use common::{Cluster, Node, eventually};
 use keyfall_crypto::{TenantKey, open};
 use keyfall_disk::RealDisk;
 use keyfall_keys::{KeyName, RootKeys, read_key_file};
-use keyfall_node::NodeConfig;
 use keyfall_proto::chunk::Record;
 use keyfall_proto::keys::{DataKey, KeyMaterial};
 use keyfall_s3_client::{Client, Upload};
@@ -31,8 +30,7 @@ fn secret(name: &str, bytes: usize) -> Bytes {
 
 /// Every key that any of a key node's files yields to its root key.
 fn keys_on(node: &Node) -> BTreeMap<KeyName, KeyMaterial> {
-    let roots =
-        RootKeys::load(&NodeConfig::load(&node.config_path()).unwrap().root_key.unwrap()).unwrap();
+    let roots = RootKeys::load(&common::root_key(node)).unwrap();
     let files = files_under(&node.data_dir).into_iter().filter_map(|file| std::fs::read(file).ok());
     files.filter_map(|bytes| read_key_file(&bytes, &roots).ok()).collect()
 }

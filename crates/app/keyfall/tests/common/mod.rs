@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
+use keyfall_node::NodeConfig;
 use keyfall_s3_client::{Client, Credentials, Endpoint};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
@@ -204,4 +205,17 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
         assert!(Instant::now() < deadline, "gave up waiting for {what}");
         std::thread::sleep(Duration::from_millis(100));
     }
+}
+
+/// Stores an object in the bucket `data`, with a body that [`read`] can tell from its name.
+pub async fn write(s3: &Client, key: &str) {
+    s3.put("data", key, key.repeat(1000).into()).await.unwrap();
+}
+
+pub async fn read(s3: &Client, key: &str) {
+    assert_eq!(s3.get("data", key, None).await.unwrap().body, key.repeat(1000));
+}
+
+pub fn root_key(node: &Node) -> PathBuf {
+    NodeConfig::load(&node.config_path()).unwrap().root_key.unwrap()
 }
