@@ -15,8 +15,11 @@ use crate::shed::Deadline;
 use crate::{Request, RpcError};
 
 /// The better first.
-pub(crate) const ALPN: [(&[u8], FormatVersion); 2] =
-    [(b"keyfall/2", FormatVersion::V2), (b"keyfall/1", FormatVersion::V1)];
+pub(crate) const ALPN: [(&[u8], FormatVersion); 3] = [
+    (b"keyfall/3", FormatVersion::V3),
+    (b"keyfall/2", FormatVersion::V2),
+    (b"keyfall/1", FormatVersion::V1),
+];
 pub(crate) const HEADER_BYTES: usize = 12;
 
 /// The largest encoded request or reply.

@@ -1,7 +1,7 @@
 //! How stored values and messages gain fields, though postcard has no field names.
 //!
-//! A new field takes `#[serde(default, with = "keyfall_types::since_v2")]`, and has no bytes in
-//! version 1. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v2")]`.
+//! A new field takes `#[serde(default, with = "keyfall_types::since_v3")]`, and has no bytes in
+//! earlier versions. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v3")]`.
 //! Postcard that is called outside this module reads and writes version 1, and fails on anything newer.
 
 use std::cell::Cell;
@@ -54,8 +54,9 @@ impl Coding {
 impl FormatVersion {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
     /// The latest that this release reads.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     /// Runs postcard calls in this version. Writing leaves newer fields out, and fails on a newer variant.
     pub fn coding<T>(self, code: impl FnOnce() -> T) -> T {
@@ -95,25 +96,25 @@ pub fn from_marked<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
     version.coding(|| postcard::from_bytes(body))
 }
 
-fn is_before_v2(human_readable: bool) -> bool {
-    !human_readable && CODING.get().version < FormatVersion::V2
+fn is_before(version: u16, human_readable: bool) -> bool {
+    !human_readable && CODING.get().version.0 < version
 }
 
-/// A field that version 1 lacks. Its default must mean "as before" or "unknown".
-pub mod since_v2 {
-    use super::*;
+/// A field that versions before `V` lack. Its default must mean "as before" or "unknown".
+pub struct Since<const V: u16>;
 
+impl<const V: u16> Since<V> {
     pub fn serialize<T, S>(value: &T, serializer: S) -> Result<S::Ok, S::Error>
     where
         T: Serialize + Default + PartialEq,
         S: Serializer,
     {
-        if is_before_v2(serializer.is_human_readable())
+        if is_before(V, serializer.is_human_readable())
             && (CODING.get().drops_newer_fields || *value == T::default())
         {
             return serializer.serialize_unit();
         }
-        only_v2::serialize(value, serializer)
+        Only::<V>::serialize(value, serializer)
     }
 
     pub fn deserialize<'de, T, D>(deserializer: D) -> Result<T, D::Error>
@@ -121,22 +122,22 @@ pub mod since_v2 {
         T: Deserialize<'de> + Default,
         D: Deserializer<'de>,
     {
-        if is_before_v2(deserializer.is_human_readable()) {
+        if is_before(V, deserializer.is_human_readable()) {
             return Ok(T::default());
         }
         T::deserialize(deserializer)
     }
 }
 
-/// A value that version 1 cannot do without, and cannot hold.
-pub mod only_v2 {
-    use super::*;
+/// A value that versions before `V` cannot do without, and cannot hold.
+pub struct Only<const V: u16>;
 
-    const WHY: &str = "format version 1 has no such value";
+impl<const V: u16> Only<V> {
+    const WHY: &str = "this format version has no such value";
 
     pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
-        if is_before_v2(to.is_human_readable()) {
-            return Err(ser::Error::custom(WHY));
+        if is_before(V, to.is_human_readable()) {
+            return Err(ser::Error::custom(Self::WHY));
         }
         value.serialize(to)
     }
@@ -146,15 +147,25 @@ pub mod only_v2 {
         T: Deserialize<'de>,
         D: Deserializer<'de>,
     {
-        if is_before_v2(deserializer.is_human_readable()) {
-            return Err(de::Error::custom(WHY));
+        if is_before(V, deserializer.is_human_readable()) {
+            return Err(de::Error::custom(Self::WHY));
         }
         T::deserialize(deserializer)
     }
 }
 
+/// Names for `#[serde(with = "...")]`, which reads as a module's.
+#[expect(non_camel_case_types)]
+pub mod with {
+    pub type since_v2 = super::Since<2>;
+    pub type since_v3 = super::Since<3>;
+    pub type only_v2 = super::Only<2>;
+    pub type only_v3 = super::Only<3>;
+}
+
 #[cfg(test)]
 mod tests {
+    use super::with::*;
     use super::*;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -205,7 +216,7 @@ mod tests {
     #[test]
     fn a_later_version_is_refused() {
         let mut bytes = to_marked(&New::Added(0));
-        bytes[MARK.len()] += 1;
+        bytes[MARK.len()] = FormatVersion::NEWEST.0 as u8 + 1;
         assert!(from_marked::<New>(&bytes).is_err());
     }
 }

@@ -6,6 +6,7 @@ mod ids;
 mod time;
 
 pub use backoff::{Backoff, jittered};
-pub use format::{FormatVersion, from_marked, only_v2, since_v2, to_marked};
+pub use format::with::*;
+pub use format::{FormatVersion, from_marked, to_marked};
 pub use ids::*;
 pub use time::Timestamp;
