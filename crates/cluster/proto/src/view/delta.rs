@@ -7,7 +7,7 @@ use imbl::ordmap::DiffItem;
 use keyfall_types::{Fingerprint, FormatVersion, GroupId, NodeId, Revision, SurveyId, TenantId};
 use serde::{Deserialize, Serialize};
 
-use super::{AccessKey, ClusterView, Condition, Group, Node, Survey, Tenant};
+use super::{AccessKey, ClusterView, Condition, Group, Node, Pairing, Survey, Tenant};
 use crate::settings::Settings;
 
 /// What brings a view up to date.
@@ -42,6 +42,8 @@ pub struct ViewDelta {
     format: FormatVersion,
     #[serde(default, with = "keyfall_types::since_v2")]
     conditions: Changes<NodeId, Condition>,
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pairing: Option<Pairing>,
 }
 
 /// The entries of `new` that differ from `old`. Quick if one map was made from the other.
@@ -91,6 +93,7 @@ impl ClusterView {
             settings: (self.settings != old.settings).then(|| self.settings.clone()),
             format: self.format,
             conditions: collect_changes(&old.conditions, &self.conditions),
+            pairing: (self.pairing.since != old.pairing.since).then(|| self.pairing.clone()),
         }
     }
 
@@ -111,6 +114,7 @@ impl ClusterView {
                 apply_changes(&mut view.archived_chains, &delta.archived_chains);
                 apply_changes(&mut view.admins, &delta.admins);
                 view.settings = delta.settings.clone().unwrap_or(view.settings);
+                view.pairing = delta.pairing.clone().unwrap_or(view.pairing);
                 view
             }),
         }

@@ -1,6 +1,7 @@
 //! The cluster as control last described it. Every node keeps a copy, which deltas keep current.
 
 mod delta;
+mod pairing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
@@ -11,6 +12,7 @@ use keyfall_types::{
     Fingerprint, FormatVersion, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId,
     Revision, Start, SurveyId, TenantId, Timestamp,
 };
+pub use pairing::Pairing;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{RangeDescriptor, Span};
@@ -51,15 +53,18 @@ pub struct ClusterView {
     /// Only of the nodes of which there is something to say.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub conditions: OrdMap<NodeId, Condition>,
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub pairing: Pairing,
 }
 
 impl ClusterView {
-    /// Whether the change from `old` is of a kind that operators wait for, and so nodes acknowledge.
+    /// Whether the change from `old` is of a kind that somebody waits for, and so nodes acknowledge.
     pub fn has_orders_since(&self, old: &Self) -> bool {
         !self.tenants.ptr_eq(&old.tenants)
             || !self.access_keys.ptr_eq(&old.access_keys)
             || self.admins != old.admins
             || self.settings != old.settings
+            || self.pairing.since != old.pairing.since
             || !self.barred().eq(old.barred())
     }
 

@@ -117,6 +117,7 @@ impl Service {
             repeat("schedules", || self.keep_schedules()),
             repeat("placement", || self.plan(&planning)),
             repeat("finish line", || self.mark_nodes_behind()),
+            repeat("pairs", || self.keep_pairs()),
             repeat("quotas", || self.enforce_quotas(&counts)),
             repeat("voters", || self.adjust_voters()),
         );

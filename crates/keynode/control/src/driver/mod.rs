@@ -16,6 +16,7 @@ mod key_nodes;
 mod leases;
 mod node_calls;
 mod orders;
+mod pairings;
 mod placements;
 mod questions;
 mod quotas;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use keyfall_net::{Peer, Request, requests};
 use keyfall_proto::control::{
-    ControlError, ControlResult, DiskErased, GroupFilled, PlaceRange, ReportRanges, ReportSurveys,
+    ControlError, ControlResult, DiskErased, EndPairing, GroupFilled, PlaceRange, ReportRanges,
+    ReportSurveys,
 };
 use keyfall_proto::keys::FindFingerprints;
 use keyfall_proto::lease::{Register, Registered, StopCleanly};
@@ -23,6 +24,7 @@ pub(super) struct Relayed<R>(Peer, R);
 requests! {
     Relayed<Register> => ControlResult<Registered>, "control.relayed-register", Consensus, [Key];
     Relayed<StopCleanly> => ControlResult<()>, "control.relayed-stop", Consensus, [Key];
+    Relayed<EndPairing> => ControlResult<()>, "control.relayed-end-pairing", Consensus, [Key];
     Relayed<GroupFilled> => ControlResult<()>, "control.relayed-group-filled", Foreground, [Key];
     Relayed<DiskErased> => ControlResult<()>, "control.relayed-disk-erased", Foreground, [Key];
     Relayed<ReportRanges> => ControlResult<()>, "control.relayed-ranges", Foreground, [Key];

@@ -35,6 +35,7 @@ impl State {
                         .get_mut(&node)
                         .into_iter()
                         .for_each(|it| it.former_disks.forbid_resuming());
+                    self.give_up_pairs_of(node);
                 }
                 ("rebuild-ranges".into(), detail)
             }

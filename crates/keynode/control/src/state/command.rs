@@ -167,6 +167,8 @@ pub enum Step {
     /// The nodes that would finish their sweeps well after the others.
     #[serde(with = "keyfall_types::only_v2")]
     SetBehind(std::collections::BTreeSet<NodeId>),
+    #[serde(with = "keyfall_types::only_v3")]
+    Pair(super::NextPairing),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -64,6 +64,7 @@ impl State {
         if node.membership == Membership::Evicted {
             if !std::mem::replace(&mut self.nodes[&id].stays_out, true) {
                 self.audit(&order.actor, action, About::Cluster, node.name);
+                self.give_up_pairs_of(id);
             }
             return Ok(());
         }
@@ -74,6 +75,7 @@ impl State {
         self.audit(&order.actor, action, About::Cluster, node.name);
         if node.kind == NodeKind::Storage {
             self.nodes[&id].stays_out = true;
+            self.give_up_pairs_of(id);
             self.begin_departure(&order.actor, id, reason);
         } else {
             self.evict(&order.actor, id);

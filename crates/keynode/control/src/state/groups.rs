@@ -43,6 +43,7 @@ impl State {
             }
             Step::EvictSilent(node) => self.evict_silent(node),
             Step::SetBehind(nodes) => self.set_behind(&nodes),
+            Step::Pair(next) => self.pair_anew(next),
         }
     }
 

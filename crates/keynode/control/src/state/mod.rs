@@ -21,6 +21,7 @@ mod key_nodes;
 mod key_orders;
 mod known_keys;
 mod nodes;
+mod pairings;
 mod repeats;
 mod restore;
 mod safety;
@@ -48,6 +49,7 @@ pub use genesis::check_genesis;
 pub use jobs::{DiskReport, JobRecord, Proof, Stage};
 pub use key_nodes::KeyCommand;
 pub use nodes::NodeRecord;
+pub use pairings::{EndedPairing, NextPairing};
 pub use restore::{Backup, BackupPiece};
 pub use safety::{Gap, Without};
 pub use surveys::{SurveyPurpose, SurveyRecord};
@@ -111,6 +113,8 @@ pub struct State {
     /// The survey of the groups whose fill was in doubt.
     #[serde(default, with = "keyfall_types::since_v2")]
     doubt: Option<SurveyId>,
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub ended_pairings: Vector<EndedPairing>,
 }
 
 impl State {

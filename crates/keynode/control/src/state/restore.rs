@@ -89,5 +89,6 @@ impl State {
             }
         }
         self.void_surveys();
+        self.forget_pairings();
     }
 }
