@@ -12,6 +12,14 @@ use crate::GroupKey;
 /// While it returns false, the group's replica neither votes nor campaigns. It must not block.
 pub type VoteGate = Arc<dyn Fn(GroupKey) -> bool + Send + Sync>;
 
+/// Seals the frames of a log, each for its offset in the file that has this salt.
+pub trait LogKey: Send + Sync {
+    /// Seals `bytes[from..]`, which may grow.
+    fn seal(&self, salt: u64, offset: u64, bytes: &mut Vec<u8>, from: usize);
+    /// False unless this key sealed `bytes` for that place.
+    fn open(&self, salt: u64, offset: u64, bytes: &mut Vec<u8>) -> bool;
+}
+
 #[derive(Clone)]
 pub struct HostConfig {
     /// A folder that is this host's alone, and this incarnation's.
@@ -26,6 +34,8 @@ pub struct HostConfig {
     pub age_is_checked: bool,
     /// Some machine has state, so a missing log is damage.
     pub log_must_exist: bool,
+    /// A sealed log does not open without it. See also [`crate::Host::seal_log`].
+    pub log_key: Option<Arc<dyn LogKey>>,
     pub vote_gate: Option<VoteGate>,
     /// While it returns false, the replica takes no entries and no snapshot, and falls behind.
     pub entry_gate: Option<VoteGate>,
@@ -47,6 +57,7 @@ impl HostConfig {
             clean_stop: false,
             age_is_checked: role == Role::Storage,
             log_must_exist: false,
+            log_key: None,
             vote_gate: None,
             entry_gate: None,
             checkpoint_entries: 20_000,

@@ -23,7 +23,7 @@ mod replica;
 mod wal;
 mod wire;
 
-pub use config::{HostConfig, Timing, VoteGate};
+pub use config::{HostConfig, LogKey, Timing, VoteGate};
 pub use error::{OpenError, RaftError};
 pub use group::{Group, MAX_COMMAND_BYTES, Status};
 pub use host::{Founding, Host};

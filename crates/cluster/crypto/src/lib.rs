@@ -1,12 +1,14 @@
 //! Every use of a cipher: a root key seals tenant keys, which wrap data keys, which seal chunks.
 
 mod record;
+mod sealing;
 mod wrap;
 
 pub use record::{
     OpenError, TAG_BYTES, digest, header_for, open, open_in_place, open_into, rekeyed, seal,
     seal_in_place,
 };
+pub use sealing::SealingKey;
 pub use wrap::{
     RootKey, SealedKey, TenantKey, derive_secret, fingerprint, node_sealing_key, random_material,
 };

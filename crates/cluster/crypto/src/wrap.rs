@@ -35,7 +35,7 @@ pub fn derive_secret(credential_key: &KeyMaterial, access_key: &str, salt: &[u8;
     blake3::keyed_hash(&key, &[salt, access_key.as_bytes()].concat()).to_hex()[..40].to_owned()
 }
 
-/// One storage node's key, from the cluster's sealing key. It says nothing of any other node's.
+/// One storage node's key, from the first credential key. It says nothing of any other node's.
 pub fn node_sealing_key(cluster_key: &KeyMaterial, node: NodeId) -> KeyMaterial {
     let key = Zeroizing::new(blake3::derive_key("keyfall 2027-01 node keys", &cluster_key.0));
     KeyMaterial(blake3::keyed_hash(&key, &node.0.to_le_bytes()).into())

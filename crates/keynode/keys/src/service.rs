@@ -16,8 +16,8 @@ use keyfall_net::{Net, Peer, Request};
 use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::{
     AccessSecret, Bulk, CREDENTIAL_KEY, CustodianUnwrap, DataKey, Envelope, KeyError, Keys,
-    MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, RotateRootKey, SEALING_KEY, Secret, Unwrap,
-    UnwrapPath, UnwrapReply,
+    MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, RotateRootKey, Secret, Unwrap, UnwrapPath,
+    UnwrapReply,
 };
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, KeyState};
@@ -100,7 +100,7 @@ impl KeyService {
         // Even for an evicted node, which cannot offer its copies or erase its disk without it.
         let keys = self.clone();
         net.handle(move |caller: Peer, NodeSealingKey { fingerprint }| {
-            let (tenant, version) = SEALING_KEY;
+            let (tenant, version) = CREDENTIAL_KEY;
             let held = keys.key(&KeyName { tenant, version, fingerprint });
             std::future::ready(held.map(|held| node_sealing_key(&held.material, caller.node)))
         });
