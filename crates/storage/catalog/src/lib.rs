@@ -21,7 +21,7 @@ mod store;
 pub mod wire;
 
 pub use client::{Catalog, CatalogError, WriteTicket};
-pub use leader::{drop_copies, find_lacking, higher_floors};
+pub use leader::{find_lacking, higher_floors};
 pub use server::Ranges;
 pub use store::RowsIn;
 

@@ -2,7 +2,6 @@
 //! over one range at a time: busy ones to even out requests, the others to even out their number.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -23,15 +22,9 @@ const TICK: Duration = Duration::from_secs(1);
 /// While nothing changes here, each round doubles the wait for the next, up to this.
 const MOST_TICKS: u32 = 16;
 
-fn led(server: &Server) -> Vec<Arc<Hosted>> {
-    let mut hosted = server.all_hosted();
-    hosted.retain(|hosted| hosted.group.is_leader());
-    hosted
-}
-
 pub fn leader_load(server: &Server) -> LeaderLoad {
     let mut load = LeaderLoad::default();
-    led(server).iter().for_each(|hosted| load.add(hosted.meter.requests_per_s()));
+    server.led().iter().for_each(|hosted| load.add(hosted.meter.requests_per_s()));
     load
 }
 
@@ -85,7 +78,7 @@ pub async fn keep_leaders_even(server: &Server) {
 
 /// True if it is worth trying again at once.
 async fn hand_over_one(server: &Server) -> bool {
-    let mut ranges = led(server);
+    let mut ranges = server.led();
     ranges.retain(|hosted| !server.leaders.reshaping.lock().contains(&hosted.replica.id()));
     ranges.shuffle(&mut rand::rng());
     ranges.sort_by_cached_key(|hosted| hosted.meter.requests_per_s() < Some(BUSY_REQUESTS_PER_S));

@@ -5,7 +5,6 @@
 //! Both only ever go one way, so the verdict is final.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +18,8 @@ use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::store::DropCopies;
 use keyfall_proto::view::Membership;
 use keyfall_raft::Machine;
-use keyfall_types::{ChunkId, FormatVersion, GroupId, NodeId, Timestamp};
+use keyfall_types::{FormatVersion, NodeId, Timestamp};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::disk::Reader;
@@ -36,26 +36,36 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const DROP_TIMEOUT: Duration = Duration::from_secs(10);
 const CHUNKS_PER_DROP: usize = 16_384;
 
-pub async fn collect(server: &Server, hosted: &Hosted) -> Infallible {
-    let mut empty_as_of = None;
+type Condemned = Mutex<Vec<ChunkRef>>;
+
+/// All of this node's leaders collect together, so that a round makes one call to each holder.
+pub async fn collect(server: &Server) {
+    let mut empty_as_of = BTreeMap::new();
     loop {
         let grace = server.member.view().settings.delete_grace;
         sleep(jittered((grace / 2).clamp(SHORTEST_PERIOD, LONGEST_PERIOD))).await;
-        let applied = Some(hosted.replica.applied());
-        if applied == empty_as_of {
-            continue;
-        }
-        match collect_once(server, hosted, grace).await {
-            Ok(found) => empty_as_of = applied.filter(|_| !found),
-            Err(error) => {
-                tracing::debug!(range = %hosted.replica.id(), %error, "garbage must wait")
-            }
-        }
+        let (condemned, before) = (&Condemned::default(), &empty_as_of);
+        let rounds = server.led().into_iter().map(|hosted| async move {
+            let (range, applied) = (hosted.replica.id(), hosted.replica.applied().index());
+            let found = before.get(&range) != Some(&applied)
+                && collect_range(server, &hosted, grace, condemned).await.unwrap_or_else(|error| {
+                    tracing::debug!(%range, %error, "garbage must wait");
+                    true
+                });
+            (!found).then_some((range, applied))
+        });
+        empty_as_of = join_all(rounds).await.into_iter().flatten().collect();
+        drop_copies(server, condemned).await;
     }
 }
 
 /// False if the range held no released extents at all.
-async fn collect_once(server: &Server, hosted: &Hosted, grace: Duration) -> Result<bool, Declined> {
+async fn collect_range(
+    server: &Server,
+    hosted: &Hosted,
+    grace: Duration,
+    condemned: &Condemned,
+) -> Result<bool, Declined> {
     // The clock by which the rows were released.
     let is_v1 = server.member.view().format < FormatVersion::V2;
     let now = server.member.steady_clock().or(is_v1.then(|| server.member.retention_clock()));
@@ -72,17 +82,22 @@ async fn collect_once(server: &Server, hosted: &Hosted, grace: Duration) -> Resu
         });
         let (any, expired) = scan.await?;
         (from, found) = (expired.resume, found || any);
-        forget(server, hosted, &reader, expired.extents).await?;
+        let chunks = forget(server, hosted, &reader, expired.extents).await?;
+        condemned.lock().extend(chunks);
+        if condemned.lock().len() >= CHUNKS_PER_DROP {
+            drop_copies(server, condemned).await;
+        }
     }
     Ok(found)
 }
 
+/// Returns the chunks that are now condemned.
 async fn forget(
     server: &Server,
     hosted: &Hosted,
     reader: &Reader,
     mut expired: Vec<Extent>,
-) -> Result<(), Declined> {
+) -> Result<Vec<ChunkRef>, Declined> {
     let open =
         open_writes(reader, expired.iter().map(|extent| extent.owner.write).collect()).await?;
     let floors = higher_floors(&server.net, &server.member, &open).await;
@@ -90,44 +105,32 @@ async fn forget(
         !open.contains(&owner.write) || closes(&floors, owner.write)
     });
     if expired.is_empty() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let released = expired.iter().map(|extent| extent.owner.clone()).collect();
     let order = Order::Condemn { floors: floors.into_iter().collect(), released };
     let outcomes = hosted.commit(&order).await?;
     let condemned =
         expired.into_iter().zip(outcomes).filter(|(_, o)| matches!(o, Outcome::Done(_)));
-    let chunks = condemned.flat_map(|(extent, _)| extent.chunks);
-    // The rows are gone, so this must go on even if the leadership does not.
-    let dropping =
-        drop_copies(&server.net, &server.member, chunks.map(|chunk| (chunk.group, chunk.id)));
-    let _ = tokio::spawn(dropping).await;
-    Ok(())
+    Ok(condemned.flat_map(|(extent, _)| extent.chunks).collect())
 }
 
 /// A node that misses this learns of it when its group compares copies, or from the scrub.
-pub fn drop_copies<I: Iterator<Item = (GroupId, ChunkId)>>(
-    net: &Net,
-    member: &Member,
-    chunks: I,
-) -> impl Future<Output = ()> + use<I> {
-    let (view, net) = (member.view(), net.clone());
-    let mut by_node: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
-    for chunk in chunks {
-        let Some(group) = view.groups.get(&chunk.0) else { continue };
+async fn drop_copies(server: &Server, condemned: &Condemned) {
+    let (view, mut by_node) = (server.member.view(), BTreeMap::<NodeId, Vec<_>>::new());
+    for chunk in std::mem::take(&mut *condemned.lock()) {
+        let Some(group) = view.groups.get(&chunk.group) else { continue };
         let keepers = group.nodes().chain(group.moving.map(|step| step.to));
         for node in keepers.filter(|id| view.is_up(*id)) {
-            by_node.entry(node).or_default().push(chunk);
+            by_node.entry(node).or_default().push((chunk.group, chunk.id));
         }
     }
-    async move {
-        let tell = async |(node, chunks): (NodeId, Vec<_>)| {
-            for some in chunks.chunks(CHUNKS_PER_DROP) {
-                let _ = net.call(node, DropCopies { chunks: some.to_vec() }, DROP_TIMEOUT).await;
-            }
-        };
-        join_all(by_node.into_iter().map(tell)).await;
-    }
+    let tell = async |(node, chunks): (NodeId, Vec<_>)| {
+        for some in chunks.chunks(CHUNKS_PER_DROP) {
+            _ = server.net.call(node, DropCopies { chunks: some.to_vec() }, DROP_TIMEOUT).await;
+        }
+    };
+    join_all(by_node.into_iter().map(tell)).await;
 }
 
 /// For each chunk, whether it is condemned; `None` if it is another range's to judge.
@@ -149,6 +152,15 @@ pub async fn judge(
     Ok(verdicts_of(hosted.current().await?, chunks).await?.0)
 }
 
+/// What a range's rows say of a chunk.
+enum Listing {
+    InAnotherRange,
+    Listed,
+    /// A chunk has one digest, so a copy with another is forged even while its write is open.
+    Forged,
+    Unlisted(WriteId),
+}
+
 /// The verdicts, and the writes that a higher floor would condemn.
 async fn verdicts_of(
     reader: Reader,
@@ -156,28 +168,36 @@ async fn verdicts_of(
 ) -> Result<(Vec<Option<bool>>, BTreeSet<WriteId>), Declined> {
     let (span, asked) = (reader.span().clone(), chunks.clone());
     let scan = reader.scan(move |rows| {
-        // A chunk has one digest, so a copy with another is forged even while its write is open.
-        let content_of = |chunk: &ChunkRef| (chunk.id, chunk.digest);
-        let mut listed = (None, BTreeMap::new());
-        let is_forged = |(chunk, owner): &(ChunkRef, Owner)| {
-            span.contains(&owner.object.position()).then(|| {
-                // The chunks of one large write come together, and its row is long.
-                if listed.0.as_ref() != Some(owner) {
-                    let row = extents::find(rows, owner).unwrap_or_default();
-                    listed = (Some(owner.clone()), row.iter().map(content_of).collect());
-                }
-                listed.1.get(&chunk.id).map(|digest| *digest != chunk.digest)
-            })
+        let mut row = (None, BTreeMap::new());
+        let look_up = |(chunk, owner): &(ChunkRef, Owner)| {
+            if !span.contains(&owner.object.position()) {
+                return Listing::InAnotherRange;
+            }
+            // The chunks of one large write come together, and its row is long.
+            if row.0.as_ref() != Some(owner) {
+                let listed = extents::find(rows, owner).unwrap_or_default();
+                row = (Some(owner.clone()), listed.iter().map(|it| (it.id, it.digest)).collect());
+            }
+            match row.1.get(&chunk.id) {
+                Some(digest) if *digest == chunk.digest => Listing::Listed,
+                Some(_) => Listing::Forged,
+                None => Listing::Unlisted(owner.write),
+            }
         };
-        asked.iter().map(is_forged).collect::<Vec<_>>()
+        asked.iter().map(look_up).collect::<Vec<_>>()
     });
-    // `Some(None)` for a chunk of this range that no row lists.
-    let forged = scan.await?;
-    let writes = || forged.iter().zip(chunks.iter().map(|(_, owner)| owner.write));
-    let doubtful = writes().filter(|(forged, _)| **forged == Some(None));
-    let open = open_writes(&reader, doubtful.map(|(_, write)| write).collect()).await?;
-    let verdicts =
-        writes().map(|(forged, write)| forged.map(|known| known.unwrap_or(!open.contains(&write))));
+    let listings = scan.await?;
+    let doubtful = listings.iter().filter_map(|listing| match listing {
+        Listing::Unlisted(write) => Some(*write),
+        _ => None,
+    });
+    let open = open_writes(&reader, doubtful.collect()).await?;
+    let verdicts = listings.iter().map(|listing| match listing {
+        Listing::InAnotherRange => None,
+        Listing::Listed => Some(false),
+        Listing::Forged => Some(true),
+        Listing::Unlisted(write) => Some(!open.contains(write)),
+    });
     Ok((verdicts.collect(), open))
 }
 
@@ -202,13 +222,14 @@ pub async fn higher_floors(
     open: &BTreeSet<WriteId>,
 ) -> BTreeMap<NodeId, Progress> {
     let view = member.view();
-    let highest: BTreeMap<NodeId, WriteId> = open.iter().map(|w| (w.node, *w)).collect();
-    let floor_of = async |(id, highest): (NodeId, WriteId)| {
+    let mut by_node = BTreeMap::<NodeId, Vec<WriteId>>::new();
+    open.iter().for_each(|write| by_node.entry(write.node).or_default().push(*write));
+    let floor_of = async |(id, writes): (NodeId, Vec<WriteId>)| {
         let node = view.nodes.get(&id)?;
         let restarted = Progress { start: node.start, ..Progress::default() };
         let floor = if !node.up && node.membership == Membership::Evicted {
             // No further than needed: it may have started again just now, and be about to rejoin.
-            let last = Some(highest).filter(|last| last.start == node.start);
+            let last = writes.last().filter(|last| last.start == node.start);
             let write_floor = last.map_or(0, |last| last.sequence.saturating_add(1));
             Progress { write_floor, ..restarted }
         } else if node.up {
@@ -216,7 +237,7 @@ pub async fn higher_floors(
         } else {
             restarted
         };
-        open.iter().any(|write| write.node == id && floor.has_closed(*write)).then_some((id, floor))
+        writes.iter().any(|write| floor.has_closed(*write)).then_some((id, floor))
     };
-    join_all(highest.into_iter().map(floor_of)).await.into_iter().flatten().collect()
+    join_all(by_node.into_iter().map(floor_of)).await.into_iter().flatten().collect()
 }

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub use self::balance::leader_load;
-pub use self::garbage::{drop_copies, higher_floors, judge};
+pub use self::garbage::{higher_floors, judge};
 pub use self::merging::{absorb, may_merge};
 use self::reports::Reports;
 pub use self::witnesses::find_lacking;
@@ -62,6 +62,12 @@ impl Default for Leaders {
 }
 
 impl Server {
+    fn led(&self) -> Vec<Arc<Hosted>> {
+        let mut hosted = self.all_hosted();
+        hosted.retain(|hosted| hosted.group.is_leader());
+        hosted
+    }
+
     pub fn member_count(&self) -> usize {
         self.leaders.members.count(&self.member.view())
     }
@@ -80,6 +86,7 @@ pub async fn run_shared_duties(server: Arc<Server>) {
         leaders.descriptors.deliver(member, |ranges| ReportRanges { ranges }),
         leaders.findings.deliver(member, |findings| ReportSurveys { findings }),
         balance::keep_leaders_even(&server),
+        garbage::collect(&server),
         report_waiting_replicas(&server),
     );
 }
@@ -99,7 +106,6 @@ pub async fn lead(server: &Server, hosted: &Hosted) -> Infallible {
         shaping::keep_in_shape(server, hosted).boxed(),
         merging::merge_when_small(server, hosted).boxed(),
         exposed::forget_outdated(server, hosted).boxed(),
-        garbage::collect(server, hosted).boxed(),
         survey::answer_surveys(server, hosted).boxed(),
     ];
     select_all(duties).await.0
