@@ -89,6 +89,45 @@ async fn a2_an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a2_a_backup_from_before_a_voter_was_replaced_is_restored_as_status_advises() {
+    for founder in ["key-2", "key-4"] {
+        let (cluster, s3, nodes) = with_an_object().await;
+        create(&cluster, "old", &nodes[1]);
+        cluster.dev("add --role key");
+        cluster.wait_until_settled();
+        cluster.run("node evict key-1 --yes");
+        cluster.dev("down");
+        for node in &cluster.key_nodes()[1..] {
+            fs::remove_dir_all(&node.data_dir).unwrap();
+            cluster.run(&format!("{} --control", backup("restore", "old", node)));
+            cluster.dev(&format!("start {} --no-wait", node.name));
+        }
+        let step = format!("node skip-recovery {founder}");
+        let advises = |advice: &String| advice.contains("include key-1.") && advice.contains(&step);
+        eventually("the advice", || problems(&cluster, "no-leader").into_iter().find(advises));
+        // The runbook has this given to each waiting node.
+        for name in [founder, "key-3"] {
+            cluster.run(&format!("node skip-recovery {name} --yes"));
+        }
+        cluster
+            .storage_nodes()
+            .iter()
+            .for_each(|node| _ = cluster.dev(&format!("start {}", node.name)));
+        eventually("the eviction", || {
+            (cluster.try_run("node evict key-1 --yes").0 == 0).then_some(())
+        });
+        let is_settled = |node: &Value| node["settled"] == true || node["name"] == "key-1";
+        eventually("the voters", || {
+            cluster.json("node list").as_array()?.iter().all(is_settled).then_some(())
+        });
+        cluster.dev(&format!("stop {founder} --kill"));
+        cluster.run("reprotect acme --yes");
+        read(&s3[1], "first").await;
+        cluster.run("audit verify");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a3_a_backup_is_left_alone_without_its_key() {
     let (cluster, _, nodes) = with_an_object().await;
     create(&cluster, "backup", &nodes[0]);

@@ -10,8 +10,6 @@ use tokio::time::Instant;
 
 /// A leader that is silent for this long may be frozen, so the other voters are asked as well.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(400);
-/// How long a live leader may work on one call, such as the creation of thousands of tenants.
-const CALL_TIMEOUT: Duration = Duration::from_mins(2);
 
 pub(crate) struct LeaderFinder {
     net: Net,
@@ -36,9 +34,21 @@ impl LeaderFinder {
         *self.voters.lock() = voters;
     }
 
-    /// Repeats `request` until the leader answers. Gives up after `patience`, unless a node that
-    /// shows signs of life is still working on it.
+    /// Repeats `request` until the leader answers, and ends within twice `patience`.
     pub async fn call<R, T>(&self, request: R, patience: Duration) -> ControlResult<T>
+    where
+        R: Request<Reply = ControlResult<T>> + Clone,
+    {
+        self.call_for(request, patience, patience).await
+    }
+
+    /// Begins no try after `patience`. A node that shows signs of life gets `work` for one.
+    pub async fn call_for<R, T>(
+        &self,
+        request: R,
+        patience: Duration,
+        work: Duration,
+    ) -> ControlResult<T>
     where
         R: Request<Reply = ControlResult<T>> + Clone,
     {
@@ -46,9 +56,9 @@ impl LeaderFinder {
             name: R::METHOD,
             lane: R::LANE,
             soonest_hedge: ASK_ANOTHER_AFTER,
-            resend_after: CALL_TIMEOUT,
+            resend_after: work,
             retries: true,
-            limit: patience + CALL_TIMEOUT,
+            limit: patience + work,
         };
         let began = Instant::now();
         let voters = || {
@@ -57,7 +67,7 @@ impl LeaderFinder {
             leader.into_iter().chain(others).filter(|_| began.elapsed() < patience).collect()
         };
         let attempt = |node, _| {
-            let call = self.net.call(node, request.clone(), CALL_TIMEOUT);
+            let call = self.net.call(node, request.clone(), work);
             async move { self.judge(node, call.await) }
         };
         self.net.ask(&ask, voters, attempt).await.unwrap_or_else(|cause| {

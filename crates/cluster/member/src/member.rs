@@ -226,8 +226,16 @@ impl Member {
     where
         R: Request<Reply = ControlResult<T>> + Clone,
     {
+        self.call_control_for(request, CALL_PATIENCE).await
+    }
+
+    /// The same for a request that may take the leader as long as `work`.
+    pub async fn call_control_for<R, T>(&self, request: R, work: Duration) -> ControlResult<T>
+    where
+        R: Request<Reply = ControlResult<T>> + Clone,
+    {
         match &self.shared.finder {
-            Some(finder) => finder.call(request, CALL_PATIENCE).await,
+            Some(finder) => finder.call_for(request, CALL_PATIENCE, work).await,
             None => Err(ControlError::Unavailable("this member has no network".into())),
         }
     }

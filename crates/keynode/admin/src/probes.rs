@@ -10,8 +10,8 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use keyfall_net::pki::Trust;
-use keyfall_proto::operator::{IsRecovering, quoted};
-use keyfall_types::Timestamp;
+use keyfall_proto::operator::{NoVote, WhyNoVote, quoted};
+use keyfall_types::{FormatVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -32,6 +32,9 @@ pub struct Health {
     /// Why it is not ready, and the next step.
     #[serde(default)]
     pub trouble: Option<String>,
+    /// The cluster's, as far as this node knows.
+    #[serde(default)]
+    pub format: FormatVersion,
 }
 
 pub fn trust_fingerprint(trust: &Trust) -> String {
@@ -50,15 +53,26 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
 impl Node {
     pub(crate) async fn trouble(&self) -> Option<String> {
         let reason = self.readiness().err()?;
-        if !matches!(self.net.call(self.net.me(), IsRecovering, OWN_CALL_TIMEOUT).await, Ok(true)) {
-            return Some(reason);
-        }
-        Some(format!(
-            "it was restarted, and cannot vote until it hears from the other voting key nodes. Start \
-             them. If one is lost, and this node's disk is not an old copy, run `keyfall node \
-             skip-recovery {}`",
-            quoted(&self.name)
-        ))
+        let wait = self.net.call(self.net.me(), WhyNoVote, OWN_CALL_TIMEOUT).await;
+        let skip = format!("`keyfall node skip-recovery {}`", quoted(&self.name));
+        Some(match wait {
+            Ok(Some(NoVote::Restarted)) => format!(
+                "it was restarted, and cannot vote until it hears from the other voting key nodes. Start \
+                 them. If one is lost, and this node's disk is not an old copy, run {skip}"
+            ),
+            Ok(Some(NoVote::Unfounded { awaited, is_restored: false })) => {
+                format!(
+                    "the cluster is founded once all its voters run. Start {}",
+                    awaited.join(", ")
+                )
+            }
+            Ok(Some(NoVote::Unfounded { awaited, is_restored: true })) => format!(
+                "it has a restored backup, whose voters include {}. Restore and start those too. If they \
+                 have left the cluster since, or are lost with their disks, run {skip}",
+                awaited.join(", ")
+            ),
+            Ok(None) | Err(_) => reason,
+        })
     }
 
     pub(crate) fn readiness(&self) -> Result<(), String> {
@@ -92,6 +106,7 @@ async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
         certificate_expires: identity.expires().into(),
         trust: trust_fingerprint(identity.trust()),
         trouble: node.trouble().await,
+        format: node.member.get().map(|member| member.view().format).unwrap_or_default(),
     })
 }
 

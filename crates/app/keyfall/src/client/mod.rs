@@ -5,7 +5,7 @@ mod https;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::https::Connection;
 pub use self::https::Https;
@@ -28,8 +28,8 @@ const TRY_ANOTHER_AFTER: Duration = Duration::from_millis(200);
 /// Long enough to outlast an election.
 const RETRY_FOR: Duration = Duration::from_secs(15);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// While an answer is awaited, this often the key node must show that it is still alive.
-const LIVENESS_INTERVAL: Duration = Duration::from_secs(2);
+/// While an answer is awaited, this often and this quickly the key node must show that it is alive.
+const LIVENESS_INTERVAL: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_mins(11);
 
 /// The content of `admin.toml`.
@@ -147,11 +147,30 @@ impl Api {
             .header(header::CONTENT_TYPE, "application/json")
             .header(IDEMPOTENCY_HEADER, rand::random::<u64>())
             .body(body)?;
-        let give_up_at = Instant::now() + RETRY_FOR;
+        self.send(&request, Instant::now() + RETRY_FOR).await
+    }
+
+    async fn send<T: DeserializeOwned>(
+        &self,
+        request: &Request<Bytes>,
+        give_up_at: Instant,
+    ) -> Result<T> {
         loop {
             let mut connection = self.connect().await?;
             let address = connection.address.clone();
-            let trouble = match self.exchange(&mut connection, request.clone()).await {
+            let pass_over = || self.addresses.lock().sort_by_key(|known| *known == address);
+            // Some answers take minutes, so a frozen key node is told from a busy one by asking it.
+            // It may only be slow, so its answer still counts.
+            let elsewhere = async {
+                self.until_silent(&address).await;
+                pass_over();
+                Box::pin(self.send(request, give_up_at)).await
+            };
+            let response = tokio::select! {
+                response = connection.send(request.clone(), ANSWER_TIMEOUT) => response,
+                answer = elsewhere => return answer,
+            };
+            let trouble = match response {
                 Err(cause) => format!("{cause:#}"),
                 Ok(response) => match decode(&response)? {
                     Err(error) if error.code == ErrorCode::Unavailable => error.message,
@@ -164,7 +183,7 @@ impl Api {
             if Instant::now() > give_up_at {
                 bail!(Unreachable(format!("the cluster cannot answer: {address}: {trouble}")));
             }
-            self.addresses.lock().sort_by_key(|known| *known == address);
+            pass_over();
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -183,22 +202,10 @@ impl Api {
         })
     }
 
-    /// Some answers take minutes, so a frozen key node is told from a busy one by asking it.
-    async fn exchange(
-        &self,
-        connection: &mut Connection,
-        request: Request<Bytes>,
-    ) -> Result<Response<Bytes>> {
-        let address = connection.address.clone();
-        let died = async {
+    async fn until_silent(&self, address: &str) {
+        sleep(LIVENESS_INTERVAL).await;
+        while let Ok(Some(_)) = timeout(LIVENESS_INTERVAL, self.https.health(address)).await {
             sleep(LIVENESS_INTERVAL).await;
-            while self.https.health(&address).await.is_some() {
-                sleep(LIVENESS_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            response = connection.send(request, ANSWER_TIMEOUT) => response,
-            () = died => Err(anyhow!("it stopped answering")),
         }
     }
 }

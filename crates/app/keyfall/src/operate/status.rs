@@ -57,7 +57,11 @@ async fn report_key_nodes(api: &Api, out: Output) -> Result<()> {
             Some(Health { name, trouble, ready, .. }) => {
                 ("no-leader", name, trouble.filter(|_| !ready)?)
             }
-            None => ("node-down", address, "This key node does not answer. Start it.".into()),
+            None => (
+                "node-down",
+                address,
+                "This key node does not answer. Start it, unless it has left the cluster.".into(),
+            ),
         };
         Some(Blocker { kind: kind.into(), node: Some(node), object: None, advice })
     };

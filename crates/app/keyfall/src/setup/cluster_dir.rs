@@ -12,6 +12,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use keyfall_net::Role;
 use keyfall_net::pki::{Authority, Identity, Quorum, Terms, Trust};
 use keyfall_node::{TRUST_FILE, identity_file, read_toml};
 use keyfall_proto::settings::Genesis;
@@ -40,6 +41,8 @@ pub struct ClusterDir {
     pub inventory: Inventory,
     /// Held by commands that change the folder.
     lock: Option<File>,
+    /// Whether a node has said that the cluster can no longer go back to release 0.1.0.
+    pub is_upgraded: bool,
 }
 
 impl ClusterDir {
@@ -57,7 +60,7 @@ impl ClusterDir {
         ensure!(inventory.format == FORMAT, "a newer release wrote {INVENTORY_FILE}; upgrade");
         let mut names = inventory.nodes.iter().map(|node| &*node.name);
         names.try_for_each(check_name).with_context(|| format!("a node in {INVENTORY_FILE}"))?;
-        Ok(Self { path: path.canonicalize()?, inventory, lock: None })
+        Ok(Self { path: path.canonicalize()?, inventory, lock: None, is_upgraded: false })
     }
 
     pub fn open_to_change(path: &Path) -> Result<Self> {
@@ -76,7 +79,8 @@ impl ClusterDir {
             path.display()
         );
         let token = inventory.admins.add(FIRST_ADMIN).context("a new cluster has no admins")?;
-        let cluster = Self { path: path.canonicalize()?, inventory, lock: Some(lock) };
+        let cluster =
+            Self { path: path.canonicalize()?, inventory, lock: Some(lock), is_upgraded: true };
         let authority = Authority::generate()?;
         authority.save(&cluster.authority_path())?;
         authority.trust().save(&cluster.trust_path())?;
@@ -153,14 +157,23 @@ impl ClusterDir {
     /// The node's bundle as it stands: its own certificates, and the cluster's CAs and admins.
     pub fn current_bundle(&self, node: &NodeEntry) -> Result<Bundle> {
         let dir = self.node_dir(&node.name);
-        let read = |role| {
-            let path = dir.join(IDENTITY_DIR).join(identity_file(role));
-            keyfall_disk::read_text(&path)
-                .with_context(|| format!("cannot read {}", path.display()))
-        };
-        let identities = bundle::roles(node).iter().copied().map(read).collect::<Result<_>>()?;
+        let identities = bundle::roles(node).iter().map(|role| self.identity(node, *role));
+        let identities = identities.collect::<Result<_>>()?;
         let genesis = Some(dir.join(GENESIS_FILE)).filter(|path| path.exists());
         self.bundle(node, identities, genesis.as_deref().map(read_toml).transpose()?)
+    }
+
+    fn identity(&self, node: &NodeEntry, role: Role) -> Result<String> {
+        let path = self.node_dir(&node.name).join(IDENTITY_DIR).join(identity_file(role));
+        keyfall_disk::read_text(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// A key node of release 0.1.0 gathers no further signatures, so no identity may ask for them
+    /// while one can still run. Nothing is lost by that: its own identity signs alone as well.
+    pub fn key_nodes_sign_alone(&self) -> bool {
+        let terms = |node| Terms::of(&self.identity(node, Role::Key).ok()?);
+        !self.is_upgraded
+            && self.inventory.key_nodes().filter_map(terms).any(|it| it.quorum.is_none())
     }
 
     /// For a join token: the same, with identities of its own that name their deadline.
@@ -197,7 +210,8 @@ impl ClusterDir {
             hosts.push("localhost".into());
         }
         let quorum = Quorum { signers: self.signers()?, votes: node.kind == NodeKind::KeyVoter };
-        let terms = Terms { quorum: (!node.is_storage()).then_some(quorum), join_by };
+        let cosigns = !node.is_storage() && !self.key_nodes_sign_alone();
+        let terms = Terms { quorum: cosigns.then_some(quorum), join_by };
         let issue =
             |role| Ok(authority.issue_with(node.id, role, &hosts, terms)?.secret_pem().into());
         bundle::roles(node).iter().copied().map(issue).collect()

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use keyfall_admin::bodies::PkiStep;
 use keyfall_admin::trust_fingerprint;
 use keyfall_net::pki::{Authority, IDENTITY_LIFE, Trust};
-use keyfall_types::Timestamp;
+use keyfall_types::{FormatVersion, Timestamp};
 use serde::Serialize;
 
 use super::{ClusterDir, DirArg, NodeEntry};
@@ -46,6 +46,8 @@ struct Standing {
     trust_is_current: bool,
     issued_by_newest_ca: bool,
     certificate_expires: Option<Timestamp>,
+    #[serde(skip)]
+    format: FormatVersion,
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
@@ -110,12 +112,22 @@ fn new_ca(at: &DirArg) -> Result<ClusterDir> {
 }
 
 async fn renew(step: &Step) -> Result<ClusterDir> {
-    let cluster = ClusterDir::open_to_change(&step.at.dir)?;
+    let mut cluster = ClusterDir::open_to_change(&step.at.dir)?;
     let authority = Authority::load(&cluster.authority_path())?;
     let replacing = Trust::load(&cluster.trust_path())?.to_pem() != authority.trust().to_pem();
     if replacing {
         require(&cluster, step, |node| node.trust_is_current, "do not trust the new CA yet")
             .await?;
+    }
+    if cluster.key_nodes_sign_alone() {
+        cluster.is_upgraded =
+            survey(&cluster).await?.iter().any(|node| node.format > FormatVersion::V1);
+    }
+    if cluster.key_nodes_sign_alone() {
+        eprintln!(
+            "No node has said that the upgrade from 0.1.0 is finished, so each key node can still \
+             sign a certificate of destruction alone. Replace the CA after the upgrade."
+        );
     }
     refresh_all(cluster, Some(&authority))
 }
@@ -177,6 +189,7 @@ async fn survey(cluster: &ClusterDir) -> Result<Vec<Standing>> {
             up: health.is_some(),
             trust_is_current: health.as_ref().is_some_and(|h| h.trust == trust_fingerprint(&trust)),
             issued_by_newest_ca: renewed.is_some(),
+            format: health.as_ref().map(|health| health.format).unwrap_or_default(),
             certificate_expires: health.map(|health| health.certificate_expires),
         }
     };

@@ -270,3 +270,20 @@ async fn this_release_makes_a_fixture_that_it_reads_back() {
         fs::copy(archive, fixtures_dir().join(format!("{name}.tar.xz"))).unwrap();
     }
 }
+
+#[test]
+fn no_identity_asks_for_further_signatures_until_the_first_release_is_gone() {
+    let (cluster, _) = unpack(&fixtures_dir().join("format-1.tar.gz"));
+    let signers = || {
+        let pem = fs::read_to_string(cluster.dir().join("nodes/key-1/identity/node.pem")).unwrap();
+        keyfall_net::pki::Terms::of(&pem).unwrap().quorum.map(|quorum| quorum.signers)
+    };
+    assert_eq!(signers(), None);
+    cluster.dev("up");
+    eventually("the format", || (cluster.json("status")["format"] != 1).then_some(()));
+    cluster.run("pki renew --dir .");
+    assert_eq!(signers(), Some(2));
+    cluster.dev("down");
+    cluster.run("pki renew --dir .");
+    assert_eq!(signers(), Some(2));
+}

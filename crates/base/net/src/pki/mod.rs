@@ -71,8 +71,10 @@ impl Terms {
         quorum.into_iter().chain(self.join_by.map(|time| format!("join-by-{}{DOMAIN}", time.0)))
     }
 
-    fn of(certificate: &CertificateDer<'_>) -> Option<Self> {
-        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    /// Of the first certificate in `pem`. This does not check who signed it.
+    pub fn of(pem: &str) -> Option<Self> {
+        let certificate = files::certificate(pem).ok()?;
+        let certificate = webpki::EndEntityCert::try_from(&certificate).ok()?;
         let names = || certificate.valid_dns_names().filter_map(|name| name.strip_suffix(DOMAIN));
         let quorum = names().find_map(|name| {
             let (kind, signers) = name.split_once(".quorum-")?;

@@ -30,7 +30,7 @@ pub struct Signature {
 impl Signature {
     /// What the signer's identity says. It counts only once the signature is verified.
     pub fn terms(&self) -> Terms {
-        files::certificate(&self.certificate).ok().as_ref().and_then(Terms::of).unwrap_or_default()
+        Terms::of(&self.certificate).unwrap_or_default()
     }
 }
 

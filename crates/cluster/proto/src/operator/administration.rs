@@ -59,12 +59,20 @@ pub struct RecordLockRelease {
     pub version: String,
 }
 
-/// Is this voter's own replica waiting to hear from the others (rule 11)? Needs no leader.
+/// A voter asks only itself this, and needs no leader for it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct IsRecovering;
+pub struct WhyNoVote;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NoVote {
+    /// Its replica waits to hear from the others (rule 11).
+    Restarted,
+    /// Control is founded, afresh or from a backup, once the founders of these names answer.
+    Unfounded { awaited: Vec<String>, is_restored: bool },
+}
 
 requests! {
     Administer => ControlResult<()>, "operator.administer", Background, [Key];
     RecordLockRelease => ControlResult<()>, "control.record-lock-release", Foreground, [Storage];
-    IsRecovering => bool, "operator.is-recovering", Consensus, [Key];
+    WhyNoVote => Option<NoVote>, "operator.why-no-vote", Consensus, [Key];
 }

@@ -30,6 +30,8 @@ pub(super) struct Caller {
     pub admins: Arc<Admins>,
 }
 
+/// Such as the creation of thousands of tenants.
+const LONGEST_ORDER: Duration = Duration::from_mins(2);
 /// Outlasts an election.
 const LEASE_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -150,7 +152,7 @@ impl Caller {
     where
         R: Request<Reply = ControlResult<T>> + Clone,
     {
-        Ok(Json(self.member()?.call_control(request).await?))
+        Ok(Json(self.member()?.call_control_for(request, LONGEST_ORDER).await?))
     }
 
     /// Asks this node's own key service or audit.

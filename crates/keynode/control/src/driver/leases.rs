@@ -10,14 +10,14 @@ use keyfall_proto::lease::{
     StopCleanly, WatchView, WhichProcess,
 };
 use keyfall_proto::view::{NodeKind, ViewUpdate};
-use keyfall_types::{NodeId, Revision, Start, Timestamp};
+use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::relay::RELAY_TIMEOUT;
 use super::replica::Renewals;
 use super::service::Service;
-use crate::state::{Command, Outcome, State};
+use crate::state::{Command, Outcome, RaiseFormat, State};
 
 pub(super) const QUEUED_RENEWALS: usize = 8192;
 /// Keeps a batch well under Raft's limit for a command.
@@ -78,7 +78,11 @@ impl Service {
         }
         let reads = request.reads;
         self.replica.with(|state| state.check_release(reads))?;
-        self.check_leader().await?;
+        // So a new cluster has the newest format, and a steady clock, before its first lease.
+        let raise = RaiseFormat { to: FormatVersion::NEWEST, readers: Default::default() };
+        if self.read().await?.may_raise_format(&raise) {
+            self.commit(Command::RaiseFormat(raise)).await?;
+        }
         let request = self.check_join_token(peer, request).await?;
         self.refuse_twin(peer.node, &request).await?;
         match self.propose(Command::Register(peer.node, request)).await? {
@@ -197,14 +201,18 @@ impl Service {
 
     /// Returns once every node has acted on the changes to tenants and access keys that are applied
     /// here, or has lost the lease that it had. Later leases are of no use before it has acted.
-    pub async fn fence(&self) -> Revision {
+    pub async fn fence(&self) {
+        self.fence_up_to(self.replica.with(|state| state.fence_revision)).await;
+    }
+
+    pub async fn fence_up_to(&self, revision: Revision) {
         let (state, renewals) = self.replica.state_and_renewals();
         let mut stored = self.fences_stored.subscribe();
         let mut outwaited = Vec::new();
         for (id, node) in state.view.nodes.iter().filter(|(_, node)| node.up) {
             let acknowledged = stored.wait_for(|stored| {
                 let known = stored.get(id);
-                known.is_some_and(|(start, at)| *start >= node.start && *at >= state.fence_revision)
+                known.is_some_and(|(start, at)| *start >= node.start && *at >= revision)
             });
             if timeout_at(lease_end(&state, &renewals, *id), acknowledged).await.is_err() {
                 outwaited.push((*id, state.nodes[id].renewals));
@@ -218,6 +226,5 @@ impl Service {
             // So that the operator's next command already finds those nodes down.
             _ = timeout(EXPIRY_WAIT, self.commit(Command::Expire(outwaited))).await;
         }
-        state.fence_revision
     }
 }

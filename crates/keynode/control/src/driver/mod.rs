@@ -144,11 +144,15 @@ impl Control {
     /// Founds the cluster if it is new, and registers this node. Waits for the other voters.
     pub async fn join(&self) -> Result<Member, StartError> {
         let (shared, service) = (self.shared.clone(), self.service.borrow().clone());
-        if let Some(genesis) = &shared.config.genesis {
-            service.found_if_new(genesis, &shared.config.member.key_nodes).await?;
-        }
+        let join = async {
+            if let Some(genesis) = &shared.config.genesis {
+                let configured = &shared.config.member.key_nodes;
+                service.found_if_new(genesis, configured, shared.staged.is_some()).await?;
+            }
+            Ok::<_, StartError>(shared.applicant.join().await?)
+        };
         let member = tokio::select! {
-            member = shared.applicant.join() => member?,
+            member = join => member?,
             never = warn_while_recovering(&service) => never,
         };
         tell_cluster(&shared.net, Some(member.cluster()));
@@ -252,7 +256,9 @@ impl Shared {
 async fn warn_while_recovering<Never>(service: &Service) -> Never {
     loop {
         sleep(WARN_EVERY).await;
-        if service.group().is_ok_and(|group| group.status().recovering) {
+        if let Some(wait) = &*service.founding_wait.borrow() {
+            tracing::warn!(?wait, "waiting for the founding key nodes; see `keyfall status`");
+        } else if service.group().is_ok_and(|group| group.status().recovering) {
             tracing::warn!(
                 "this key node cannot vote until it hears from the others; start them, or if one \
                  is lost and this disk is not an old copy, run `keyfall node skip-recovery`"

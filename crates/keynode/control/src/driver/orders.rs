@@ -80,10 +80,6 @@ impl Service {
         self.handle(Self::rebuild_ranges);
         self.handle(Self::administer);
         self.handle(Self::record_lock_release);
-        self.handle(|service, _, IsRecovering| async move {
-            let status = service.group().map(|group| group.status());
-            status.is_ok_and(|status| status.recovering || !status.waiting_for.is_empty())
-        });
         self.handle(|service, _, RevokeAccessKey { order, tenant, access_key }| async move {
             let tenant = service.read().await?.tenant_named(&tenant)?;
             service.commit(Command::RevokeAccessKey { order, tenant, access_key }).await?;
@@ -271,7 +267,13 @@ impl Service {
             self.await_spread().await;
         } else {
             let fence = async {
-                let (revision, service) = (self.fence().await, self.clone());
+                // A repeated order must not wait for a node that has stored its fence, and died since.
+                let revoked = |id| {
+                    state.jobs.get(id).map_or(state.fence_revision, |job| job.revoked_revision)
+                };
+                let (revision, service) =
+                    (tenants.iter().map(revoked).max().unwrap_or_default(), self.clone());
+                self.fence_up_to(revision).await;
                 // Only for the certificate, so the operator need not wait for it.
                 self.spawn(async move {
                     _ = service.commit(Command::Fenced { tenants, revision }).await

@@ -38,6 +38,9 @@ pub(super) struct Service {
     pub replica: Arc<Replica>,
     factory: Arc<OneReplica>,
     pub stopped: CancellationToken,
+    pub founding_wait: watch::Sender<Option<keyfall_proto::operator::NoVote>>,
+    /// An operator has ordered this node not to wait for the other voters of its backup.
+    pub founds_alone: CancellationToken,
 
     // What only the leader hears. A new leader learns it again within one renewal.
     pub renewals: mpsc::Sender<QueuedRenewal>,
@@ -110,6 +113,8 @@ impl Service {
             replica,
             factory,
             stopped,
+            founding_wait: Default::default(),
+            founds_alone: Default::default(),
             renewals,
             fences_stored,
             upgraded,

@@ -1,6 +1,6 @@
 //! Control's own members: founding the group, and keeping its voters in step with the key nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_net::requests;
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{Order, SkipRecovery};
+use keyfall_proto::operator::{NoVote, Order, SkipRecovery, WhyNoVote};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_raft::{Applied, Founding, Group, ReplicaId};
@@ -53,7 +53,9 @@ fn is_wanted(view: &ClusterView, replica: &ReplicaId) -> bool {
 impl Service {
     pub fn serve_peers(self: &Arc<Self>) {
         self.handle(|service, _, IsFounded| async move {
-            service.was_registered || service.replica.with(|state| state.cluster.is_some())
+            service.was_registered
+                || service.founds_alone.is_cancelled() && service.group().is_ok()
+                || service.replica.with(|state| state.cluster.is_some())
         });
         self.handle(|service, peer, IsVoter(incarnation)| async move {
             // Once this is committed, so is the membership that was read before it.
@@ -68,8 +70,22 @@ impl Service {
                 service.read().await?.view.nodes.get(&peer.node).map(|node| node.name.clone());
             service.commit(override_action(order, name.unwrap_or_default())).await
         });
+        self.handle(|service, _, WhyNoVote| async move {
+            let status = service.group().map(|group| group.status());
+            let is_recovering = status.is_ok_and(|it| it.recovering || !it.waiting_for.is_empty());
+            service.founding_wait.borrow().clone().or(is_recovering.then_some(NoVote::Restarted))
+        });
         self.handle(|service, _, SkipRecovery { order }| async move {
-            let waited = service.host.skip_recovery().len() as u32;
+            let founds = matches!(
+                *service.founding_wait.borrow(),
+                Some(NoVote::Unfounded { is_restored: true, .. })
+            );
+            if founds {
+                service.founds_alone.cancel();
+                // So that a voter which gets the same order next finds control running.
+                _ = service.founding_wait.subscribe().wait_for(Option::is_none).await;
+            }
+            let waited = service.host.skip_recovery().len() as u32 + u32::from(founds);
             if waited > 0 {
                 tracing::warn!(
                     actor = order.actor,
@@ -96,36 +112,49 @@ impl Service {
     /// Founds control, but only if every other founder says that it has never run. An empty disk
     /// alone proves nothing: it may have been wiped. Voters that came later, which `configured` may
     /// name, can say that it has run when the founders are gone.
+    ///
+    /// A backup may name voters that have left since. On an operator's order one restored node founds
+    /// control alone, and the others join it as they would with empty disks.
     pub async fn found_if_new(
         &self,
         genesis: &Genesis,
         configured: &[(NodeId, String)],
+        is_restored: bool,
     ) -> io::Result<()> {
         let voters = genesis.nodes.iter().filter(|node| node.kind == NodeKind::KeyVoter);
-        let voters: BTreeSet<_> = voters.map(|node| node.id).collect();
-        if self.was_registered || self.group().is_ok() || !voters.contains(&self.net.me()) {
+        let voters: BTreeMap<_, _> = voters.map(|node| (node.id, &node.name)).collect();
+        let me = self.net.me();
+        if self.was_registered || self.group().is_ok() || !(is_restored || voters.contains_key(&me))
+        {
             return Ok(());
         }
-        let later = configured.iter().map(|(id, _)| id).filter(|id| !voters.contains(id));
-        let asked: Vec<_> = voters.iter().chain(later).collect();
-        for attempt in 1u64.. {
+        let later = configured.iter().map(|(id, _)| id).filter(|id| !voters.contains_key(id));
+        let asked: Vec<_> = voters.keys().chain(later).collect();
+        let founders = loop {
+            let is_alone = self.founds_alone.is_cancelled();
             let answers =
                 join_all(asked.iter().map(|id| self.net.call(**id, IsFounded, ASK_TIMEOUT))).await;
-            if answers.contains(&Ok(true)) {
-                return Ok(());
-            } else if answers[..voters.len()].iter().all(Result::is_ok) {
-                break;
-            } else if attempt % 200 == 0 {
-                tracing::warn!("waiting for all the founding key nodes to start");
+            let silent = voters.values().zip(&answers).filter(|(_, answer)| answer.is_err());
+            let awaited: Vec<_> = silent.map(|(name, _)| name.to_string()).collect();
+            if answers.contains(&Ok(true)) || awaited.is_empty() && !voters.contains_key(&me) {
+                break Vec::new();
+            } else if awaited.is_empty() {
+                break voters.keys().copied().collect();
+            } else if is_alone {
+                break vec![me];
             }
+            self.founding_wait.send_replace(Some(NoVote::Unfounded { awaited, is_restored }));
             sleep(ASK_EVERY).await;
+        };
+        if let Some(&first_leader) = founders.first() {
+            let members: Vec<_> =
+                founders.iter().map(|id| ReplicaId::founder(*id, Incarnation::FIRST)).collect();
+            self.replica.begin(Applied::founded(&members)).await?;
+            let founding = Founding { group: GROUP, first_leader, members, parent: None };
+            self.host.create(founding, self.replica.clone()).await.map_err(io::Error::other)?;
         }
-        let members: Vec<_> =
-            voters.iter().map(|id| ReplicaId::founder(*id, Incarnation::FIRST)).collect();
-        self.replica.begin(Applied::founded(&members)).await?;
-        let founding =
-            Founding { group: GROUP, first_leader: members[0].node, members, parent: None };
-        self.host.create(founding, self.replica.clone()).await.map(drop).map_err(io::Error::other)
+        self.founding_wait.send_replace(None);
+        Ok(())
     }
 
     /// An evicted voter stops at once, so Raft must have dropped it before. If its eviction is then

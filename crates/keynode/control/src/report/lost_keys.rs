@@ -66,9 +66,22 @@ impl Reporter {
     }
 
     pub fn unheard_keys(&self, nodes: &[NodeId]) -> Vec<Blocker> {
-        let advice = "Control was restored from a backup, and this node may know of later keys. \
-                      Start it. If it is gone for good, evict it.";
-        nodes.iter().map(|node| self.on_node(*node, "node-down", advice)).collect()
+        let blocker = |&node: &NodeId| {
+            let (kind, step) = match self.state.may_have_stand_in(node) {
+                true => (
+                    "other-disk",
+                    format!(
+                        "It now runs on another disk. Start it on its own, or if that is lost, run \
+                     `keyfall node resume {}`.",
+                        quoted(self.name(node))
+                    ),
+                ),
+                false => ("node-down", "Start it. If it is gone for good, evict it.".into()),
+            };
+            let why = "Control was restored from a backup, and this node may know of later keys.";
+            self.on_node(node, kind, format!("{why} {step}"))
+        };
+        nodes.iter().map(blocker).collect()
     }
 
     /// Advice, if the tenant has a live key that every voter that is up has looked for in vain.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use keyfall_proto::keys::{KnownKeys, SEALING_KEY};
 use keyfall_proto::operator::Order;
-use keyfall_types::{KeyVersion, NodeId, Start, TenantId};
+use keyfall_types::{FormatVersion, KeyVersion, NodeId, Revision, Start, TenantId};
 
 use super::{About, CLUSTER_ACTOR, FreshKey, State};
 
@@ -31,6 +31,15 @@ impl State {
         if unheard.len() > 1 { unheard } else { Vec::new() }
     }
 
+    /// Whether the disk that the node had at the restore may yet come back, and know more than its
+    /// present one. Revisions jumped to the same number as starts did.
+    pub fn may_have_stand_in(&self, node: NodeId) -> bool {
+        let former = &self.nodes[&node].former_disks;
+        self.format() >= FormatVersion::V3
+            && former.any_since(Revision(self.least_start.0))
+            && former.awaits_one_before(self.view.nodes[&node].incarnation)
+    }
+
     pub(super) fn learn_keys(
         &mut self,
         node: NodeId,
@@ -40,7 +49,9 @@ impl State {
         if !self.was_restored() || !self.is_present_start(node, start) {
             return;
         }
-        self.nodes[&node].told_known_keys = start;
+        if !self.may_have_stand_in(node) {
+            self.nodes[&node].told_known_keys = start;
+        }
         let source = format!("as {} remembers", self.view.nodes[&node].name);
         for (id, known) in known {
             match known.live.get(&known.active).filter(|key| !key.revoked) {

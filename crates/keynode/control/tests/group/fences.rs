@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use keyfall_member::Member;
 use keyfall_net::Role;
-use keyfall_proto::control::ControlError;
+use keyfall_proto::control::{ControlError, FindRanges};
 use keyfall_proto::operator::*;
 use keyfall_types::{KeyVersion, NodeId};
 use tokio::time::{Instant, sleep};
@@ -185,4 +185,30 @@ async fn a_repeated_reprotection_orders_no_destruction_after_a_later_revocation(
     cluster.call(revoke).await.unwrap();
     let changes = cluster.call(reprotect).await.unwrap();
     assert_eq!(changes[0].kept_versions, [KeyVersion(1), KeyVersion(2)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_revocation_waits_for_no_node_that_had_stored_its_fence() {
+    let cluster = Cluster::new().await;
+    cluster.call(CreateTenants { order: order(), names: vec!["other".into()] }).await.unwrap();
+    // Keeps the job open.
+    cluster.member(11).await.stop_cleanly().await;
+    let revoke = RevokeKeys { order: order(), tenants: Tenants::one("acme"), versions: Vec::new() };
+    cluster.call(revoke.clone()).await.unwrap();
+    cluster.network.isolate(NodeId(12));
+    cluster.call(RotateKeys { order: order(), tenants: Tenants::one("other") }).await.unwrap();
+    let began = Instant::now();
+    cluster.call(revoke).await.unwrap();
+    assert!(began.elapsed() < LEASE / 10, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_nodes_call_ends_though_control_shows_signs_of_life_and_never_answers_it() {
+    let cluster = Cluster::new().await;
+    for id in KEY_NODES {
+        cluster.nodes[&id].net.handle(|_, _: FindRanges| std::future::pending());
+    }
+    let (member, began) = (cluster.member(11).await, Instant::now());
+    member.call_control(FindRanges { from: Default::default(), limit: 1 }).await.unwrap_err();
+    assert!(began.elapsed() <= Duration::from_secs(20), "{:?}", began.elapsed());
 }

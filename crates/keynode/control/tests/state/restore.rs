@@ -60,3 +60,33 @@ fn a_start_of_the_first_release_is_refused_if_the_format_rose_while_it_was_check
     let outcome = world.apply(Command::Register(NodeId(11), request));
     assert!(matches!(outcome, Err(ControlError::Invalid(_))), "{outcome:?}");
 }
+
+#[test]
+fn a2_no_number_is_given_out_on_the_word_of_two_empty_directories() {
+    for disk_comes_back in [true, false] {
+        let mut world = World::new(3);
+        // A disk that was replaced before the backup is no reason to wait.
+        world.wipe(13);
+        world.restore(&world.state.clone());
+        let real = world.disks[&11];
+        let tell = |world: &mut World, node, start| {
+            let nothing = KeyCommand::KnownKeys(NodeId(node), start, Default::default());
+            world.apply(Command::Keys(nothing)).unwrap();
+        };
+        for node in [11, 12, 13] {
+            let start = if node == 13 { world.start(node) } else { world.wipe(node) }.start;
+            tell(&mut world, node, start);
+        }
+        let unheard = world.state.nodes_with_unheard_keys();
+        assert_eq!(unheard, [NodeId(11), NodeId(12)]);
+        assert!(world.reporter().unheard_keys(&unheard)[0].advice.contains("node resume node-11"));
+        if disk_comes_back {
+            world.disks.insert(11, real);
+            let start = world.start(11).start;
+            tell(&mut world, 11, start);
+        } else {
+            world.change_node(11, NodeChange::Resume).unwrap();
+        }
+        assert_eq!(world.state.nodes_with_unheard_keys(), []);
+    }
+}
