@@ -212,7 +212,8 @@ impl Service {
         for (id, node) in state.view.nodes.iter().filter(|(_, node)| node.up) {
             let acknowledged = stored.wait_for(|stored| {
                 let known = stored.get(id);
-                known.is_some_and(|(start, at)| *start >= node.start && *at >= revision)
+                // A later start says nothing for this one, which may run on, cut off.
+                known.is_some_and(|(start, at)| *start == node.start && *at >= revision)
             });
             if timeout_at(lease_end(&state, &renewals, *id), acknowledged).await.is_err() {
                 outwaited.push((*id, state.nodes[id].renewals));
