@@ -72,4 +72,19 @@ then got a snapshot of the parent, or an empty child, either of which replaces w
 child with one lost disk of three. A snapshot now waits for the child's first commit, and an empty child for its first leader, or until the node has caught up
 in all its groups. Two earlier rules for the empty child [each lost one](reading-raft-and-catalog.md).
 
+**Those two waits deadlocked.** Seed 912764 of the simulation lost the child's first leader before its first commit. The second voter had the child, and led the
+parent. The third needed a snapshot of the parent, which waited for the child's commit. That needed the third's vote, and it made no empty child before it had caught up in the parent.
+`skip-recovery` ends neither wait. The model had missed it because its leaders could always send the log instead.
+
+| Option | Verdict |
+|---|---|
+| Hold back only snapshots for followers that have the split in their logs | A follower that got one could then lead, and skip the split on the others |
+| Make an empty child while a snapshot is held back | It still takes the place of a split that is yet to be applied |
+| **Let a split fill an empty child** | Chosen. A founder's state begins every log of the group, so this is as safe as an append. Any call may then make an empty child, and the barrier is deleted |
+
+Raft now asks the machine whether a child is uncommitted, in place of keeping a list. That closes the moment between a split and its child's start, and outlasts a restart.
+The parent also keeps its members meanwhile, since a voter that leaves erases its log. Two tests in `tests/groups/splits.rs` failed before this:
+`d5_a_child_whose_first_leader_is_lost_...` and `d5_a_parent_keeps_its_voters_...`. The model now purges logs, and fails as soon as a child *could* be lost.
+Its seeds changed with that: it finds a split that does not fill at seed 36, an early snapshot at 2,565, and every other part by 4,831.
+
 **Price.** Five key nodes that all crashed now need all five back, where four sufficed. Every recovery takes two rounds.

@@ -36,6 +36,13 @@ pub struct Status {
 #[derive(Clone)]
 pub struct Group(pub(crate) Arc<Replica>);
 
+/// A replica that has started again is another.
+impl PartialEq for Group {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 impl Group {
     pub fn key(&self) -> GroupKey {
         self.0.key

@@ -46,7 +46,8 @@ struct Inner {
     replica_added: Notify,
     /// Held while a group's replica is opened, made or destroyed.
     locks: Mutex<BTreeMap<GroupKey, Arc<tokio::sync::Mutex<()>>>>,
-    missing_founders: Mutex<BTreeMap<GroupKey, route::MissingFounder>>,
+    /// When peers first called each founder that is not here.
+    missing_founders: Mutex<BTreeMap<GroupKey, Instant>>,
 }
 
 impl Drop for Inner {
@@ -98,8 +99,9 @@ impl Host {
 
     /// Founds a group whose first state `machine` already holds, durably.
     ///
-    /// Returns the existing replica if there is one, and `None` if it has been destroyed. It waits
-    /// for no peer, so a parent's [`Machine::apply`] may call it.
+    /// Returns the existing replica if there is one, and `None` if it has been destroyed. One that
+    /// peers' calls have made, and that is still empty, starts again with `machine` and its own vote.
+    /// It waits for no peer, so a parent's [`Machine::apply`] may call it.
     pub async fn create(
         &self,
         founding: Founding,
@@ -109,11 +111,17 @@ impl Host {
         let context = &self.0.context;
         let id = ReplicaId::founder(self.0.node, context.config.incarnation);
         let _only = self.lock(group).lock_owned().await;
-        let parent = parent.and_then(|(parent, index)| Some((self.replica(parent)?, index)));
-        if let Some(existing) = self.replica(group) {
-            parent.inspect(|(parent, _)| parent.add_child(&existing));
-            return Ok(Some(Group(existing)));
+        match self.replica(group) {
+            Some(empty) if empty.is_empty() => {
+                empty.stop().await;
+                let (log, past) = (empty.log.clone(), Past::Unknown { contact: None });
+                let filled = self.restart(&empty, log, machine, past).await;
+                return filled.map(|replica| Some(Group(replica))).map_err(self.fatal());
+            }
+            Some(existing) => return Ok(Some(Group(existing))),
+            None => {}
         }
+        let parent = parent.and_then(|(parent, index)| Some((self.replica(parent)?, index)));
         if context.wal.was_destroyed(group, id.serial) {
             return Ok(None);
         }
@@ -124,7 +132,7 @@ impl Host {
         let is_first_life =
             parent.as_ref().is_some_and(|(parent, at)| parent.standing().is_new(*at));
         // The other founders must hear of the split's commit now.
-        let parent = parent.inspect(|(parent, _)| parent.announce_commit());
+        parent.inspect(|(parent, _)| parent.announce_commit());
         let past = match is_first_life {
             true => Past::Intact { uncleared: BTreeSet::new() },
             false => Past::Unknown { contact: None },
@@ -132,7 +140,6 @@ impl Host {
         let applied = Some(machine.applied()).filter(|applied| !applied.is_empty());
         let applied = applied.unwrap_or_else(|| Applied::founded(&members));
         let replica = self.add(group, id, machine, applied, past).await.map_err(self.fatal())?;
-        parent.inspect(|(parent, _)| parent.add_child(&replica));
         if first_leader == id.node {
             replica.campaign_first();
         }
@@ -177,15 +184,27 @@ impl Host {
     }
 
     async fn restart_alone(&self, old: &Replica) -> io::Result<Arc<Replica>> {
-        let (context, machine) = (&self.0.context, old.machine.clone());
         old.stop().await;
         let alone = old.log.read().alone();
-        let log = context.wal.create(old.key, alone).await?;
-        let (applied, past) = (machine.applied(), Past::Intact { uncleared: BTreeSet::new() });
-        let replica = Replica::start(context, log, machine, applied, past).await?;
-        self.insert(replica.clone());
-        old.mark_removed();
+        let log = self.0.context.wal.create(old.key, alone).await?;
+        let past = Past::Intact { uncleared: BTreeSet::new() };
+        let replica = self.restart(old, log, old.machine.clone(), past).await?;
         replica.campaign_first();
+        Ok(replica)
+    }
+
+    /// Puts a replica in the place of `stopped`, whose handle then reports `removed`.
+    async fn restart(
+        &self,
+        stopped: &Replica,
+        log: Log,
+        machine: Arc<dyn Machine>,
+        past: Past,
+    ) -> io::Result<Arc<Replica>> {
+        let applied = machine.applied();
+        let replica = Replica::start(&self.0.context, log, machine, applied, past).await?;
+        self.insert(replica.clone());
+        stopped.mark_removed();
         Ok(replica)
     }
 

@@ -46,6 +46,12 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Removes the state, durably. Called again after a crash.
     async fn erase(&self) -> io::Result<()>;
+
+    /// Whether a group that this one has split off has yet to commit. Until then only this group's
+    /// logs hold enough copies of it, so this group keeps its members and finishes no snapshot.
+    fn has_uncommitted_child(&self) -> bool {
+        false
+    }
 }
 
 /// Opens machines: at the start, and when a leader adds this node to a group.
@@ -98,6 +104,11 @@ impl Applied {
 
     pub fn is_empty(&self) -> bool {
         self.last.is_none()
+    }
+
+    /// Whether this is where a founder starts.
+    pub fn is_founding(&self) -> bool {
+        self.index() == 1
     }
 
     pub fn voters(&self) -> Vec<ReplicaId> {

@@ -54,11 +54,6 @@ impl Published {
 }
 
 impl MachineIndexes {
-    /// Whether the machine holds a founder's state, and no entry since.
-    pub fn awaits_first_commit(&self) -> bool {
-        *self.applied_index.borrow() == 1 && !self.released.is_cancelled()
-    }
-
     pub fn announce(&self, commit: Option<LogId>) {
         self.published.send_if_modified(|published| {
             published.announced = published.announced.max(commit);

@@ -1,7 +1,7 @@
 //! A replica's [`Link`], as openraft's network.
 
 use std::future::ready;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -13,14 +13,13 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Followers, MachineIndexes, Snapshot, Types, Vote};
 use crate::core::liveness::{LAZY_APPEND_TICKS, QUORUM_TIMEOUT_TICKS};
 use crate::replica::snapshot;
 use crate::wire::{Link, Message, Refusal, Reply};
-use crate::{ReplicaId, SnapshotStream, Timing};
+use crate::{Machine, ReplicaId, SnapshotStream, Timing};
 
 /// Enough to keep a follower's disk busy. More would only make the batches smaller.
 const APPENDS_IN_FLIGHT: usize = 2;
@@ -39,8 +38,8 @@ pub struct Network {
     pub followers: Arc<Followers>,
     pub indexes: Arc<MachineIndexes>,
     pub host_started: Instant,
-    /// Of the groups that this replica has split off, and that may not have committed yet.
-    pub children: Arc<Mutex<Vec<Arc<MachineIndexes>>>>,
+    /// openraft's tasks may outlive the replica, and must not keep its files open.
+    pub machine: Weak<dyn Machine>,
     /// Has a subscriber for each snapshot that is being sent.
     pub snapshot_senders: tokio::sync::watch::Sender<()>,
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use keyfall_net::{Net, Peer, RpcError};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
@@ -13,15 +13,10 @@ use crate::replica::{Past, Replica};
 use crate::wire::{Answer, Batch, Bulk, Envelope, Keep, Message, Refusal, Reply};
 use crate::{GroupKey, ReplicaId};
 
-/// How long a founder has to make its own replica, before its peers' calls make an empty one.
+/// How long a founder has to make its own replica, before its peers' calls make an empty one that
+/// may cost a snapshot.
 const FOUNDER_GRACE_TICKS: u32 = 40;
 const FIRST_VOTE_WAIT_TICKS: u32 = 5;
-
-/// A founder that peers call, but that is not here.
-pub(super) struct MissingFounder {
-    first_called: Instant,
-    last_checked: Instant,
-}
 
 impl Host {
     pub(super) fn serve(&self, net: &Net) {
@@ -58,7 +53,7 @@ impl Host {
         }
         find().ok_or_else(|| {
             if envelope.message.is_invitation() {
-                self.consider_invitation(group, to, from, envelope.message.shows_election());
+                self.consider_invitation(group, to, from);
             }
             Refusal::UnknownReplica
         })
@@ -76,13 +71,7 @@ impl Host {
     }
 
     /// A member calls a replica that is not here: a new learner, or a founder that missed a split.
-    fn consider_invitation(
-        &self,
-        group: GroupKey,
-        id: ReplicaId,
-        caller: ReplicaId,
-        may_skip_split: bool,
-    ) {
+    fn consider_invitation(&self, group: GroupKey, id: ReplicaId, caller: ReplicaId) {
         let context = &self.0.context;
         if !self.is_mine(id) || context.stopped.is_cancelled() {
             return;
@@ -93,34 +82,13 @@ impl Host {
             return;
         }
         if id.is_founder() {
-            let (now, grace) = (Instant::now(), context.config.timing.ticks(FOUNDER_GRACE_TICKS));
-            let mut founders = self.0.missing_founders.lock();
-            let missing = (founders.entry(group))
-                .or_insert(MissingFounder { first_called: now, last_checked: now });
-            // An empty replica takes the place of what the split would give. Until the group has
-            // had a leader, that may be one of too few copies.
-            if !may_skip_split && now >= missing.last_checked + grace {
-                missing.last_checked = now;
-                tokio::spawn(self.clone().invite_once_caught_up(group, id, caller));
-            }
-            if !may_skip_split || now < missing.first_called + grace {
+            let called = *self.0.missing_founders.lock().entry(group).or_insert_with(Instant::now);
+            if called.elapsed() < context.config.timing.ticks(FOUNDER_GRACE_TICKS) {
                 return;
             }
         }
         if self.0.factory.admits(group) {
             tokio::spawn(self.clone().join(group, id, caller, only));
-        }
-    }
-
-    /// The split had committed before its child called. So if a group here is the parent, its
-    /// barrier has applied the split, unless a snapshot has skipped that for good.
-    async fn invite_once_caught_up(self, group: GroupKey, id: ReplicaId, caller: ReplicaId) {
-        let replicas = self.0.replicas();
-        let is_caught_up = try_join_all(replicas.iter().map(Replica::read_barrier)).await.is_ok();
-        // A group that has come meanwhile may be the parent.
-        let was_asked = |now: &Arc<Replica>| replicas.iter().any(|asked| Arc::ptr_eq(asked, now));
-        if is_caught_up && self.0.replicas().iter().all(was_asked) {
-            self.consider_invitation(group, id, caller, true);
         }
     }
 

@@ -94,7 +94,7 @@ impl Replica {
         let members =
             self.raft.with_raft_state(|state| engine::members(state.membership_state.effective()));
         let members = members.await.map_err(|_| RaftError::Stopped)?;
-        if members.since != published.since {
+        if members.since != published.since || self.machine.has_uncommitted_child() {
             return Err(RaftError::Busy);
         }
         Ok((only, members, committed.index))

@@ -107,7 +107,7 @@ impl Replica {
             followers,
             indexes: indexes.clone(),
             host_started,
-            children: Arc::default(),
+            machine: Arc::downgrade(&machine),
             snapshot_senders,
         };
         let adapter = MachineAdapter::new(machine.clone(), &applied, indexes.clone());
@@ -171,10 +171,9 @@ impl Replica {
         self.status.send_if_modified(|status| !std::mem::replace(&mut status.removed, true));
     }
 
-    pub fn add_child(&self, child: &Self) {
-        let mut children = self.network.children.lock();
-        children.retain(|child| child.awaits_first_commit());
-        children.push(child.indexes.clone());
+    /// Whether it has started with no state, and had no snapshot since.
+    pub fn is_empty(&self) -> bool {
+        *self.indexes.applied_index.borrow() == 0
     }
 
     /// Tells every follower of the latest commit now.

@@ -60,7 +60,7 @@ pub async fn send(
         link.send(to, Message::SnapshotPieces { transfer, first, pieces }, CALL_TIMEOUT).await?;
     }
     // The snapshot overwrites what a follower's own split would have given to the child.
-    while network.children.lock().iter().any(|child| child.awaits_first_commit()) {
+    while network.machine.upgrade().ok_or(Refusal::No)?.has_uncommitted_child() {
         tokio::time::sleep(timing.tick).await;
     }
     let applied = Applied::new(snapshot.meta.last_log_id, &snapshot.meta.last_membership);

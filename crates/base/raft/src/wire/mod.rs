@@ -86,7 +86,7 @@ pub enum Message {
         silent: BTreeSet<ReplicaId>,
         #[serde(with = "keyfall_types::since_v2")]
         keep: Keep,
-        /// My log has an entry that a leader wrote.
+        /// For a peer of format version 2: my log has an entry that a leader wrote.
         #[serde(with = "keyfall_types::since_v2")]
         shows_election: bool,
     },
@@ -125,16 +125,6 @@ impl Message {
             self,
             Self::Append { .. } | Self::SnapshotOffer | Self::PreVote(_) | Self::Recover { .. }
         )
-    }
-
-    /// Whether it shows that the group has had a leader, and so a majority of replicas.
-    pub fn shows_election(&self) -> bool {
-        match self {
-            Self::Append { .. } | Self::SnapshotOffer => true,
-            Self::PreVote(request) => request.last_log_id.is_some_and(|id| id.leader_id.term > 0),
-            Self::Recover { shows_election, .. } => *shows_election,
-            _ => false,
-        }
     }
 
     fn bytes(&self) -> u64 {

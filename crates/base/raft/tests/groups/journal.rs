@@ -31,9 +31,10 @@ impl Journals {
 
     /// Opens the group's machine, giving it a founder's state if it has none.
     pub async fn found(&self, founding: Founding) {
-        let host = self.host.lock().clone();
-        let Some(host) = host.filter(|host| host.group(founding.group).is_none()) else { return };
-        let journal = self.load(founding.group);
+        let Some(host) = self.host.lock().clone() else { return };
+        let running =
+            host.group(founding.group).and(self.opened.lock().get(&founding.group).cloned());
+        let journal = running.unwrap_or_else(|| self.load(founding.group));
         if journal.applied().is_empty() {
             *journal.state.lock() = (Applied::founded(&founding.members), vec!["first".into()]);
         }
@@ -130,5 +131,11 @@ impl Machine for Journal {
     async fn erase(&self) -> io::Result<()> {
         *self.state.lock() = Default::default();
         self.make_durable().await
+    }
+
+    fn has_uncommitted_child(&self) -> bool {
+        let child = GroupKey(self.group.0 + 1);
+        let child = self.owner.upgrade().and_then(|owner| owner.opened.lock().get(&child).cloned());
+        child.is_some_and(|child| child.applied().is_founding())
     }
 }

@@ -8,3 +8,4 @@ mod leadership;
 mod log;
 mod membership;
 mod restart;
+mod splits;

@@ -104,13 +104,15 @@ pub struct Replica(Arc<Inner>);
 struct Inner {
     id: RangeId,
     home: Arc<Replicas>,
-    /// Held while this replica writes to the database. The three locks are taken in this order.
+    /// Held while this replica writes to the database. The three locks are taken in this order,
+    /// with the home's `births` after the first.
     writing: Mutex<()>,
     applying: Mutex<Applying>,
     published: Mutex<Published>,
     erased: CancellationToken,
     grown: Notify,
     frozen: Notify,
+    filled: Notify,
 }
 
 /// A replica's state at one moment.
@@ -200,6 +202,7 @@ impl Replica {
             erased: CancellationToken::new(),
             grown: Notify::new(),
             frozen: Notify::new(),
+            filled: Notify::new(),
         }))
     }
 
@@ -245,6 +248,17 @@ impl Replica {
     /// For one waiter: the range has frozen since the last call.
     pub async fn until_frozen(&self) {
         self.0.frozen.notified().await;
+    }
+
+    /// For one waiter: it was made empty, and a split has given it its state after all.
+    pub async fn until_filled(&self) {
+        self.0.filled.notified().await;
+    }
+
+    pub(super) fn fill(&self, header: Header, ledger: Ledger) {
+        self.0.applying.lock().ledger = ledger;
+        self.0.published.lock().header = Some(Arc::new(header));
+        self.0.filled.notify_one();
     }
 
     /// The whole range, if it is frozen.
@@ -376,7 +390,9 @@ impl Replica {
         let writing = self.0.writing.lock();
         // So that the ledger in memory names the rows to delete.
         self.write_with(&writing, Reshaped::default())?;
+        let _births = home.births.lock();
         let ledger = &mut self.0.applying.lock().ledger;
+        let is_erasure = new.is_none();
         let (header, new_ledger) = new.unzip();
         let new_ledger = new_ledger.unwrap_or_default();
         let mut rows: ledger::Changes = ledger.rows().map(|(key, _)| (key, None)).collect();
@@ -399,6 +415,9 @@ impl Replica {
         *ledger = new_ledger;
         home.database.sync()?;
         abandoned.into_iter().for_each(|abandoned| home.clear_away(abandoned));
+        if is_erasure {
+            home.forget(self);
+        }
         Ok(())
     }
 
@@ -467,8 +486,13 @@ impl Machine for Replica {
     async fn erase(&self) -> io::Result<()> {
         let replica = self.clone();
         self.0.home.blocking(move || replica.replace(None)).await?;
-        self.0.home.forget(self);
         self.0.erased.cancel();
         Ok(())
+    }
+
+    /// A range splits again only once this is false, so such a child is its neighbour.
+    fn has_uncommitted_child(&self) -> bool {
+        let end = self.header().and_then(|header| header.shape.descriptor.span.end.clone());
+        end.is_some_and(|end| self.0.home.has_newborn_at(&end))
     }
 }

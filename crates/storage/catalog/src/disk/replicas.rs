@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use keyfall_disk::{Format, Queue};
 use keyfall_objects::Table;
-use keyfall_proto::catalog::RangeDescriptor;
+use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_raft::{Applied, ReplicaId};
 use keyfall_types::{Incarnation, RangeId};
 use parking_lot::Mutex;
@@ -29,8 +29,9 @@ pub struct Replicas {
     /// How a split names this node among its child's founders.
     me: ReplicaId,
     all: Mutex<BTreeMap<RangeId, Replica>>,
-    /// Held while a replica comes to be, so that a split and a leader's call cannot both make it.
-    births: Mutex<()>,
+    /// Held while a replica comes to be, gets its first state or goes, so that a split and a leader
+    /// cannot both give it one.
+    pub(super) births: Mutex<()>,
     /// Each replica is announced once, so this holds no more than the node has.
     arrivals: mpsc::UnboundedSender<Replica>,
     failure: SetOnce<io::Error>,
@@ -100,9 +101,9 @@ impl Replicas {
         if self.database.view().get(keys::FOUNDED)?.is_some() {
             return Ok(());
         }
-        let mut batch = Batch::default();
+        let (_births, mut batch) = (self.births.lock(), Batch::default());
         batch.put(keys::FOUNDED, &[]);
-        let born: Vec<_> = (ranges.into_iter())
+        let born: Vec<_> = (ranges.into_iter().filter(|range| !self.has_state_of(range.id)))
             .map(|descriptor| {
                 let founder = |node: &_| ReplicaId::founder(*node, Incarnation::FIRST);
                 let founders = descriptor.voters.iter().map(founder).collect();
@@ -137,9 +138,7 @@ impl Replicas {
         for (Child { range, founders, split_index }, shelf) in reshaped.children {
             // A learner applies splits too, and so does a leader that has just removed itself. Or the
             // child's leader got here before this replica caught up with the split.
-            if !founders.contains(&self.me)
-                || self.all.lock().contains_key(&range.shape.descriptor.id)
-            {
+            if !founders.contains(&self.me) || self.has_state_of(range.shape.descriptor.id) {
                 unwanted.push(Abandoned { shelf, span: range.shape.descriptor.span });
             } else {
                 let birth = Birth { founders, parent: Some((parent, split_index)) };
@@ -152,9 +151,20 @@ impl Replicas {
         self.announce_durably(born)
     }
 
+    fn has_state_of(&self, id: RangeId) -> bool {
+        let existing = self.all.lock().get(&id).cloned();
+        existing.is_some_and(|replica| replica.header().is_some())
+    }
+
     fn announce_durably(self: &Arc<Self>, born: Vec<(Header, Ledger)>) -> io::Result<()> {
         self.database.sync()?;
-        born.into_iter().for_each(|state| _ = self.add(state.0.id(), Some(state)));
+        for (header, ledger) in born {
+            let existing = self.all.lock().get(&header.id()).cloned();
+            match existing {
+                Some(empty) => empty.fill(header, ledger),
+                None => _ = self.add(header.id(), Some((header, ledger))),
+            }
+        }
         Ok(())
     }
 
@@ -163,6 +173,13 @@ impl Replicas {
         self.all.lock().insert(id, replica.clone());
         let _ = self.arrivals.send(replica.clone());
         replica
+    }
+
+    /// Whether the range that begins at `start` is here, and has only the state that it was born with.
+    pub(super) fn has_newborn_at(&self, start: &Position) -> bool {
+        let all: Vec<_> = self.all.lock().values().cloned().collect();
+        let mut headers = all.iter().filter_map(Replica::header);
+        headers.any(|at| at.applied.is_founding() && at.shape.descriptor.span.start == *start)
     }
 
     pub(super) fn forget(&self, erased: &Replica) {
@@ -310,7 +327,15 @@ mod tests {
         assert!(arrivals.is_empty());
 
         home.open(RangeId(2)).await.unwrap();
-        assert!(arrivals.try_recv().unwrap().header().is_none());
+        let empty = arrivals.try_recv().unwrap();
+        assert!(empty.header().is_none());
+
+        // A split that comes after the child's first call still gives it its state.
+        let reshaped =
+            Reshaped { children: vec![child(2, vec![founder(1)])], abandoned: Vec::new() };
+        home.commit_reshaped(RangeId(1), reshaped, Batch::default()).unwrap();
+        empty.until_filled().await;
+        assert!(empty.founding().is_some() && arrivals.is_empty());
         home.close().await;
     }
 }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor};
-use keyfall_raft::ReplicaId;
+use keyfall_raft::{Machine, ReplicaId};
 use keyfall_types::{FormatVersion, NodeId, RangeId};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -147,7 +147,8 @@ impl Shaper<'_> {
         Ok(())
     }
 
-    /// The voters, this node first. `None` while a node has two, as in the middle of a change.
+    /// The voters, this node first. `None` while a node has two, as in the middle of a change, and
+    /// while the last child has yet to commit.
     fn founders(&self) -> Option<Vec<ReplicaId>> {
         let voters = self.hosted.group.status().voters;
         let mut founders: Vec<_> =
@@ -155,7 +156,7 @@ impl Shaper<'_> {
         let distinct = founders.windows(2).all(|pair| pair[0].node != pair[1].node);
         let me: NodeId = self.server.net.me();
         founders.sort_by_key(|founder| founder.node != me);
-        distinct.then_some(founders)
+        (distinct && !self.hosted.replica.has_uncommitted_child()).then_some(founders)
     }
 
     fn report(&mut self) {

@@ -30,11 +30,21 @@ pub async fn tend_all(server: Arc<Server>, mut arrivals: mpsc::UnboundedReceiver
 }
 
 async fn tend(server: Arc<Server>, replica: Replica) {
+    if replica.header().is_none() {
+        server.spawn(restart_if_filled(server.clone(), replica.clone()));
+    }
     let group = tokio::select! {
         Some(group) = group_of(&server, &replica) => group,
         () = replica.erased() => return,
     };
     tend_group(server, replica, group).await;
+}
+
+async fn restart_if_filled(server: Arc<Server>, replica: Replica) {
+    tokio::select! {
+        () = replica.until_filled() => drop(group_of(&server, &replica).await),
+        () = replica.erased() => {}
+    }
 }
 
 /// Boxed, since it may start itself again.
@@ -55,8 +65,8 @@ async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group)
     server.hosted.write().retain(|_, other| !Arc::ptr_eq(other, &hosted));
     let key = hosted.group.key();
     let Some(present) = server.host.group(key).filter(|_| removed) else { return };
-    if present.id() != hosted.group.id() {
-        // It was rebuilt. Any other successor has a replica of its own.
+    if present != hosted.group {
+        // It was rebuilt or filled. Any other successor has a replica of its own.
         if !hosted.replica.is_erased() {
             server.spawn(tend_group(server.clone(), hosted.replica.clone(), present));
         }

@@ -32,6 +32,7 @@ enum Flaw {
     LostReplicasAreSilent,
     LeadersRemoveThemselves,
     SplitsAreSkippedEarly,
+    EmptyChildrenStayEmpty,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -160,6 +161,7 @@ struct World {
     /// As in format version 1. That loses nothing, but can leave a group with no leader.
     leaders_leave: bool,
     founds_promptly: bool,
+    purges_logs: bool,
     disks: Vec<Disk>,
     images: Vec<Disk>,
     unsplit: Vec<Disk>,
@@ -194,6 +196,7 @@ impl World {
             flaw,
             leaders_leave: flaw == Some(Flaw::LeadersRemoveThemselves) || random.random_ratio(1, 3),
             founds_promptly: random.random(),
+            purges_logs: random.random_ratio(1, 4),
             random,
             voters,
             images: disks.clone(),
@@ -242,18 +245,7 @@ impl World {
         let exists = self.stored(to, group).is_some();
         let disk = &self.disks[to as usize];
         // A founder is given time to apply the split itself.
-        let may_split = disk.replicas[PARENT]
-            .iter()
-            .any(|parent| parent.log.iter().skip(parent.applied).any(|entry| entry.splits));
-        // A replica that has been removed is destroyed.
-        let is_removed = self.committed[PARENT]
-            .last()
-            .is_some_and(|entry| !entry.members.voters().contains(&id(to)));
-        let may_split = may_split && !is_removed;
-        let is_coming = group == CHILD
-            && (disk.split.is_some()
-                || (may_split && !self.may_skip_split())
-                || self.random.random_ratio(7, 8));
+        let is_coming = group == CHILD && self.random.random_ratio(7, 8);
         if !exists && !disk.is_lost && !is_coming {
             if by_leader || !self.has(Flaw::OnlyLeadersMakeReplicas) {
                 self.disks[to as usize].replicas[group] = Some(Stored::default());
@@ -440,6 +432,12 @@ impl World {
 
     fn append(&mut self, node: Node, peer: Node, group: usize, own: &Stored) -> Verdict {
         let as_snapshot = self.random.random() && self.may_skip_split();
+        // A leader that has purged the split can only send a snapshot, and holds that back.
+        let has_applied_split = own.log[..own.applied].iter().any(|entry| entry.splits);
+        let is_behind = self.replica(peer, group).0.log.len() < own.applied;
+        if self.purges_logs && has_applied_split && is_behind && !self.may_skip_split() {
+            return Ok(());
+        }
         let (stored, memory) = self.replica(peer, group);
         if as_snapshot {
             stored.applied = stored.applied.max(own.applied);
@@ -478,11 +476,15 @@ impl World {
 
     fn found_child(&mut self, node: Node) {
         let Some((index, voters)) = self.disks[node as usize].split.take() else { return };
-        if self.stored(node, CHILD).is_some() {
-            return;
-        }
-        let (stored, mut memory) = (founded(voters.clone()), Memory::new(Standing::Recovering));
-        if self.memory(node, PARENT).standing.is_new(index) || self.has(Flaw::ChildIsAlwaysNew) {
+        let (mut stored, mut memory) = (founded(voters.clone()), Memory::new(Standing::Recovering));
+        if let Some(earlier) = self.stored(node, CHILD) {
+            if !earlier.log.is_empty() || self.has(Flaw::EmptyChildrenStayEmpty) {
+                return;
+            }
+            (stored.term, stored.vote) = (earlier.term, earlier.vote);
+        } else if self.memory(node, PARENT).standing.is_new(index)
+            || self.has(Flaw::ChildIsAlwaysNew)
+        {
             memory.standing = Standing::Recovered { floor: stored.last() };
             memory.cleared.add(voters, memory.cleared.ticket());
         }
@@ -571,6 +573,19 @@ impl World {
         Ok(())
     }
 
+    /// Fails if only disks that may be lost have the child's state, or a split that will give it.
+    fn check_split(&self) -> Verdict {
+        let will_split = |parent: &Stored| parent.log.iter().skip(parent.applied).any(|e| e.splits);
+        let mut lasting = self.nodes().filter(|node| self.forgetful.iter().all(|f| f.0 != *node));
+        let is_safe = lasting.any(|node| {
+            self.stored(node, CHILD).is_some_and(|child| !child.log.is_empty())
+                || self.disks[node as usize].split.is_some()
+                || self.stored(node, PARENT).is_some_and(will_split)
+        });
+        let has_split = self.committed[PARENT].iter().any(|entry| entry.splits);
+        if has_split && !is_safe { Err("a child can be lost") } else { Ok(()) }
+    }
+
     fn recover_fully(&mut self, node: Node, group: usize) {
         (0..16).for_each(|_| self.recover(node, group));
     }
@@ -631,7 +646,7 @@ impl World {
                 .filter(|node| *node != forgetful.0)
                 .for_each(|node| self.found_child(node));
         }
-        self.check(group)
+        self.check(group).and(self.check_split())
     }
 
     /// Once the faults have ended, each group must commit again.
@@ -668,7 +683,11 @@ fn run(seed: u64, flaw: Option<Flaw>) -> Verdict {
     if world.leaders_leave && !world.has(Flaw::LeadersRemoveThemselves) {
         return Ok(());
     }
-    world.finish(PARENT)?;
+    // The parent may wait for its child, and the child for a voter to apply the split.
+    if world.finish(PARENT).is_err() {
+        _ = world.finish(CHILD);
+        world.finish(PARENT)?;
+    }
     // Whoever has yet to hear that the split is committed hears it now.
     for node in world.nodes().cycle().take(4 * world.nodes().len()) {
         world.nodes().try_for_each(|peer| world.call(node, peer, PARENT))?;
@@ -711,5 +730,6 @@ the_model_finds! {
     d5_any_voter_must_make_a_missing_replica: OnlyLeadersMakeReplicas,
     d8_a_lost_replica_must_answer: LostReplicasAreSilent,
     a_split_must_not_be_skipped_before_its_child_commits: SplitsAreSkippedEarly,
+    a_split_must_fill_an_empty_child: EmptyChildrenStayEmpty,
     a_leader_must_hand_over_before_it_leaves: LeadersRemoveThemselves,
 }
