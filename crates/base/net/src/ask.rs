@@ -1,9 +1,9 @@
 //! Getting an answer from any of several peers: the only place that hedges or retries a call.
 //!
-//! A *round* tries each candidate once. Moving on from one that has missed or gone silent is free in
-//! the first round, and so is following a redirect. Every other try is paid from one budget, which successes fill, so that trouble
-//! cannot multiply the calls. Without budget a hedge waits, and retries slow down: each question's, or
-//! on the background lane, where calls are large and no client waits, those of all of a kind together.
+//! A *round* tries each candidate once. Moving on from one that is silent, or is not the one to ask,
+//! is free in the first round, and so is following a redirect. Every other try is paid from one budget,
+//! which successes fill, so that trouble cannot multiply the calls. Without budget, all questions of a
+//! kind share a few tries a second to each peer, until one of them succeeds there.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use keyfall_types::{Backoff, NodeId, jittered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Lane, Net, RpcError};
+use crate::{Lane, Net, RpcError, Score};
 
 const TRIES_EARNED_BY_A_SUCCESS: f32 = 0.1;
 /// Enough for a failover, during which little succeeds.
@@ -84,9 +84,12 @@ pub(crate) struct Asking(Mutex<Account>);
 struct Account {
     saved_tries: f32,
     hedge_after: HashMap<&'static str, Duration>,
-    /// Of the background kinds that have not succeeded since.
-    last_unpaid: HashMap<&'static str, Instant>,
+    /// Where nothing has succeeded since.
+    last_unpaid: HashMap<Sharers, Instant>,
 }
+
+/// Tries that take turns when there is no budget: those of one kind, to one peer or to any.
+type Sharers = (&'static str, Option<NodeId>);
 
 impl Default for Asking {
     fn default() -> Self {
@@ -101,9 +104,9 @@ impl Asking {
     }
 
     /// Steps up and down are so sized that they cancel at the quantile.
-    fn succeeded(&self, ask: &Ask, took: Duration) {
+    fn succeeded(&self, ask: &Ask, at: &[impl Candidate], took: Duration) {
         let Account { saved_tries, hedge_after, last_unpaid } = &mut *self.0.lock();
-        last_unpaid.remove(ask.name);
+        at.iter().for_each(|candidate| _ = last_unpaid.remove(&ask.sharers(*candidate)));
         *saved_tries = MOST_SAVED_TRIES.min(*saved_tries + TRIES_EARNED_BY_A_SUCCESS);
         let after = hedge_after.entry(ask.name).or_insert(ask.soonest_hedge);
         let share = if took > *after { HEDGE_QUANTILE } else { HEDGE_QUANTILE - 1.0 };
@@ -111,11 +114,11 @@ impl Asking {
     }
 
     /// For a question that has waited long enough itself.
-    fn try_unpaid(&self, ask: &Ask, now: Instant) -> bool {
+    fn try_unpaid(&self, sharers: Sharers, now: Instant) -> bool {
         let last_unpaid = &mut self.0.lock().last_unpaid;
-        let is_due = last_unpaid.get(ask.name).is_none_or(|at| now >= *at + BETWEEN_UNPAID_TRIES);
-        if is_due && ask.lane == Lane::Background {
-            last_unpaid.insert(ask.name, now);
+        let is_due = last_unpaid.get(&sharers).is_none_or(|at| now >= *at + BETWEEN_UNPAID_TRIES);
+        if is_due {
+            last_unpaid.insert(sharers, now);
         }
         is_due
     }
@@ -129,6 +132,11 @@ impl Asking {
 }
 
 impl Ask {
+    /// Background calls are large, and no client waits for them.
+    fn sharers(&self, candidate: impl Candidate) -> Sharers {
+        (self.name, candidate.peer().filter(|_| self.lane != Lane::Background))
+    }
+
     fn bounded(&self, wait: Duration) -> Duration {
         wait.clamp(self.soonest_hedge, LATEST_HEDGE.max(self.soonest_hedge * 4))
     }
@@ -144,6 +152,8 @@ struct Tries<'a, C> {
     answered: Vec<C>,
     best: Option<C>,
     redirects: u32,
+    /// By a peer that is there. Others are then likely to be just as busy.
+    was_refused: bool,
     backoff: Backoff,
     hedge_after: Duration,
     /// The latest try or pause began then, and the next try is due after the wait.
@@ -196,7 +206,8 @@ impl<C: Candidate> Tries<'_, C> {
         let unpaid_after =
             if is_hedge { self.hedge_after.max(LATEST_HEDGE) * 4 } else { BETWEEN_UNPAID_TRIES };
         let (asking, has_waited) = (&self.net.host.asking, now >= since + unpaid_after);
-        if (is_hedge || is_retry) && !(has_waited && asking.try_unpaid(self.ask, now)) {
+        let is_paid = is_hedge || is_retry || self.was_refused;
+        if is_paid && !(has_waited && asking.try_unpaid(self.ask.sharers(next), now)) {
             // Opening a link costs more than an early hedge could gain.
             let is_cold = next.peer().is_some_and(|peer| !self.net.has_link(peer, self.ask.lane));
             if (is_hedge && is_cold && !has_waited) || !asking.try_pay() {
@@ -220,7 +231,7 @@ impl<C: Candidate> Tries<'_, C> {
 
     fn begin(&mut self, next: C, now: Instant) -> Step<C> {
         self.running.push((next, now));
-        self.due = (now, self.hedge_after);
+        (self.due, self.was_refused) = ((now, self.hedge_after), false);
         Step::Try(next)
     }
 }
@@ -263,6 +274,7 @@ impl Net {
             answered: Vec::new(),
             best: None,
             redirects: 0,
+            was_refused: false,
             backoff: BETWEEN_ROUNDS,
             hedge_after: self.host.asking.hedge_after(ask),
             due: (began, Duration::ZERO),
@@ -301,11 +313,13 @@ impl Net {
                     cause = Some(miss);
                 }
             }
+            tries.was_refused |= !tries.answered.contains(&from)
+                && from.peer().is_some_and(|peer| self.score(peer) == Score::Spared);
             if !tries.done.contains(&from) {
                 tries.done.push(from);
             }
         }
-        self.host.asking.succeeded(ask, began.elapsed());
+        self.host.asking.succeeded(ask, &tries.answered, began.elapsed());
         Ok(answers)
     }
 }

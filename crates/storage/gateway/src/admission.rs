@@ -23,6 +23,8 @@ const TICK: Duration = RECHECK;
 const TICKS: usize = 4;
 /// A growing queue is no burst once the work of so many ticks has arrived, over three ticks or more.
 const OVERLOADED_AT_TICKS_OF_WORK: f32 = 9.0;
+/// After the last refusal. A small excess takes about as long to fill the queue again.
+const OVERLOAD_LASTS_TICKS: u64 = 20;
 
 #[derive(Clone, Copy, Default)]
 struct Tick {
@@ -30,7 +32,8 @@ struct Tick {
     admitted: u64,
     /// Those that went to work in this tick, and are still at it.
     working: u64,
-    stalled: u64,
+    /// Those that stalled in this tick, less the stalled ones that ended in it.
+    stalled: i64,
 }
 
 /// The decisions, by ticks.
@@ -42,6 +45,7 @@ struct Load {
     held: u64,
     /// What has arrived since the queue began to grow.
     ticks_of_work: f32,
+    overloaded_until: u64,
 }
 
 impl Load {
@@ -56,12 +60,15 @@ impl Load {
     fn advance_to(&mut self, now: u64) {
         for number in self.now.max(now.saturating_sub(TICKS as u64)) + 1..=now {
             // A backlog that is clearing, or clients that wait for their answers, arrive no faster.
-            let is_growing = self.sum(|tick| tick.arrived) * 8 > self.sum(|tick| tick.admitted) * 9
-                && self.sum(|tick| tick.stalled) * 32 < self.sum(|tick| tick.admitted);
+            let is_growing = self.sum(|tick| tick.arrived) * 8 > self.sum(|tick| tick.admitted) * 9;
+            // Slow requests end about as fast as they stall. In a failover they pile up.
+            let stalled: i64 = self.ticks.iter().map(|tick| tick.stalled).sum();
+            let is_growing = is_growing && stalled < ALWAYS_AT_WORK as i64 / 2;
             let work = self.tick(number - 1).arrived as f32 / self.best_tick() as f32;
             let work = work.min(OVERLOADED_AT_TICKS_OF_WORK / 3.0);
             self.ticks_of_work = if is_growing { self.ticks_of_work + work } else { 0.0 };
-            *self.tick(number) = Tick { stalled: self.tick(number).working, ..Tick::default() };
+            *self.tick(number) =
+                Tick { stalled: self.tick(number).working as i64, ..Tick::default() };
         }
         self.now = self.now.max(now);
     }
@@ -71,10 +78,15 @@ impl Load {
     }
 
     /// Under overload, whoever would wait for over a tick holds a connection for nothing.
-    fn turns_away(&self, waited: Duration, ahead: usize) -> bool {
-        let is_overloaded = self.ticks_of_work >= OVERLOADED_AT_TICKS_OF_WORK;
-        waited >= PATIENCE
-            || is_overloaded && (waited >= TICK || ahead as u64 > self.best_tick() / 2)
+    fn turns_away(&mut self, waited: Duration, ahead: usize) -> bool {
+        let is_overloaded =
+            self.now < self.overloaded_until || self.ticks_of_work >= OVERLOADED_AT_TICKS_OF_WORK;
+        let turns_away = waited >= PATIENCE
+            || is_overloaded && (waited >= TICK || ahead as u64 > self.best_tick() / 2);
+        if turns_away {
+            self.overloaded_until = self.now + OVERLOAD_LASTS_TICKS;
+        }
+        turns_away
     }
 
     fn most_held(&self) -> u64 {
@@ -143,8 +155,10 @@ impl Pass {
 }
 
 fn end_work(load: &mut Load, since_tick: Option<u64>) {
-    if let Some(since) = since_tick.filter(|since| since + TICKS as u64 > load.now) {
-        load.tick(since).working -= 1;
+    match since_tick {
+        Some(since) if since + TICKS as u64 > load.now => load.tick(since).working -= 1,
+        Some(_) => load.tick(load.now).stalled -= 1,
+        None => {}
     }
 }
 
@@ -176,12 +190,18 @@ mod tests {
         gate: Arc<Gate>,
         began: Instant,
         server: tokio::sync::Mutex<()>,
+        /// What every seventh request takes besides.
+        tail: Duration,
     }
 
     impl Model {
         fn new() -> Arc<Self> {
+            Self::with_tail(Duration::ZERO)
+        }
+
+        fn with_tail(tail: Duration) -> Arc<Self> {
             let (gate, began) = (Gate::new(2048), Instant::now());
-            Arc::new(Self { gate, began, server: Default::default() })
+            Arc::new(Self { gate, began, server: Default::default(), tail })
         }
 
         /// For each request of those seconds: whether it was served, and when it was answered.
@@ -198,8 +218,10 @@ mod tests {
                     let Ok(_pass) = model.gate.admit(tenant).await else {
                         return (false, at.elapsed());
                     };
-                    let _turn = model.server.lock().await;
+                    let turn = model.server.lock().await;
                     sleep(ms(1)).await;
+                    drop(turn);
+                    sleep(model.tail * u32::from(nth % 7 == 0)).await;
                     (true, at.elapsed())
                 })
             });
@@ -223,6 +245,19 @@ mod tests {
             assert!(refused.iter().all(|(_, took): &(bool, Duration)| *took <= ms(200)));
             assert!(quiet.iter().all(|(served, took)| *served && *took < ms(100)), "{quiet:?}");
             assert!(after.iter().all(|(served, took)| *served && *took <= ms(2)));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_overload_is_told_quickly_though_some_requests_are_slow_or_the_excess_is_small() {
+        for (per_s, tail_ms, from_s) in [(2000, 250, 1), (1100, 0, 25)] {
+            let model = Model::with_tail(ms(tail_ms));
+            let (_, answers) = tokio::join!(
+                model.send(GREEDY, per_s, 0..from_s),
+                model.send(GREEDY, per_s, from_s..from_s + 4),
+            );
+            let longest = answers.iter().map(|(_, took)| *took).max().unwrap();
+            assert!(longest <= ms(200 + tail_ms), "{longest:?} at {per_s} a second");
         }
     }
 

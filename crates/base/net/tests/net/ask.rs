@@ -81,8 +81,8 @@ async fn hedges_stay_within_a_tenth_when_every_peer_turns_slow() {
 async fn retries_slow_down_when_nothing_succeeds() {
     let rig = Rig::new();
     join_all((0..100).map(|_| rig.ask(ASK, 1, &[(1, false); 3]))).await;
-    // The first rounds, what was saved, and three tries a second for each question.
-    assert!((1500..=2100).contains(&rig.tries.get()), "{}", rig.tries.get());
+    // The first tries, what was saved, and three tries a second at each peer.
+    assert!((230..=255).contains(&rig.tries.get()), "{}", rig.tries.get());
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,11 +107,22 @@ async fn a_peer_that_hangs_is_not_asked_again_before_the_others_are_asked_at_all
 async fn background_questions_share_their_retries_until_one_succeeds() {
     let (rig, bulk) = (Rig::new(), Ask { lane: Lane::Background, ..ASK });
     join_all((0..100).map(|_| rig.ask(bulk, 1, &[(1, false); 3]))).await;
-    // The first rounds, what was saved, and three tries a second for them all.
-    assert!((410..=420).contains(&rig.tries.get()), "{}", rig.tries.get());
+    // The first tries, what was saved, and three tries a second for them all.
+    assert!((210..=220).contains(&rig.tries.get()), "{}", rig.tries.get());
     let back_at = Instant::now() + ms(1000);
     let attempt =
         async |_: NodeId, _| (Instant::now() >= back_at).then_some(()).ok_or(Miss::Refused(()));
     let answers = join_all((0..100).map(|_| rig.net.ask(&bulk, || vec![NodeId(0)], attempt))).await;
     assert!(answers.iter().all(Result::is_ok) && back_at.elapsed() < ms(1000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn questions_that_nobody_answers_do_not_hold_up_the_retries_at_other_peers() {
+    let (rig, back_at) = (Rig::new(), Instant::now() + ms(1000));
+    let stuck = join_all((0..1000).map(|_| rig.ask(ASK, 1, &[(1, false); 3])));
+    let attempt =
+        async |_: NodeId, _| (Instant::now() >= back_at).then_some(()).ok_or(Miss::Refused(()));
+    let others = join_all((0..100).map(|_| rig.net.ask(&ASK, || vec![NodeId(7)], attempt)));
+    let (_, (answers, late)) = tokio::join!(stuck, async { (others.await, back_at.elapsed()) });
+    assert!(answers.iter().all(Result::is_ok) && late < ms(700), "{late:?}");
 }
