@@ -19,6 +19,8 @@ use crate::{Lane, Net, RpcError, Score};
 const TRIES_EARNED_BY_A_SUCCESS: f32 = 0.1;
 /// Enough for a failover, during which little succeeds.
 const MOST_SAVED_TRIES: f32 = 100.0;
+/// Background work leaves so many to clients.
+const TRIES_SAVED_FOR_CLIENTS: f32 = 88.0;
 /// A hedge waits until this share of its kind would have been answered.
 const HEDGE_QUANTILE: f32 = 0.96;
 const QUANTILE_STEP: f32 = 0.1;
@@ -27,6 +29,8 @@ const LATEST_HEDGE: Duration = Duration::from_millis(250);
 const BETWEEN_ROUNDS: Backoff =
     Backoff::between(Duration::from_millis(2), Duration::from_millis(100));
 const BETWEEN_UNPAID_TRIES: Duration = Duration::from_millis(300);
+/// In a job all nodes ask the same few key nodes, so each must ask less often the more there are.
+const BETWEEN_UNPAID_BACKGROUND_TRIES_IN_CLUSTER: Duration = Duration::from_millis(3);
 /// So that peers which name each other cannot keep a question running in circles.
 const FREE_REDIRECTS: u32 = 4;
 
@@ -114,25 +118,25 @@ impl Asking {
     }
 
     /// For a question that has waited long enough itself.
-    fn try_unpaid(&self, sharers: Sharers, now: Instant) -> bool {
+    fn try_unpaid(&self, sharers: Sharers, gap: Duration, now: Instant) -> bool {
         let last_unpaid = &mut self.0.lock().last_unpaid;
-        let is_due = last_unpaid.get(&sharers).is_none_or(|at| now >= *at + BETWEEN_UNPAID_TRIES);
+        let is_due = last_unpaid.get(&sharers).is_none_or(|at| now >= *at + gap);
         if is_due {
             last_unpaid.insert(sharers, now);
         }
         is_due
     }
 
-    fn try_pay(&self) -> bool {
+    fn try_pay(&self, lane: Lane) -> bool {
         let saved = &mut self.0.lock().saved_tries;
-        let can_pay = *saved >= 1.0;
+        let kept = if lane == Lane::Background { TRIES_SAVED_FOR_CLIENTS } else { 0.0 };
+        let can_pay = *saved >= kept + 1.0;
         *saved -= f32::from(can_pay);
         can_pay
     }
 }
 
 impl Ask {
-    /// Background calls are large, and no client waits for them.
     fn sharers(&self, candidate: impl Candidate) -> Sharers {
         (self.name, candidate.peer().filter(|_| self.lane != Lane::Background))
     }
@@ -207,10 +211,10 @@ impl<C: Candidate> Tries<'_, C> {
             if is_hedge { self.hedge_after.max(LATEST_HEDGE) * 4 } else { BETWEEN_UNPAID_TRIES };
         let (asking, has_waited) = (&self.net.host.asking, now >= since + unpaid_after);
         let is_paid = is_hedge || is_retry || self.was_refused;
-        if is_paid && !(has_waited && asking.try_unpaid(self.ask.sharers(next), now)) {
+        if is_paid && !(has_waited && self.try_unpaid(next, now)) {
             // Opening a link costs more than an early hedge could gain.
             let is_cold = next.peer().is_some_and(|peer| !self.net.has_link(peer, self.ask.lane));
-            if (is_hedge && is_cold && !has_waited) || !asking.try_pay() {
+            if (is_hedge && is_cold && !has_waited) || !asking.try_pay(self.ask.lane) {
                 return Step::WaitUntil(now + jittered(LATEST_HEDGE / 4));
             }
         }
@@ -218,6 +222,13 @@ impl<C: Candidate> Tries<'_, C> {
             self.hedge_after = self.ask.bounded(self.hedge_after * 2);
         }
         self.begin(next, now)
+    }
+
+    fn try_unpaid(&self, candidate: C, now: Instant) -> bool {
+        let host = &self.net.host;
+        let nodes = if self.ask.lane == Lane::Background { host.addresses.read().len() } else { 0 };
+        let gap = BETWEEN_UNPAID_BACKGROUND_TRIES_IN_CLUSTER * nodes as u32;
+        host.asking.try_unpaid(self.ask.sharers(candidate), gap.max(BETWEEN_UNPAID_TRIES), now)
     }
 
     /// A candidate that has newly become the best is tried at once, even if it has missed before.

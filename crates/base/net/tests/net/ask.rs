@@ -107,8 +107,8 @@ async fn a_peer_that_hangs_is_not_asked_again_before_the_others_are_asked_at_all
 async fn background_questions_share_their_retries_until_one_succeeds() {
     let (rig, bulk) = (Rig::new(), Ask { lane: Lane::Background, ..ASK });
     join_all((0..100).map(|_| rig.ask(bulk, 1, &[(1, false); 3]))).await;
-    // The first tries, what was saved, and three tries a second for them all.
-    assert!((210..=220).contains(&rig.tries.get()), "{}", rig.tries.get());
+    // The first tries, twelve that were saved, and three tries a second for them all.
+    assert!((122..=130).contains(&rig.tries.get()), "{}", rig.tries.get());
     let back_at = Instant::now() + ms(1000);
     let attempt =
         async |_: NodeId, _| (Instant::now() >= back_at).then_some(()).ok_or(Miss::Refused(()));
