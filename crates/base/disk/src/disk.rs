@@ -21,8 +21,13 @@ pub const BLOCK_BYTES: usize = 4096;
 pub enum Queue {
     Reads,
     Writes,
-    /// Low-priority threads, for sweeps, compaction, scrubs and repair (rule 12).
+    /// Low-priority threads, for the computing of sweeps, compaction, scrubs and repair (rule 12).
     Background,
+    /// One thread for their large reads, so that a client waits behind one at most. It has the usual
+    /// priority, or the disk would stand idle whenever the cores are busy.
+    BulkReads,
+    /// Likewise for their writes and unlinks. Apart, as many disks serve and cap the two apart.
+    BulkWrites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +60,11 @@ pub trait Disk: Send + Sync + 'static {
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
     /// A file that is already gone is no error.
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// The same, but frees a large file's blocks a few at a time, since a disk may serve nothing else
+    /// while it discards them. Whoever still has the file open finds it cut short.
+    fn remove_gradually(&self, name: &str) -> io::Result<()> {
+        self.remove(name)
+    }
     /// Moves a file or a folder. Either name may be a path below this folder.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// The files, in order of name.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, IoSlice, IoSliceMut};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,6 +15,8 @@ const FOREGROUND_THREADS: usize = 16;
 const BACKGROUND_THREADS: usize = 8;
 /// About a tenth of a busy core: clients go first, but a sweep never starves.
 const BACKGROUND_NICENESS: i32 = 10;
+/// Discarding this much takes about as long as reading a quarter of it.
+const FREED_AT_ONCE_BYTES: u64 = 4 << 20;
 
 pub struct RealDisk {
     dir: PathBuf,
@@ -26,6 +28,8 @@ struct Pools {
     reads: Threads,
     writes: Threads,
     background: Threads,
+    bulk_reads: Threads,
+    bulk_writes: Threads,
 }
 
 fn lower_priority() {
@@ -49,6 +53,8 @@ impl RealDisk {
             reads: Threads::new("disk-read", FOREGROUND_THREADS, || ())?,
             writes: Threads::new("disk-write", FOREGROUND_THREADS, || ())?,
             background: Threads::new("background", BACKGROUND_THREADS, lower_priority)?,
+            bulk_reads: Threads::new("bulk-read", 1, || ())?,
+            bulk_writes: Threads::new("bulk-write", 1, || ())?,
         };
         Ok(Self { dir: dir.to_owned(), writable, pools: Arc::new(pools) })
     }
@@ -90,6 +96,8 @@ impl Disk for RealDisk {
             Queue::Reads => &self.pools.reads,
             Queue::Writes => &self.pools.writes,
             Queue::Background => &self.pools.background,
+            Queue::BulkReads => &self.pools.bulk_reads,
+            Queue::BulkWrites => &self.pools.bulk_writes,
         };
         threads.handle().spawn_blocking(job);
     }
@@ -107,6 +115,19 @@ impl Disk for RealDisk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             other => other,
         }
+    }
+
+    fn remove_gradually(&self, name: &str) -> io::Result<()> {
+        let file = OpenOptions::new().write(true).open(self.dir.join(name));
+        self.remove(name)?;
+        // Closing it frees whatever is left. One that has another name keeps its bytes.
+        if let Ok((file, stat)) = file.and_then(|file| file.metadata().map(|stat| (file, stat)))
+            && stat.nlink() == 0
+        {
+            let pieces = stat.len().div_ceil(FREED_AT_ONCE_BYTES);
+            (1..pieces).rev().try_for_each(|kept| file.set_len(kept * FREED_AT_ONCE_BYTES)).ok();
+        }
+        Ok(())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -227,6 +248,19 @@ impl File for RealFile {
 mod tests {
     use super::*;
     use crate::AlignedBuffer;
+
+    #[test]
+    fn a_gradual_removal_spares_a_file_with_another_name() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = RealDisk::new(dir.path()).unwrap();
+        let file = disk.create("a", Access::Cached).unwrap();
+        file.truncate(10 << 20).unwrap();
+        fs::hard_link(dir.path().join("a"), dir.path().join("b")).unwrap();
+        disk.remove_gradually("a").unwrap();
+        assert_eq!(file.size().unwrap(), 10 << 20);
+        ["b", "gone"].into_iter().for_each(|name| disk.remove_gradually(name).unwrap());
+        assert_eq!((disk.list().unwrap().len(), file.size().unwrap()), (0, 4 << 20));
+    }
 
     #[tokio::test]
     async fn direct_reads_see_cached_writes_up_to_an_unaligned_end() {

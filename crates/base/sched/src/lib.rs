@@ -5,7 +5,7 @@
 //!
 //! | Bound | Decided by | Keeps |
 //! |---|---|---|
-//! | One read or write at a time, of a few milliseconds | `scheduler`, `pace` | The disk's queue short |
+//! | One read and one write at a time, of a few milliseconds | The disk's threads, `pace` | The disk's queue short |
 //! | A rate that falls with the harm that clients come to | `pace` | Clear of caps on the disk and the cores |
 //! | A share of that rate for each [`Class`] | `queue` | Every class moving |
 //!

@@ -18,7 +18,7 @@ pub struct Metrics {
     pub harm_by_disk: Seconds,
     pub harm_by_lag: Seconds,
     pub allowed_bytes_per_s: Gauge,
-    pub block_bytes: Gauge,
+    pub transfer_bytes: Gauge,
 }
 
 impl Metrics {
@@ -33,6 +33,10 @@ impl Metrics {
         registry.register("harm_by_lag_seconds", help, self.harm_by_lag.clone());
         let help = "Its limit beside clients, or 0 without any";
         registry.register("allowed_bytes_per_second", help, self.allowed_bytes_per_s.clone());
-        registry.register("block_bytes", "How much it reads at once", self.block_bytes.clone());
+        registry.register(
+            "transfer_bytes",
+            "How much it reads or writes at once",
+            self.transfer_bytes.clone(),
+        );
     }
 }

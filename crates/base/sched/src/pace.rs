@@ -41,10 +41,11 @@ const BYTES_PER_S_PER_CORE: f64 = 140e6;
 const MEAN_OVER: Duration = ms(500);
 const CLIENTS_STAY_FOR: Duration = Duration::from_secs(2);
 
-const BLOCK_BYTES: RangeInclusive<f64> = 262_144.0..=4_194_304.0;
-/// A synced append waits behind two or three blocks. But each block costs a fixed number of wake-ups.
-const BLOCK_TAKES: Duration = ms(5);
-const BLOCK_TAKES_WITHOUT_CLIENTS: Duration = ms(20);
+/// Of a block, and of the transfers that it is read and written in.
+const BYTES_AT_ONCE: RangeInclusive<f64> = 262_144.0..=4_194_304.0;
+/// A client's write goes to the disk about ten times in a row, and may wait behind a transfer each time.
+const TRANSFER_TAKES: Duration = ms(5);
+const TRANSFER_TAKES_WITHOUT_CLIENTS: Duration = ms(20);
 /// Or a disk whose cap allows bursts would be asked for all of one at once.
 const BLOCKS_PER_S: f64 = 120.0;
 
@@ -81,7 +82,7 @@ pub struct Pace {
     since_request: Duration,
     /// The longest of late, which fades as fast as time passes.
     recent_lag: Duration,
-    block_bytes: f64,
+    transfer_bytes: f64,
 }
 
 impl Pace {
@@ -96,7 +97,7 @@ impl Pace {
             requests_per_s: 0.0,
             since_request: CLIENTS_STAY_FOR,
             recent_lag: Duration::ZERO,
-            block_bytes: *BLOCK_BYTES.end(),
+            transfer_bytes: *BYTES_AT_ONCE.end(),
         }
     }
 
@@ -113,19 +114,26 @@ impl Pace {
         self.peak_bytes_per_s / 2.0
     }
 
+    /// As large as may be, since each costs the same few changes of thread.
     pub fn block_bytes(&self) -> usize {
-        self.block_bytes.min(self.bytes_per_s() / BLOCKS_PER_S).max(*BLOCK_BYTES.start()) as usize
+        (self.bytes_per_s() / BLOCKS_PER_S).clamp(*BYTES_AT_ONCE.start(), *BYTES_AT_ONCE.end())
+            as usize
     }
 
-    /// The time includes the wait behind others, so nodes that share a disk use smaller blocks.
+    pub fn transfer_bytes(&self) -> usize {
+        self.block_bytes().min(self.transfer_bytes as usize)
+    }
+
+    /// The time includes the wait behind others, so nodes that share a disk make smaller transfers.
     pub fn observe_transfer(&mut self, bytes: usize, took: Duration) {
-        let limit = if self.has_clients() { BLOCK_TAKES } else { BLOCK_TAKES_WITHOUT_CLIENTS };
-        if bytes >= self.block_bytes() / 2 {
+        let limit =
+            if self.has_clients() { TRANSFER_TAKES } else { TRANSFER_TAKES_WITHOUT_CLIENTS };
+        if bytes >= self.transfer_bytes() / 2 {
             // Only here, as work that leaves the disk alone says nothing about it.
             self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.mean_bytes_per_s);
             // Settles where three in four are quick enough, whatever the slowest take.
-            let bytes = self.block_bytes * if took <= limit { 1.05 } else { 0.86 };
-            self.block_bytes = bytes.clamp(*BLOCK_BYTES.start(), *BLOCK_BYTES.end());
+            let bytes = self.transfer_bytes * if took <= limit { 1.05 } else { 0.86 };
+            self.transfer_bytes = bytes.clamp(*BYTES_AT_ONCE.start(), *BYTES_AT_ONCE.end());
         }
     }
 

@@ -1,5 +1,6 @@
 //! Hands out turns, and watches how clients fare meanwhile.
 
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,13 +14,15 @@ use crate::pace::{Observation, Pace, SLOW_WAIT};
 use crate::queue::{FairQueue, Ticket};
 use crate::{Class, Throttle};
 
-/// One block is at the disk while the others are with the ciphers.
-const TURNS_AT_ONCE: usize = 3;
+/// One block is being read, one written, and the others are with the ciphers.
+const TURNS_AT_ONCE: usize = 4;
 const OBSERVE_EVERY: Duration = Duration::from_millis(10);
 const OBSERVE_EVERY_WITHOUT_CLIENTS: Duration = Duration::from_millis(100);
 /// A class has work for this long after it has asked for a turn.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
 const MAX_LONG_WAITS: usize = 1024;
+/// A multiple of what direct I/O needs.
+const TRANSFER_UNIT_BYTES: usize = 64 << 10;
 
 /// One for a node. Clones share everything.
 #[derive(Clone)]
@@ -27,8 +30,6 @@ pub struct Scheduler(Arc<Shared>);
 
 struct Shared {
     state: Mutex<State>,
-    /// Held for each background read and write.
-    disk: Mutex<()>,
     metrics: Metrics,
 }
 
@@ -91,11 +92,7 @@ impl Default for Scheduler {
             observed_at: Instant::now(),
             has_observer: false,
         };
-        Self(Arc::new(Shared {
-            state: state.into(),
-            disk: Mutex::new(()),
-            metrics: Metrics::default(),
-        }))
+        Self(Arc::new(Shared { state: state.into(), metrics: Metrics::default() }))
     }
 }
 
@@ -122,7 +119,7 @@ impl Scheduler {
         self.0.state.lock().classes[class as usize].needed_bytes_per_s = bytes_per_s;
     }
 
-    /// How much to read or write at once.
+    /// How much to take a turn for.
     pub fn block_bytes(&self) -> usize {
         self.0.state.lock().pace.block_bytes()
     }
@@ -183,7 +180,7 @@ impl Shared {
         self.metrics.harm_by_lag.inc_by(harm.by_lag_s);
         let allowed = Some(state.pace.bytes_per_s()).filter(|rate| rate.is_finite());
         self.metrics.allowed_bytes_per_s.set(allowed.unwrap_or(0.0) as i64);
-        self.metrics.block_bytes.set(state.pace.block_bytes() as i64);
+        self.metrics.transfer_bytes.set(state.pace.transfer_bytes() as i64);
     }
 }
 
@@ -205,18 +202,26 @@ async fn keep_observing(shared: Weak<Shared>) {
 }
 
 impl Turn {
-    /// Runs a read or write of a block, once no other is at the disk. Blocks.
-    pub fn transfer<T>(&self, bytes: usize, read_or_write: impl FnOnce() -> T) -> T {
-        let disk = self.shared.disk.lock();
-        let began = Instant::now();
-        let outcome = read_or_write();
-        let took = began.elapsed();
-        drop(disk);
-        self.record_transfer(bytes, took);
-        outcome
+    /// Reads or writes `len` bytes, by calling `each` with the parts in order. Blocks, and belongs on
+    /// the disk's thread for bulk reads or writes.
+    pub fn transfer<E>(
+        &self,
+        len: usize,
+        mut each: impl FnMut(Range<usize>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.parts(len).try_for_each(|part| {
+            let (bytes, began) = (part.len(), Instant::now());
+            each(part).map(|()| self.record_transfer(bytes, began.elapsed()))
+        })
     }
 
-    /// The part of [`Self::transfer`] that a model needs, whose disk takes time without blocking.
+    /// This and the next are for a model, whose disk takes time without blocking.
+    pub fn parts(&self, len: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+        let count = len.div_ceil(self.shared.state.lock().pace.transfer_bytes()).max(1);
+        let step = (len / count + 1).next_multiple_of(TRANSFER_UNIT_BYTES);
+        (0..len.max(1)).step_by(step).map(move |start| start..len.min(start + step))
+    }
+
     pub fn record_transfer(&self, bytes: usize, took: Duration) {
         self.shared.metrics.disk.inc_by(took.as_secs_f64());
         self.shared.state.lock().pace.observe_transfer(bytes, took);

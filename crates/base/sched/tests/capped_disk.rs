@@ -69,7 +69,8 @@ struct Node {
     scheduler: Scheduler,
     began: Instant,
     directions: Vec<Mutex<Direction>>,
-    one_at_a_time: tokio::sync::Mutex<()>,
+    /// Stand for the disk's threads for bulk reads and writes.
+    threads: [tokio::sync::Mutex<()>; 2],
     swept_bytes: Mutex<f64>,
     waits: Mutex<[Vec<Duration>; WINDOWS]>,
 }
@@ -86,9 +87,12 @@ impl Node {
             let bytes = self.scheduler.block_bytes();
             let turn = self.scheduler.turn(Class::Sweep, bytes).await;
             for direction in [0, 1] {
-                let (_disk, began) = (self.one_at_a_time.lock().await, Instant::now());
-                self.transfer(direction, bytes as f64).await;
-                turn.record_transfer(bytes, began.elapsed());
+                let _thread = self.threads[direction].lock().await;
+                for part in turn.parts(bytes) {
+                    let began = Instant::now();
+                    self.transfer(direction, part.len() as f64).await;
+                    turn.record_transfer(part.len(), began.elapsed());
+                }
             }
             *self.swept_bytes.lock() += bytes as f64;
         }
@@ -110,7 +114,7 @@ async fn run(cap: Cap, needed_bytes_per_s: f64) -> (f64, Duration) {
         scheduler: Scheduler::default(),
         began: Instant::now(),
         directions: (0..if matches!(cap, Cap::Steady) { 1 } else { 2 }).map(direction).collect(),
-        one_at_a_time: tokio::sync::Mutex::default(),
+        threads: Default::default(),
         swept_bytes: Mutex::default(),
         waits: Mutex::default(),
     });
@@ -140,12 +144,8 @@ async fn assert_clients_stay_fast(needed_bytes_per_s: f64) {
     for cap in [Cap::Steady, Cap::Duplex, Cap::Periods, Cap::Bucket] {
         results.push((cap, run(cap, needed_bytes_per_s).await));
     }
-    // One transfer at a time leaves one of two queues idle, which halves what the sweep gets.
-    let least_share = |cap: &Cap| if matches!(cap, Cap::Duplex) { 0.35 } else { 0.7 };
     // What is left of the 50 ms is for the network and the catalog.
-    let holds = |(cap, (share, p99)): &(_, (f64, Duration))| {
-        *share >= least_share(cap) && p99.as_millis() < 40
-    };
+    let holds = |(_, (share, p99)): &(_, (f64, Duration))| *share >= 0.7 && p99.as_millis() < 40;
     assert!(results.iter().all(holds), "{results:.2?}");
 }
 
@@ -190,7 +190,7 @@ async fn rule_12_each_class_keeps_its_least_share_however_slow_clients_are() {
 #[tokio::test(start_paused = true)]
 async fn rule_12_a_deadline_raises_the_sweeps_share_and_compaction_does_not_eat_it() {
     let (scheduler, classes) = (Scheduler::default(), [Class::Sweep, Class::Compaction]);
-    assert_eq!(shares(&scheduler, &classes, Duration::ZERO).await.iter().sum::<u64>() / 100, 7);
+    assert_eq!(shares(&scheduler, &classes, Duration::ZERO).await.iter().sum::<u64>() / 100, 9);
     scheduler.set_need(Class::Sweep, 100e6);
     let shares = shares(&scheduler, &classes, Duration::from_secs(1)).await;
     assert!((100..115).contains(&shares[0]) && (12..15).contains(&shares[1]), "{shares:?}");

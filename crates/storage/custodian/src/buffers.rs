@@ -25,17 +25,18 @@ struct Idle {
 }
 
 impl BufferPool {
-    pub fn lend<T>(&self, work: impl FnOnce(&mut Buffers) -> T) -> T {
+    pub fn take(&self) -> Buffers {
         let idle = self.0.lock().buffers.pop();
-        let mut buffers = idle.unwrap_or_else(|| Buffers {
+        idle.unwrap_or_else(|| Buffers {
             block: AlignedBuffer::new(MAX_BLOCK_BYTES.next_multiple_of(HUGE_PAGE_BYTES)),
             scratch: buffer_for(MAX_CHUNK_BYTES),
-        });
-        let outcome = work(&mut buffers);
+        })
+    }
+
+    pub fn give_back(&self, buffers: Buffers) {
         let mut idle = self.0.lock();
         idle.buffers.push(buffers);
         idle.were_used = true;
-        outcome
     }
 
     /// Gives the memory back to the system, if none was used since the last call.

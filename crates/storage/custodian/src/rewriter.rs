@@ -10,11 +10,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::{BLOCK_BYTES, Queue};
 use keyfall_proto::keys::{Envelope, KeyError, Purpose};
 use keyfall_proto::store::StoreError;
-use keyfall_sched::{Class, Turn};
+use keyfall_sched::Class;
 use keyfall_store::format::footer::Listed;
 use keyfall_store::format::record::{Head, head_len};
 use keyfall_store::{
-    Amount, Block, Claim, Listing, Output, Place, PlacedKey, Rewritten, SegmentKey, Store,
+    Amount, Block, Claim, Listing, Output, Place, PlacedKey, Rewritten, SegmentKey,
 };
 
 use crate::buffers::{BufferPool, Buffers};
@@ -158,20 +158,35 @@ impl Rewriter {
         class: Class,
         pending: &Pending<'_>,
     ) -> Result<Vec<Rewritten>, RewriteError> {
-        let (store, output, amount) = (self.opener.store.clone(), output.clone(), transfer.amount);
-        let output_id = output.claim().info.name.id;
+        let (store, output, amount) = (&self.opener.store, output.clone(), transfer.amount);
+        let (name, block) = (transfer.source.listing.name, transfer.block.clone());
+        let start = output.first_offset() + transfer.bytes_before;
+        let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
         // So that a pause keeps what is written, the rest of the output is left blank.
         let is_skipped = match pending.steered.before_block(transfer.block.span.len()).await {
             Err(RewriteError::Paused) if !pending.is_empty() => true,
             allowed => allowed.map(|()| false)?,
         };
-        let turn = store.scheduler().turn(class, transfer.block.span.len()).await;
-        let pool = self.buffers.clone();
-        let job =
-            move || pool.lend(|buffers| transfer.run(&store, &output, buffers, &turn, is_skipped));
-        let Outcome { records, suspects, new_keys } =
-            self.opener.store.disk().run(Queue::Background, job).await?;
-        self.opener.store.keep_data_keys(output_id, &new_keys);
+        let turn = store.scheduler().turn(class, block.span.len()).await;
+        let (mut buffers, reader) = (self.buffers.take(), store.clone());
+        let (turn, outcome, mut buffers) = if is_skipped {
+            buffers.block[start % BLOCK_BYTES..][..amount.bytes as usize].fill(0);
+            (turn, Outcome::default(), buffers)
+        } else {
+            let read = move || {
+                let len = reader.read_block(name, &block, &mut buffers.block[READ_AT..], &turn)?;
+                io::Result::Ok((turn, len, buffers))
+            };
+            let (turn, len, mut buffers) = store.disk().run(Queue::BulkReads, read).await?;
+            let convert = move || (turn, transfer.convert(len, place, &mut buffers), buffers);
+            store.disk().run(Queue::Background, convert).await
+        };
+        let (pool, span) = (self.buffers.clone(), start..start + amount.bytes as usize);
+        let write =
+            move || output.write(&mut buffers.block, span, &turn).map(|()| pool.give_back(buffers));
+        store.disk().run(Queue::BulkWrites, write).await?;
+        let Outcome { records, suspects, new_keys } = outcome;
+        store.keep_data_keys(place.segment, &new_keys);
         for copy in suspects {
             self.opener.examine(copy.group, copy.entry.chunk, Purpose::Sweep).await.ok();
         }
@@ -181,30 +196,6 @@ impl Rewriter {
 }
 
 impl Transfer {
-    /// Reads, converts and writes as one job, since each change of threads costs more than a record. Blocks.
-    fn run(
-        self,
-        store: &Store,
-        output: &Output,
-        buffers: &mut Buffers,
-        turn: &Turn,
-        is_skipped: bool,
-    ) -> Result<Outcome, RewriteError> {
-        let start = output.first_offset() + self.bytes_before;
-        let span = start..start + self.amount.bytes as usize;
-        let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
-        let name = self.source.listing.name;
-        let outcome = if is_skipped {
-            buffers.block[start % BLOCK_BYTES..][..span.len()].fill(0);
-            Outcome::default()
-        } else {
-            let len = store.read_block(name, &self.block, &mut buffers.block[READ_AT..], turn)?;
-            self.convert(len, place, buffers)
-        };
-        output.write(&mut buffers.block, span, turn)?;
-        Ok(outcome)
-    }
-
     /// Turns the `len` bytes that were read into the records that go at `first`.
     ///
     /// Each record is moved to its slot, and finished there before the next is touched. So only the

@@ -11,7 +11,7 @@ use keyfall_sched::{Class, Turn};
 use crate::format::footer::{Entry, Listed};
 use crate::format::record::{Head, MAX_RECORD_BYTES};
 use crate::format::window::{Window, is_about_the_bytes};
-use crate::format::{SegmentId, SegmentName, buffer_for, read_aligned, scan};
+use crate::format::{SegmentId, SegmentName, buffer_for, scan};
 use crate::inventory::Phase;
 use crate::store::Store;
 
@@ -106,7 +106,8 @@ impl Store {
         live.extend(listed.iter().filter(is_live));
     }
 
-    /// Returns how much of `buffer` it filled, with zeroes for blocks that the disk refuses. Blocks.
+    /// Returns how much of `buffer` it filled, with zeroes for blocks that the disk refuses. For
+    /// `Queue::BulkReads`.
     pub fn read_block(
         &self,
         name: SegmentName,
@@ -114,19 +115,23 @@ impl Store {
         buffer: &mut [u8],
         turn: &Turn,
     ) -> io::Result<usize> {
-        let (file, start) =
-            (self.0.disk.open(&name.file_name(), Access::Direct)?, block.span.start);
-        let len = block.span.len();
-        match turn
-            .transfer(len, || read_aligned(&*file, buffer, start as u64, len).map(<[u8]>::len))
-        {
+        let file = self.0.disk.open(&name.file_name(), Access::Direct)?;
+        let base = block.span.start - block.span.start % BLOCK_BYTES;
+        let mut filled = 0;
+        let read = turn.transfer((block.span.end - base).next_multiple_of(BLOCK_BYTES), |part| {
+            if filled == part.start {
+                filled += file.read_at(&mut buffer[part], (base + filled) as u64)?;
+            }
+            io::Result::Ok(())
+        });
+        match read {
             Err(error) if is_about_the_bytes(&error) => {
                 let mut file = Window::new(&*file, name.id)?;
-                let bytes = file.get(block.span.clone()).unwrap_or_default();
-                buffer[start % BLOCK_BYTES..][..bytes.len()].copy_from_slice(bytes);
-                Ok(start % BLOCK_BYTES + bytes.len())
+                let bytes = file.get(base..block.span.end).unwrap_or_default();
+                buffer[..bytes.len()].copy_from_slice(bytes);
+                Ok(bytes.len())
             }
-            other => Ok(start % BLOCK_BYTES + other?),
+            other => other.map(|()| filled),
         }
     }
 
@@ -150,7 +155,7 @@ impl Store {
         for block in listing.blocks(|| self.0.scheduler.block_bytes()) {
             let turn = self.0.scheduler.turn(Class::Scrub, block.span.len()).await;
             let (store, listing) = (self.clone(), listing.clone());
-            let job = self.0.disk.run(Queue::Background, move || {
+            let job = self.0.disk.run(Queue::BulkReads, move || {
                 (store.scrub_block(&listing, &block, &mut buffer, &turn), buffer)
             });
             let found;

@@ -33,14 +33,14 @@ impl Claim {
         if !self.shared.inventory.lock().may_unlink(name.id) {
             return Ok(self.shared.inventory.lock().segment(name.id).is_none());
         }
-        let unlink = self.shared.run(Queue::Background, move |shared| {
+        let unlink = self.shared.run(Queue::BulkWrites, move |shared| {
             // Or a restart would find neither the source nor its count.
             if shared.inventory.lock().rewritten.contains_key(&name.key) {
                 shared.save_drops();
             }
             // Closed first, so that the blocks are freed on this thread and not on a client's.
             shared.files.remove(&name.id);
-            shared.disk.remove(&name.file_name())?;
+            shared.disk.remove_gradually(&name.file_name())?;
             shared.inventory.lock().forget(name.id);
             shared.data_keys.forget(name.id);
             shared.files.remove(&name.id);

@@ -55,7 +55,7 @@ impl Output {
     }
 
     /// Writes `span`, whose bytes lie in `buffer` from `span.start % BLOCK_BYTES` on. Each span
-    /// passes the door by itself, so that a fence never waits for a slow sweep. Blocks.
+    /// passes the door by itself, so that a fence never waits for a slow sweep. For `Queue::BulkWrites`.
     pub fn write(
         &self,
         buffer: &mut [u8],
@@ -71,9 +71,10 @@ impl Output {
         if last > 0 && !self.complete(&mut buffer[last..end], base + last, &span) {
             end = last;
         }
-        turn.transfer(span.len(), || {
-            let _pass = self.pass()?;
-            self.file.write_at(&buffer[start..end], (base + start) as u64).map_err(store_error)
+        let (bytes, start) = (&buffer[start..end], base + start);
+        turn.transfer(bytes.len(), |part| {
+            let (_pass, offset) = (self.pass()?, (start + part.start) as u64);
+            self.file.write_at(&bytes[part], offset).map_err(store_error)
         })
     }
 
@@ -100,7 +101,7 @@ impl Output {
     /// sources it still points at.
     pub async fn swap(self: &Arc<Self>, records: Vec<Rewritten>) -> Result<(), StoreError> {
         let (output, disk) = (self.clone(), &self.claim.shared.disk);
-        let sealed = disk.run(Queue::Background, move || output.seal(&records).map(|()| records));
+        let sealed = disk.run(Queue::Writes, move || output.seal(&records).map(|()| records));
         let records = sealed.await.inspect_err(|_| self.claim.shared.health.note_failure())?;
         for slice in records.chunks(ENTRIES_PER_LOCK) {
             self.move_index(slice)?;
