@@ -77,6 +77,7 @@ pub async fn inject(
         Kind::MissingMount | Kind::MissingMounts => {
             slips::miss_mounts(context, victims, rng).await?
         }
+        Kind::LateMount => slips::mount_late(context, node, rng).await?,
         Kind::WrongDisk => refusal::wrong_disk(context, node).await?,
         Kind::WrongBinary => refusal::wrong_binary(context, node).await?,
         Kind::OldBackup => slips::restore_old_backup(context, node, rng).await?,

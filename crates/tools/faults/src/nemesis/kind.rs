@@ -48,6 +48,8 @@ pub enum Kind {
     MissingMount,
     /// So do most storage nodes, at once
     MissingMounts,
+    /// It runs without its disk until it has settled, and gets it back when every node restarts
+    LateMount,
     /// It is started on another node's disk
     WrongDisk,
     /// It is started with the released binary
@@ -99,6 +101,7 @@ impl Kind {
         match self {
             Self::MissingMount
             | Self::MissingMounts
+            | Self::LateMount
             | Self::WrongDisk
             | Self::WrongBinary
             | Self::OldBackup
@@ -169,6 +172,7 @@ impl Kind {
                     | Self::HastyEviction
                     | Self::StalePair
                     | Self::MissingMounts
+                    | Self::LateMount
                     | Self::FullDisks
                     | Self::AllClocks
             )
@@ -196,6 +200,7 @@ impl Kind {
             Self::OldDisk
                 | Self::MissingMount
                 | Self::MissingMounts
+                | Self::LateMount
                 | Self::WrongDisk
                 | Self::OldBackup
         )

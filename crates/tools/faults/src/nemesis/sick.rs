@@ -1,7 +1,6 @@
 //! A node that runs but cannot do its work. It stays so until a whole job has finished beside it.
 //!
-//! A job must finish, or name the node, within a minute. Only a key node, which the cluster never evicts by
-//! itself, is mended once it is named.
+//! A job must finish, or name the node, within a minute. Nobody mends or evicts the node meanwhile.
 
 use std::convert::Infallible;
 use std::fs;
@@ -17,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::Kind;
 use super::inject::{cuts, draw_losses};
 use crate::cluster::sickness::{CHANGES, HANG, LOOKUPS, READS, SYNCS, SickDisk};
-use crate::cluster::{Node, Role, disk, network};
+use crate::cluster::{Node, disk, network};
 use crate::context::{Context, SWEPT_TENANTS};
 use crate::report::Problem;
 
@@ -185,9 +184,6 @@ async fn await_job(context: &Context<'_>, sick: &[Node]) {
         {
             context.note(format!("jobs name the sick node: {kind}: {advice}"));
             context.tally("sick nodes named", 1);
-            if sick.iter().all(|node| node.role != Role::Storage) {
-                return;
-            }
         }
     }
     context.tally("jobs that finished beside a sick node", (seen >= goal).into());

@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tokio::time::sleep;
 
+use super::Kind;
 use super::inject::draw_outage;
 use crate::backups::Backup;
 use crate::cluster::{Node, Role, disk};
@@ -32,15 +33,35 @@ pub async fn miss_mounts(context: &Context<'_>, nodes: &[Node], rng: &mut SmallR
     let cleanly = rng.random();
     try_join_all(nodes.iter().map(|node| end(node, cleanly))).await?;
     for (node, real_disk) in nodes.iter().zip(disks) {
-        if node.role != Role::Storage {
-            // It stays hidden beneath the mount, with whatever keys it was given.
-            take_disk(context, node).await?;
-        }
-        context.absent_disks.lock().remove(&real_disk);
-        disk::copy(&real_disk, &node.data_dir).await?;
-        std::fs::remove_dir_all(real_disk)?;
+        put_back(context, node, real_disk).await?;
     }
     Ok(())
+}
+
+/// By then every Raft group lists the stand-in, and no voter can recover without an answer for it.
+pub async fn mount_late(context: &Context<'_>, node: &Node, rng: &mut SmallRng) -> Result<()> {
+    let cluster = context.cluster;
+    super::await_every_node(context).await?;
+    cluster.stop(node).await?;
+    let real_disk = take_disk(context, node).await?;
+    super::recover(context, node, Kind::EmptyDisk).await?;
+    let restart = async {
+        cluster.kill_all().await?;
+        put_back(context, node, real_disk).await?;
+        sleep(draw_outage(rng)).await;
+        super::await_every_node(context).await
+    };
+    super::during(context, Kind::RestartAll, "restart-all", &cluster.nodes(), restart).await
+}
+
+async fn put_back(context: &Context<'_>, node: &Node, real_disk: PathBuf) -> Result<()> {
+    if node.role != Role::Storage {
+        // It stays hidden beneath the mount, with whatever keys it was given.
+        take_disk(context, node).await?;
+    }
+    context.absent_disks.lock().remove(&real_disk);
+    disk::copy(&real_disk, &node.data_dir).await?;
+    Ok(std::fs::remove_dir_all(real_disk)?)
 }
 
 /// Leaves the stopped node an empty data directory, and says where its files are now.

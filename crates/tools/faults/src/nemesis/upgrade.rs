@@ -31,7 +31,7 @@ struct Upgrade<'a> {
 /// Returns what the job that spans the upgrade destroyed.
 pub async fn run(context: &Context<'_>, released: &Path) -> Result<Destroyed> {
     let (rng, released_format) =
-        (SmallRng::seed_from_u64(context.round.seed), format(context).await?);
+        (SmallRng::seed_from_u64(context.round.seed), context.format().await?);
     let mut upgrade = Upgrade { context, released, released_format, rng };
     let incarnations_before = incarnations(context).await?;
     await_sweep_of_every_tenant(context).await;
@@ -84,7 +84,7 @@ impl Upgrade<'_> {
         context.cluster.cli.install(&context.round.keyfall);
         self.roll(&nodes, "upgrade", &context.round.keyfall).await?;
         let has_risen = async || {
-            let format = format(context).await?;
+            let format = context.format().await?;
             ensure!(format > self.released_format, "it is {format}");
             Ok(())
         };
@@ -112,7 +112,7 @@ impl Upgrade<'_> {
     }
 
     async fn confirm_released_format(&self) -> Result<()> {
-        let format = format(self.context).await?;
+        let format = self.context.format().await?;
         if format != self.released_format {
             let detail = format!("the format is {format} while a node runs the released binary");
             self.context.find(Problem::BadUpgrade, detail);
@@ -125,12 +125,6 @@ impl Upgrade<'_> {
         nodes.shuffle(&mut self.rng);
         nodes
     }
-}
-
-/// The first release does not name its format.
-async fn format(context: &Context<'_>) -> Result<u64> {
-    let ask = async || context.cluster.cli.json::<serde_json::Value>("status").await;
-    Ok(context.eventually("`status`", ask).await?["format"].as_u64().unwrap_or(1))
 }
 
 async fn incarnations(context: &Context<'_>) -> Result<BTreeMap<String, u64>> {
