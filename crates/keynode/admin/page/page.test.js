@@ -132,13 +132,17 @@ test("names stay text", async () => {
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
-test("c14: who revoked a key is found behind any number of newer entries", async () => {
+test("c14: on a phone, who revoked a key and when is found behind any number of newer entries", async () => {
   for (let order = 0; order < 20; order++) keyfall("sweep resume acme");
   const page = await signIn();
   await page.locator("#tenants").getByRole("link", { name: "acme" }).click();
+  await page.setViewportSize({ width: 390, height: 740 });
   const audit = page.locator("#audit");
   await audit.getByText("sweep-resume").first().waitFor();
-  assert.match(await page.locator("#keys").innerText(), /destroyed.*admin/s);
+  const revokedAt = JSON.parse(keyfall("key list acme --json"))[1].revoked_at.slice(0, 19).replace("T", " ");
+  await page.locator("#keys tr", { hasText: "destroyed" }).getByText(`${revokedAt} by admin`).waitFor();
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  if (process.env.SCREENSHOT) await page.locator("#keys").screenshot({ path: `${process.env.SCREENSHOT}.keys.png` });
   await page.getByRole("button", { name: "Older" }).click();
   await audit.getByText("revoke", { exact: true }).first().waitFor();
   assert.doesNotMatch(await audit.innerText(), /unwrap/);
@@ -211,4 +215,18 @@ test("c15: the figures of a frozen key node are marked as old, wherever the page
   if (process.env.SCREENSHOT) await page.screenshot({ path: `${process.env.SCREENSHOT}.old.png` });
   process.kill(keyNode().pid, "SIGCONT");
   await warning.waitFor({ state: "hidden" });
+});
+
+test("c15: so are those of a key node that has no leader, or is dead", async () => {
+  const page = await signIn();
+  await page.locator("#nodes .node").last().waitFor();
+  keyfall("dev stop key-2 --kill --dir .");
+  keyfall("dev stop key-3 --kill --dir .");
+  const warning = page.getByText("These figures are old");
+  await warning.waitFor();
+  keyfall("dev start key-2 --no-wait --dir .");
+  keyfall("dev start key-3 --dir .");
+  await warning.waitFor({ state: "hidden" });
+  keyfall("dev stop key-1 --kill --dir .");
+  await warning.waitFor();
 });

@@ -210,9 +210,9 @@ export function showKeys(keys) {
       String(key.version),
       badge(key.state, KEY_TONES[key.state]),
       time(key.destroyed_at ?? key.revoked_at ?? key.created_at),
-      key.revoked_by ?? "",
+      key.revoked_at ? [time(key.revoked_at), key.revoked_by ?? []].flat().join(" by ") : "",
     ]);
-  show("keys", table(["Version", "State", "Since (UTC)", "Revoked by"], rows, "None."));
+  show("keys", table(["Version", "State", "Since (UTC)", "Revoked (UTC)"], rows, "None."));
 }
 
 /** @type {(all: CertificateSummary[], save: (certificate: CertificateSummary, html: boolean) => void) => void} */
