@@ -69,6 +69,25 @@ def test_c2_conditions_and_ranges(tenant: Tenant, s3: S3Client) -> None:
         assert raw.send_signed(tenant, "PUT", KEY, headers).status == status, headers
 
 
+def test_c2_a_write_is_refused_rather_than_done_without_its_range_or_condition(
+    tenant: Tenant, s3: S3Client
+) -> None:
+    s3.put_object(Bucket="data", Key="key", Body=b"original")
+    for method, headers, status in [
+        ("PUT", {"Content-Range": "bytes 5-7/8"}, 400),
+        ("PUT", {"Content-Range": "bytes 0-2/8"}, 400),
+        ("PUT", {"If-Match": ""}, 400),
+        ("PUT", {"X-Amz-If-Match-Size": "99"}, 501),
+        ("DELETE", {"If-Match": ""}, 400),
+        ("DELETE", {"X-Amz-If-Match-Size": ""}, 400),
+        ("DELETE", {"X-Amz-If-Match-Last-Modified-Time": ""}, 400),
+    ]:
+        assert raw.send_signed(tenant, method, KEY, headers, b"new").status == status, headers
+    assert s3.get_object(Bucket="data", Key="key")["Body"].read() == b"original"
+    whole = {"Content-Range": "bytes 0-2/3"}
+    assert raw.send_signed(tenant, "PUT", KEY, whole, b"new").status == 200
+
+
 def test_a12_c2_c3_an_objects_headers_come_back_as_sent(tenant: Tenant, s3: S3Client) -> None:
     for expires in (PAST, "0"):
         headers = {

@@ -39,6 +39,15 @@ pub(super) fn check_body_size(size: u64) -> S3Result {
     Ok(())
 }
 
+/// A client that resumes an upload sends only the rest, which must not replace the object.
+fn check_is_whole(headers: &HeaderMap, size: u64) -> S3Result {
+    let whole = || format!("bytes 0-{}/{size}", size.saturating_sub(1));
+    if headers.get("content-range").is_some_and(|range| *range != whole()) {
+        return Err(s3_error!(InvalidRequest, "A PUT replaces the whole object. Use parts."));
+    }
+    Ok(())
+}
+
 impl Caller {
     pub(super) async fn put_object(
         self,
@@ -46,6 +55,7 @@ impl Caller {
     ) -> Reply<PutObjectOutput> {
         let S3Request { input, headers, .. } = request;
         let offered = Offered::new(&headers, input.body)?;
+        check_is_whole(&headers, offered.size)?;
         let attributes = attributes::from_headers(&headers, &self.backend.member)?;
         if offered.size > MAX_CHUNK_BYTES as u64 {
             // Worth a call, to spare the client a long upload to no bucket.

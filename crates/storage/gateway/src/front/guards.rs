@@ -130,8 +130,13 @@ fn refuse_lacking(head: &Parts) -> S3Result {
         // The write must not go ahead whatever these say.
         if (name == "if-unmodified-since" && !head.method.is_safe())
             || (name == "if-none-match" && head.method == Method::DELETE)
+            || (name.as_str().starts_with("x-amz-if-match") && head.method == Method::PUT)
         {
             return Err(lacking(format_args!("{name} in this request")));
+        }
+        // Elsewhere an empty header counts as absent, which would make this write unconditional.
+        if value.is_empty() && !head.method.is_safe() && name.as_str().contains("if-match") {
+            return Err(s3_error!(InvalidArgument, "The {name} header is empty."));
         }
         if name == "x-amz-acl"
             && !matches!(value.as_bytes(), b"" | b"private" | b"bucket-owner-full-control")
