@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
+use crate::api::Http;
 use crate::assert_says;
 use crate::common::{Cluster, eventually};
 
@@ -75,6 +76,8 @@ async fn c11_status_says_why_requests_fail() {
     cluster.dev("stop storage-2");
     cluster.dev("stop storage-3");
     assert_eq!(client.get("data", "0", None).await.unwrap_err().status(), Some(503));
+    // What the alert `KeyfallRequestsFailing` goes by.
+    assert!(Http::to(&cluster, "storage-1", true).metric("s3_failures_total") > 0.0);
     eventually("both problems", || {
         let said = cluster.run("status");
         (said.contains("[no-quorum]") && said.contains("[requests-failing storage-1]"))
