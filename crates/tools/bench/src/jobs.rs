@@ -19,7 +19,7 @@ pub trait Jobs: Sync {
     async fn start(&self, tenant: &str) -> Result<()>;
 
     /// The progress of the tenant's latest job, which `start` joins if it is still open.
-    async fn progress(&self, tenant: &str) -> Result<Progress>;
+    async fn progress(&self, tenant: &str) -> Result<JobProgress>;
 
     /// Sets `range_split_bytes` to this share of its default, and `delete_grace`.
     async fn age(&self, _range_scale: f64, _delete_grace: Duration) -> Result<()> {
@@ -33,7 +33,7 @@ pub trait Jobs: Sync {
 
 /// Totals of one job so far, over all nodes.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Progress {
+pub struct JobProgress {
     pub phase: String,
     pub destroyed: bool,
     pub bytes_rewritten: u64,
@@ -44,7 +44,7 @@ pub struct Progress {
     pub node_bytes_per_s: Vec<f64>,
 }
 
-impl Progress {
+impl JobProgress {
     /// Leaves out the work that `earlier` had already counted.
     fn since(self, earlier: &Self) -> Self {
         let earlier_calls = earlier.key_calls.unwrap_or(0);
@@ -68,7 +68,7 @@ pub struct Job {
     pub phases: Vec<(String, f64)>,
     /// Bytes rewritten by each time.
     pub samples: Vec<(f64, u64)>,
-    pub last: Progress,
+    pub last: JobProgress,
     pub failure: Option<String>,
 }
 
@@ -115,7 +115,7 @@ impl Job {
         self.revoked_s = started.elapsed().as_secs_f64();
         self.phases.push(("revoke".into(), 0.0));
         self.samples.push((self.revoked_s, 0));
-        let mut inherited = (!joins).then(Progress::default);
+        let mut inherited = (!joins).then(JobProgress::default);
         loop {
             // A failed poll is no failed job: the control leader may be killed on purpose.
             if let Ok(progress) = api.progress(tenant).await {
@@ -129,7 +129,7 @@ impl Job {
         }
     }
 
-    fn note(&mut self, progress: Progress, now_s: f64) {
+    fn note(&mut self, progress: JobProgress, now_s: f64) {
         if !progress.destroyed
             && self.phases.last().is_none_or(|(phase, _)| *phase != progress.phase)
         {
@@ -161,9 +161,9 @@ mod tests {
             Ok(())
         }
 
-        async fn progress(&self, _: &str) -> Result<Progress> {
+        async fn progress(&self, _: &str) -> Result<JobProgress> {
             let (bytes_rewritten, destroyed) = self.0.lock().unwrap().next().unwrap();
-            Ok(Progress { bytes_rewritten, destroyed, ..Progress::default() })
+            Ok(JobProgress { bytes_rewritten, destroyed, ..JobProgress::default() })
         }
     }
 

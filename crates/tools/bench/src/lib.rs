@@ -13,7 +13,7 @@ mod target;
 mod timing;
 
 pub use args::Args;
-pub use jobs::{Jobs, Progress};
+pub use jobs::{JobProgress, Jobs};
 pub use target::Tenant;
 
 use args::Command;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::http::{Method, StatusCode, Uri};
 use bytes::Bytes;
 use clap::Parser;
-use keyfall_bench::{Args, Jobs, Progress};
+use keyfall_bench::{Args, JobProgress, Jobs};
 use parking_lot::Mutex;
 
 const KEYS: &str = r#"{"access_key": "a", "secret_key": "s"}"#;
@@ -33,7 +33,7 @@ impl Jobs for NoJobs {
         anyhow::bail!("this store has no keys")
     }
 
-    async fn progress(&self, _: &str) -> anyhow::Result<Progress> {
+    async fn progress(&self, _: &str) -> anyhow::Result<JobProgress> {
         anyhow::bail!("this store has no keys")
     }
 }

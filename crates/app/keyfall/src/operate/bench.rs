@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keyfall_admin::bodies::Which;
-use keyfall_bench::Progress;
+use keyfall_bench::JobProgress;
 use keyfall_proto::operator::{ClusterStatus, Phase};
 use keyfall_proto::settings::{Settings, SettingsChange};
 
@@ -34,9 +34,9 @@ impl keyfall_bench::Jobs for Jobs<'_> {
         reprotect::start(self.api()?, Which::Named(vec![tenant.into()]), true).await.map(drop)
     }
 
-    async fn progress(&self, tenant: &str) -> Result<Progress> {
+    async fn progress(&self, tenant: &str) -> Result<JobProgress> {
         let status = status::of(self.api()?, tenant).await?;
-        Ok(Progress {
+        Ok(JobProgress {
             phase: output::word(&status.phase),
             destroyed: status.phase == Phase::Done,
             bytes_rewritten: status.bytes_done,

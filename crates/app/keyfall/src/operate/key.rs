@@ -8,7 +8,7 @@ use keyfall_proto::operator::{KeyChange, KeyInfo, Phase, quoted};
 use keyfall_types::{KeyVersion, Timestamp};
 
 use super::blockers::not_safe_yet;
-use super::progress::{self, Progress};
+use super::progress::{self, ProgressDisplay};
 use super::{Session, TenantsArg, keys, patiently, tenant_name, versions};
 use crate::client::{Api, tenant_path};
 use crate::output::{self, Output};
@@ -156,7 +156,7 @@ async fn destroy(api: &Api, args: DestroyArgs, session: &Session) -> Result<()> 
     }
     let path = tenant_path(tenant, "/destroy");
     let mut result = api.post::<Vec<KeyInfo>>(&path, &order).await;
-    let mut progress = Progress::new();
+    let mut progress = ProgressDisplay::new();
     // Each refusal is audited, so the wait is spent asking for the status instead.
     while *wait && not_safe_yet(&result).is_some() {
         progress.pause().await;

@@ -8,7 +8,7 @@ use keyfall_proto::operator::{LostRange, NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
 
 use super::blockers::describe;
-use super::progress::Progress;
+use super::progress::ProgressDisplay;
 use super::{Session, patiently};
 use crate::client::{Api, escaped};
 use crate::output::{self, bytes};
@@ -142,7 +142,7 @@ async fn change(name: &str, action: NodeAction, wait: bool, session: &Session) -
         session.naming_blockers(&format!("going on without {name}"), changed)?;
     let under_way =
         |node: &NodeInfo| matches!(node.state, NodeState::Draining | NodeState::Evicting);
-    let (mut progress, at_first) = (Progress::new(), node.groups + node.ranges);
+    let (mut progress, at_first) = (ProgressDisplay::new(), node.groups + node.ranges);
     while wait && under_way(&node) {
         let mut lines =
             vec![format!("{} groups and {} ranges left to move", node.groups, node.ranges)];

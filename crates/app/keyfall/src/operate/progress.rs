@@ -14,14 +14,14 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const LINE_INTERVAL: Duration = Duration::from_secs(10);
 
-pub struct Progress {
+pub struct ProgressDisplay {
     bar: ProgressBar,
     started: Instant,
     /// The last state that was printed as lines, and when.
     printed: Option<(String, Instant)>,
 }
 
-impl Progress {
+impl ProgressDisplay {
     pub fn new() -> Self {
         let style =
             ProgressStyle::with_template("{prefix} {wide_bar} {percent:>3}% {elapsed}\n{msg}");
@@ -54,7 +54,7 @@ impl Progress {
     }
 }
 
-impl Drop for Progress {
+impl Drop for ProgressDisplay {
     fn drop(&mut self) {
         self.bar.finish_and_clear();
     }
@@ -69,7 +69,7 @@ fn unknown_bytes(status: &TenantStatus) -> u64 {
 pub async fn follow(
     api: &Api,
     tenant: &str,
-    progress: &mut Progress,
+    progress: &mut ProgressDisplay,
     enough: impl Fn(&TenantStatus) -> bool,
 ) -> Result<TenantStatus> {
     loop {

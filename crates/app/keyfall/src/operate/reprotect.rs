@@ -8,7 +8,7 @@ use keyfall_admin::bodies::{ApiError, Reprotect, Which};
 use keyfall_proto::operator::{KeyChange, Phase, TenantStatus, TenantSummary, quoted};
 use keyfall_types::Timestamp;
 
-use super::progress::{self, Progress};
+use super::progress::{self, ProgressDisplay};
 use super::{Session, TenantsArg, certificate, dry_run, key, patiently, status, versions};
 use crate::client::{Api, Refused};
 use crate::exit;
@@ -139,7 +139,7 @@ fn warn_of_kept_versions(KeyChange { tenant, kept_versions, .. }: &KeyChange) {
 /// Shows the job's progress, and then its certificate.
 pub(super) async fn finish_one(api: &Api, tenant: &str, out: Output) -> Result<()> {
     let ended = |status: &TenantStatus| status.phase == Phase::Done || is_put_off(status);
-    let done = progress::follow(api, tenant, &mut Progress::new(), ended).await?;
+    let done = progress::follow(api, tenant, &mut ProgressDisplay::new(), ended).await?;
     refuse_if_put_off(&done)?;
     let signed =
         patiently(async || certificate::fetch(api, tenant, done.certificate).await).await?;
@@ -169,7 +169,7 @@ fn refuse_if_put_off(status: &TenantStatus) -> Result<()> {
 
 async fn finish_many(api: &Api, changes: &[KeyChange], out: Output) -> Result<()> {
     let ours: BTreeSet<_> = changes.iter().map(|change| &change.tenant).collect();
-    let mut progress = Progress::new();
+    let mut progress = ProgressDisplay::new();
     let finished = loop {
         let mut tenants: Vec<TenantSummary> = patiently(async || api.get("/tenants").await).await?;
         tenants.retain(|summary| ours.contains(&summary.tenant));

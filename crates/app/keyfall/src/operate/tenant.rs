@@ -6,7 +6,7 @@ use keyfall_proto::operator::{AccessKeyInfo, TenantStatus, TenantSummary, quoted
 use keyfall_proto::quota::{Quota, TenantUsage};
 use keyfall_proto::view::Deletion;
 
-use super::progress::{self, Progress};
+use super::progress::{self, ProgressDisplay};
 use super::{Session, reprotect, status, tenant_name};
 use crate::client::{Api, escaped, tenant_path};
 use crate::{exit, output};
@@ -141,7 +141,8 @@ async fn delete(api: &Api, tenant: &str, yes: bool, session: &Session) -> Result
     session.naming_blockers("the deletion", begun)?;
     eprintln!("The deletion goes on if you interrupt this. The same command follows it again.");
     let is_over = |status: &TenantStatus| status.deletion != Some(Deletion::Emptying);
-    if progress::follow(api, tenant, &mut Progress::new(), is_over).await?.deletion.is_none() {
+    if progress::follow(api, tenant, &mut ProgressDisplay::new(), is_over).await?.deletion.is_none()
+    {
         return Err(exit::not_safe_yet(format!(
             "a version was locked just as the deletion began, so it has stopped. Other objects may be \
              gone, and the access keys are revoked: `keyfall access-key add {} --release-locks` makes one",

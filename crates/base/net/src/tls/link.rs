@@ -17,7 +17,7 @@ use tokio_rustls::client::TlsStream;
 
 use super::resolve::Resolver;
 use super::socket::{Pulse, Socket};
-use super::stream::{Outbox, Writer, read_frame};
+use super::stream::{SendQueue, Writer, read_frame};
 use super::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WRITE_BATCH_BYTES};
 use crate::frame::{self, Frame};
 use crate::net::{Host, Ping};
@@ -52,7 +52,7 @@ pub(super) struct Link {
     state: Mutex<State>,
     /// Known once the link has connected.
     version: SetOnce<FormatVersion>,
-    outbox: Outbox,
+    send_queue: SendQueue,
     pulse: Pulse,
     /// The pulse when the latest call began.
     asked_at_pulse: Mutex<u64>,
@@ -76,7 +76,7 @@ impl Call {
     }
 
     pub async fn finish(mut self, request: Frame) -> Reply {
-        self.link.outbox.send(request.with_id(self.id)).await;
+        self.link.send_queue.send(request.with_id(self.id)).await;
         (&mut self.reply).await.unwrap_or(Err(RpcError::Broken))
     }
 }
@@ -104,12 +104,12 @@ impl Link {
         route: Route,
         identity: Identity,
     ) -> (Arc<Self>, Call) {
-        let (outbox, writer) = Outbox::new();
+        let (send_queue, writer) = SendQueue::new();
         let link = Arc::new(Self {
             route,
             state: Mutex::new(State::Open { last_id: PING_ID, waiting: HashMap::new() }),
             version: SetOnce::new(),
-            outbox,
+            send_queue,
             pulse: Pulse::default(),
             asked_at_pulse: Mutex::new(0),
             used: Notify::new(),
@@ -241,7 +241,7 @@ impl Link {
     async fn expect_pulse_after(&self, before: u64) -> io::Result<()> {
         let ping = self.version.wait().await.coding(|| Frame::request(Ping, None));
         let ping = ping.map_err(io::Error::other)?.with_id(PING_ID);
-        let _ = timeout(WATCH_INTERVAL, self.outbox.send(ping)).await;
+        let _ = timeout(WATCH_INTERVAL, self.send_queue.send(ping)).await;
         // Counted in intervals, not by a deadline, so that a pause of this process is not blamed.
         for _ in 0..SILENT_INTERVALS {
             sleep(WATCH_INTERVAL).await;

@@ -16,7 +16,7 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::socket::{Pulse, Socket};
-use super::stream::{Outbox, read_frame};
+use super::stream::{SendQueue, read_frame};
 use super::{
     HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WELCOME, WRITE_BATCH_BYTES,
 };
@@ -128,7 +128,7 @@ impl Connection {
         own: watch::Receiver<Identity>,
     ) -> io::Result<()> {
         let (mut incoming, mut outgoing) = tokio::io::split(stream);
-        let (outbox, mut writer) = Outbox::new();
+        let (send_queue, mut writer) = SendQueue::new();
         let count = |frame: &Frame| {
             self.host.count_sent(self.lane, frame);
             true
@@ -136,7 +136,7 @@ impl Connection {
         tokio::select! {
             biased;
             ended = writer.run(&mut outgoing, count) => ended,
-            ended = self.serve_requests(&mut incoming, outbox) => ended,
+            ended = self.serve_requests(&mut incoming, send_queue) => ended,
             () = self.until_abandoned() => Ok(()),
             () = self.until_distrusted(own) => Ok(()),
         }
@@ -145,17 +145,17 @@ impl Connection {
     async fn serve_requests(
         &self,
         incoming: &mut (impl AsyncRead + Unpin),
-        outbox: Outbox,
+        send_queue: SendQueue,
     ) -> io::Result<()> {
         let mut transit = Transit::default();
         loop {
             // A caller that does not read its replies is not read from.
-            outbox.has_room().await;
+            send_queue.has_room().await;
             let (id, payload) = read_frame(incoming).await?;
             // Refusing, not waiting: a waiting call could be the one that running handlers need.
             let cost = payload.len().max(LEAST_CALL_BYTES) as u32;
             let Ok(permit) = self.in_flight.clone().try_acquire_many_owned(cost) else {
-                outbox.send(Frame::refusal(RpcError::Overloaded).with_id(id)).await;
+                send_queue.send(Frame::refusal(RpcError::Overloaded).with_id(id)).await;
                 continue;
             };
             let (version, head) = (self.version, || frame::split_request(&payload).ok());
@@ -163,7 +163,7 @@ impl Connection {
             let timing = deadline.map(|deadline| (transit.due(deadline), deadline));
             // A key node's call is part of work that was admitted already.
             let lane = if self.carries_load() { self.lane } else { Lane::Consensus };
-            let (host, peer, outbox) = (self.host.clone(), self.peer, outbox.clone());
+            let (host, peer, send_queue) = (self.host.clone(), self.peer, send_queue.clone());
             self.host.spawn(async move {
                 let admit = |(due, deadline)| host.shedder.admit(peer.node, lane, due, deadline);
                 let reply = timing.map_or(Ok(()), admit);
@@ -173,7 +173,7 @@ impl Connection {
                     Ok(reply) => reply.await,
                     Err(refusal) => Frame::refusal(refusal),
                 };
-                outbox.send(reply.with_id(id)).await;
+                send_queue.send(reply.with_id(id)).await;
                 drop(permit);
             });
         }

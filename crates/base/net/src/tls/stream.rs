@@ -9,7 +9,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::frame::{self, Frame, HEADER_BYTES, MAX_FRAME_BYTES};
 
-const OUTBOX_BYTES: usize = 2 * MAX_FRAME_BYTES;
+const SEND_QUEUE_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// What a queued frame costs beyond its bytes, so that tiny ones are bounded too.
 const FRAME_OVERHEAD_BYTES: usize = 256;
 const FRAMES_PER_WRITE: usize = 64;
@@ -36,18 +36,18 @@ pub(super) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Resul
 
 /// Frames on their way to a socket, bounded in bytes.
 #[derive(Clone)]
-pub(super) struct Outbox {
+pub(super) struct SendQueue {
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
 }
 
-/// The end of an [`Outbox`] that writes.
+/// The end of an [`SendQueue`] that writes.
 pub(super) struct Writer(mpsc::UnboundedReceiver<Queued>);
 
-impl Outbox {
+impl SendQueue {
     pub fn new() -> (Self, Writer) {
         let (queue, queued) = mpsc::unbounded_channel();
-        (Self { queue, room: Arc::new(Semaphore::new(OUTBOX_BYTES)) }, Writer(queued))
+        (Self { queue, room: Arc::new(Semaphore::new(SEND_QUEUE_BYTES)) }, Writer(queued))
     }
 
     /// Waits for room. The frame is dropped if the connection has ended.

@@ -23,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::Front;
-use super::slow_clients::Impatient;
+use super::slow_clients::WriteTimeout;
 use crate::config::TlsSource;
 use crate::panics::contain;
 
@@ -81,7 +81,7 @@ impl Server {
     /// A failure is the client's affair, and ends only its connection.
     async fn connect(&self, stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let stream = Impatient::new(stream, self.front.limits.client_timeout);
+        let stream = WriteTimeout::new(stream, self.front.limits.client_timeout);
         let Some(tls) = &self.tls else { return self.converse(stream).await };
         let handshake =
             timeout(self.front.limits.client_timeout, TlsAcceptor::from(tls()).accept(stream));

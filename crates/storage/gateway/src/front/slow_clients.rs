@@ -44,18 +44,18 @@ impl Allowance {
 }
 
 /// A stream whose writes fail when the peer reads too slowly.
-pub(super) struct Impatient<S> {
+pub(super) struct WriteTimeout<S> {
     stream: S,
     allowance: Allowance,
 }
 
-impl<S> Impatient<S> {
+impl<S> WriteTimeout<S> {
     pub fn new(stream: S, timeout: Duration) -> Self {
         Self { stream, allowance: Allowance::new(timeout) }
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Impatient<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for WriteTimeout<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -65,7 +65,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Impatient<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Impatient<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for WriteTimeout<S> {
     fn poll_write(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -114,7 +114,7 @@ mod tests {
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
         });
-        Impatient::new(near, Duration::from_secs(30)).write_all(&vec![0; 1 << 20]).await
+        WriteTimeout::new(near, Duration::from_secs(30)).write_all(&vec![0; 1 << 20]).await
     }
 
     #[tokio::test(start_paused = true)]

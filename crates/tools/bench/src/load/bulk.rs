@@ -77,15 +77,15 @@ pub async fn confirm_preloaded(target: &Target, dataset: &Dataset) -> Result<()>
 }
 
 pub async fn read_back(target: &Target, plan: &Plan) -> Checks {
-    let Plan { args, dataset, ledger, .. } = plan;
+    let Plan { args, dataset, known_writes, .. } = plan;
     let was_used = |&object: &u64| {
-        args.preload || args.reads > 0.0 || ledger.newest(object) > PRELOADED_GENERATION
+        args.preload || args.reads > 0.0 || known_writes.newest(object) > PRELOADED_GENERATION
     };
     let latest = dataset
         .own_objects()
         .filter(was_used)
-        .map(|object| (dataset.place(object), None, ledger.newest(object)..=u64::MAX));
-    let lasting = ledger
+        .map(|object| (dataset.place(object), None, known_writes.newest(object)..=u64::MAX));
+    let lasting = known_writes
         .take_lasting()
         .into_iter()
         .map(|write| (write.place, write.version_id, write.generation..=write.generation));

@@ -4,7 +4,7 @@ mod aging;
 mod bulk;
 mod choice;
 mod dataset;
-mod ledger;
+mod known_writes;
 mod sender;
 mod transfer;
 
@@ -24,7 +24,7 @@ use crate::jobs::{self, Jobs};
 use crate::results::Results;
 use crate::target::Target;
 use dataset::Dataset;
-use ledger::Ledger;
+use known_writes::KnownWrites;
 use sender::{Plan, Sender};
 
 /// The run's common start, on the wall clock and on this machine's steady clock.
@@ -77,7 +77,12 @@ pub async fn run(args: &RunArgs, api: &dyn Jobs) -> Result<Results> {
         bulk::confirm_preloaded(&target, &dataset).await?;
     }
     let (clock, cpu_before) = (Clock::new(args.start_at)?, cpu_time_s());
-    let plan = Arc::new(Plan { args: args.clone(), ledger: Ledger::new(&dataset), dataset, clock });
+    let plan = Arc::new(Plan {
+        args: args.clone(),
+        known_writes: KnownWrites::new(&dataset),
+        dataset,
+        clock,
+    });
     let threads = (0..plan.threads()).map(|thread| {
         let plan = plan.clone();
         tokio::task::spawn_blocking(move || Sender::run_thread(plan, thread))

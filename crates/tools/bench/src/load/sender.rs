@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Clock;
 use super::dataset::Dataset;
-use super::ledger::{LastingWrite, Ledger};
+use super::known_writes::{KnownWrites, LastingWrite};
 use super::transfer::{self, Failure};
 use crate::args::{RunArgs, WriteTo};
 use crate::results::{Results, Second, Tally};
@@ -30,7 +30,7 @@ const CLAIM_ATTEMPTS: usize = 16;
 pub struct Plan {
     pub args: RunArgs,
     pub dataset: Dataset,
-    pub ledger: Ledger,
+    pub known_writes: KnownWrites,
     pub clock: Clock,
 }
 
@@ -58,7 +58,7 @@ impl Plan {
 }
 
 #[derive(Clone, Copy)]
-struct Order {
+struct PlannedRequest {
     scheduled: Instant,
     is_write: bool,
     for_small_tenant: bool,
@@ -106,14 +106,14 @@ impl Sender {
             if elapsed_s >= self.plan.args.duration.as_secs_f64() {
                 break;
             }
-            let order = self.draw(self.plan.clock.start + Duration::from_secs_f64(elapsed_s));
-            sleep_until(order.scheduled).await;
+            let planned = self.draw(self.plan.clock.start + Duration::from_secs_f64(elapsed_s));
+            sleep_until(planned.scheduled).await;
             while under_way.try_join_next().is_some() {}
             if under_way.len() < MAX_UNDER_WAY_PER_THREAD {
                 let sender = self.clone();
-                under_way.spawn_local(async move { sender.send(order).await });
+                under_way.spawn_local(async move { sender.send(planned).await });
             } else {
-                self.count_error(order, "TooManyUnderWay");
+                self.count_error(planned, "TooManyUnderWay");
             }
         }
         under_way.join_all().await;
@@ -134,26 +134,31 @@ impl Sender {
         loops.join_all().await;
     }
 
-    fn draw(&self, scheduled: Instant) -> Order {
+    fn draw(&self, scheduled: Instant) -> PlannedRequest {
         let (RunArgs { reads, writes, .. }, others) = (&self.plan.args, self.plan.others());
         let mut rng = self.rng.borrow_mut();
         let is_write = rng.random_bool(writes / (reads + writes));
-        Order { scheduled, is_write, for_small_tenant: rng.random_bool(others / (1.0 + others)) }
+        PlannedRequest {
+            scheduled,
+            is_write,
+            for_small_tenant: rng.random_bool(others / (1.0 + others)),
+        }
     }
 
-    async fn send(&self, order: Order) {
-        let outcome = if order.is_write { self.write(order).await } else { self.read(order).await };
+    async fn send(&self, planned: PlannedRequest) {
+        let outcome =
+            if planned.is_write { self.write(planned).await } else { self.read(planned).await };
         match outcome {
-            Ok(bytes) => self.tally(order, |tally| {
+            Ok(bytes) => self.tally(planned, |tally| {
                 tally.bytes += bytes;
                 match bytes {
-                    ..=MAX_TIMED_BYTES => tally.latency.record(order.scheduled.elapsed()),
+                    ..=MAX_TIMED_BYTES => tally.latency.record(planned.scheduled.elapsed()),
                     _ => tally.large += 1,
                 }
             }),
-            Err(Failure::Error(error)) => self.count_error(order, &error_label(&error)),
+            Err(Failure::Error(error)) => self.count_error(planned, &error_label(&error)),
             Err(Failure::Wrong(problem)) => {
-                self.count_error(order, "WrongAnswer");
+                self.count_error(planned, "WrongAnswer");
                 let checks = &mut self.results.borrow_mut().checks;
                 checks.wrong_answers += 1;
                 checks.note(problem);
@@ -161,26 +166,26 @@ impl Sender {
         }
     }
 
-    async fn read(&self, order: Order) -> Result<u64, Failure> {
-        let Plan { args, dataset, ledger, .. } = &*self.plan;
+    async fn read(&self, planned: PlannedRequest) -> Result<u64, Failure> {
+        let Plan { args, dataset, known_writes, .. } = &*self.plan;
         let object =
-            dataset.draw_read(&mut *self.rng.borrow_mut(), args.keys, order.for_small_tenant);
+            dataset.draw_read(&mut *self.rng.borrow_mut(), args.keys, planned.for_small_tenant);
         let place = dataset.place(object);
-        let generations = ledger.newest(object)..=u64::MAX;
+        let generations = known_writes.newest(object)..=u64::MAX;
         let content =
             transfer::read(&self.target.client(place.tenant), &place, None, generations).await?;
-        ledger.saw(object, content.generation());
+        known_writes.saw(object, content.generation());
         Ok(content.size())
     }
 
-    async fn write(&self, order: Order) -> Result<u64, Failure> {
-        let Plan { args, dataset, ledger, clock } = &*self.plan;
+    async fn write(&self, planned: PlannedRequest) -> Result<u64, Failure> {
+        let Plan { args, dataset, known_writes, clock } = &*self.plan;
         let draw =
-            || dataset.draw_write(&mut *self.rng.borrow_mut(), args.keys, order.for_small_tenant);
+            || dataset.draw_write(&mut *self.rng.borrow_mut(), args.keys, planned.for_small_tenant);
         let attempts = if args.write_to == WriteTo::Existing { CLAIM_ATTEMPTS } else { 0 };
         let existing =
-            std::iter::repeat_with(draw).take(attempts).find(|&object| ledger.claim(object));
-        let generation = ledger.next_generation(clock.unix_us(order.scheduled));
+            std::iter::repeat_with(draw).take(attempts).find(|&object| known_writes.claim(object));
+        let generation = known_writes.next_generation(clock.unix_us(planned.scheduled));
         let place = match existing {
             Some(object) => dataset.place(object),
             None => dataset.new_place(dataset.tenant_of(draw()), generation, args.write_to),
@@ -191,33 +196,37 @@ impl Sender {
         if let Some(object) = existing {
             match &written {
                 Ok(_) => {
-                    ledger.saw(object, generation);
-                    ledger.release(object);
+                    known_writes.saw(object, generation);
+                    known_writes.release(object);
                 }
                 Err(error) if error.may_have_applied() => {}
-                Err(_) => ledger.release(object),
+                Err(_) => known_writes.release(object),
             }
         }
         let version_id = written?.version_id;
         if place.held || existing.is_none() {
-            ledger.keep(LastingWrite { place, generation, version_id });
+            known_writes.keep(LastingWrite { place, generation, version_id });
         }
         Ok(size)
     }
 
-    fn count_error(&self, order: Order, label: &str) {
-        self.tally(order, |tally| {
+    fn count_error(&self, planned: PlannedRequest, label: &str) {
+        self.tally(planned, |tally| {
             tally.errors += 1;
-            tally.error_latency.record(order.scheduled.elapsed());
+            tally.error_latency.record(planned.scheduled.elapsed());
         });
         *self.results.borrow_mut().errors.entry(label.to_owned()).or_default() += 1;
     }
 
-    fn tally(&self, order: Order, count: impl FnOnce(&mut Tally)) {
+    fn tally(&self, planned: PlannedRequest, count: impl FnOnce(&mut Tally)) {
         let seconds = &mut self.results.borrow_mut().seconds;
         let index =
-            ((order.scheduled - self.plan.clock.start).as_secs() as usize).min(seconds.len() - 1);
-        count(if order.is_write { &mut seconds[index].writes } else { &mut seconds[index].reads });
+            ((planned.scheduled - self.plan.clock.start).as_secs() as usize).min(seconds.len() - 1);
+        count(if planned.is_write {
+            &mut seconds[index].writes
+        } else {
+            &mut seconds[index].reads
+        });
     }
 }
 

@@ -10,7 +10,7 @@ use super::dataset::{Dataset, Place};
 /// Later writes of a very long run are checked only as their object's latest generation.
 const MAX_LASTING_WRITES: usize = 4_000_000;
 
-pub struct Ledger {
+pub struct KnownWrites {
     /// For each preloaded object, the newest generation that this machine has written or read.
     newest: Vec<AtomicU64>,
     /// Objects with a write under way, or with one that failed and so may land at any time.
@@ -26,7 +26,7 @@ pub struct LastingWrite {
     pub version_id: Option<String>,
 }
 
-impl Ledger {
+impl KnownWrites {
     pub fn new(dataset: &Dataset) -> Self {
         Self {
             newest: (0..dataset.objects()).map(|_| AtomicU64::new(0)).collect(),
