@@ -105,3 +105,17 @@ def test_c12_a_stop_says_so_and_lets_a_transfer_finish(tenant: Tenant, s3: S3Cli
     cluster.dev("start", "storage-1", "--no-wait")
     cluster.dev("reload")
     eventually(lambda: probe(cluster, 0, "/readyz") == "ready\n")
+
+
+def test_c12_a_node_that_restarts_itself_survives_every_reload(cluster: Cluster) -> None:
+    node = cluster.directory / "nodes/storage-4"
+    cluster.dev("stop", "storage-4")
+    (node / "data/catalog/1/rows/version").unlink()
+    cluster.dev("start", "storage-4", "--no-wait")
+    eventually(lambda: cluster.nodes()[3]["pid"] is not None)
+    pid, deadline = cluster.nodes()[3]["pid"], time.time() + 60
+    while not (node / "data/catalog/2").exists():
+        assert time.time() < deadline
+        os.kill(pid, signal.SIGHUP)
+        time.sleep(0.0002)
+    assert cluster.nodes()[3]["pid"] == pid

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use keyfall_node::{Exit, NodeConfig};
+use nix::sys::signal::{SigSet, Signal};
 use rustix::process::{
     DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
 };
@@ -47,6 +48,7 @@ pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
         let _inside = runtime.enter();
         (signal(SignalKind::hangup())?, stop_signal()?)
     };
+    SigSet::from(Signal::SIGHUP).thread_unblock()?;
     let config = NodeConfig::load(&path)?;
     let _pid_file = args.pid_file.as_deref().map(pid_file::claim).transpose()?;
     let log = start_logging()?;
@@ -109,6 +111,10 @@ pub fn stop_signal() -> Result<CancellationToken> {
 fn restart(log: WorkerGuard) -> std::io::Error {
     tracing::info!("restarting");
     drop(log);
+    // The new program has no handler at first, so a SIGHUP must wait until `run` unblocks it.
+    if let Err(error) = SigSet::from(Signal::SIGHUP).thread_block() {
+        return error.into();
+    }
     let mut arguments = std::env::args_os();
     // This names the running binary even after an upgrade has replaced its file.
     let mut command = std::process::Command::new("/proc/self/exe");

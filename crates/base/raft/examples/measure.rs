@@ -1,4 +1,4 @@
-//! Measures proposals, reads, failover and idle cost: `cargo run --release --example measure`.
+//! Measures proposals, reads, failover and idle cost: `cargo run --release -p keyfall-raft --example measure`.
 //!
 //! Each node has its own two threads, a TLS listener on loopback and a log in `$TMPDIR`.
 
