@@ -22,7 +22,7 @@ pub(crate) const CANNOT_GROW: &str = "this node's copy";
 const SECTOR_BYTES: usize = 512;
 const MARK_EVERY_BYTES: u64 = 1 << 20;
 
-type SizedFile = (Arc<dyn File>, u64);
+pub(crate) type SizedFile = (Arc<dyn File>, u64);
 
 /// A stretch of the chain, from the previous mark to `tip`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,7 +117,7 @@ impl ChainCopy {
     }
 
     /// Cuts off a torn write. Any other damage is evidence and stays: the copy then takes no more
-    /// entries until an operator has it replaced. After a failure it takes none until this succeeds.
+    /// entries until it is set aside. After a failure it takes none until this succeeds.
     pub fn load(&self) -> io::Result<()> {
         self.unread.store(true, Ordering::Relaxed);
         let file = self.file()?;
@@ -242,15 +242,38 @@ impl ChainCopy {
         Ok(tip.bytes)
     }
 
-    /// Keeps the file under another name, and starts this copy again from nothing.
+    /// How long the file is or has been, if damage keeps it from growing.
+    pub fn damaged_bytes(&self) -> io::Result<Option<u64>> {
+        if !self.stuck.load(Ordering::Relaxed) {
+            return Ok(None);
+        }
+        let size = unless_missing(self.file())?.map_or(Ok(0), |file| file.size())?;
+        Ok(Some(size.max(self.tip().bytes)))
+    }
+
+    /// The copy that this node has set aside by itself, and that no operator has seen to yet.
+    pub fn suspect(&self) -> io::Result<Option<SizedFile>> {
+        let file = unless_missing(self.disk.open(&self.suspect_file(), Access::Cached))?;
+        file.map(|file| Ok((file.clone(), file.size()?))).transpose()
+    }
+
+    /// Starts this copy again from nothing. Verification goes on naming the damage.
+    pub fn set_aside_as_suspect(&self) -> io::Result<()> {
+        self.open_or_create(&self.chain_file())?;
+        self.move_to(&self.suspect_file())
+    }
+
+    /// The same by an operator's order, which settles the matter.
     pub fn set_aside(&self) -> io::Result<()> {
+        self.move_to(&self.damaged_file())
+    }
+
+    fn move_to(&self, aside: &str) -> io::Result<()> {
         let mut writer = self.writer.lock();
         self.disk.remove(&self.index_file())?;
-        let aside = format!("{}.damaged-{}", self.name, Timestamp::now().0);
-        match self.disk.rename(&self.chain_file(), &aside) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => (*writer, *self.index.lock()) = (Writer::default(), Index::new(&self.name)),
-        }
+        unless_missing(self.disk.rename(&self.suspect_file(), &(self.damaged_file() + "-first")))?;
+        unless_missing(self.disk.rename(&self.chain_file(), aside))?;
+        (*writer, *self.index.lock()) = (Writer::default(), Index::new(&self.name));
         self.stuck.store(false, Ordering::Relaxed);
         self.unread.store(false, Ordering::Relaxed);
         self.disk.sync_dir()
@@ -272,10 +295,7 @@ impl ChainCopy {
     fn write(&self, writer: &mut Writer, offset: u64, frames: &[u8]) -> io::Result<()> {
         // Opened anew each time, so that a file that was swapped or removed is noticed.
         let file = if offset == 0 { self.open_or_create(&self.chain_file()) } else { self.file() };
-        let file = match file {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(self.get_stuck()),
-            opened => opened?,
-        };
+        let file = unless_missing(file)?.ok_or_else(|| self.get_stuck())?;
         if writer.dirty {
             file.truncate(offset)?;
         }
@@ -330,12 +350,16 @@ impl ChainCopy {
     }
 
     fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        match self.disk.open(name, Access::Cached) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.disk.create(name, Access::Cached)
-            }
-            opened => opened,
-        }
+        let opened = unless_missing(self.disk.open(name, Access::Cached))?;
+        opened.map_or_else(|| self.disk.create(name, Access::Cached), Ok)
+    }
+
+    fn suspect_file(&self) -> String {
+        format!("{}.suspect", self.name)
+    }
+
+    fn damaged_file(&self) -> String {
+        format!("{}.damaged-{}", self.name, Timestamp::now().0)
     }
 
     fn chain_file(&self) -> String {
@@ -344,6 +368,13 @@ impl ChainCopy {
 
     fn index_file(&self) -> String {
         format!("{}.index", self.name)
+    }
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
     }
 }
 

@@ -163,6 +163,12 @@ impl Library {
         for tips in answers.values_mut() {
             tips.retain(|chain, tip| !view.has_archived(chain, tip.entries));
         }
+        for copy in self.copies().into_iter().filter(|copy| copy.is_stuck()) {
+            let longest = answers.values().filter_map(|tips| Some(tips.get(&copy.name)?.bytes)).max();
+            if let Some(longest) = longest.filter(|longest| *longest > copy.tip().bytes) {
+                self.make_way(&copy.name, longest).await;
+            }
+        }
         for (&peer, tips) in &answers {
             for (chain, tip) in tips {
                 let wanted = is_voter || self.copies.lock().contains_key(chain);
@@ -182,6 +188,17 @@ impl Library {
             if answers.get(&voter).is_some_and(|tips| tips.iter().all(has)) {
                 self.level_with.send_if_modified(|voters| voters.insert(voter));
             }
+        }
+    }
+
+    /// Sets a damaged copy aside, if a peer's of `offered` bytes has all that it can have held.
+    async fn make_way(&self, chain: &str, offered: u64) {
+        let set_aside = move |copy: &ChainCopy| match copy.damaged_bytes()? {
+            Some(bytes) if bytes <= offered => copy.set_aside_as_suspect(),
+            _ => Ok(()),
+        };
+        if let Err(cause) = self.with_copy(chain, Queue::Writes, set_aside).await {
+            tracing::warn!(cause, "cannot set a damaged copy aside");
         }
     }
 

@@ -13,7 +13,7 @@ use keyfall_proto::audit::{AuditProblem, AuditReport, ChainFault, ChainHead, Ver
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::copy::{ChainCopy, Index};
+use crate::copy::{ChainCopy, Index, SizedFile};
 use crate::entry::node_name;
 use crate::frame::Walk;
 use crate::library::Library;
@@ -47,10 +47,24 @@ pub(crate) struct Finding {
 }
 
 /// Blocks.
-fn check_copy(copy: &ChainCopy, mut claims: Vec<Claim>) -> Finding {
-    claims.sort_unstable_by(|a, b| b.cmp(a));
+fn check_copy(copy: &ChainCopy, claims: Vec<Claim>) -> Finding {
     let (index, file) = copy.snapshot();
-    let (mut rebuilt, mut finding) = (Index::new(&copy.name), Finding::default());
+    let suspect = copy.suspect().transpose();
+    let earlier = suspect.map(|file| check_file(&copy.name, &index, file, Vec::new()));
+    let finding = check_file(&copy.name, &index, file, claims);
+    let Some(earlier) = earlier else { return finding };
+    let (damage, bytes) = (finding.damage.or(earlier.damage), finding.bytes.max(earlier.bytes));
+    Finding { damage, bytes, ..finding }
+}
+
+fn check_file(
+    chain: &str,
+    index: &Index,
+    file: std::io::Result<SizedFile>,
+    mut claims: Vec<Claim>,
+) -> Finding {
+    claims.sort_unstable_by(|a, b| b.cmp(a));
+    let (mut rebuilt, mut finding) = (Index::new(chain), Finding::default());
     finding.bytes = match &file {
         Ok((_, size)) => Some(index.tip().bytes.max(*size)),
         Err(error) => (error.kind() == std::io::ErrorKind::NotFound).then_some(index.tip().bytes),
@@ -79,7 +93,7 @@ fn check_copy(copy: &ChainCopy, mut claims: Vec<Claim>) -> Finding {
     finding.damage = match fault {
         Some(fault) => Some((next, fault)),
         None if rebuilt.tip() != index.tip() => Some((finding.entries, ChainFault::Diverged)),
-        None => (rebuilt != index).then_some((1, ChainFault::BadIndex)),
+        None => (rebuilt != *index).then_some((1, ChainFault::BadIndex)),
     };
     finding
 }
