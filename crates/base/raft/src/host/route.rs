@@ -65,9 +65,8 @@ impl Host {
         let context = &self.0.context;
         let is_empty =
             self.replica(group).is_none() && !context.wal.was_destroyed(group, id.serial);
-        // A node that admits no replica does not know its incarnation yet.
-        let may_be_mine = self.is_mine(id) || !self.0.factory.admits(group);
-        id.incarnation < context.config.incarnation || (is_empty && may_be_mine)
+        // A later disk is absent too, when an earlier one has come back in its place.
+        id.incarnation != context.config.incarnation || is_empty
     }
 
     /// A member calls a replica that is not here: a new learner, or a founder that missed a split.
