@@ -57,7 +57,7 @@ This is the list that the rule was checked against. Paths are short for those un
 | `keyfall/operate/backup.rs` `create` | The backup's earlier `control.state` | Same cluster, every live key is in the folder, and the earlier state has no live key that the cluster does not know |
 | `audit/copy.rs` `open` | A chain's torn tail | An incomplete frame or a zeroed sector at the end. Committed entries are on a majority, and are fetched again. A failed read never counts |
 | `audit/copy.rs` `write` | Bytes after the tip | Left by this process's own failed append, which was not acknowledged |
-| `audit/copy.rs` `set_aside` | The index; the chain is only renamed | Ordered by `--repair`, and a majority, or a copy at least as long, is sound |
+| `audit/copy.rs` `move_to` | The index; the chain is only renamed | Ordered by `--repair`, and a majority, or a copy at least as long, is sound. Or the copy cannot grow, and a peer offers one at least as long |
 | `audit/copy.rs` `erase_if_within` | An archived chain | The view records an archive that has at least as many entries, with the same hash if as many. Damaged copies stay |
 | `audit/reserve.rs` `tend` | Ballast | Zeroes |
 | `member/known_keys.rs` | The earlier `known-keys` | Merged with the view; what was ahead is dropped only after control has heard it |

@@ -164,7 +164,8 @@ impl Library {
             tips.retain(|chain, tip| !view.has_archived(chain, tip.entries));
         }
         for copy in self.copies().into_iter().filter(|copy| copy.is_stuck()) {
-            let longest = answers.values().filter_map(|tips| Some(tips.get(&copy.name)?.bytes)).max();
+            let longest =
+                answers.values().filter_map(|tips| Some(tips.get(&copy.name)?.bytes)).max();
             if let Some(longest) = longest.filter(|longest| *longest > copy.tip().bytes) {
                 self.make_way(&copy.name, longest).await;
             }

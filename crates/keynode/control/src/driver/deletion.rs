@@ -29,7 +29,7 @@ impl Service {
         request: DeleteTenant,
     ) -> ControlResult<()> {
         let state = self.read().await?;
-        let tenant = state.tenant_named(&request.tenant)?;
+        let tenant = state.tenant_meant(&request.order, &request.tenant)?;
         if state.view.tenants[&tenant].deletion.is_none() {
             let (data, counted_all) = self.count(tenant, COUNT_WAIT).await?;
             let refusal = |kind: &str, advice| {

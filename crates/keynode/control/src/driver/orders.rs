@@ -24,7 +24,11 @@ const AUDIT_WAIT: Duration = Duration::from_millis(500);
 /// A change that takes nothing away waits this long for nodes that may be dead.
 const SPREAD_WAIT: Duration = Duration::from_secs(1);
 
-pub(super) fn tenant_ids(state: &State, tenants: &Tenants) -> ControlResult<Vec<TenantId>> {
+pub(super) fn tenant_ids(
+    state: &State,
+    order: Option<&Order>,
+    tenants: &Tenants,
+) -> ControlResult<Vec<TenantId>> {
     match tenants {
         Tenants::All => {
             let all = state.tenant_names.values().copied();
@@ -36,7 +40,10 @@ pub(super) fn tenant_ids(state: &State, tenants: &Tenants) -> ControlResult<Vec<
             names
                 .iter()
                 .filter(|name| seen.insert(*name))
-                .map(|name| state.tenant_named(name))
+                .map(|name| match order {
+                    Some(order) => state.tenant_meant(order, name),
+                    None => state.tenant_named(name),
+                })
                 .collect()
         }
     }
@@ -81,7 +88,7 @@ impl Service {
         self.handle(Self::administer);
         self.handle(Self::record_lock_release);
         self.handle(|service, _, RevokeAccessKey { order, tenant, access_key }| async move {
-            let tenant = service.read().await?.tenant_named(&tenant)?;
+            let tenant = service.read().await?.tenant_meant(&order, &tenant)?;
             service.commit(Command::RevokeAccessKey { order, tenant, access_key }).await?;
             tokio::join!(service.fence(), service.await_audit());
             Ok(())
@@ -96,13 +103,13 @@ impl Service {
             service.change_keys(order, &tenants, KeyOrder::Reprotect { again }).await
         });
         self.handle(|service, _, ScheduleRotation { order, tenants, every_s }| async move {
-            let tenants = tenant_ids(&service.read().await?, &tenants)?;
+            let tenants = tenant_ids(&service.read().await?, Some(&order), &tenants)?;
             service.commit(Command::ScheduleRotation { order, tenants, every_s }).await?;
             service.await_audit().await;
             Ok(())
         });
         self.handle(|service, _, SteerSweep { order, tenants, steer }| async move {
-            let tenants = tenant_ids(&service.read().await?, &tenants)?;
+            let tenants = tenant_ids(&service.read().await?, Some(&order), &tenants)?;
             service.commit(Command::Steer { order, tenants, steer }).await?;
             service.await_spread().await;
             Ok(())
@@ -201,7 +208,7 @@ impl Service {
         request: AddAccessKey,
     ) -> ControlResult<AccessKeyInfo> {
         let AddAccessKey { order, tenant, rights } = request;
-        let tenant = self.read().await?.tenant_named(&tenant)?;
+        let tenant = self.read().await?.tenant_meant(&order, &tenant)?;
         let id = access_key_id(tenant, &order);
         self.commit(Command::AddAccessKey {
             order,
@@ -259,7 +266,7 @@ impl Service {
         change: KeyOrder,
     ) -> ControlResult<Vec<KeyChange>> {
         let is_incident = *tenants == Tenants::All && change != KeyOrder::Rotate;
-        let tenants = tenant_ids(&self.read().await?, tenants)?;
+        let tenants = tenant_ids(&self.read().await?, Some(&order), tenants)?;
         self.commit_key_change(&order, &tenants, &change).await?;
         let state = self.replica.state();
         let changes = tenants.iter().map(|id| report::key_change(&state, &order, *id)).collect();
@@ -293,7 +300,7 @@ impl Service {
         request: DestroyKeys,
     ) -> ControlResult<Vec<KeyInfo>> {
         let DestroyKeys { order, tenant, versions, when } = request;
-        let tenant = self.read().await?.tenant_named(&tenant)?;
+        let tenant = self.read().await?.tenant_meant(&order, &tenant)?;
         loop {
             let (order, versions) = (order.clone(), versions.clone());
             match self.commit(Command::Destroy { order, tenant, versions, when }).await {
@@ -334,7 +341,7 @@ impl Service {
             return Err(ControlError::Blocked(reporter.departure_blockers(node)));
         }
         outcome?;
-        if reporter.state.view.condition(node).barred {
+        if change == NodeChange::Evict {
             // Until then, a key node that has not heard of it would still give the node keys.
             self.fence().await;
         }

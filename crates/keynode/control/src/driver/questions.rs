@@ -42,8 +42,11 @@ impl Service {
         self.handle(|service, _, ListCertificates { tenants }| async move {
             let state = service.read().await?;
             let with_deleted = state.tenants.keys().copied().collect();
-            let ids =
-                if tenants == Tenants::All { with_deleted } else { tenant_ids(&state, &tenants)? };
+            let ids = if tenants == Tenants::All {
+                with_deleted
+            } else {
+                tenant_ids(&state, None, &tenants)?
+            };
             Ok(report::certificate_summaries(&state, &ids))
         });
         self.handle(|service, _, CertifiedHeads| async move {

@@ -125,6 +125,19 @@ impl Command {
             _ => None,
         }
     }
+
+    /// Those that an operator named, or meant by "all".
+    pub(super) fn tenants(&self) -> Vec<TenantId> {
+        match self {
+            Self::AddAccessKey { tenant, .. }
+            | Self::RevokeAccessKey { tenant, .. }
+            | Self::Destroy { tenant, .. }
+            | Self::DeleteTenant(super::DeletionStep::Begin(_, tenant)) => vec![*tenant],
+            Self::ChangeKeys { tenants, .. } => tenants.iter().map(|(id, _)| *id).collect(),
+            Self::ScheduleRotation { tenants, .. } | Self::Steer { tenants, .. } => tenants.clone(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,7 +3,9 @@
 
 use imbl::Vector;
 use keyfall_proto::control::ControlResult;
-use keyfall_types::to_marked;
+use keyfall_proto::operator::Administer;
+use keyfall_proto::operator::Administration::GiveUpDisks;
+use keyfall_types::{FormatVersion, to_marked};
 use serde::{Deserialize, Serialize};
 
 use super::{Command, Outcome, State, invalid};
@@ -24,8 +26,17 @@ pub(super) struct KeysUsed(Vector<(u64, u64)>);
 struct OrderDigest([u8; 16]);
 
 impl OrderDigest {
-    fn of(command: &Command) -> Option<Self> {
+    fn of(command: &Command, format: FormatVersion) -> Option<Self> {
+        let is_v3 = format >= FormatVersion::V3;
         let bytes = match command {
+            // Each copy finds its own lost ranges, or its own tenants for "all".
+            Command::Administer(Administer { order, change: GiveUpDisks { .. } }) if is_v3 => {
+                to_marked(order)
+            }
+            Command::ScheduleRotation { order, every_s, .. } if is_v3 => {
+                to_marked(&(0_u8, order, every_s))
+            }
+            Command::Steer { order, steer, .. } if is_v3 => to_marked(&(1_u8, order, steer)),
             // Each copy has its own salt.
             Command::AddAccessKey { access_key, .. } => to_marked(access_key),
             Command::ScheduleRotation { .. }
@@ -49,6 +60,11 @@ fn remember<T: Clone>(latest: &mut Vector<T>, item: Option<T>) {
 }
 
 impl State {
+    pub fn has_obeyed(&self, command: &Command) -> bool {
+        let digest = OrderDigest::of(command, self.format());
+        digest.is_some_and(|digest| self.obeyed.0.contains(&digest))
+    }
+
     pub(super) fn dispatch_once(&mut self, command: Command) -> ControlResult<Outcome> {
         let key = command.order().and_then(|order| Some((order.key?, order.id)));
         let earlier = key.and_then(|(key, _)| self.keys_used.0.iter().find(|used| used.0 == key));
@@ -57,11 +73,16 @@ impl State {
                 "that Idempotency-Key was used for another request; nothing was done, so send this one with a new key",
             );
         }
-        let (new_key, digest) = (key.filter(|_| earlier.is_none()), OrderDigest::of(&command));
-        if digest.is_some_and(|digest| self.obeyed.0.contains(&digest)) {
+        if self.has_obeyed(&command) {
             return Ok(Outcome::Done);
         }
+        let (format, new_key) = (self.format(), key.filter(|_| earlier.is_none()));
+        let (digest, tenants) = (OrderDigest::of(&command, format), command.tenants());
+        let order = command.order().map(|order| order.id).filter(|_| format >= FormatVersion::V3);
         let outcome = self.dispatch(command)?;
+        if let Some(order) = order {
+            tenants.into_iter().for_each(|tenant| self.note_order(tenant, order));
+        }
         remember(&mut self.obeyed.0, digest);
         remember(&mut self.keys_used.0, new_key);
         Ok(outcome)

@@ -58,6 +58,9 @@ pub struct TenantRecord {
     pub destructions: Vec<u64>,
     #[serde(default, with = "keyfall_types::since_v2")]
     pub(super) deleted_by: Option<Order>,
+    /// The ids of the latest orders about it, oldest first.
+    #[serde(default, with = "keyfall_types::since_v3")]
+    orders: Vec<u64>,
 }
 
 impl TenantRecord {
@@ -78,6 +81,26 @@ impl State {
                 "no tenant is named {name:?}; see `keyfall tenant list`"
             ))
         })
+    }
+
+    /// The tenant that `order` means by `name`. For a repeat that is the one that it meant at first,
+    /// even if the name has passed to another since.
+    pub fn tenant_meant(&self, order: &Order, name: &str) -> ControlResult<TenantId> {
+        let namesakes = self.tenant_names.range(name.to_owned()..);
+        let mut namesakes = namesakes.take_while(|(other, _)| other.starts_with(name));
+        let earlier = namesakes.find(|(_, id)| {
+            let TenantRecord { orders, deleted_by, .. } = &*self.tenants[*id];
+            self.view.tenants[*id].name == name
+                && (orders.contains(&order.id) || deleted_by.as_ref() == Some(order))
+        });
+        earlier.map_or_else(|| self.tenant_named(name), |(_, id)| Ok(*id))
+    }
+
+    pub(super) fn note_order(&mut self, id: TenantId, order: u64) {
+        if let Some(TenantRecord { orders, .. }) = self.tenants.get_mut(&id).map(Arc::make_mut) {
+            orders.push(order);
+            orders.drain(..orders.len().saturating_sub(REMEMBERED_ORDERS));
+        }
     }
 
     pub(super) fn check_tenant(&self, id: TenantId) -> ControlResult<&Tenant> {

@@ -1,10 +1,10 @@
-use keyfall_control::state::{Command, DeletionStep, FreshKey, KeyOrder};
+use keyfall_control::state::{Command, DeletionStep, FreshKey, KeyOrder, NewTenant};
 use keyfall_proto::control::ControlError;
-use keyfall_proto::operator::{Destruction, NodeChange, Steer};
+use keyfall_proto::operator::{Administer, Administration, Destruction, NodeChange, Steer};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
-use keyfall_types::{Fingerprint, KeyVersion, NodeId};
+use keyfall_types::{Fingerprint, KeyVersion, NodeId, TenantId};
 
-use crate::world::{TENANT, World, order};
+use crate::world::{KEY_NODES, TENANT, World, order};
 
 #[test]
 fn rotation_retires_and_revocation_spares_what_it_does_not_name() {
@@ -156,4 +156,45 @@ fn a_deleted_tenants_keys_go_only_on_proof_but_before_any_scheduled_time() {
     assert_eq!(world.key_states(), [Revoked, Revoked]);
     world.prove();
     assert_eq!(world.key_states(), [Destroyed, Destroyed]);
+}
+
+#[test]
+fn d16_a_repeat_means_the_tenant_that_it_first_meant_though_another_has_the_name() {
+    let mut world = World::new(3);
+    let (rotate, delete) = (order(), order());
+    world.change_keys(rotate.clone(), KeyOrder::Rotate).unwrap();
+    for step in [DeletionStep::Begin(delete.clone(), TENANT), DeletionStep::Emptied(TENANT)] {
+        world.apply(Command::DeleteTenant(step)).unwrap();
+    }
+    world.prove();
+    world.report_keys(&KEY_NODES);
+    let serials = world.state.uncertified.iter().copied().collect();
+    world.apply(Command::Certify { serials, heads: Vec::new() }).unwrap();
+    let (id, name, access_key) = (TenantId(99), "acme".into(), "OTHER".into());
+    let tenants = vec![NewTenant {
+        id,
+        name,
+        fingerprint: Fingerprint::default(),
+        access_key,
+        salt: [0; 16],
+    }];
+    world.apply(Command::CreateTenants { order: order(), credential_key: None, tenants }).unwrap();
+    let meant = [rotate, delete, order()].map(|order| world.state.tenant_meant(&order, "acme"));
+    assert_eq!(meant, [Ok(TENANT), Ok(TENANT), Ok(id)]);
+}
+
+#[test]
+fn d16_a_repeat_is_known_though_it_finds_other_tenants_or_other_lost_disks() {
+    let (mut world, order) = (World::new(3), order());
+    let steer = |tenants| Command::Steer { order: order.clone(), tenants, steer: Steer::Pause };
+    let give_up = |node| {
+        let change =
+            Administration::GiveUpDisks { nodes: vec![NodeId(node)], detail: String::new() };
+        Command::Administer(Administer { order: order.clone(), change })
+    };
+    for (first, repeat) in [(steer(Vec::new()), steer(vec![TENANT])), (give_up(11), give_up(12))] {
+        assert!(!world.state.has_obeyed(&first));
+        world.apply(first).unwrap();
+        assert!(world.state.has_obeyed(&repeat));
+    }
 }
