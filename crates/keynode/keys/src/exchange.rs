@@ -48,12 +48,17 @@ impl KeyRing {
         let ring = self.clone();
         self.net().handle(move |_, asked| ring.clone().prepare(asked));
         let ring = self.clone();
+        self.net().handle(move |caller, asked| std::future::ready(ring.share(caller.node, asked)));
+    }
+
+    /// Only once the node has registered. Until then its disk may be a stand-in, or another
+    /// cluster's, and must not count toward a key's majority.
+    pub(crate) fn take_new_keys(&self) {
+        let ring = self.clone();
         self.net().handle(move |_, StoreKeys(keys)| {
             let ring = ring.clone();
             async move { ring.store(keys).await.map_err(KeyError::unavailable) }
         });
-        let ring = self.clone();
-        self.net().handle(move |caller, asked| std::future::ready(ring.share(caller.node, asked)));
     }
 
     async fn prepare(self, asked: PrepareKeys) -> Result<Vec<Fingerprint>, KeyError> {

@@ -67,6 +67,7 @@ impl KeyService {
             member.metrics().lock().register(name, help, counter.clone());
         }
         ring.follow(member.watch());
+        ring.take_new_keys();
         ring.spawn(forward_reports(ring.clone(), audit.clone(), member.clone()));
         member.add_fence_keeper(Arc::new(CountKeeper(audit.clone())));
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
