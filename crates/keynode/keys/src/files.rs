@@ -211,7 +211,7 @@ impl KeyFiles {
             }
         }
         if how == Reading::Synced {
-            self.sync_dir().await?;
+            self.run(|disk| disk.sync_dir()).await?;
         }
         Ok(found)
     }
@@ -250,10 +250,6 @@ impl KeyFiles {
         self.run(move |disk| disk.save(ROSTER_FILE, &*roster)).await
     }
 
-    pub async fn sync_dir(&self) -> io::Result<()> {
-        self.run(|disk| disk.sync_dir()).await
-    }
-
     /// Runs `job` on a disk thread.
     pub fn run<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
     where
@@ -273,7 +269,7 @@ impl KeyFiles {
             return Ok(Failures::default());
         }
         let failures = self.each(items, change).await.into_iter().flatten().collect();
-        self.sync_dir().await?;
+        self.run(|disk| disk.sync_dir()).await?;
         Ok(Failures(failures))
     }
 

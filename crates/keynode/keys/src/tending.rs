@@ -70,7 +70,7 @@ impl KeyRing {
         // A full disk must not keep a destroyed key alive, so erase even if that failed.
         let failures = files.erase(dead).await?;
         // An earlier try may have unlinked a file without syncing that.
-        files.sync_dir().await?;
+        files.run(|disk| disk.sync_dir()).await?;
         saving.map(|()| failures)
     }
 
