@@ -19,16 +19,14 @@ const SECTOR_BYTES: usize = 512;
 /// The inode of the top folder.
 const TOP: u64 = 0;
 
-/// `tests/sync-removal` sets this to the `FILE:LINE` of one sync, which then does nothing.
+/// `tests/sync-removal` sets this to the `FILE:LINE:COLUMN` of one sync, which then does nothing.
 static REMOVED_SYNC: LazyLock<Option<String>> =
     LazyLock::new(|| std::env::var("KEYFALL_REMOVED_SYNC").ok());
 
 #[track_caller]
 fn is_removed() -> bool {
     let caller = Location::caller();
-    REMOVED_SYNC
-        .as_ref()
-        .is_some_and(|site| *site == format!("{}:{}", caller.file(), caller.line()))
+    REMOVED_SYNC.as_ref().is_some_and(|site| *site == caller.to_string())
 }
 
 /// One process's handle on a folder. A crash makes a new handle, and the old ones fail for good.
@@ -363,6 +361,12 @@ impl MemoryDisk {
 
     pub fn fail_next_reads(&self, count: u32) {
         self.medium.lock().failing_reads.0.insert(self.path.clone(), count);
+    }
+
+    /// Ends the failures of every folder, and what `stop_after` began.
+    pub fn end_failures(&self) {
+        let mut medium = self.medium.lock();
+        (medium.failing_syncs, medium.failing_reads, medium.changes_left) = Default::default();
     }
 
     pub fn set_capacity(&self, capacity_bytes: u64) {

@@ -18,11 +18,12 @@ mod nemesis;
 pub mod operator;
 pub mod oracle;
 mod run;
+mod scenario;
 pub mod trace;
 pub mod world;
 
 pub use run::{Report, run};
-pub use world::simulate;
+pub use scenario::simulate;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

@@ -1,6 +1,5 @@
 //! `keyfall-sim`: runs one seed, or a range of them.
 
-mod entropy;
 mod many;
 
 use std::fmt;
@@ -31,6 +30,9 @@ struct Args {
     /// How many seeds run at once [default: one for each core].
     #[arg(long, requires = "seeds")]
     threads: Option<NonZero<usize>>,
+    /// Start no more seeds once one has failed.
+    #[arg(long, requires = "seeds")]
+    until_failure: bool,
     /// Print what happens, through a log filter such as `info` or `debug`.
     #[arg(long, requires = "seed", value_name = "FILTER")]
     trace: Option<tracing_subscriber::filter::Targets>,
@@ -53,8 +55,8 @@ impl FormatTime for SimulatedTime {
 fn run_seed(seed: u64, filter: Option<tracing_subscriber::filter::Targets>) {
     use tracing_subscriber::prelude::*;
 
-    entropy::seed_this_thread(seed);
-    let report = keyfall_sim::simulate(async {
+    keyfall_sim::world::seed_this_thread(seed);
+    let report = keyfall_sim::world::run_story(async {
         // Drawn first, so that whatever the log draws changes nothing.
         _ = rand::random::<u64>();
         let layer = tracing_subscriber::fmt::layer().with_ansi(false);
@@ -70,10 +72,10 @@ fn run_seed(seed: u64, filter: Option<tracing_subscriber::filter::Targets>) {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, seeds, threads, trace } = Args::parse();
+    let Args { seed, seeds, threads, until_failure, trace } = Args::parse();
     if let Some(seeds) = seeds {
         let cores = std::thread::available_parallelism().ok();
-        return many::run(seeds, threads.or(cores).map_or(1, NonZero::get));
+        return many::run(seeds, threads.or(cores).map_or(1, NonZero::get), until_failure);
     }
     let seed = seed.expect("one of the two is required");
     // A task that spins stops simulated time.

@@ -46,10 +46,10 @@ impl Totals {
     }
 }
 
-pub fn run(seeds: Range<u64>, threads: usize) -> ExitCode {
+pub fn run(seeds: Range<u64>, threads: usize, until_failure: bool) -> ExitCode {
     let (began, left, totals) =
         (Instant::now(), Mutex::new(seeds.clone()), Mutex::<Totals>::default());
-    let next = || left.lock().next();
+    let next = || left.lock().next().filter(|_| !until_failure || totals.lock().failed == 0);
     std::thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| {
@@ -59,8 +59,10 @@ pub fn run(seeds: Range<u64>, threads: usize) -> ExitCode {
     });
     let Totals { passed, failed, counts } = totals.into_inner();
     let counts: Vec<_> = counts.iter().map(|(event, count)| format!("{event}={count}")).collect();
-    println!("{}", counts.join(" "));
-    if failed > 0 {
+    if !until_failure {
+        println!("{}", counts.join(" "));
+    }
+    if failed > 0 && !until_failure {
         println!("To see what happened: keyfall-sim --seed N --trace info");
     }
     println!("seeds {seeds:?}: {passed} passed, {failed} failed in {:.0?}", began.elapsed());

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use keyfall_control::state::KeyOrder;
 use keyfall_net::Request;
-use keyfall_proto::audit::{AuditCursor, ListAudit, VerifyAudit};
+use keyfall_proto::audit::{
+    AuditCursor, AuditReport, ListAudit, OperatorAction, RecordActions, VerifyAudit,
+};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::{AccessSecret, KeyError, RotateRootKey};
 use keyfall_proto::operator::*;
@@ -13,11 +16,14 @@ use keyfall_proto::view::NodeKind;
 use keyfall_s3_client::Credentials;
 use keyfall_store::SegmentKey;
 use keyfall_types::{NodeId, TenantId, Timestamp};
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Started};
+use crate::oracle::Notes;
 use crate::world::State;
-use crate::{pick, random_ms};
+use crate::{one_of, pick, random_ms};
 
 const MOST_JOINED_STORAGE_NODES: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -138,53 +144,108 @@ pub async fn change_node(cluster: &Cluster, node: NodeId, change: NodeChange) ->
     Ok(())
 }
 
-/// Orders overlap, and control may refuse any of them.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Kind {
+    Reprotect,
+    Revoke,
+    Rotate,
+    Destroy,
+    Cancel,
+    Limit,
+    Pause,
+    RotateRootKey,
+    Join,
+    Drain,
+    Evict,
+    Resume,
+    ReplaceKeyNode,
+}
+
+/// Orders overlap, and control may refuse any of them. Each run has its own mix.
 pub(crate) async fn give_orders(cluster: Arc<Cluster>, moves_nodes: bool) {
-    let (mut running, most_nodes) =
-        (tokio::task::JoinSet::new(), cluster.storage_nodes().len() + MOST_JOINED_STORAGE_NODES);
+    let weights = Kind::value_variants().iter().map(|kind| match kind {
+        Kind::Reprotect => one_of([1, 6, 6, 20]),
+        Kind::Join | Kind::Drain | Kind::Evict | Kind::Resume | Kind::ReplaceKeyNode
+            if !moves_nodes =>
+        {
+            0
+        }
+        _ => one_of([0, 1, 2, 2, 12]),
+    });
+    let kinds = WeightedIndex::new(weights).expect("one is positive");
+    let (mut running, longest_gap_ms) = (tokio::task::JoinSet::new(), one_of([1000, 3000, 3000]));
+    running.spawn(keep_recording_notes(cluster.clone()));
     loop {
-        // The short pauses let one order overtake the work of the last.
-        sleep(random_ms(if rand::random_bool(0.4) { 0..=60 } else { 0..=3000 })).await;
-        running.spawn(give_order(cluster.clone(), moves_nodes, most_nodes));
+        match rand::random_range(0..5) {
+            // So that one order overtakes the work of the last.
+            0 | 1 => sleep(random_ms(0..=60)).await,
+            2 => _ = timeout(random_ms(0..=longest_gap_ms), cluster.moments.next()).await,
+            _ => sleep(random_ms(0..=longest_gap_ms)).await,
+        }
+        let kind = Kind::value_variants()[kinds.sample(&mut rand::rng())];
+        running.spawn(give_order(cluster.clone(), kind));
     }
 }
 
-async fn give_order(
-    cluster: Arc<Cluster>,
-    moves_nodes: bool,
-    most_nodes: usize,
-) -> ControlResult<()> {
+async fn keep_recording_notes(cluster: Arc<Cluster>) -> ControlResult<()> {
+    let mut running = tokio::task::JoinSet::new();
+    loop {
+        sleep(random_ms(0..=800)).await;
+        running.spawn(record_note(cluster.clone()));
+    }
+}
+
+async fn record_note(cluster: Arc<Cluster>) -> ControlResult<()> {
+    let (note, swaps) = (Notes::draw(), cluster.swaps.lock().len());
+    let action = OperatorAction {
+        time: Timestamp::now(),
+        actor: "sim".into(),
+        action: "note".into(),
+        tenant: None,
+        version: None,
+        detail: note.clone(),
+    };
+    ask_keys(&cluster, RecordActions { actions: vec![action] }).await?;
+    let lost = cluster.swaps.lock()[swaps..].iter().copied().collect();
+    cluster.notes.acknowledged(&cluster, note, &lost);
+    Ok(())
+}
+
+async fn give_order(cluster: Arc<Cluster>, kind: Kind) -> ControlResult<()> {
     let tenant = cluster.tenants()[usize::from(rand::random_bool(0.2))].id;
     let nodes = cluster.storage_nodes();
-    let node = pick(&nodes).expect("there are nodes").id;
-    match rand::random_range(0..if moves_nodes { 23 } else { 16 }) {
-        0..=5 => reprotect(&cluster, tenant).await,
-        6..=7 => {
+    let most_nodes = cluster.shape().storage_nodes as usize + MOST_JOINED_STORAGE_NODES;
+    // Half the time one that is down, as an operator would.
+    let down = pick(nodes.iter().filter(|node| !node.has_lease())).filter(|_| rand::random());
+    let node = down.or_else(|| pick(&nodes)).expect("there are nodes").id;
+    match kind {
+        Kind::Reprotect => reprotect(&cluster, tenant).await,
+        Kind::Revoke => {
             let versions = pick(cluster.control.view().tenants[&tenant].live_keys.keys().copied());
             change_keys(&cluster, tenant, KeyOrder::Revoke(Vec::from_iter(versions))).await
         }
-        8..=9 => change_keys(&cluster, tenant, KeyOrder::Rotate).await,
-        10..=11 => destroy(&cluster, tenant, Destruction::Now).await,
-        12 => destroy(&cluster, tenant, Destruction::Cancel).await,
-        13 => steer(&cluster, Steer::Limit(Some(rand::random_range(5_000..200_000)))).await,
-        14 => {
+        Kind::Rotate => change_keys(&cluster, tenant, KeyOrder::Rotate).await,
+        Kind::Destroy => destroy(&cluster, tenant, Destruction::Now).await,
+        Kind::Cancel => destroy(&cluster, tenant, Destruction::Cancel).await,
+        Kind::Limit => steer(&cluster, Steer::Limit(Some(one_of([2_000, 10_000, 100_000])))).await,
+        Kind::Pause => {
             steer(&cluster, Steer::Pause).await?;
             sleep(random_ms(0..=2000)).await;
             steer(&cluster, Steer::Resume).await
         }
-        15 => {
+        Kind::RotateRootKey => {
             ask_keys(&cluster, RotateRootKey).await?;
             cluster.trace.note("rotate-root-key", ());
             Ok(())
         }
-        16 if nodes.len() < most_nodes => {
+        Kind::Join if nodes.len() < most_nodes => {
             cluster.join(NodeKind::Storage);
             Ok(())
         }
-        17 => change_node(&cluster, node, NodeChange::Drain).await,
-        18..=19 => change_node(&cluster, node, NodeChange::Evict).await,
-        20 => replace_key_node(&cluster).await,
-        _ => change_node(&cluster, node, NodeChange::Resume).await,
+        Kind::Drain => change_node(&cluster, node, NodeChange::Drain).await,
+        Kind::Evict => change_node(&cluster, node, NodeChange::Evict).await,
+        Kind::Resume | Kind::Join => change_node(&cluster, node, NodeChange::Resume).await,
+        Kind::ReplaceKeyNode => replace_key_node(&cluster).await,
     }
 }
 
@@ -244,22 +305,22 @@ pub async fn skip_recovery(cluster: &Cluster) {
 }
 
 /// A damaged copy stays until this order, since it looks like tampering.
-pub(crate) async fn repair_audit(cluster: &Cluster) {
-    if let Ok(heads) = ask(cluster, CertifiedHeads).await {
-        _ = ask_keys(cluster, VerifyAudit { heads, repair: true }).await;
-    }
+pub(crate) async fn repair_audit(cluster: &Cluster) -> ControlResult<AuditReport> {
+    let heads = ask(cluster, CertifiedHeads).await?;
+    ask_keys(cluster, VerifyAudit { heads, repair: true }).await
 }
 
-/// The audit is sound, once copies that faults damaged are repaired, and has every revocation.
+/// The audit is sound, once copies that faults damaged are repaired, and has every revocation and note.
 pub(crate) async fn check_audit(cluster: &Cluster, was_damaged: bool) {
     if was_damaged {
-        repair_audit(cluster).await;
+        repair_audit(cluster).await.expect("the audit answers at rest");
     }
     let heads = ask(cluster, CertifiedHeads).await.expect("control answers at rest");
     let report = ask_keys(cluster, VerifyAudit { heads, repair: false }).await;
     let report = report.expect("the audit answers at rest");
     assert!(report.problems.is_empty() && report.unreachable.is_empty(), "the audit: {report:?}");
     let (mut missing, mut cursor) = (cluster.fences.revoked(), Some(AuditCursor::default()));
+    let mut notes = cluster.notes.all();
     while let Some(at) = cursor {
         let page = ask_keys(cluster, ListAudit { tenant: None, cursor: at, limit: 1000 }).await;
         let page = page.expect("the audit answers at rest");
@@ -268,7 +329,9 @@ pub(crate) async fn check_audit(cluster: &Cluster, was_damaged: bool) {
                 |key: &SegmentKey| line.tenant.as_ref() == Some(&cluster.tenant(key.tenant).name);
             missing.retain(|key| !is_its(key) || line.version != Some(key.version));
         }
+        page.lines.iter().for_each(|line| _ = notes.remove(&line.detail));
         cursor = page.next;
     }
     assert!(missing.is_empty(), "the audit lacks the revocation of {missing:?}");
+    assert!(notes.is_empty(), "the audit lacks {notes:?}");
 }

@@ -27,12 +27,13 @@ fn random_shape() -> Shape {
         1..=9 => rand::random_range(6..=8),
         _ => rand::random_range(3..=5),
     });
-    shape.key_nodes = if rand::random_bool(0.15) { 5 } else { 3 };
+    shape.key_nodes = if rand::random_bool(0.2) { 5 } else { 3 };
     shape.settings.range_split_bytes = one_of([4 << 10, 16 << 10, 64 << 20]);
+    shape.settings.pair_reads = rand::random();
     shape
 }
 
-/// Draws everything from the thread's random generator. Call it inside [`crate::simulate`].
+/// Draws everything from the thread's random generator. Call it inside a story.
 pub async fn run() -> Report {
     let shape = random_shape();
     let cluster = Cluster::start(shape.clone()).await;
@@ -74,11 +75,13 @@ pub async fn run() -> Report {
 
 /// After passing faults alone, the cluster must serve again unaided.
 async fn follow_the_runbook(cluster: Arc<Cluster>) {
-    while !cluster.losses.lock().is_empty() {
+    loop {
         sleep(TIME_BEFORE_THE_RUNBOOK).await;
-        operator::skip_recovery(&cluster).await;
+        if !cluster.losses.lock().is_empty() {
+            operator::skip_recovery(&cluster).await;
+        }
         if cluster.trace.counts().contains_key("damaged-file") {
-            operator::repair_audit(&cluster).await;
+            _ = operator::repair_audit(&cluster).await;
         }
     }
 }

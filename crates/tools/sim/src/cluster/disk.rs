@@ -11,13 +11,15 @@ use tokio::time::sleep;
 
 use super::{Cluster, Crash, Node};
 use crate::random_ms;
-use crate::world::Process;
+use crate::world::{self, Process};
 
 pub(super) const SEGMENTS: &str = "segments";
+const KEYS: &str = "keys";
+/// No job waits this long on a disk with no fault.
+const SLOW_JOB: Duration = Duration::from_millis(20);
 /// For the segments. It makes them 32 KiB, so that a few writes seal one.
 pub const CAPACITY_BYTES: u64 = 2 << 20;
 pub const WHOLE_CAPACITY_BYTES: u64 = 64 << 20;
-pub const LONGEST_STALL: Duration = Duration::from_secs(5);
 
 /// A node's data directory.
 #[derive(Clone)]
@@ -40,6 +42,20 @@ impl Drive {
         Self { files: self.files.image() }
     }
 
+    /// Without the faults that are under way.
+    #[must_use]
+    pub fn repaired(&self) -> Self {
+        let image = self.image();
+        image.end_faults();
+        image
+    }
+
+    pub fn end_faults(&self) {
+        self.files.end_failures();
+        self.files.set_capacity(CAPACITY_BYTES);
+        self.whole().set_capacity(WHOLE_CAPACITY_BYTES);
+    }
+
     pub fn whole(&self) -> MemoryDisk {
         self.files.top()
     }
@@ -55,6 +71,12 @@ pub(super) struct Mounted {
 }
 
 impl Mounted {
+    /// Folders that differ only in their numbers are of one kind.
+    fn note(&self, change: &str) {
+        let folder = self.files.path().to_string_lossy().replace(char::is_numeric, "");
+        self.cluster.moments.note((change, &folder), [self.node.id; 2]);
+    }
+
     /// The segments can be slow on their own, so that a node's lease outlasts their stall.
     async fn wait_for_turn(&self) {
         let Node { slowest_job_ms, stalled_until, slowest_other_job_ms, .. } = &*self.node;
@@ -77,8 +99,15 @@ impl Disk for Mounted {
     fn spawn(&self, _: Queue, job: Job) {
         let this = self.clone();
         self.process.handle().spawn(async move {
+            let began = world::elapsed();
             this.wait_for_turn().await;
+            if world::elapsed() > began + SLOW_JOB {
+                this.node.note_hold_up();
+            }
             job();
+            if this.files.path().ends_with(KEYS) && this.process.is_alive() {
+                this.cluster.keys.check_files(&this.cluster, &this.node);
+            }
             if this.files.has_stopped() && this.process.is_alive() {
                 this.node.crash(&this.cluster, Crash::random());
             }
@@ -87,6 +116,7 @@ impl Disk for Mounted {
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         let file = self.files.create(name, access)?;
+        self.note("create");
         if let Some(segment) = SegmentName::parse(name) {
             self.cluster.fences.check_new_segment(&self.node, segment);
         }
@@ -99,6 +129,7 @@ impl Disk for Mounted {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.files.remove(name)?;
+        self.note("remove");
         if SegmentName::parse(name).is_some() {
             self.cluster.trace.note("unlink", (self.node.id, name));
         }
@@ -106,6 +137,7 @@ impl Disk for Mounted {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.note("rename");
         self.files.rename(from, to)
     }
 

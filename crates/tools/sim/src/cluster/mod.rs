@@ -2,6 +2,7 @@
 
 mod control;
 mod disk;
+mod moments;
 mod node;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,11 +18,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use self::control::Control;
-pub use self::disk::{CAPACITY_BYTES, Drive, LONGEST_STALL, WHOLE_CAPACITY_BYTES};
+pub use self::disk::{CAPACITY_BYTES, Drive, WHOLE_CAPACITY_BYTES};
+pub use self::moments::{Lag, Moment, Moments};
 pub use self::node::{CHUNK_BYTES, Crash, Node, ROOT_KEY, Started, Storage};
 use crate::clients::History;
 use crate::operator::{self, Tenant};
-use crate::oracle::{Fences, Keys, Scans};
+use crate::oracle::{Fences, Keys, Notes, Scans};
 use crate::trace::Trace;
 
 /// One for overwrites and deletes, and one for versions and holds.
@@ -56,19 +58,27 @@ impl Shape {
 pub struct Cluster {
     pub trace: Trace,
     pub network: Network,
+    pub moments: Arc<Moments>,
     pub control: Control,
     pub history: History,
     pub fences: Fences,
     pub keys: Keys,
+    pub notes: Notes,
     pub scans: Scans,
     /// The nodes whose disk was lost, and that Keyfall has not called settled since.
     pub losses: Mutex<BTreeSet<NodeId>>,
+    /// Every loss so far.
+    pub swaps: Mutex<Vec<NodeId>>,
+    /// A node in `losses` whose disk went back by less than a lease renewal.
+    pub rolled_back: Mutex<Option<NodeId>>,
     pub a_clock_was_ahead: AtomicBool,
     /// Chunks of which one copy has had a bit flipped.
     pub rotted: Mutex<BTreeSet<ChunkId>>,
     /// Once a read has failed, a group may have had to move without a chunk.
     pub reads_have_failed: AtomicBool,
     pub left_behind: Mutex<BTreeSet<ChunkId>>,
+    /// Those that its nodes had in another cluster.
+    pub other_drives: OnceLock<BTreeMap<NodeId, Drive>>,
     genesis: Genesis,
     tenants: OnceLock<[Tenant; 2]>,
     nodes: Mutex<BTreeMap<NodeId, Arc<Node>>>,
@@ -81,7 +91,7 @@ fn founder(id: NodeId) -> Founder {
 }
 
 impl Cluster {
-    /// Returns once every node serves, and two tenants exist. Call it inside [`crate::simulate`].
+    /// Returns once every node serves, and two tenants exist. Call it inside a story.
     pub async fn start(shape: Shape) -> Arc<Self> {
         let storage = (FIRST_STORAGE_NODE..).take(shape.storage_nodes as usize);
         let ids: Vec<_> = (1..=shape.key_nodes).chain(storage).map(NodeId).collect();
@@ -92,21 +102,28 @@ impl Cluster {
         let cluster = Arc::new(Self {
             trace,
             network: Network::new(rand::random()),
+            moments: Arc::default(),
             control,
             history,
             fences,
             keys,
+            notes: Notes::default(),
             scans,
             losses,
+            swaps: Mutex::default(),
+            rolled_back: Mutex::default(),
             a_clock_was_ahead,
             rotted,
             reads_have_failed,
             left_behind: Mutex::default(),
+            other_drives: OnceLock::new(),
             genesis: Genesis { settings: shape.settings, nodes },
             tenants,
             nodes: Mutex::default(),
         });
         cluster.network.set_delay(Duration::ZERO, USUAL_DELAY);
+        let moments = cluster.moments.clone();
+        cluster.network.watch(move |message| moments.note_message(message));
         ids.into_iter().for_each(|id| cluster.add(id));
         let all_serve = || cluster.nodes().iter().all(|node| node.has_lease());
         assert!(until(Duration::from_secs(10), all_serve).await, "the cluster does not start");
@@ -147,6 +164,13 @@ impl Cluster {
 
     pub fn storage_nodes(&self) -> Vec<Arc<Node>> {
         self.nodes().into_iter().filter(|node| !node.is_key_node()).collect()
+    }
+
+    /// The one that it was founded with.
+    pub fn shape(&self) -> Shape {
+        let key_nodes = self.founding_key_nodes() as u32;
+        let storage_nodes = self.genesis.nodes.len() as u32 - key_nodes;
+        Shape { key_nodes, storage_nodes, settings: self.genesis.settings.clone() }
     }
 
     pub fn founding_key_nodes(&self) -> usize {

@@ -15,7 +15,7 @@ use keyfall_node::{Host, KeyNode, NodeConfig, S3Config};
 use keyfall_proto::settings::Founder;
 use keyfall_proto::view::NodeKind;
 use keyfall_store::Store;
-use keyfall_types::NodeId;
+use keyfall_types::{Incarnation, NodeId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -46,6 +46,8 @@ impl Crash {
 pub struct Node {
     pub id: NodeId,
     pub drive: Mutex<Drive>,
+    /// Another cluster's, which is mounted in its place.
+    pub wrong_drive: Mutex<Option<Drive>>,
     /// A key node's root key is on this, which is never lost.
     pub system_disk: Mutex<MemoryDisk>,
     pub wall: WallClock,
@@ -63,9 +65,10 @@ struct Life {
     /// Its drive was swapped or damaged, and no start has ended since.
     hides_a_loss: bool,
     has_had_a_loss: bool,
+    incarnation_at_loss: Option<Incarnation>,
     has_ever_started: bool,
     clock_has_stopped: bool,
-    thawed_at: Duration,
+    held_up_until: Duration,
 }
 
 struct Running {
@@ -98,6 +101,7 @@ impl Node {
         let node = Self {
             id,
             drive: Mutex::default(),
+            wrong_drive: Mutex::default(),
             system_disk: Mutex::new(MemoryDisk::new(1 << 20)),
             wall: WallClock::default(),
             slowest_job_ms: Mutex::new(2),
@@ -169,7 +173,7 @@ impl Node {
         cluster.network.place(self.id, process.handle().clone());
         let role = if self.is_key_node() { Role::Key } else { Role::Storage };
         let (net, shutdown) = (cluster.network.join(self.id, role), CancellationToken::new());
-        let files = self.drive.lock().whole();
+        let files = self.wrong_drive.lock().as_ref().unwrap_or(&self.drive.lock()).whole();
         let data = Mounted {
             cluster: cluster.clone(),
             node: self.clone(),
@@ -185,7 +189,7 @@ impl Node {
         tokio::spawn(async move {
             if let Some(cause) = process.run(serving).await.filter(|_| process.is_alive()) {
                 cluster.trace.note("exit", (this.id, cause));
-                this.crash(&cluster, Crash::Kill);
+                this.end(&cluster, Crash::Kill);
                 sleep(random_ms(1..=1000)).await;
                 this.start(&cluster);
             }
@@ -198,10 +202,18 @@ impl Node {
     }
 
     pub fn crash(&self, cluster: &Cluster, crash: Crash) {
+        if let Some(started) = self.started().filter(|_| self.runs_steadily_since().is_some()) {
+            cluster.fences.note_crash(started.node.member().clone());
+        }
+        self.end(cluster, crash);
+    }
+
+    fn end(&self, cluster: &Cluster, crash: Crash) {
         cluster.trace.note("crash", (self.id, crash));
         if self.is_key_node() {
             // Or the state that it has applied might be seen nowhere for a while.
             cluster.state();
+            cluster.keys.check_files(cluster, self);
         }
         let running = self.life.lock().running.take();
         running.inspect(|running| running.process.set_state(State::Killed));
@@ -223,14 +235,18 @@ impl Node {
     pub fn thaw(&self) {
         if let Some((process, _)) = self.process().filter(|run| run.0.state() != State::Running) {
             process.set_state(State::Running);
-            self.life.lock().thawed_at = world::elapsed();
+            self.note_hold_up();
         }
     }
 
-    /// When it was last thawed. `None` if its clock has ever stopped.
+    pub(super) fn note_hold_up(&self) {
+        self.life.lock().held_up_until = world::elapsed();
+    }
+
+    /// When it was last thawed, or waited long for its disk. `None` if its clock has ever stopped.
     pub fn runs_steadily_since(&self) -> Option<Duration> {
         let life = self.life.lock();
-        (!life.clock_has_stopped).then_some(life.thawed_at)
+        (!life.clock_has_stopped).then_some(life.held_up_until)
     }
 
     /// Crashes the node, and gives it another drive. Returns the one that it had.
@@ -238,13 +254,22 @@ impl Node {
         self.crash(cluster, Crash::Kill);
         self.life.lock().hides_a_loss = true;
         self.life.lock().has_had_a_loss = true;
+        let known = cluster.control.view().nodes.get(&self.id).map(|node| node.incarnation);
+        self.life.lock().incarnation_at_loss = known;
         cluster.losses.lock().insert(self.id);
+        cluster.swaps.lock().push(self.id);
+        cluster.keys.forget_disk(self.id);
         std::mem::replace(&mut self.drive.lock(), drive)
     }
 
     /// Whether its drive was swapped, and control may not know that yet.
     pub fn hides_a_loss(&self) -> bool {
         self.life.lock().hides_a_loss
+    }
+
+    /// The one that it had when its drive was last swapped or damaged.
+    pub fn incarnation_at_loss(&self) -> Option<Incarnation> {
+        self.life.lock().incarnation_at_loss
     }
 
     /// Whether its drive has been given an incarnation, and has never been swapped or damaged.
@@ -287,6 +312,7 @@ impl Node {
         if !process.is_alive() {
             return "killed".into();
         }
+        assert!(self.wrong_drive.lock().is_none(), "{} runs on another cluster's disk", self.id);
         {
             let mut life = self.life.lock();
             life.running.as_mut().expect("it runs").node = Some(node.clone());

@@ -1,6 +1,6 @@
 //! Faults that take synced data. The next disk goes as soon as Keyfall calls that safe.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use clap::ValueEnum;
@@ -15,19 +15,21 @@ use tokio::time::{sleep, timeout};
 use super::{a_while, any_node, choose_moment};
 use crate::clients::Fate;
 use crate::cluster::{Cluster, Crash, Drive, Node};
-use crate::oracle::{Copies, records_in};
-use crate::{operator, pick, random_ms};
+use crate::oracle::{self, Copies, records_in};
+use crate::{one_of, operator, pick, random_ms};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Loss {
     EmptyDisk,
     OldDisk,
+    /// It goes back by less than a lease renewal, so control may not notice.
+    RecentDisk,
     /// The node starts before its disk is mounted, and then again with it.
     EmptyMount,
     /// A flipped bit in, or the loss of, any file but a segment.
     DamagedFile,
     MissingFolder,
-    /// In a segment.
+    /// In a segment or a chain of the audit, while the node runs.
     FlippedBit,
     /// In one of a chunk's two copies, while the other's node is down and a job runs.
     FlippedBitInOneOfTwo,
@@ -62,7 +64,16 @@ impl<'a> Losses<'a> {
                 sleep(random_ms(0..=longest_gap_ms)).await;
                 choose_moment(self.cluster, self.key_share).await
             };
-            self.inject(&node, kind).await;
+            let is_thin = kind != Loss::FlippedBitInOneOfTwo && rand::random_bool(0.4);
+            let second =
+                if is_thin { thin_the_margin(self.cluster, &node, is_eager).await } else { None };
+            let end_cut = async {
+                if second.is_some() {
+                    a_while().await;
+                    self.cluster.network.heal();
+                }
+            };
+            tokio::join!(self.inject(&node, kind), end_cut);
             is_eager = self.wait_until_settled().await && rand::random_bool(0.7);
         }
     }
@@ -70,19 +81,28 @@ impl<'a> Losses<'a> {
     /// Returns whether there was a loss to wait for.
     async fn wait_until_settled(&self) -> bool {
         let (cluster, mut waited) = (self.cluster, false);
+        let (view, notes) = (cluster.control.view(), cluster.notes.all());
         while !cluster.losses.lock().is_empty() {
             waited = true;
-            let hidden: Vec<_> = cluster
-                .nodes()
-                .iter()
-                .filter(|node| node.hides_a_loss())
-                .map(|node| node.id)
-                .collect();
-            for node in operator::ask(cluster, ListNodes).await.unwrap_or_default() {
-                let is_safe = node.state == NodeState::Evicted
-                    || (node.settled && !hidden.contains(&node.id));
+            let mut hidden = cluster.nodes();
+            hidden.retain(|node| node.hides_a_loss());
+            let listed = operator::ask(cluster, ListNodes).await.unwrap_or_default();
+            // A voter that is down may have entries of the audit that the rest have yet to copy.
+            let mut members = listed.iter().filter(|node| node.state != NodeState::Evicted);
+            let voters_are_up = members.all(|node| node.kind == NodeKind::Storage || node.up);
+            for info in listed {
+                let node = cluster.node(info.id);
+                let is_settled = info.settled
+                    && !hidden.iter().any(|node| node.id == info.id)
+                    && (voters_are_up || !node.is_key_node());
+                let is_safe = is_settled || info.state == NodeState::Evicted;
                 if is_safe && cluster.losses.lock().remove(&node.id) {
                     cluster.trace.note("settled", node.id);
+                    cluster.rolled_back.lock().take_if(|id| *id == node.id);
+                    if is_settled && cluster.control.view().key_voters().any(|id| id == node.id) {
+                        oracle::check_settled_keys(cluster, &node, &view);
+                        cluster.notes.check_settled(cluster, &node, &notes);
+                    }
                 }
             }
             if !cluster.losses.lock().is_empty() {
@@ -94,7 +114,9 @@ impl<'a> Losses<'a> {
 
     async fn inject(&self, node: &Arc<Node>, kind: Loss) -> Option<()> {
         let cluster = self.cluster;
-        if kind == Loss::FlippedBit {
+        if kind == Loss::FlippedBit && node.is_key_node() {
+            return flip_bit_in_audit(cluster, node).await;
+        } else if kind == Loss::FlippedBit {
             return flip_bit(cluster, node);
         } else if kind == Loss::FlippedBitInOneOfTwo {
             return flip_one_of_two(cluster).await;
@@ -112,25 +134,33 @@ impl<'a> Losses<'a> {
             (voters.all(|voter| voter.settled) && nodes.len() == cluster.nodes().len())
                 .then_some(())?;
         }
+        let recent = node.drive.lock().repaired();
+        if kind == Loss::RecentDisk {
+            sleep(random_ms(0..=one_of([30, 300]))).await;
+        }
         has_no_last_copy(cluster, node).then_some(())?;
         let (event, drive) = match kind {
             Loss::OldDisk => (
                 "old-disk",
                 self.images.get(&node.id).filter(|old| is_behind(cluster, node, old))?.clone(),
             ),
+            Loss::RecentDisk => {
+                *cluster.rolled_back.lock() = Some(node.id);
+                ("recent-disk", recent)
+            }
             Loss::DamagedFile => ("damaged-file", damage_file(cluster, node)?),
             Loss::MissingFolder => ("missing-folder", lose_folder(cluster, node)?),
             Loss::EmptyMount => ("empty-mount", Drive::default()),
             _ => ("empty-disk", Drive::default()),
         };
         cluster.trace.note(event, node.id);
-        let real = node.swap_drive(cluster, repaired(drive));
+        let real = node.swap_drive(cluster, drive.repaired());
         if kind == Loss::EmptyMount {
             node.start(cluster);
             a_while().await;
             has_no_last_copy(cluster, node).then_some(())?;
             cluster.trace.note("mounted", node.id);
-            node.swap_drive(cluster, repaired(real));
+            node.swap_drive(cluster, real.repaired());
         }
         if rand::random() {
             a_while().await;
@@ -140,12 +170,55 @@ impl<'a> Losses<'a> {
     }
 }
 
-/// Without the faults that were under way when it was taken out.
-fn repaired(drive: Drive) -> Drive {
-    let image = drive.image();
-    image.files.set_capacity(crate::cluster::CAPACITY_BYTES);
-    image.whole().set_capacity(crate::cluster::WHOLE_CAPACITY_BYTES);
-    image
+/// One peer misses some writes, and then another is cut off. What the node has may then be the only
+/// copy within reach. Returns the second.
+async fn thin_the_margin(cluster: &Cluster, node: &Node, at_once: bool) -> Option<NodeId> {
+    let mut peers = cluster.nodes();
+    peers.retain(|peer| peer.is_key_node() == node.is_key_node() && peer.id != node.id);
+    let [first, second] =
+        [(); 2].map(|()| peers.swap_remove(rand::random_range(0..peers.len())).id);
+    cluster.trace.note("thin-margin", (first, second));
+    cluster.network.isolate(first);
+    if !at_once {
+        sleep(random_ms(100..=1500)).await;
+    }
+    cluster.network.heal();
+    rand::random_bool(0.6).then(|| cluster.network.isolate(second)).map(|()| second)
+}
+
+/// The operator then repairs the audit until every voter's copy is sound. That must drop no entry.
+async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
+    let files = node.drive.lock().whole();
+    let chains = files.synced_image().shared_files().into_iter();
+    let (path, bytes) =
+        pick(chains.filter(|(path, bytes)| path.ends_with(".chain") && !bytes.is_empty()))?;
+    let offset =
+        rand::random_range(0..bytes.len().min(files.shared_files().get(&path)?.len()).max(1));
+    cluster.trace.note("damaged-file", (node.id, &path, offset));
+    cluster.swaps.lock().push(node.id);
+    files.flip_bit(&path, offset, rand::random_range(0..8));
+    loop {
+        let voters = cluster.key_nodes();
+        let before: Vec<_> =
+            voters.iter().map(|voter| cluster.notes.on(cluster, [voter.id])).collect();
+        if let Ok(report) = operator::repair_audit(cluster).await
+            && report.problems.is_empty()
+        {
+            let checked = voters
+                .iter()
+                .zip(before)
+                .filter(|(voter, _)| report.checked.contains(&voter.name()));
+            let (ids, before): (Vec<_>, Vec<_>) =
+                checked.map(|(voter, notes)| (voter.id, notes)).unzip();
+            let before: BTreeSet<_> = before.into_iter().flatten().collect();
+            let dropped = &before - &cluster.notes.on(cluster, ids);
+            assert!(dropped.is_empty(), "a repair of the audit dropped {dropped:?}");
+            if report.unreachable.is_empty() {
+                return Some(());
+            }
+        }
+        sleep(random_ms(0..=500)).await;
+    }
 }
 
 /// Only a drive that is at least a renewal behind gives itself away (rule 11).
@@ -191,7 +264,7 @@ async fn take_disks_that_have_left(cluster: &Arc<Cluster>) -> Option<()> {
 
 fn crashed_drive(cluster: &Cluster, node: &Node) -> Drive {
     node.crash(cluster, Crash::PowerLoss);
-    repaired(node.drive.lock().clone())
+    node.drive.lock().repaired()
 }
 
 fn damage_file(cluster: &Cluster, node: &Node) -> Option<Drive> {
@@ -199,12 +272,12 @@ fn damage_file(cluster: &Cluster, node: &Node) -> Option<Drive> {
     let files = drive.whole();
     let is_other =
         |path: &str| SegmentName::parse(path.rsplit('/').next().unwrap_or(path)).is_none();
-    let found = pick(
-        files
-            .shared_files()
-            .into_iter()
-            .filter(|(path, bytes)| is_other(path) && !bytes.is_empty()),
-    );
+    let mut found = files.shared_files();
+    found.retain(|path, bytes| is_other(path) && !bytes.is_empty());
+    // Each folder is as likely as another, however many files it has.
+    let folder_of = |path: &str| path.rsplit_once('/').map_or("", |(folder, _)| folder).to_owned();
+    let folder = pick(found.keys().map(|path| folder_of(path)).collect::<BTreeSet<_>>());
+    let found = pick(found.into_iter().filter(|(path, _)| Some(folder_of(path)) == folder));
     let Some((path, bytes)) = found else { return Some(drive) };
     // Logs end in zeroes, and their last entries matter most.
     let used = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) + 1;
@@ -213,12 +286,7 @@ fn damage_file(cluster: &Cluster, node: &Node) -> Option<Drive> {
     let is_removed = rand::random_bool(0.25);
     tracing::info!(path, offset, is_removed, "damaging a file");
     if is_removed {
-        files
-            .remove(&path)
-            .and_then(|()| {
-                files.at(path.rsplit_once('/').map_or("", |(folder, _)| folder)).sync_dir()
-            })
-            .ok()?;
+        files.remove(&path).and_then(|()| files.at(&folder_of(&path)).sync_dir()).ok()?;
     } else {
         files.flip_bit(&path, offset, rand::random_range(0..8));
     }

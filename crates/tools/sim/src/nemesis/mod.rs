@@ -31,13 +31,27 @@ fn some_kinds<T: ValueEnum>(share: f64) -> Vec<T> {
 pub async fn inject_faults(cluster: Arc<Cluster>) {
     let passing = some_kinds::<Passing>(one_of([0.1, 0.2, 0.4]));
     let losses = some_kinds::<Loss>(one_of([0.0, 0.3, 0.6]));
-    let (longest_gap_ms, key_share) = (one_of([500, 2000, 5000]), one_of([0.0, 0.3, 0.7]));
+    let longest_gap_ms = one_of([500, 2000, 5000]);
+    let key_share = one_of([0.0, 0.0, 0.3, 0.7, 1.0]);
+    let mut running = JoinSet::new();
+    if passing.contains(&Passing::WrongDisk) {
+        passing::run_another_cluster(&cluster).await;
+    }
+    if rand::random_bool(0.4) {
+        // For the whole run, so that some kind of work is always behind on one node.
+        let lag = passing::draw_lag(Some(any_node(&cluster, key_share).id));
+        cluster.trace.note("lasting-lag", lag);
+        cluster.moments.lags.lock().push(lag);
+    }
     let inject_passing = async {
-        let mut running = JoinSet::new();
-        while let Some(&fault) = pick(&passing) {
+        while !passing.is_empty() {
             sleep(random_ms(0..=longest_gap_ms)).await;
             let node = choose_moment(&cluster, key_share).await;
-            running.spawn(passing::inject(cluster.clone(), node, fault));
+            // Several at once, since a node that is in trouble takes its rarest paths.
+            for _ in 0..one_of([1, 1, 2, 3]) {
+                let fault = *pick(&passing).expect("there are some");
+                running.spawn(passing::inject(cluster.clone(), node.clone(), fault));
+            }
         }
     };
     tokio::join!(
@@ -54,19 +68,32 @@ fn any_node(cluster: &Cluster, key_share: f64) -> Arc<Node> {
         .expect("there are nodes")
 }
 
-/// Most work, and so most races, follow a change of the view or of a range. Returns a victim.
+/// Waits for a rare step, or for a change of the view or of a range. Returns a victim.
 async fn choose_moment(cluster: &Cluster, key_share: f64) -> Arc<Node> {
     let victim = any_node(cluster, key_share);
-    let changed = match rand::random_range(0..3) {
+    let involved = match rand::random_range(0..6) {
         0 => return victim,
         1 => {
             _ = timeout(LONGEST_AMBUSH, cluster.control.views.subscribe().changed()).await;
             None
         }
-        _ => timeout(LONGEST_AMBUSH, range_changes(cluster)).await.ok(),
+        2 => timeout(LONGEST_AMBUSH, range_changes(cluster)).await.ok().filter(|_| rand::random()),
+        _ => timeout(LONGEST_AMBUSH, rare_step(cluster, victim.is_key_node())).await.ok(),
     };
     sleep(random_ms(0..=one_of([0, 10, 40]))).await;
-    changed.filter(|_| rand::random()).unwrap_or(victim)
+    involved.unwrap_or(victim)
+}
+
+/// Returns a node of that kind which takes part in it.
+async fn rare_step(cluster: &Cluster, on_key_node: bool) -> Arc<Node> {
+    loop {
+        let moment = cluster.moments.next().await;
+        let nodes = moment.nodes.iter().map(|id| cluster.node(*id));
+        if let Some(node) = pick(nodes.filter(|node| node.is_key_node() == on_key_node)) {
+            cluster.trace.note("rare-step", (moment.kind, moment.nodes));
+            return node;
+        }
+    }
 }
 
 /// Returns the first node on which a range has split, or changed its voters.

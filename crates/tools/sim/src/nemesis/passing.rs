@@ -13,12 +13,13 @@ use tokio::time::{Instant, sleep};
 
 use super::{a_while, any_node};
 use crate::cluster::{
-    CAPACITY_BYTES, Cluster, Crash, LONGEST_STALL, Node, USUAL_DELAY, WHOLE_CAPACITY_BYTES,
+    CAPACITY_BYTES, Cluster, Crash, Lag, Node, USUAL_DELAY, WHOLE_CAPACITY_BYTES,
 };
 use crate::world::State;
 use crate::{one_of, operator, pick, random_ms};
 
 const USUAL_JOB_MS: u64 = 2;
+const LONGEST_STALL: Duration = Duration::from_secs(5);
 const DAY_MS: i64 = 24 * 3600 * 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -31,6 +32,8 @@ pub enum Passing {
     /// While it starts, and its messages arrive after those of the next start.
     CrashWithLateMessages,
     CleanStop,
+    /// It starts on the disk that it would have in another cluster.
+    WrongDisk,
     Freeze,
     /// Its clocks stop too.
     Pause,
@@ -43,6 +46,8 @@ pub enum Passing {
     Deafness,
     Delay,
     Stragglers,
+    /// Some kinds of message are late, to and from one node or all.
+    Lag,
     Loss,
     SlowDisk,
     StalledDisk,
@@ -60,6 +65,7 @@ pub enum Passing {
     StartOnFullDisk,
     StartWithFailedSyncs,
     StartWithFailedRead,
+    StartWithFailedReads,
 }
 
 /// Ends every fault.
@@ -69,15 +75,12 @@ pub fn heal(cluster: &Arc<Cluster>) {
     network.set_loss(0.0);
     network.set_delay(Duration::ZERO, USUAL_DELAY);
     network.set_stragglers(0.0, Duration::ZERO);
+    cluster.moments.lags.lock().clear();
     for node in cluster.nodes() {
-        let drive = node.drive.lock().clone();
-        for (files, capacity) in
-            [(drive.whole(), WHOLE_CAPACITY_BYTES), (drive.files, CAPACITY_BYTES)]
-        {
-            files.fail_syncs(0);
-            files.fail_reads(false);
-            files.set_capacity(capacity);
-            files.stop_after(u64::MAX);
+        node.drive.lock().end_faults();
+        node.system_disk.lock().end_failures();
+        if node.wrong_drive.lock().take().is_some() {
+            node.crash(cluster, Crash::Kill);
         }
         delay_all_from(cluster, node.id, Duration::ZERO);
         set_slowest_job(&node, USUAL_JOB_MS, true);
@@ -85,6 +88,28 @@ pub fn heal(cluster: &Arc<Cluster>) {
         node.thaw();
         node.start(cluster);
     }
+}
+
+/// The whole drive, a folder or one file.
+fn any_part(node: &Node) -> MemoryDisk {
+    let mut part = node.drive.lock().whole();
+    if node.is_key_node() && rand::random_bool(0.1) {
+        return node.system_disk.lock().clone();
+    }
+    while rand::random_bool(0.7) {
+        let (files, folders) =
+            (part.list().unwrap_or_default(), part.list_folders().unwrap_or_default());
+        let names = if folders.is_empty() || rand::random_bool(0.15) { files } else { folders };
+        let Some(name) = pick(names) else { break };
+        part = part.at(&name);
+    }
+    tracing::info!(part = %part.path().display(), "failing");
+    part
+}
+
+pub fn draw_lag(node: Option<NodeId>) -> Lag {
+    let by = random_ms(0..=one_of([500, 3000, 20_000]));
+    Lag { node, salt: rand::random(), one_in: one_of([3, 6, 12]), by }
 }
 
 /// The whole drive, or half the time a storage node's segments alone.
@@ -106,13 +131,17 @@ async fn restart(cluster: &Arc<Cluster>, node: &Arc<Node>) {
     node.crash(cluster, Crash::random());
     node.start(cluster);
     // So that what follows meets any step of the start.
-    sleep(random_ms(0..=80)).await;
+    if rand::random_bool(0.7) {
+        sleep(random_ms(0..=80)).await;
+    }
 }
 
 pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
     use Passing::*;
     cluster.trace.note("fault", (fault, node.id));
-    if let StartOnFullDisk | StartWithFailedSyncs | StartWithFailedRead = fault {
+    if let StartOnFullDisk | StartWithFailedSyncs | StartWithFailedRead | StartWithFailedReads =
+        fault
+    {
         restart(&cluster, &node).await;
     }
     let (files, capacity) = some_files(&node);
@@ -135,6 +164,13 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
             restart(&cluster, &node).await;
         }
         CleanStop => node.stop_cleanly(),
+        WrongDisk => mount_wrong_disk(&cluster, &node).await,
+        Lag => {
+            let lag = draw_lag(rand::random_bool(0.7).then_some(node.id));
+            cluster.moments.lags.lock().push(lag);
+            a_while().await;
+            cluster.moments.lags.lock().retain(|other| *other != lag);
+        }
         Freeze | Pause => {
             node.freeze(if fault == Freeze { State::Frozen } else { State::Paused });
             a_while().await;
@@ -154,18 +190,52 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
         StalledDisk => {
             *node.stalled_until.lock() = Instant::now() + LONGEST_STALL.mul_f64(rand::random())
         }
-        FailedSync => files.fail_syncs(rand::random_range(1..4)),
-        StartWithFailedSyncs => files.fail_syncs(rand::random_range(1..12)),
+        FailedSync => any_part(&node).fail_syncs(rand::random_range(1..4)),
+        StartWithFailedSyncs => any_part(&node).fail_syncs(rand::random_range(1..12)),
         FailedRead | StartWithFailedRead => {
             cluster.reads_have_failed.store(true, Ordering::Relaxed);
-            files.fail_next_reads(rand::random_range(1..=2));
+            any_part(&node).fail_next_reads(rand::random_range(1..=2));
         }
-        FailedReads => fail_reads(&cluster, &files).await,
+        FailedReads | StartWithFailedReads => fail_reads(&cluster, &any_part(&node)).await,
         FullDisk | StartOnFullDisk => fill_disk(&files, capacity).await,
         SuddenMoves => move_groups(&cluster).await,
         MovesWithFailedReads => move_with_failed_reads(&cluster, &node).await,
         MovesDuringJob => move_during_job(&cluster, &node).await,
     }
+}
+
+/// The node must refuse it, and change none of its files.
+async fn mount_wrong_disk(cluster: &Arc<Cluster>, node: &Arc<Node>) {
+    let drives = cluster.other_drives.get().expect("another cluster has run");
+    let Some(drive) = drives.get(&node.id).filter(|_| node.wrong_drive.lock().is_none()) else {
+        return;
+    };
+    let mounted = drive.image();
+    node.crash(cluster, Crash::random());
+    *node.wrong_drive.lock() = Some(mounted.clone());
+    node.start(cluster);
+    a_while().await;
+    node.crash(cluster, Crash::Kill);
+    *node.wrong_drive.lock() = None;
+    node.start(cluster);
+    let now = mounted.whole().shared_files();
+    for (path, bytes) in drive.whole().shared_files() {
+        assert!(
+            now.get(&path) == Some(&bytes),
+            "node {} changed another cluster's {path}",
+            node.id
+        );
+    }
+}
+
+/// Founds another cluster of the same shape, for its drives.
+pub async fn run_another_cluster(cluster: &Cluster) {
+    let other = Cluster::start(cluster.shape()).await;
+    let take_drive = |node: Arc<Node>| {
+        node.crash(&other, Crash::Kill);
+        (node.id, node.drive.lock().image())
+    };
+    cluster.other_drives.get_or_init(|| other.nodes().into_iter().map(take_drive).collect());
 }
 
 fn delay_all_from(cluster: &Cluster, from: NodeId, by: Duration) {

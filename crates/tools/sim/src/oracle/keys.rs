@@ -1,6 +1,6 @@
 //! The tenants' keys, as the key nodes' files have them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,15 +9,31 @@ use keyfall_disk::MemoryDisk;
 use keyfall_keys::{KeyName, RootKeyFile, live_keys, read_key_file};
 use keyfall_proto::chunk::Record;
 use keyfall_proto::keys::KeyMaterial;
-use keyfall_proto::view::{ClusterView, KeyState};
+use keyfall_proto::view::{ClusterView, KeyState, Membership};
 use keyfall_store::SegmentKey;
+use keyfall_types::NodeId;
 use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, Node, ROOT_KEY};
 
-/// Every key that was ever in use, as if each had leaked.
 #[derive(Default)]
-pub struct Keys(Mutex<BTreeMap<SegmentKey, Arc<TenantKey>>>);
+pub struct Keys {
+    /// Every key that was ever in use, as if each had leaked.
+    leaked: Mutex<BTreeMap<SegmentKey, Arc<TenantKey>>>,
+    disks: Mutex<BTreeMap<NodeId, KeyDisk>>,
+}
+
+/// What has been true of a key node's present disk, and must stay so.
+#[derive(Default)]
+struct KeyDisk {
+    synced: BTreeSet<KeyName>,
+    /// Control has had its word that these are gone.
+    erased: BTreeSet<SegmentKey>,
+}
+
+fn key_of(name: &KeyName) -> SegmentKey {
+    SegmentKey { tenant: name.tenant, version: name.version }
+}
 
 fn keys_in(data: &MemoryDisk, system: MemoryDisk) -> BTreeMap<KeyName, KeyMaterial> {
     let roots = RootKeyFile::on(Arc::new(system), ROOT_KEY).load().expect("the root key is lost");
@@ -32,34 +48,88 @@ fn synced_keys(node: &Node) -> BTreeMap<KeyName, KeyMaterial> {
 
 impl Keys {
     pub fn get(&self, key: SegmentKey) -> Arc<TenantKey> {
-        self.0.lock()[&key].clone()
+        self.leaked.lock()[&key].clone()
     }
 
     pub(super) fn open(&self, record: &Record) -> Option<Bytes> {
         let (header, key) =
-            (&record.header, self.0.lock().get(&SegmentKey::of(&record.header))?.clone());
+            (&record.header, self.leaked.lock().get(&SegmentKey::of(&record.header))?.clone());
         keyfall_crypto::open(&key.unwrap(header.chunk.id, &header.wrapped_key).ok()?, record).ok()
     }
 
+    pub fn forget_disk(&self, node: NodeId) {
+        self.disks.lock().remove(&node);
+    }
+
+    /// After each job on a member's key files: it has lost no live key, and no erased one is back.
+    pub fn check_files(&self, cluster: &Cluster, node: &Node) {
+        let (state, id) = (cluster.state(), node.id);
+        if state.view.nodes.get(&id).is_none_or(|node| node.membership != Membership::Member) {
+            return;
+        }
+        let synced: BTreeSet<_> = synced_keys(node).into_keys().collect();
+        let mut disks = self.disks.lock();
+        let disk = disks.entry(id).or_default();
+        let (live, has_started) = (live_keys(&state.view), node.started().is_some());
+        for name in disk.synced.difference(&synced).filter(|name| live.contains(name)) {
+            // A node that is still starting may be the first to learn of a destruction.
+            let is_revoked =
+                state.view.key_state(name.tenant, name.version) == Some(KeyState::Revoked);
+            assert!(is_revoked && !has_started, "rule 5: node {id} has lost its file of {name:?}");
+        }
+        if !cluster.losses.lock().contains(&id) {
+            for gone in state.destructions.values() {
+                if state.nodes[&id].keys.has_erased(gone.tenant, gone.revision) {
+                    let key = |&version| SegmentKey { tenant: gone.tenant, version };
+                    disk.erased.extend(gone.versions.iter().map(key));
+                }
+            }
+        }
+        let back = synced.iter().find(|name| disk.erased.contains(&key_of(name)));
+        assert!(back.is_none(), "P4: node {id} has {back:?}, which it had reported erased");
+        disk.synced = synced;
+    }
+
     /// Rule 5: a key is synced on most voters before its first use.
-    pub(super) fn check_new(&self, cluster: &Cluster, view: &ClusterView, key: SegmentKey) {
+    pub(super) fn check_new(
+        &self,
+        cluster: &Cluster,
+        [old, view]: [&ClusterView; 2],
+        key: SegmentKey,
+    ) {
         let SegmentKey { tenant, version } = key;
         let fingerprint = view.tenants[&tenant].live_keys[&version].fingerprint;
         let (name, mut holders, mut voters) = (KeyName { tenant, version, fingerprint }, 0, 0);
         for node in view.key_voters().map(|id| cluster.node(id)) {
             let material = synced_keys(&node).remove(&name);
             // A disk may go between its answer and the commit.
-            holders += usize::from(material.is_some() || cluster.losses.lock().contains(&node.id));
+            let start_in = |view: &ClusterView| view.nodes.get(&node.id).map(|node| node.start);
+            let is_unnoticed = node.hides_a_loss() || start_in(old) != start_in(view);
+            // Only a new incarnation tells control that an answer has lapsed.
+            let is_lost = cluster.losses.lock().contains(&node.id)
+                && (is_unnoticed
+                    || node.incarnation_at_loss() == Some(view.nodes[&node.id].incarnation));
+            holders += usize::from(material.is_some() || is_lost);
             voters += 1;
             if let Some(material) = material {
-                self.0.lock().insert(key, Arc::new(TenantKey::new(tenant, version, &material)));
+                self.leaked
+                    .lock()
+                    .insert(key, Arc::new(TenantKey::new(tenant, version, &material)));
             }
         }
         // So may a voter join.
         let joined = cluster.key_nodes().len() - cluster.founding_key_nodes();
-        let is_safe = 2 * holders + joined > voters && self.0.lock().contains_key(&key);
+        let is_safe = 2 * holders + joined > voters && self.leaked.lock().contains_key(&key);
         assert!(is_safe, "rule 5: {holders} of {voters} voters have synced the new {key:?}");
     }
+}
+
+/// A voter that is called settled has every key that was in use when it lost its disk, and still is.
+pub fn check_settled_keys(cluster: &Cluster, node: &Node, at_loss: &ClusterView) {
+    let (synced, live) = (synced_keys(node), live_keys(&cluster.state().view));
+    let mut wanted = live_keys(at_loss).into_iter().filter(|name| live.contains(name));
+    let lacking = wanted.find(|name| !synced.contains_key(name));
+    assert!(lacking.is_none(), "P6: node {} is settled without {lacking:?}", node.id);
 }
 
 /// At rest, every key node has every live key, and none that is destroyed.

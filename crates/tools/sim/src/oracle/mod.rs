@@ -1,5 +1,6 @@
 //! What the disks must hold. It reads their files itself, with keys from the key nodes' files.
 
+mod audit;
 mod copies;
 mod fences;
 mod keys;
@@ -14,9 +15,10 @@ use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, changes};
 use keyfall_store::SegmentKey;
 use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
 
+pub use self::audit::{Note, Notes};
 pub use self::copies::{Copies, Scans, chunks_under, keys_on_disk, records_in};
 pub use self::fences::Fences;
-pub use self::keys::Keys;
+pub use self::keys::{Keys, check_settled_keys};
 pub use self::rest::come_to_rest;
 use crate::clients::{Fate, Piece};
 use crate::cluster::Cluster;
@@ -43,6 +45,11 @@ pub fn check_write(
     }
 }
 
+/// Whether control cannot know that the node has lost copies. It may never notice a short rollback.
+fn may_lack_copies(cluster: &Cluster, id: NodeId) -> bool {
+    cluster.node(id).hides_a_loss() || *cluster.rolled_back.lock() == Some(id)
+}
+
 /// P1 and rule 10: a live chunk is on a majority of its group's present members.
 fn check_majority(
     cluster: &Cluster,
@@ -54,7 +61,7 @@ fn check_majority(
     assert!(!chunks.is_empty(), "P1: no disk has a good copy of {piece:?}");
     let lacking = |chunk: &ChunkRef| -> Vec<NodeId> {
         let lacks =
-            |id: &NodeId| !cluster.node(*id).hides_a_loss() && !copies.is_kept(cluster, *id, chunk);
+            |id: &NodeId| !may_lack_copies(cluster, *id) && !copies.is_kept(cluster, *id, chunk);
         view.groups[&chunk.group].witnesses().filter(lacks).collect()
     };
     // A fill goes on without a copy that no node that is up can read. Control must know that.
@@ -114,7 +121,7 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
                 was <= is && (is != Some(KeyState::Destroyed) || was >= Some(KeyState::Revoked));
             assert!(is_step, "tenant {id}'s version {version} went from {was:?} to {is:?}");
             if was.is_none() {
-                cluster.keys.check_new(cluster, new, SegmentKey { tenant: *id, version });
+                cluster.keys.check_new(cluster, [old, new], SegmentKey { tenant: *id, version });
             } else if was != is && is == Some(KeyState::Destroyed) {
                 destroyed.push(version);
             }
@@ -163,7 +170,7 @@ fn check_destruction(
         let good = copies.holders(chunk).filter(|node| group.has_member(*node)).count();
         // A fault may take one copy after the survey has counted it.
         let may_have_lost_one = cluster.rotted.lock().contains(&chunk.id)
-            || group.members.iter().any(|m| !m.filled || cluster.node(m.node).hides_a_loss());
+            || group.members.iter().any(|m| !m.filled || may_lack_copies(cluster, m.node));
         good + usize::from(may_have_lost_one) >= MAJORITY
     };
     for (_, piece) in live_pieces(cluster).into_iter().filter(|(owner, _)| *owner == tenant) {

@@ -2,6 +2,7 @@
 //! it runs. They take turns of one tick, after the story that directs them has had its own.
 
 mod clock;
+mod entropy;
 
 use std::cell::{Cell, RefCell};
 use std::mem::ManuallyDrop;
@@ -18,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Span;
 
 use self::clock::{ELAPSED, WALL_AHEAD_MS};
+pub use self::entropy::seed_this_thread;
 
 /// A message takes at least this long, and no two running clocks differ by more.
 pub const TICK: Duration = Duration::from_millis(4);
@@ -47,7 +49,7 @@ fn runtime() -> Runtime {
 }
 
 /// Runs `story`, and every process that it starts, until it ends. A panic in any task ends it too.
-pub fn simulate<T>(story: impl Future<Output = T>) -> T {
+pub fn run_story<T>(story: impl Future<Output = T>) -> T {
     static NOTICE_PANICS: Once = Once::new();
     NOTICE_PANICS.call_once(|| {
         let report = std::panic::take_hook();
@@ -199,7 +201,7 @@ mod tests {
     #[test]
     fn a_frozen_process_finds_that_time_has_passed_and_a_paused_one_does_not() {
         for (state, passed_s) in [(State::Frozen, 10), (State::Paused, 0)] {
-            simulate(async {
+            run_story(async {
                 let process = Process::start(Span::none(), WallClock::default());
                 let clocks = || process.run(async { (Instant::now(), Timestamp::now()) });
                 let before = clocks().await.unwrap();

@@ -1,7 +1,7 @@
 //! Makes the system's randomness follow from the seed.
 //!
 //! `rand`, the standard hash maps and tokio's `select!` all seed themselves through the C library's
-//! `getrandom`. This program defines that symbol itself, so the product needs no hook. The key
+//! `getrandom`. This crate defines that symbol itself, so the product needs no hook. The key
 //! service's own source is separate, and no decision depends on a key's bytes.
 
 use std::cell::RefCell;
