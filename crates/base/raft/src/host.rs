@@ -65,8 +65,7 @@ impl Host {
         factory: Arc<dyn Factory>,
     ) -> Result<Self, OpenError> {
         let failure = Failure::default();
-        let (wal, mut complete) =
-            Wal::open(config.disk.clone(), config.log_must_exist, failure.clone()).await?;
+        let (wal, mut complete) = Wal::open(&config, failure.clone()).await?;
         if !config.clean_stop {
             complete.clear();
         }
@@ -223,6 +222,11 @@ impl Host {
     /// Resolves, with the cause, if the log or a machine fails. The node should then exit.
     pub async fn failed(&self) -> String {
         self.0.context.failure.wait().await
+    }
+
+    /// Seals the log from now on. Returns once no file of it is in the clear.
+    pub async fn seal_log(&self, key: Arc<dyn crate::LogKey>) -> std::io::Result<()> {
+        self.0.context.wal.seal(key).await
     }
 
     /// Hands over every leadership, stops every replica and marks the log as cleanly stopped.

@@ -119,7 +119,7 @@ impl Applicant {
     }
 
     /// Registers this start, waiting for control as long as it takes. Returns with a view, but
-    /// before any lease.
+    /// before any lease. A storage node also waits for its sealing key.
     pub async fn join(&self) -> Result<Member, JoinError> {
         let registered = tokio::select! {
             biased;
@@ -151,6 +151,7 @@ impl Applicant {
                 Arc::new(KeyMemory::recall(self.config.disk.clone(), &member.view()).await?);
             member.add_fence_keeper(memory.clone());
             member.spawn(|shared| memory.tell_control(shared));
+            member.get_sealing_key(self.config.disk.clone()).await?;
         }
         Ok(member)
     }

@@ -15,6 +15,7 @@ mod lease;
 mod mark_file;
 mod member;
 mod renew;
+mod sealing;
 mod standing;
 mod steady;
 mod voters;

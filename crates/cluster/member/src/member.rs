@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use keyfall_crypto::SealingKey;
 use keyfall_net::{Net, Request};
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
 use keyfall_proto::lease::{CleanReport, ClusterId, StopCleanly};
@@ -14,7 +15,7 @@ use keyfall_sched::Scheduler;
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, SetOnce, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -44,6 +45,7 @@ pub(crate) struct Shared {
     /// The newest revision that is known to exist.
     pub wanted: watch::Sender<Revision>,
     pub lease: watch::Sender<Lease>,
+    pub sealing_key: SetOnce<Arc<SealingKey>>,
     pub keepers: Mutex<Vec<Arc<dyn FenceKeeper>>>,
     pub outbox: Mutex<Outbox>,
     pub reports: Mutex<Reports>,
@@ -75,6 +77,7 @@ impl Shared {
             views: watch::Sender::new(view),
             wanted: watch::Sender::default(),
             lease: watch::Sender::default(),
+            sealing_key: SetOnce::new(),
             keepers: Mutex::default(),
             outbox: Mutex::default(),
             reports: Mutex::default(),

@@ -10,6 +10,9 @@
 //! synced, and is corruption. A bad last frame is dropped. If whole sectors of it are missing it is
 //! a torn write; if not, it may have been acknowledged, so it is kept as evidence. The salt keeps
 //! users' bytes from passing for a frame. Only the newest file may end in zeroes.
+//!
+//! In a file of version 3 each body is sealed. Checksums are of the sealed bytes, so a wrong key is
+//! never taken for damage.
 
 use std::io;
 use std::sync::Arc;
@@ -17,10 +20,11 @@ use std::sync::Arc;
 use keyfall_disk::{Access, Disk, File};
 
 use super::record::{Record, Replayed};
-use crate::OpenError;
+use crate::{LogKey, OpenError};
 
 const MAGIC: &[u8; 6] = b"KFRAFT";
-const VERSION: u16 = 1;
+const CLEAR_VERSION: u16 = 1;
+const SEALED_VERSION: u16 = 3;
 /// The bytes of the latest frame that was dropped but not torn.
 const DAMAGED_FRAME: &str = "damaged-frame";
 const SECTOR_BYTES: usize = 512;
@@ -36,12 +40,19 @@ const BUSY_FILE_BYTES: u64 = 32 << 10;
 pub struct Files {
     disk: Arc<dyn Disk>,
     pub has_shown_damage: bool,
+    /// For the next file.
+    pub key: Option<Key>,
+    /// The newest that is in the clear.
+    last_clear: u64,
     oldest: u64,
     newest: u64,
     tail: Tail,
 }
 
+type Key = Arc<dyn LogKey>;
+
 struct Tail {
+    key: Option<Key>,
     file: Arc<dyn File>,
     salt: u64,
     /// Up to the end of the last frame.
@@ -50,36 +61,45 @@ struct Tail {
 }
 
 impl Files {
-    pub fn open(disk: Arc<dyn Disk>, must_exist: bool) -> Result<(Self, Replayed), OpenError> {
-        let mut replayed = Replayed::default();
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        must_exist: bool,
+        key: Option<Key>,
+    ) -> Result<(Self, Replayed), OpenError> {
+        let (mut replayed, mut last_clear) = (Replayed::default(), 0);
         let (oldest, newest, tail) = match numbers(&*disk)?[..] {
             [] if must_exist => return Err(OpenError::Corrupt("it is missing".into())),
-            [] => (1, 1, create(&*disk, 1)?),
+            [] => (1, 1, create(&*disk, 1, key.clone())?),
             ref numbers @ [.., newest] => {
                 if newest - numbers[0] + 1 != numbers.len() as u64 {
                     return Err(OpenError::Corrupt("a file is missing".into()));
                 }
                 for number in numbers[0]..newest {
-                    replay(&*disk, &name(number), false, &mut replayed)?;
+                    let file = replay(&*disk, &name(number), false, &key, &mut replayed)?;
+                    last_clear = file.key.map_or(number, |_| last_clear);
                 }
-                (numbers[0], newest, replay(&*disk, &name(newest), true, &mut replayed)?)
+                (numbers[0], newest, replay(&*disk, &name(newest), true, &key, &mut replayed)?)
             }
         };
         disk.sync_dir()?;
         let has_shown_damage = disk.list()?.iter().any(|name| name == DAMAGED_FRAME);
-        Ok((Self { disk, has_shown_damage, oldest, newest, tail }, replayed))
+        let last_clear = if tail.key.is_some() { last_clear } else { newest };
+        Ok((Self { disk, has_shown_damage, key, last_clear, oldest, newest, tail }, replayed))
     }
 
     /// Writes one frame and syncs it.
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
         let mut frame =
             postcard::to_extend(records, vec![0; FRAME_HEADER_BYTES]).map_err(io::Error::other)?;
+        if let Some(key) = &self.tail.key {
+            key.seal(self.tail.salt, self.tail.bytes, &mut frame, FRAME_HEADER_BYTES);
+        }
         let (header, body) = frame.split_at_mut(FRAME_HEADER_BYTES);
         let length = u32::try_from(body.len()).map_err(io::Error::other)?;
         header[..4].copy_from_slice(&length.to_le_bytes());
         header[4..8].copy_from_slice(&crc(body));
-        let seal = seal(self.tail.salt, self.tail.bytes, &header[..8]);
-        header[8..].copy_from_slice(&seal);
+        let crc = header_crc(self.tail.salt, self.tail.bytes, &header[..8]);
+        header[8..].copy_from_slice(&crc);
         let tail = &mut self.tail;
         let end = tail.bytes + frame.len() as u64;
         if end > tail.file_bytes && tail.bytes >= BUSY_FILE_BYTES {
@@ -103,14 +123,25 @@ impl Files {
         self.tail.bytes
     }
 
+    pub fn is_sealed(&self) -> bool {
+        self.last_clear < self.oldest
+    }
+
     pub fn has_older_files(&self) -> bool {
         self.oldest < self.newest
     }
 
     pub fn start_next(&mut self) -> io::Result<()> {
         self.trim()?;
-        self.tail = create(&*self.disk, self.newest + 1)?;
+        if self.has_shown_damage && self.key.is_some() && !self.is_sealed() {
+            // Its bytes are in the clear, and only its presence counts.
+            self.disk.replace_file(DAMAGED_FRAME, &[])?;
+        }
+        self.tail = create(&*self.disk, self.newest + 1, self.key.clone())?;
         self.newest += 1;
+        if self.key.is_none() {
+            self.last_clear = self.newest;
+        }
         self.disk.sync_dir()
     }
 
@@ -136,22 +167,24 @@ fn numbers(disk: &dyn Disk) -> io::Result<Vec<u64>> {
 }
 
 /// The file gets its name only once its header is synced, so a bad header is never a torn one.
-fn create(disk: &dyn Disk, number: u64) -> io::Result<Tail> {
+fn create(disk: &dyn Disk, number: u64, key: Option<Key>) -> io::Result<Tail> {
     let salt: u64 = rand::random();
-    let mut header = [&MAGIC[..], &VERSION.to_le_bytes(), &salt.to_le_bytes()].concat();
+    let version = if key.is_some() { SEALED_VERSION } else { CLEAR_VERSION };
+    let mut header = [&MAGIC[..], &version.to_le_bytes(), &salt.to_le_bytes()].concat();
     header.extend(crc(&header));
     disk.remove(DRAFT)?;
     let file = disk.create(DRAFT, Access::Cached)?;
     file.write_at(&header, 0)?;
     file.sync()?;
     disk.rename(DRAFT, &name(number))?;
-    Ok(Tail { file, salt, bytes: header.len() as u64, file_bytes: header.len() as u64 })
+    Ok(Tail { key, file, salt, bytes: header.len() as u64, file_bytes: header.len() as u64 })
 }
 
 fn replay(
     disk: &dyn Disk,
     name: &str,
     is_newest: bool,
+    key: &Option<Key>,
     replayed: &mut Replayed,
 ) -> Result<Tail, OpenError> {
     let file = disk.open(name, Access::Cached)?;
@@ -159,11 +192,16 @@ fn replay(
     file.drop_cache()?;
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(&mut bytes, 0)?;
-    let salt = read_salt(name, &bytes)?;
+    let (salt, is_sealed) = read_header(name, &bytes)?;
+    let key = is_sealed.then(|| key.clone().ok_or_else(|| other_key(name))).transpose()?;
     let mut offset = FILE_HEADER_BYTES;
     while let Some(body) = frame_at(&bytes, salt, offset) {
         // The checksums hold, so these are the bytes that some release wrote.
-        let Ok((records, [])) = postcard::take_from_bytes::<Vec<Record>>(body) else {
+        let mut opened = body.to_vec();
+        if key.as_ref().is_some_and(|key| !key.open(salt, offset as u64, &mut opened)) {
+            return Err(other_key(name));
+        }
+        let Ok((records, [])) = postcard::take_from_bytes::<Vec<Record>>(&opened) else {
             return Err(later_format(name));
         };
         records.into_iter().for_each(|record| replayed.apply(record));
@@ -186,7 +224,7 @@ fn replay(
     }
     // A killed process may have left its last frame in the page cache only.
     file.sync()?;
-    Ok(Tail { file, salt, bytes: offset as u64, file_bytes: offset as u64 })
+    Ok(Tail { key, file, salt, bytes: offset as u64, file_bytes: offset as u64 })
 }
 
 /// Whether some sector of the bad frame at `offset` never reached the disk.
@@ -204,21 +242,23 @@ fn is_torn(bytes: &[u8], salt: u64, offset: usize) -> bool {
     end > bytes.len() || sectors.into_iter().any(is_hole)
 }
 
-fn read_salt(name: &str, bytes: &[u8]) -> Result<u64, OpenError> {
+/// The salt, and whether the file is sealed.
+fn read_header(name: &str, bytes: &[u8]) -> Result<(u64, bool), OpenError> {
     let header = bytes.first_chunk::<FILE_HEADER_BYTES>();
     let Some(header) = header.filter(|h| h.starts_with(MAGIC) && crc(&h[..16]) == h[16..]) else {
         return Err(OpenError::Corrupt(format!("{name}: bad header")));
     };
-    if header[6..8] != VERSION.to_le_bytes() {
+    let version = u16::from_le_bytes([header[6], header[7]]);
+    if ![CLEAR_VERSION, SEALED_VERSION].contains(&version) {
         return Err(later_format(name));
     }
-    Ok(u64::from_le_bytes(std::array::from_fn(|at| header[8 + at])))
+    Ok((u64::from_le_bytes(std::array::from_fn(|at| header[8 + at])), version == SEALED_VERSION))
 }
 
 fn header_at(bytes: &[u8], salt: u64, offset: usize) -> Option<&[u8; FRAME_HEADER_BYTES]> {
     let header = bytes.get(offset..)?.first_chunk::<FRAME_HEADER_BYTES>()?;
     let is_zeroed = header[..4] == [0; 4];
-    (!is_zeroed && seal(salt, offset as u64, &header[..8]) == header[8..]).then_some(header)
+    (!is_zeroed && header_crc(salt, offset as u64, &header[..8]) == header[8..]).then_some(header)
 }
 
 fn frame_at(bytes: &[u8], salt: u64, offset: usize) -> Option<&[u8]> {
@@ -228,12 +268,17 @@ fn frame_at(bytes: &[u8], salt: u64, offset: usize) -> Option<&[u8]> {
     (crc(body) == header[4..8]).then_some(body)
 }
 
-fn seal(salt: u64, offset: u64, fields: &[u8]) -> [u8; 4] {
+fn header_crc(salt: u64, offset: u64, fields: &[u8]) -> [u8; 4] {
     crc(&[&salt.to_le_bytes(), &offset.to_le_bytes(), fields].concat())
 }
 
 pub fn crc(bytes: &[u8]) -> [u8; 4] {
     crc_fast::crc32_iscsi(bytes).to_le_bytes()
+}
+
+fn other_key(name: &str) -> OpenError {
+    let message = format!("{name} is sealed under a key that the key nodes did not give this node");
+    io::Error::new(io::ErrorKind::Unsupported, message).into()
 }
 
 fn later_format(name: &str) -> OpenError {
@@ -254,7 +299,7 @@ mod tests {
 
     /// `kept` gains each record that is acknowledged, or that a start has shown.
     fn work(disk: &MemoryDisk, random: &mut SmallRng, kept: &mut BTreeSet<GroupKey>) -> Option<()> {
-        let (mut files, replayed) = match Files::open(Arc::new(disk.clone()), false) {
+        let (mut files, replayed) = match Files::open(Arc::new(disk.clone()), false, None) {
             Err(OpenError::Io(_)) if disk.has_stopped() => return None,
             opened => opened.unwrap(),
         };

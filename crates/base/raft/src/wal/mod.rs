@@ -14,6 +14,7 @@ mod record;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyfall_disk::Disk;
 use openraft::LogIdOptionExt;
@@ -26,7 +27,7 @@ use self::record::Record;
 pub use self::record::{Change, CompleteLogs, GroupLog};
 use crate::engine::{LogEntry, LogId};
 use crate::error::Failure;
-use crate::{GroupKey, OpenError};
+use crate::{GroupKey, HostConfig, LogKey, OpenError};
 
 /// A file is replaced once it holds this much more than four times the live data.
 const SLACK_BYTES: u64 = 16 << 20;
@@ -41,6 +42,9 @@ pub type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 pub struct Wal {
     disk: Arc<dyn Disk>,
     has_shown_damage: bool,
+    /// On its way to the writer.
+    new_key: Mutex<Option<Arc<dyn LogKey>>>,
+    is_sealed: AtomicBool,
     groups: Mutex<Groups>,
     queue: Mutex<Queue>,
     failure: Failure,
@@ -71,19 +75,21 @@ struct Writer {
 
 impl Wal {
     pub async fn open(
-        disk: Arc<dyn Disk>,
-        must_exist: bool,
+        config: &HostConfig,
         failure: Failure,
     ) -> Result<(Arc<Self>, CompleteLogs), OpenError> {
+        let HostConfig { disk, log_must_exist, log_key, .. } = config.clone();
         let same_disk = disk.clone();
         let (files, replayed) =
-            disk.run(WRITES, move || Files::open(same_disk, must_exist)).await?;
-        let has_shown_damage = files.has_shown_damage;
+            disk.run(WRITES, move || Files::open(same_disk, log_must_exist, log_key)).await?;
+        let (has_shown_damage, is_sealed) = (files.has_shown_damage, files.is_sealed().into());
         let live = replayed.groups.into_iter().map(|(key, log)| (key, Arc::new(Mutex::new(log))));
         let idle_writer = Some(Writer { files, to_copy: None, count_at_bytes: SLACK_BYTES });
         let wal = Arc::new(Self {
             disk,
             has_shown_damage,
+            new_key: Mutex::default(),
+            is_sealed,
             groups: Mutex::new(Groups { live: live.collect(), destroyed: replayed.destroyed }),
             queue: Mutex::new(Queue { idle_writer, ..Queue::default() }),
             failure,
@@ -128,6 +134,15 @@ impl Wal {
             self.write(Record::Destroyed(group, serial))
         };
         synced.await
+    }
+
+    /// Each write takes the move to a sealed file a step further.
+    pub async fn seal(self: &Arc<Self>, key: Arc<dyn LogKey>) -> io::Result<()> {
+        *self.new_key.lock() = Some(key);
+        while !self.is_sealed.load(Ordering::Relaxed) {
+            self.write(Record::Started).await?;
+        }
+        Ok(())
     }
 
     /// Ends the log with the mark of a clean stop.
@@ -221,8 +236,12 @@ impl Wal {
             let deleted = files.delete_older_files()?;
             self.disk.spawn(keyfall_disk::Queue::Background, Box::new(move || drop(deleted)));
         }
+        files.key = self.new_key.lock().take().or(files.key.take());
+        self.is_sealed.store(files.is_sealed(), Ordering::Relaxed);
         let tail_bytes = files.tail_bytes();
-        if !files.has_older_files() {
+        if !files.has_older_files() && files.key.is_some() && !files.is_sealed() {
+            files.start_next()?;
+        } else if !files.has_older_files() {
             if tail_bytes < *count_at_bytes {
                 return Ok(());
             }

@@ -94,7 +94,10 @@ impl Database {
     }
 
     pub fn write_back(&self) -> io::Result<()> {
-        self.store.write_back()
+        if self.store.write_back()? {
+            self.write_back_due.notify_one();
+        }
+        Ok(())
     }
 
     /// Reads every row, and so checks every block's checksum.
@@ -111,6 +114,7 @@ impl Database {
         batch.put(keys::MARK, &mark.encode());
         self.commit(batch)?;
         self.store.sync()?;
+        self.write_back_due.notify_one();
         self.data_dir.save(MARK_FILE, &*mark)
     }
 }

@@ -5,6 +5,7 @@ mod calls;
 mod earlier;
 pub mod load;
 mod relay;
+mod sealing;
 mod space;
 mod tending;
 
@@ -32,7 +33,7 @@ pub use self::space::can_take_entries;
 use crate::disk::{self, Database, Reader, Replica, Replicas};
 use crate::leader::{self, Leaders};
 use crate::machine::Order;
-use crate::store::RowsIn;
+use crate::store::{Moving, RowsIn};
 use crate::wire::{Declined, Outcome, Submission, decode};
 
 /// In the data directory. It has a folder for each incarnation.
@@ -97,10 +98,11 @@ impl Ranges {
     ) -> io::Result<Self> {
         let (founder, disk, runtime) = (member.clone(), data_dir.clone(), Handle::current());
         let open = move || open_replicas(&founder, disk, rows_in, runtime);
-        let (log, replicas, arrivals) = data_dir.run(DiskQueue::Writes, open).await?;
+        let (log, rows, replicas, arrivals) = data_dir.run(DiskQueue::Writes, open).await?;
         let mut config = HostConfig::new(log, member.incarnation(), Role::Storage);
         config.clean_stop = member.stopped_cleanly();
         config.log_must_exist = !replicas.is_empty();
+        config.log_key = member.sealing_key().cloned().map(sealing::log_key);
         let spaces = space::Spaces::default();
         let paused = spaces.paused.clone();
         config.entry_gate = Some(Arc::new(move |group| !paused.lock().contains(&RangeId(group.0))));
@@ -135,6 +137,7 @@ impl Ranges {
         server.spawn(tending::tend_all(server.clone(), arrivals));
         server.spawn(leader::run_shared_duties(server.clone()));
         server.spawn(earlier::remove_once_safe(server.clone()));
+        server.spawn(sealing::seal_all(server.clone(), rows));
         server.spawn(space::watch(server.clone()));
         calls::serve(&server);
         Ok(Self { _stop_on_drop: server.stopping.clone().drop_guard(), server, replicas })
@@ -179,8 +182,8 @@ async fn distrust_disk(member: &Member, data_dir: &Arc<dyn Disk>) {
     data_dir.run(DiskQueue::Writes, move || member.distrust_disk()).await;
 }
 
-/// The folder for the Raft log, and the replicas.
-type Opened = (Arc<dyn Disk>, Arc<Replicas>, mpsc::UnboundedReceiver<Replica>);
+/// The folder for the Raft log, the rows, and the replicas.
+type Opened = (Arc<dyn Disk>, Moving, Arc<Replicas>, mpsc::UnboundedReceiver<Replica>);
 
 fn open_replicas(
     member: &Member,
@@ -194,12 +197,12 @@ fn open_replicas(
         Database::forget_damaged_mark(&data_dir)?;
     }
     let folder = catalogs.folder(&name)?;
-    let store = rows_in.open(&folder.folder("rows")?)?;
-    let database = Database::open(store, data_dir, member.incarnation())?;
+    let rows = Moving::open(&folder, rows_in, member.sealing_key())?;
+    let database = Database::open(Box::new(rows.clone()), data_dir, member.incarnation())?;
     let log = folder.folder("raft")?;
     let me = ReplicaId::founder(member.me(), member.incarnation());
     let (replicas, arrivals) = Replicas::load(database, me, runtime)?;
-    Ok((log, replicas, arrivals))
+    Ok((log, rows, replicas, arrivals))
 }
 
 /// Called once the log exists, so that ranges with no log always mean that it was lost.

@@ -5,6 +5,8 @@
 mod fjall;
 #[cfg(any(test, feature = "memory-rows"))]
 mod memory;
+mod moving;
+mod sealed;
 #[cfg(test)]
 mod tests;
 
@@ -15,10 +17,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use keyfall_disk::Disk;
 
+pub use self::moving::{Moving, Sealing};
+
 /// Keys with their new values, or `None` to delete. Each key may appear once.
 pub type Writes = Vec<(Bytes, Option<Bytes>)>;
 pub type RowScan = Box<dyn Iterator<Item = io::Result<(Bytes, Bytes)>>>;
 
+/// Where rows are until the node has a sealing key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RowsIn {
     /// Needs a real disk, since it opens its files itself.
@@ -51,9 +56,9 @@ pub trait RowStore: Send + Sync {
     #[track_caller]
     fn sync(&self) -> io::Result<()>;
 
-    /// Does the writing that would otherwise hold up a later commit.
-    fn write_back(&self) -> io::Result<()> {
-        Ok(())
+    /// Does the writing that would otherwise hold up a later commit. True if there is more.
+    fn write_back(&self) -> io::Result<bool> {
+        Ok(false)
     }
 
     /// Whether a read will not have to wait for the disk.

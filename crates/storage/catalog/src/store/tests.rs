@@ -2,28 +2,33 @@
 
 use std::collections::BTreeMap;
 
+use keyfall_crypto::SealingKey;
 use keyfall_disk::{MemoryDisk, RealDisk};
+use keyfall_proto::keys::KeyMaterial;
 use rand::prelude::*;
 
 use super::*;
 
-type Model = BTreeMap<Bytes, Bytes>;
+pub type Model = BTreeMap<Bytes, Bytes>;
 
 /// A store's disk, and what a process that is killed leaves on it.
 enum Medium {
     Real(tempfile::TempDir),
     Memory(MemoryDisk),
+    Sealed(MemoryDisk),
 }
 
 impl Medium {
-    fn both() -> [Self; 2] {
-        [Self::Real(tempfile::tempdir().unwrap()), Self::Memory(MemoryDisk::new(1 << 30))]
+    fn all() -> [Self; 3] {
+        let disk = || MemoryDisk::new(1 << 30);
+        [Self::Real(tempfile::tempdir().unwrap()), Self::Memory(disk()), Self::Sealed(disk())]
     }
 
     fn open(&self) -> Box<dyn RowStore> {
         let (rows_in, disk): (_, Arc<dyn Disk>) = match self {
             Self::Real(dir) => (RowsIn::Fjall, Arc::new(RealDisk::new(dir.path()).unwrap())),
             Self::Memory(disk) => (RowsIn::Memory, Arc::new(disk.clone())),
+            Self::Sealed(disk) => return Box::new(open_moving(disk, Some(1)).unwrap()),
         };
         rows_in.open(&disk).unwrap()
     }
@@ -37,8 +42,18 @@ impl Medium {
                 Self::Real(copy)
             }
             Self::Memory(disk) => Self::Memory(disk.power_loss(seed)),
+            Self::Sealed(disk) => Self::Sealed(disk.power_loss(seed)),
         }
     }
+}
+
+pub fn sealing_key(byte: u8) -> Arc<SealingKey> {
+    Arc::new(SealingKey::new(&KeyMaterial([byte; 32])))
+}
+
+pub fn open_moving(disk: &MemoryDisk, key: Option<u8>) -> io::Result<Moving> {
+    let disk: Arc<dyn Disk> = Arc::new(disk.clone());
+    Moving::open(&disk, RowsIn::Memory, key.map(sealing_key).as_ref())
 }
 
 fn some_key(rng: &mut StdRng) -> Vec<u8> {
@@ -60,13 +75,13 @@ fn change(store: &dyn RowStore, model: &mut Model, rng: &mut StdRng) {
     store.commit(writes.into_iter().collect()).unwrap();
 }
 
-fn everything(store: &dyn RowStore) -> Model {
+pub fn everything(store: &dyn RowStore) -> Model {
     store.view().scan(Vec::new()..vec![0xFF]).map(Result::unwrap).collect()
 }
 
 #[test]
 fn a_view_reads_the_rows_of_its_moment_in_order() {
-    for medium in Medium::both() {
+    for medium in Medium::all() {
         let (store, mut model, mut rng) = (medium.open(), Model::new(), StdRng::seed_from_u64(1));
         let mut moments = Vec::new();
         for _ in 0..200 {
@@ -86,7 +101,7 @@ fn a_view_reads_the_rows_of_its_moment_in_order() {
 
 #[test]
 fn a_crash_keeps_whole_batches_in_order_and_all_that_were_synced() {
-    for mut medium in Medium::both() {
+    for mut medium in Medium::all() {
         let (mut rng, mut lost_some) = (StdRng::seed_from_u64(2), false);
         let mut allowed = vec![Model::new()];
         for seed in 0..12 {

@@ -113,9 +113,9 @@ impl RowStore for Fjall {
         self.engine.persist(PersistMode::SyncData).map_err(explain)
     }
 
-    fn write_back(&self) -> io::Result<()> {
+    fn write_back(&self) -> io::Result<bool> {
         self.sync_journal()?;
-        self.flush_if_due()
+        self.flush_if_due().map(|()| false)
     }
 
     /// To finish a flush or a compaction, fjall syncs under a lock that every read takes.

@@ -1,0 +1,363 @@
+//! Rows in sealed files. Names are the rows' sort keys, so only a store that seals whole blocks can
+//! hide them.
+//!
+//! The newest rows are in memory, and the rest in *runs*, each of which hides the rows of older ones.
+//! There is no journal: a sync writes the rows in memory as a run, and then replaces the manifest,
+//! which lists the runs. A file is removed only after a manifest without it is durable.
+
+mod block;
+mod run;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keyfall_crypto::SealingKey;
+use keyfall_disk::{Disk, Format};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use self::block::Row;
+use self::run::{CACHE_BYTES, Draft, Folder, KeyHash, Run, RunName};
+use super::{RowScan, RowStore, RowView, Writes};
+
+const MANIFEST: &str = "manifest";
+const FLUSH_BYTES: usize = 8 << 20;
+/// Past this, a commit does the flush that it has outrun.
+const STALL_BYTES: usize = 4 * FLUSH_BYTES;
+/// What a row takes in memory beside its bytes.
+const ROW_OVERHEAD_BYTES: usize = 128;
+const MERGE_STEP_BYTES: usize = if cfg!(test) { 64 << 10 } else { 1 << 20 };
+/// A run counts as this many rows at least, so that tiny ones are merged.
+const LEAST_RUN_ROWS: u64 = 256;
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    key_id: u32,
+    runs: Vec<RunName>,
+}
+
+impl Format for Manifest {
+    const MAGIC: [u8; 4] = *b"KFCR";
+    const VERSION: u16 = 3;
+}
+
+type Changes = imbl::OrdMap<Bytes, Option<Bytes>>;
+type Source = Box<dyn Iterator<Item = io::Result<Row>> + Send>;
+
+/// Newest first.
+#[derive(Clone, Default)]
+struct Layers {
+    recent: Changes,
+    recent_bytes: usize,
+    flushing: Changes,
+    runs: Vec<Arc<Run>>,
+}
+
+/// Locks nest in this order: `merges`, `files`, `changing`, `layers`.
+pub struct Sealed {
+    folder: Arc<Folder>,
+    layers: RwLock<Arc<Layers>>,
+    /// Held while new layers are made, so that readers wait only for the swap.
+    changing: Mutex<()>,
+    /// Held through a flush or a change of the manifest.
+    files: Mutex<Files>,
+    /// Under way, each of newer runs than the one before it. The last goes first.
+    merges: Mutex<Vec<Merge>>,
+}
+
+struct Files {
+    /// False until the first sync. Until then the store is a draft, which a crash discards.
+    has_manifest: bool,
+    /// To remove after the next manifest.
+    unwanted: Vec<String>,
+}
+
+struct Merge {
+    /// Neighbours, newest first.
+    inputs: Vec<RunName>,
+    rows: Source,
+    draft: Draft,
+}
+
+impl Sealed {
+    /// `None` if the folder has no store that was ever synced.
+    pub fn open(disk: &Arc<dyn Disk>, key: Option<&Arc<SealingKey>>) -> io::Result<Option<Self>> {
+        // The last process may have died before it synced the manifest's name.
+        disk.sync_dir()?;
+        let Some(Manifest { key_id, runs }) = disk.load(MANIFEST)? else { return Ok(None) };
+        let Some(key) = key.filter(|key| key.id() == key_id) else {
+            let cause = "its rows are sealed under a key that the key nodes did not give this node";
+            return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
+        };
+        let store = Self::with_runs(disk, key, &runs, true)?;
+        if store.is_in_memory() {
+            store.view().scan(Vec::new()..vec![0xFF]).try_for_each(|row| row.map(drop))?;
+        }
+        Ok(Some(store))
+    }
+
+    /// For a folder in which `open` found nothing.
+    pub fn empty(disk: &Arc<dyn Disk>, key: &Arc<SealingKey>) -> io::Result<Self> {
+        Self::with_runs(disk, key, &[], false)
+    }
+
+    fn with_runs(
+        disk: &Arc<dyn Disk>,
+        key: &Arc<SealingKey>,
+        names: &[RunName],
+        has_manifest: bool,
+    ) -> io::Result<Self> {
+        let (folder, mut unwanted) = (Folder::new(disk.clone(), key.clone()), disk.list()?);
+        unwanted
+            .retain(|file| file.ends_with(".run") && names.iter().all(|n| n.file_name() != *file));
+        let runs = names.iter().map(|name| Run::open(&folder, *name)).collect::<Result<_, _>>()?;
+        Ok(Self {
+            folder,
+            layers: RwLock::new(Arc::new(Layers { runs, ..Layers::default() })),
+            changing: Mutex::default(),
+            files: Mutex::new(Files { has_manifest, unwanted }),
+            merges: Mutex::default(),
+        })
+    }
+
+    fn layers(&self) -> Arc<Layers> {
+        self.layers.read().clone()
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Layers) -> T) -> T {
+        let changing = self.changing.lock();
+        let old = self.layers();
+        let mut new = Layers::clone(&old);
+        let outcome = change(&mut new);
+        *self.layers.write() = Arc::new(new);
+        // Freeing `old` may take long.
+        drop(changing);
+        outcome
+    }
+
+    /// Memory only, so it cannot fail. Returns the size of the rows that await a flush.
+    pub fn insert(&self, writes: Writes) -> usize {
+        self.change(|layers| {
+            for (key, value) in writes {
+                layers.recent_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+                layers.recent_bytes += ROW_OVERHEAD_BYTES;
+                layers.recent.insert(key, value);
+            }
+            layers.recent_bytes
+        })
+    }
+
+    fn flush(&self, _: &mut Files) -> io::Result<()> {
+        let rows = self.change(|layers| {
+            // A flush that failed has left its rows.
+            let earlier =
+                std::mem::replace(&mut layers.flushing, std::mem::take(&mut layers.recent));
+            earlier
+                .into_iter()
+                .for_each(|(key, value)| _ = layers.flushing.entry(key).or_insert(value));
+            layers.recent_bytes = 0;
+            layers.flushing.clone()
+        });
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let mut draft = Draft::create(&self.folder, rows.len() as u64)?;
+        rows.iter().for_each(|(key, value)| draft.push((key.clone(), value.clone())));
+        let run = draft.finish()?;
+        self.change(|layers| {
+            layers.flushing.clear();
+            layers.runs.insert(0, run);
+        });
+        Ok(())
+    }
+
+    fn flush_if_over(&self, bytes: usize) -> io::Result<()> {
+        let mut files = self.files.lock();
+        if self.layers().recent_bytes >= bytes { self.flush(&mut files) } else { Ok(()) }
+    }
+
+    fn save_manifest(&self, files: &mut Files) -> io::Result<()> {
+        let runs = self.layers().runs.iter().map(|run| run.name).collect();
+        self.folder.disk.sync_dir()?;
+        self.folder.disk.save(MANIFEST, &Manifest { key_id: self.folder.key.id(), runs })?;
+        files.has_manifest = true;
+        self.remove_unwanted(files)
+    }
+
+    fn remove_unwanted(&self, files: &mut Files) -> io::Result<()> {
+        files.unwanted.drain(..).try_for_each(|file| self.folder.disk.remove(&file))
+    }
+
+    /// Returns whether any merge is under way or may be due.
+    fn merge_some(&self) -> io::Result<bool> {
+        let mut merges = self.merges.lock();
+        let space = self.folder.disk.space()?;
+        let spare_bytes = space.free_bytes.saturating_sub(space.headroom_bytes());
+        let spare_bytes = spare_bytes.max(space.free_bytes / 8);
+        self.start_due_merge(&mut merges, spare_bytes)?;
+        let Some(mut merge) = merges.pop() else { return Ok(false) };
+        let input_bytes: u64 = merge.inputs.iter().map(|input| input.bytes).sum();
+        if input_bytes > merge.draft.name.bytes + spare_bytes {
+            return self.folder.disk.remove(&merge.draft.name.file_name()).map(|()| false);
+        }
+        while merge.draft.unwritten_bytes() < MERGE_STEP_BYTES {
+            match merge.rows.next() {
+                Some(row) => merge.draft.push(row?),
+                None => return self.finish(merge).map(|()| true),
+            }
+        }
+        merge.draft.write_out()?;
+        merges.push(merge);
+        Ok(true)
+    }
+
+    fn start_due_merge(&self, merges: &mut Vec<Merge>, spare_bytes: u64) -> io::Result<()> {
+        let runs = self.layers().runs.clone();
+        let taken = merges.last().map(|merge| merge.inputs[0].id);
+        let free = runs.iter().map(|run| run.name).take_while(|name| Some(name.id) != taken);
+        let mut inputs: Vec<_> = free.collect();
+        inputs.truncate(due_runs(&inputs, taken.is_none(), spare_bytes));
+        if !inputs.is_empty() {
+            let sources = runs[..inputs.len()].iter().map(|run| source(run, Bytes::new()));
+            let hides_older = inputs.len() < runs.len();
+            let is_needed =
+                move |row: &io::Result<Row>| hides_older || !matches!(row, Ok((_, None)));
+            let rows = Box::new(newest_of(sources.collect(), None).filter(is_needed));
+            let draft = Draft::create(&self.folder, inputs.iter().map(|input| input.rows).sum())?;
+            merges.push(Merge { inputs, rows, draft });
+        }
+        Ok(())
+    }
+
+    fn finish(&self, Merge { inputs, draft, .. }: Merge) -> io::Result<()> {
+        let merged = draft.finish()?;
+        // Closing them frees their blocks, which no sync should wait for.
+        let _replaced = self.layers();
+        let mut files = self.files.lock();
+        self.change(|layers| {
+            let first = layers.runs.iter().position(|run| run.name.id == inputs[0].id);
+            let first = first.expect("only its merge replaces a run");
+            layers.runs.splice(first..first + inputs.len(), [merged]);
+        });
+        files.unwanted.extend(inputs.iter().map(RunName::file_name));
+        match files.has_manifest {
+            true => self.save_manifest(&mut files),
+            false => self.remove_unwanted(&mut files),
+        }
+    }
+}
+
+/// How many of the newest `runs` to merge. A run joins the newer ones once they have twice its rows,
+/// so runs stay few. The oldest joins at half, which bounds the rows that are dead.
+fn due_runs(runs: &[RunName], has_oldest: bool, spare_bytes: u64) -> usize {
+    let (mut newer_rows, mut bytes, mut due) = (0, 0, 0);
+    for (nth, run) in runs.iter().enumerate() {
+        let rows = run.rows.max(LEAST_RUN_ROWS);
+        let enough = if has_oldest && nth + 1 == runs.len() { rows / 2 } else { rows * 2 };
+        bytes += run.bytes;
+        if newer_rows >= enough && bytes <= spare_bytes {
+            due = nth + 1;
+        }
+        newer_rows += rows;
+    }
+    due
+}
+
+impl RowStore for Sealed {
+    fn view(&self) -> Arc<dyn RowView> {
+        self.layers()
+    }
+
+    fn commit(&self, writes: Writes) -> io::Result<bool> {
+        let bytes = self.insert(writes);
+        if bytes >= STALL_BYTES {
+            self.flush_if_over(STALL_BYTES)?;
+        }
+        Ok(bytes >= FLUSH_BYTES)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut files = self.files.lock();
+        self.flush(&mut files)?;
+        self.save_manifest(&mut files)
+    }
+
+    fn write_back(&self) -> io::Result<bool> {
+        self.flush_if_over(FLUSH_BYTES)?;
+        self.merge_some()
+    }
+
+    /// Runs are compressed, and the cache is not.
+    fn is_in_memory(&self) -> bool {
+        self.layers.read().runs.iter().map(|run| run.name.bytes).sum::<u64>() <= CACHE_BYTES / 4
+    }
+}
+
+impl RowView for Layers {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        if let Some(value) = self.recent.get(key).or_else(|| self.flushing.get(key)) {
+            return Ok(value.clone());
+        }
+        let hash = KeyHash::of(key);
+        let row = self.runs.iter().find_map(|run| run.get(key, hash).transpose());
+        Ok(row.transpose()?.and_then(|(_, value)| value))
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> RowScan {
+        let from = Bytes::from(keys.start);
+        let changes = [&self.recent, &self.flushing].map(|rows| changes_from(rows, &from));
+        let runs = self.runs.iter().map(|run| source(run, from.clone()));
+        let rows = newest_of(changes.into_iter().chain(runs).collect(), Some(keys.end));
+        Box::new(rows.filter_map(|row| row.map(|(key, value)| Some((key, value?))).transpose()))
+    }
+}
+
+fn source(run: &Arc<Run>, from: Bytes) -> Source {
+    Box::new(run.clone().scan(from))
+}
+
+fn changes_from(changes: &Changes, from: &[u8]) -> Source {
+    let (changes, mut from) = (changes.clone(), from.to_vec());
+    Box::new(std::iter::from_fn(move || {
+        let (key, value) = changes.get_next(&from[..])?;
+        from.clear();
+        from.extend_from_slice(key);
+        from.push(0);
+        Some(Ok((key.clone(), value.clone())))
+    }))
+}
+
+/// For each key before `end`, its row in the first of `sources` that has one. Ends at an error.
+fn newest_of(
+    mut sources: Vec<Source>,
+    end: Option<Vec<u8>>,
+) -> impl Iterator<Item = io::Result<Row>> {
+    // Each source's next row. The least key is last, and among equals the first source.
+    let mut heads: Vec<(Row, usize)> = Vec::with_capacity(sources.len());
+    let mut used: Vec<usize> = (0..sources.len()).collect();
+    std::iter::from_fn(move || {
+        for nth in used.drain(..) {
+            match sources[nth].next() {
+                Some(Ok(row)) if end.as_ref().is_none_or(|end| row.0 < *end) => {
+                    let at = heads.partition_point(|(head, its)| (&head.0, *its) > (&row.0, nth));
+                    heads.insert(at, (row, nth));
+                }
+                Some(Err(error)) => {
+                    heads.clear();
+                    return Some(Err(error));
+                }
+                _ => {}
+            }
+        }
+        let (row, nth) = heads.pop()?;
+        used.push(nth);
+        while let Some((_, hidden)) = heads.pop_if(|(head, _)| head.0 == row.0) {
+            used.push(hidden);
+        }
+        Some(Ok(row))
+    })
+}

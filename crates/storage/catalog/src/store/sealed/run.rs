@@ -1,0 +1,253 @@
+//! A file of sorted rows that never changes: `blocks | index | filter`, each part sealed.
+//!
+//! The index is a block too. It has a row for each block: a key that is past every row before the
+//! block but not past its first, and where the block lies. Index and filter stay in memory.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use keyfall_crypto::SealingKey;
+use keyfall_disk::{Access, Disk, File};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::block::{Block, Builder, Row};
+use crate::disk::damage;
+
+const BLOCK_BYTES: usize = 8 << 10;
+pub const CACHE_BYTES: u64 = 32 << 20;
+/// With these, a run is read for about one in a hundred of the keys that it lacks.
+const FILTER_BITS_PER_ROW: u64 = 10;
+const FILTER_PROBES: u32 = 6;
+/// A key's bits lie in one line of the processor's cache.
+const FILTER_LINE_BYTES: usize = 64;
+
+#[derive(Clone)]
+struct BlockBytes;
+
+impl Weighter<(u64, usize), Block> for BlockBytes {
+    fn weight(&self, _: &(u64, usize), block: &Block) -> u64 {
+        block.0.len() as u64
+    }
+}
+
+/// What all the runs of a store share.
+pub struct Folder {
+    pub disk: Arc<dyn Disk>,
+    pub key: Arc<SealingKey>,
+    cache: Cache<(u64, usize), Block, BlockBytes>,
+}
+
+impl Folder {
+    pub fn new(disk: Arc<dyn Disk>, key: Arc<SealingKey>) -> Arc<Self> {
+        let cache =
+            Cache::with_weighter(CACHE_BYTES as usize / BLOCK_BYTES, CACHE_BYTES, BlockBytes);
+        Arc::new(Self { disk, key, cache })
+    }
+}
+
+/// All that it takes to open a run.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RunName {
+    /// Random, as it goes into every nonce.
+    pub id: u64,
+    pub rows: u64,
+    index_at: u64,
+    filter_at: u64,
+    pub bytes: u64,
+}
+
+impl RunName {
+    pub fn file_name(&self) -> String {
+        format!("{:016x}.run", self.id)
+    }
+}
+
+/// A key's place in any filter.
+#[derive(Clone, Copy)]
+pub struct KeyHash(u128);
+
+impl KeyHash {
+    pub fn of(key: &[u8]) -> Self {
+        Self(xxh3_128(key))
+    }
+
+    /// Each as the offset of its byte, and its mask.
+    fn bits(self, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
+        let line = (self.0 >> 64) as usize % (filter_bytes / FILTER_LINE_BYTES);
+        let bits = (0..FILTER_PROBES).map(move |probe| (self.0 >> (9 * probe)) as usize % 512);
+        bits.map(move |bit| (line * FILTER_LINE_BYTES + bit / 8, 1 << (bit % 8)))
+    }
+}
+
+pub struct Run {
+    pub name: RunName,
+    folder: Arc<Folder>,
+    file: Arc<dyn File>,
+    index: Block,
+    filter: Vec<u8>,
+}
+
+impl Run {
+    pub fn open(folder: &Arc<Folder>, name: RunName) -> io::Result<Arc<Self>> {
+        let file = match folder.disk.open(&name.file_name(), Access::Cached) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(damage(error)),
+            opened => opened,
+        }?;
+        let (index, filter) = (Block(Bytes::new()), Vec::new());
+        let mut run = Self { name, folder: folder.clone(), file, index, filter };
+        run.index = run.read_block(name.index_at..name.filter_at)?;
+        run.filter = run.read(name.filter_at..name.bytes)?;
+        Ok(Arc::new(run))
+    }
+
+    fn damage_at(&self, offset: u64) -> io::Error {
+        damage(format!("{} at byte {offset}", self.name.file_name()))
+    }
+
+    fn read(&self, span: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (span.end - span.start) as usize];
+        self.file.read_at(&mut bytes, span.start)?;
+        let opened = self.folder.key.open_block(self.name.id, span.start, &mut bytes);
+        opened.map(|()| bytes).map_err(|_| self.damage_at(span.start))
+    }
+
+    fn read_block(&self, span: Range<u64>) -> io::Result<Block> {
+        Block::decompress(&self.read(span.clone())?).ok_or_else(|| self.damage_at(span.start))
+    }
+
+    /// Only the first block of a scan is `worth_keeping`, so that a long one evicts nothing.
+    fn block(&self, nth: usize, worth_keeping: bool) -> io::Result<Block> {
+        if let Some(block) = self.folder.cache.get(&(self.name.id, nth)) {
+            return Ok(block);
+        }
+        let mut place = self.index.value(nth).expect("an index has no deleted row");
+        let block = self.read_block(place.get_u64_le()..place.get_u64_le())?;
+        if worth_keeping {
+            self.folder.cache.insert((self.name.id, nth), block.clone());
+        }
+        Ok(block)
+    }
+
+    fn block_for(&self, key: &[u8]) -> usize {
+        self.index.count_while(|first| first <= key).saturating_sub(1)
+    }
+
+    /// `None` if the run says nothing of the key.
+    pub fn get(&self, key: &[u8], hash: KeyHash) -> io::Result<Option<Row>> {
+        if !hash.bits(self.filter.len()).all(|(at, mask)| self.filter[at] & mask != 0) {
+            return Ok(None);
+        }
+        let block = self.block(self.block_for(key), true)?;
+        let nth = block.count_while(|other| other < key);
+        Ok((nth < block.len() && block.key(nth) == key).then(|| block.row(nth)))
+    }
+
+    /// From `from` to the run's end.
+    pub fn scan(self: Arc<Self>, from: Bytes) -> impl Iterator<Item = io::Result<Row>> + Send {
+        let first = self.block_for(&from);
+        let (mut blocks, mut rows, mut block) = (first..self.index.len(), 0..0, None::<Block>);
+        std::iter::from_fn(move || {
+            loop {
+                if let Some((block, nth)) = block.as_ref().zip(rows.next()) {
+                    return Some(Ok(block.row(nth)));
+                }
+                let nth = blocks.next()?;
+                match self.block(nth, nth == first) {
+                    Ok(next) => {
+                        rows = next.count_while(|key| key < &from[..])..next.len();
+                        block = Some(next);
+                    }
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+        })
+    }
+}
+
+/// A run that is being written. After an error it is of no more use.
+pub struct Draft {
+    pub name: RunName,
+    folder: Arc<Folder>,
+    file: Arc<dyn File>,
+    /// The end of the `name.bytes` so far, which the file lacks.
+    unwritten: Vec<u8>,
+    block: Builder,
+    /// The index's key for `block`.
+    block_key: Vec<u8>,
+    last_key: Bytes,
+    index: Builder,
+    filter: Vec<u8>,
+}
+
+impl Draft {
+    pub fn create(folder: &Arc<Folder>, most_rows: u64) -> io::Result<Self> {
+        let name = RunName { id: rand::random(), ..RunName::default() };
+        let filter_bytes = (most_rows * FILTER_BITS_PER_ROW / 8) as usize + 1;
+        Ok(Self {
+            name,
+            folder: folder.clone(),
+            file: folder.disk.create(&name.file_name(), Access::Cached)?,
+            unwritten: Vec::new(),
+            block: Builder::default(),
+            block_key: Vec::new(),
+            last_key: Bytes::new(),
+            index: Builder::default(),
+            filter: vec![0; filter_bytes.next_multiple_of(FILTER_LINE_BYTES)],
+        })
+    }
+
+    pub fn push(&mut self, (key, value): Row) {
+        assert!(self.name.rows == 0 || self.last_key < key, "a run's keys ascend");
+        if self.block.bytes() >= BLOCK_BYTES {
+            self.end_block();
+            let shared = key.iter().zip(&self.last_key).take_while(|(a, b)| a == b).count();
+            self.block_key = key[..=shared].to_vec();
+        }
+        self.block.push(&key, value.as_deref());
+        KeyHash::of(&key).bits(self.filter.len()).for_each(|(at, mask)| self.filter[at] |= mask);
+        self.name.rows += 1;
+        self.last_key = key;
+    }
+
+    fn end_block(&mut self) {
+        let (start, block) = (self.name.bytes, self.block.finish_compressed());
+        let end = self.append(&block);
+        self.index.push(&self.block_key, Some([start, end].map(u64::to_le_bytes).as_flattened()));
+    }
+
+    /// Returns where the part ends.
+    fn append(&mut self, part: &[u8]) -> u64 {
+        let from = self.unwritten.len();
+        self.unwritten.extend_from_slice(part);
+        self.folder.key.seal_block(self.name.id, self.name.bytes, &mut self.unwritten, from);
+        self.name.bytes += (self.unwritten.len() - from) as u64;
+        self.name.bytes
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.unwritten.len()
+    }
+
+    /// Syncs as it goes, so that no other file's sync ever waits for much.
+    pub fn write_out(&mut self) -> io::Result<()> {
+        self.file.write_at(&self.unwritten, self.name.bytes - self.unwritten.len() as u64)?;
+        self.unwritten.clear();
+        self.file.sync()
+    }
+
+    pub fn finish(mut self) -> io::Result<Arc<Run>> {
+        self.end_block();
+        let (index, filter) = (self.index.finish_compressed(), std::mem::take(&mut self.filter));
+        self.name.index_at = self.name.bytes;
+        self.name.filter_at = self.append(&index);
+        self.append(&filter);
+        self.write_out()?;
+        let index = Block::decompress(&index).expect("it was just compressed");
+        Ok(Arc::new(Run { name: self.name, folder: self.folder, file: self.file, index, filter }))
+    }
+}

@@ -1,0 +1,150 @@
+use keyfall_disk::MemoryDisk;
+use rand::prelude::*;
+
+use super::*;
+use crate::store::tests::{Model, everything, open_moving, sealing_key};
+use crate::store::{Moving, Sealing};
+
+const NAME: &str = "a telling name";
+
+fn some_key(rng: &mut StdRng, keys: u32) -> Bytes {
+    format!("{NAME} {}", rng.random_range(0..keys)).into()
+}
+
+/// A batch of about `rows`, which `model` gets too.
+fn batch(model: &mut Model, rng: &mut StdRng, rows: usize, keys: u32) -> Writes {
+    let mut writes = std::collections::BTreeMap::new();
+    for _ in 0..rng.random_range(rows / 3..=rows) {
+        let value = Bytes::from(vec![rng.random(); rng.random_range(0..90)]);
+        writes.insert(some_key(rng, keys), rng.random_bool(0.7).then_some(value));
+    }
+    for (key, value) in writes.clone() {
+        match value {
+            Some(value) => model.insert(key, value),
+            None => model.remove(&key),
+        };
+    }
+    writes.into_iter().collect()
+}
+
+fn has_clear_names(disk: &MemoryDisk) -> bool {
+    disk.files().values().any(|bytes| bytes.windows(NAME.len()).any(|at| at == NAME.as_bytes()))
+}
+
+fn filled(disk: &MemoryDisk, key: Option<u8>) -> (Moving, Model) {
+    let (store, mut model) = (open_moving(disk, key).unwrap(), Model::new());
+    store.commit(batch(&mut model, &mut StdRng::seed_from_u64(1), 3000, 3000)).unwrap();
+    store.sync().unwrap();
+    (store, model)
+}
+
+#[test]
+fn rows_stay_right_and_runs_few_through_merges_within_merges() {
+    let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new(1 << 30));
+    let store = Sealed::empty(&disk, &sealing_key(1)).unwrap();
+    let (mut model, mut rng, mut most_merges) = (Model::new(), StdRng::seed_from_u64(3), 0);
+    for _ in 0..150 {
+        store.commit(batch(&mut model, &mut rng, 2000, 50_000)).unwrap();
+        store.sync().unwrap();
+        store.write_back().unwrap();
+        most_merges = most_merges.max(store.merges.lock().len());
+        for _ in 0..20 {
+            let (view, key) = (store.view(), some_key(&mut rng, 50_000));
+            assert_eq!(view.get(&key).unwrap().as_ref(), model.get(&key));
+            let found = view.scan(key.to_vec()..vec![0xFF]).take(3).map(Result::unwrap);
+            assert!(found.eq(model.range(key..).take(3).map(|(k, v)| (k.clone(), v.clone()))));
+        }
+    }
+    while store.write_back().unwrap() {}
+    assert!(most_merges > 1 && everything(&store) == model);
+    let runs = store.layers().runs.len();
+    assert!(runs < 10 && disk.list().unwrap().len() == runs + 1, "{runs} runs");
+
+    store.commit(model.into_keys().map(|key| (key, None)).collect()).unwrap();
+    store.sync().unwrap();
+    while store.write_back().unwrap() {}
+    assert_eq!(store.layers().runs.iter().map(|run| run.name.rows).sum::<u64>(), 0);
+    assert!(everything(&Sealed::open(&disk, Some(&sealing_key(1))).unwrap().unwrap()).is_empty());
+}
+
+/// `allowed` gains what each commit makes, and a sync leaves only the last.
+fn work(disk: &MemoryDisk, rng: &mut StdRng, allowed: &mut Vec<Model>) -> io::Result<()> {
+    let store = open_moving(disk, Some(1))?;
+    let read_all = || store.view().scan(Vec::new()..vec![0xFF]).collect::<io::Result<Model>>();
+    let mut model = read_all()?;
+    assert!(allowed.contains(&model));
+    for _ in 0..40 {
+        match rng.random_range(0..5) {
+            0 => store.sync().map(|()| *allowed = vec![model.clone()])?,
+            1 => _ = store.write_back()?,
+            2 => {
+                let writes = batch(&mut model, rng, 30, 3000);
+                allowed.push(model.clone());
+                store.commit(writes)?;
+            }
+            _ => _ = store.seal_some(&sealing_key(1))?,
+        }
+    }
+    assert!(read_all()? == model);
+    Ok(())
+}
+
+#[test]
+fn b1_rows_move_to_a_sealed_store_through_crashes_and_power_cuts_at_any_step() {
+    for seed in 0..150 {
+        let (mut disk, mut rng) = (MemoryDisk::new(1 << 30), StdRng::seed_from_u64(seed));
+        let mut allowed = vec![filled(&disk, None).1];
+        assert!(has_clear_names(&disk));
+        for _ in 0..5 {
+            disk.stop_after(rng.random_range(1..90));
+            assert!(work(&disk, &mut rng, &mut allowed).is_ok() || disk.has_stopped());
+            disk = if rng.random() { disk.crash() } else { disk.power_loss(rng.random()) };
+        }
+        let store = open_moving(&disk, Some(1)).unwrap();
+        while store.seal_some(&sealing_key(1)).unwrap() != Sealing::Done {}
+        assert!(allowed.contains(&everything(&store)), "seed {seed}");
+        assert!(!has_clear_names(&disk.power_loss(seed)), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_clear_store_stays_while_a_view_reads_it() {
+    let disk = MemoryDisk::new(1 << 30);
+    let (store, _) = filled(&disk, None);
+    let (view, key) = (store.view(), sealing_key(1));
+    while store.seal_some(&key).unwrap() == Sealing::GoesOn {}
+    assert!(has_clear_names(&disk));
+    drop(view);
+    assert_eq!(store.seal_some(&key).unwrap(), Sealing::Done);
+    assert!(!has_clear_names(&disk));
+}
+
+#[test]
+fn b1_without_its_key_the_store_is_refused_and_not_taken_for_damaged() {
+    let disk = MemoryDisk::new(1 << 30);
+    let (model, before) = (filled(&disk, Some(1)).1, disk.files());
+    for key in [None, Some(2)] {
+        assert_eq!(open_moving(&disk, key).err().unwrap().kind(), io::ErrorKind::Unsupported);
+    }
+    assert!(disk.files() == before && everything(&open_moving(&disk, Some(1)).unwrap()) == model);
+}
+
+#[test]
+fn a_changed_or_missing_part_of_a_run_is_damage() {
+    let memory = MemoryDisk::new(1 << 30);
+    filled(&memory, Some(1));
+    let disk = memory.folder("sealed-rows").unwrap();
+    let name = disk.list().unwrap().into_iter().find(|name| name.ends_with(".run")).unwrap();
+    let sound = disk.read_file(&name).unwrap().unwrap();
+    let is_damaged = || open_moving(&memory, Some(1)).is_err_and(|e| crate::disk::is_damage(&e));
+    for at in (0..sound.len()).step_by(211) {
+        let mut flipped = sound.clone();
+        flipped[at] ^= 1;
+        for bytes in [&flipped, &sound[..at]] {
+            disk.replace_file(&name, bytes).unwrap();
+            assert!(is_damaged(), "byte {at}");
+        }
+    }
+    disk.remove(&name).unwrap();
+    assert!(is_damaged());
+}
