@@ -285,3 +285,18 @@ async fn e11_retired_versions_are_pruned_unless_data_is_under_them() {
     eventually("the destruction", || (cluster.key_states("acme") == pruned).then_some(()));
     read(&s3[1], "first").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a2_a_restore_names_the_key_whose_file_is_damaged_and_fails() {
+    let (cluster, _, nodes) = with_an_object().await;
+    create(&cluster, "backup", &nodes[0]);
+    let fingerprint = cluster.json("key list acme")[0]["fingerprint"].as_str().unwrap().to_owned();
+    let is_it = |file: &PathBuf| file.to_string_lossy().contains(&fingerprint);
+    fs::write(files_under(&cluster.dir().join("backup")).into_iter().find(is_it).unwrap(), "rot")
+        .unwrap();
+    cluster.dev("down");
+    fs::remove_dir_all(&nodes[0].data_dir).unwrap();
+    let (code, said) = cluster.try_run(&backup("restore --control", "backup", &nodes[0]));
+    assert!(code == 1 && said.contains(&fingerprint), "{code}: {said}");
+    assert!(!files_under(&nodes[0].data_dir.join("keys")).is_empty());
+}

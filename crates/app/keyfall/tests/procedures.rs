@@ -179,6 +179,8 @@ async fn a_crashed_storage_node_skips_recovery_when_another_is_lost() {
     cluster.dev("stop storage-2 --kill");
     cluster.dev("stop storage-3 --kill");
     cluster.dev("start storage-2");
+    let advises = || cluster.run("status").contains("keyfall node skip-recovery storage-2");
+    eventually("the advice", || advises().then_some(()));
     cluster.run("node skip-recovery storage-2 --yes");
     let listing =
         keyfall_testing::Polling { every_ms: 100, limit: std::time::Duration::from_secs(90) };
@@ -187,4 +189,53 @@ async fn a_crashed_storage_node_skips_recovery_when_another_is_lost() {
     start_on_an_empty_disk(&cluster, "storage-3");
     cluster.wait_until_settled();
     assert_recovered(&cluster, &client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_voter_with_a_disk_gives_the_backup_that_restores_all() {
+    let cluster = Cluster::up(3);
+    let client = fill(&cluster).await.remove(0);
+    cluster.run("reprotect acme --yes");
+    cluster.wait_until_settled();
+    let voters = cluster.key_nodes();
+    voters.iter().for_each(|node| _ = cluster.dev(&format!("stop {} --kill", node.name)));
+    cluster.dev("start key-1 --no-wait");
+    let advises = || cluster.try_run("status").1.contains("keyfall backup create --offline");
+    eventually("the advice", || advises().then_some(()));
+
+    let backup = |verb: &str, node: &Node| {
+        format!(
+            "backup {verb} saved --node {} --backup-key saved.key",
+            node.config_path().display()
+        )
+    };
+    let (code, said) = cluster.try_run(&backup("create --offline", &voters[0]));
+    assert!(code == 1 && said.contains("stop the node first"), "{code}: {said}");
+    cluster.dev("down");
+    cluster.run(&backup("create --offline", &voters[0]));
+    for node in &voters {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        cluster.run(&backup("restore --control", node));
+    }
+    cluster.dev("up");
+    assert_eq!(cluster.key_states("acme"), ["destroyed", "active"]);
+    assert_recovered(&cluster, &client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_node_moves_to_another_host_and_an_empty_disk_still_finds_the_voters() {
+    let cluster = Cluster::up(3);
+    fill(&cluster).await;
+    for node in cluster.nodes() {
+        cluster.dev(&format!("stop {}", node.name));
+        cluster.run(&format!("node move {} 127.75.70.2 --dir .", node.name));
+        cluster.dev(&format!("start {}", node.name));
+        cluster.wait_until_settled();
+    }
+    let standings = cluster.json("pki status --dir .");
+    assert!(standings.as_array().unwrap().iter().all(|node| node["up"] == true), "{standings}");
+    cluster.dev("stop storage-1");
+    start_on_an_empty_disk(&cluster, "storage-1");
+    cluster.wait_until_settled();
+    assert_recovered(&cluster, &cluster.tenant("acme")[0]).await;
 }

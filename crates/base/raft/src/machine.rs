@@ -9,7 +9,9 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{self, LogId, StoredMembership};
-use crate::{GroupKey, ReplicaId};
+use crate::error::Failure;
+use crate::wal::Wal;
+use crate::{GroupKey, HostConfig, OpenError, ReplicaId};
 
 /// A committed command.
 #[derive(Clone, Debug)]
@@ -122,6 +124,29 @@ impl Applied {
 
     pub fn learners(&self) -> Vec<ReplicaId> {
         self.members.learners.clone()
+    }
+
+    /// The commands that follow this place in a stopped host's log, for a group that has lost its
+    /// majority for good. The last few may never have been committed.
+    pub async fn logged_since(
+        &self,
+        config: &HostConfig,
+        group: GroupKey,
+    ) -> Result<Vec<Bytes>, OpenError> {
+        let (wal, _) = Wal::open(config, Failure::default()).await?;
+        let mut commands = Vec::new();
+        for log in wal.logs().iter().filter(|log| log.group == group) {
+            let log = log.read();
+            // Otherwise the machine has had a snapshot since, and is ahead of the log.
+            let entries =
+                log.range(self.index() + 1, u64::MAX).filter(|_| log.contains(self.log_id()));
+            commands.extend(entries.filter_map(|entry| match &entry.payload {
+                openraft::EntryPayload::Normal(command) => Some(command.0.clone()),
+                _ => None,
+            }));
+        }
+        wal.close();
+        Ok(commands)
     }
 
     pub(crate) fn new(last: Option<LogId>, membership: &StoredMembership) -> Self {

@@ -13,4 +13,4 @@ pub mod rebuilds;
 pub mod report;
 pub mod state;
 
-pub use driver::{Control, ControlConfig, StartError, stage_restore};
+pub use driver::{Control, ControlConfig, StartError, salvage, stage_restore};

@@ -95,5 +95,6 @@ pub fn plan(
             rebuilds.push(Rebuild { span: range.span.clone(), lost, survivor: None });
         }
     }
+    rebuilds.sort_by(|a, b| a.span.start.cmp(&b.span.start));
     Ok(rebuilds)
 }

@@ -111,7 +111,9 @@ pub async fn back_up_keys(
 
 #[derive(Debug)]
 pub struct Restored {
-    pub keys: BTreeSet<KeyName>,
+    pub keys: usize,
+    /// Live keys that neither the node nor the backup has.
+    pub lacking: Vec<KeyName>,
     /// Keys that the node or the backup knows as destroyed. They were left out.
     pub destroyed: usize,
 }
@@ -120,6 +122,7 @@ pub struct Restored {
 pub async fn restore_keys(
     backup: KeyPlace<'_>,
     node: KeyPlace<'_>,
+    live: &[KeyName],
     destroyed: &BTreeSet<Fingerprint>,
 ) -> io::Result<Restored> {
     let theirs = backup.read().await?;
@@ -129,10 +132,13 @@ pub async fn restore_keys(
     let files = KeyFiles::open(Arc::new(RealDisk::new(node.dir)?)).await?;
     let (roster, (ours, _)) =
         (files.load_roster().await?, read(&files, roots.clone(), Reading::Synced).await?);
-    let (dead, mut live): (Vec<_>, Vec<_>) = (theirs.into_iter())
+    let is_there =
+        |name| theirs.contains_key(name) || ours.contains_key(name) || roster.is_dead(name);
+    let lacking = live.iter().filter(|name| !is_there(name)).copied().collect();
+    let (dead, mut new): (Vec<_>, Vec<_>) = (theirs.into_iter())
         .partition(|(name, _)| roster.is_dead(name) || destroyed.contains(&name.fingerprint));
-    let keys = live.iter().map(|(name, _)| *name).collect();
-    live.retain(|(name, _)| !ours.contains_key(name));
-    files.write(&live, roots.current()).await?.check()?;
-    Ok(Restored { keys, destroyed: dead.len() })
+    let keys = new.len();
+    new.retain(|(name, _)| !ours.contains_key(name));
+    files.write(&new, roots.current()).await?.check()?;
+    Ok(Restored { keys, lacking, destroyed: dead.len() })
 }

@@ -3,7 +3,9 @@
 //! Keys are read from the node's own files, so an admin token alone never yields them.
 
 use std::collections::BTreeSet;
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -32,7 +34,13 @@ const AUDIT_PATIENCE: Duration = Duration::from_secs(30);
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make a backup, or bring one up to date and erase its destroyed keys. Run on a voter's host
-    Create(Places),
+    Create {
+        #[command(flatten)]
+        places: Places,
+        /// From this stopped voter's files alone. For when most voters have lost their disks
+        #[arg(long)]
+        offline: bool,
+    },
     /// Put a backup's keys and audit on a stopped key node. Keys that it knows as destroyed stay out
     Restore {
         #[command(flatten)]
@@ -115,7 +123,7 @@ impl Places {
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     match command {
-        Command::Create(places) => create(&places, session).await,
+        Command::Create { places, offline } => create(&places, offline, session).await,
         Command::Restore { places, control } => restore(&places, control, session).await,
         Command::List => list(session).await,
         Command::Forget { place } => {
@@ -142,8 +150,15 @@ async fn list(session: &Session) -> Result<()> {
         .report(&backups, || output::table(["PLACE", "MADE", "KEYS"], backups.iter().map(row)))
 }
 
-async fn create(places: &Places, session: &Session) -> Result<()> {
-    let (api, config) = (session.api()?, voter_config(&places.node)?);
+/// Keeps the node from starting, too.
+fn ensure_stopped(node: &NodeConfig) -> Result<TcpListener> {
+    TcpListener::bind(node.listen).with_context(|| {
+        format!("cannot use the node's address {}; stop the node first", node.listen)
+    })
+}
+
+async fn create(places: &Places, offline: bool, session: &Session) -> Result<()> {
+    let config = voter_config(&places.node)?;
     let data_dir = config.data_dir.clone();
     let dir = std::path::absolute(&places.dir)?;
     check_apart_from_nodes(&dir, &config)?;
@@ -152,8 +167,14 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
     }
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);
-    let answer: ControlBackup = api.post("/backup", &BeginBackup { place: place.clone() }).await?;
-    let backup = Backup::decode(&BASE64_STANDARD.decode(answer.control)?)?;
+    let (backup, is_registered) = if offline {
+        let _port = ensure_stopped(&config)?;
+        (keyfall_control::salvage(Arc::new(RealDisk::new(&data_dir)?)).await?, false)
+    } else {
+        let begin = BeginBackup { place: place.clone() };
+        let answer: ControlBackup = session.api()?.post("/backup", &begin).await?;
+        (Backup::decode(&BASE64_STANDARD.decode(answer.control)?)?, answer.registered)
+    };
     let earlier = load_control(&dir)?;
     if let Some(earlier) = &earlier {
         ensure!(
@@ -165,7 +186,7 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
     }
     let live = live_keys(&backup.0.view);
     let keys = back_up_keys(keys_of(&config), places.backup(), &live, &destroyed(&backup)).await?;
-    if let Some(KeyName { version, fingerprint, .. }) = keys.lacking.first() {
+    if let Some(KeyName { version, fingerprint, .. }) = keys.lacking.first().filter(|_| !offline) {
         bail!(
             "this node lacks a key (version {version}, fingerprint {fingerprint}), or it was destroyed \
              just now; check that the node is up, see `keyfall status`, and run this again"
@@ -183,14 +204,19 @@ async fn create(places: &Places, session: &Session) -> Result<()> {
     }
     // A gap in the audit must not stand in the way of backing up the keys.
     backup.save(&dir.join(CONTROL_FILE))?;
-    if answer.registered {
+    if is_registered {
         let finish = EndBackup { place, finished_at_revision: Some(backup.0.view.revision) };
-        api.post::<Done>("/backups", &finish).await?;
+        session.api()?.post::<Done>("/backups", &finish).await?;
     }
     let entries = copy_certified_audit(&data_dir, &dir, &backup).await?.context(
         "the backup has the keys and control's state, but this node lacks audit entries that a certificate names; \
          check that it is a voter and is up, run `keyfall audit verify`, and run this again",
     )?;
+    ensure!(
+        keys.lacking.is_empty(),
+        "the backup has all that this node has, but lacks the keys {}; restore it, and then those from another",
+        output::list(keys.lacking.iter().map(|key| key.fingerprint))
+    );
     let (count, erased) = (live.len(), keys.erased);
     session.out.report(&json!({ "keys": count, "erased_keys": erased, "audit_entries": entries }), || {
         format!(
@@ -253,17 +279,22 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         );
     }
     // A node that runs would go on writing to the same audit files.
-    let listen = config.listen;
-    let _port = std::net::TcpListener::bind(listen)
-        .with_context(|| format!("cannot use the node's address {listen}; stop the node first"))?;
-    let keys = restore_keys(places.backup(), keys_of(&config), &destroyed(&backup)).await?;
+    let _port = ensure_stopped(&config)?;
+    let live = live_keys(&backup.0.view);
+    let keys = restore_keys(places.backup(), keys_of(&config), &live, &destroyed(&backup)).await?;
     let entries: u64 = copy_chains(&places.dir, &data_dir)?.values().sum();
     if control {
         keyfall_control::stage_restore(&disk, &backup)?;
     }
-    let (count, refused) = (keys.keys.len(), keys.destroyed);
+    let lacking = output::list(keys.lacking.iter().map(|key| key.fingerprint));
+    ensure!(
+        lacking.is_empty(),
+        "the backup's files of the keys {lacking} are missing or damaged. All else is restored; restore those \
+         from another backup, without --control"
+    );
+    let (count, refused) = (keys.keys, keys.destroyed);
     let next = if control {
-        "Do the same for every voter, then start them all."
+        "Do the same for every voter, start them all, and see `keyfall status`."
     } else {
         "Start the node."
     };

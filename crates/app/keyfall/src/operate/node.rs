@@ -20,6 +20,8 @@ pub enum Command {
     List,
     /// Make the config and identity of new nodes. A node joins the cluster by starting
     Add(hosts::Add),
+    /// Note a node's new host, and make it a certificate for that
+    Move(hosts::Move),
     /// Print a node's join token, which holds its private keys
     Token(hosts::Token),
     /// Move everything off a running node
@@ -61,6 +63,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let out = session.out;
     match command {
         Command::Add(args) => hosts::add(args, out),
+        Command::Move(args) => hosts::move_node(&args, out),
         Command::Token(args) => hosts::token(&args, out),
         Command::List => {
             let nodes = list(&session.api()?).await?;

@@ -65,7 +65,17 @@ async fn report_key_nodes(api: &Api, out: Output) -> Result<()> {
         };
         Some(Blocker { kind: kind.into(), node: Some(node), object: None, advice })
     };
-    let problems: Vec<_> = api.survey().await.into_iter().filter_map(problem).collect();
+    let mut problems: Vec<_> = api.survey().await.into_iter().filter_map(problem).collect();
+    if problems.iter().any(|problem| problem.kind == "no-leader") {
+        let advice = "If most voters have lost their disks, keep the last one's: stop that node, run \
+                      `keyfall backup create --offline` there, and restore every voter from that.";
+        problems.push(Blocker {
+            kind: "no-leader".into(),
+            node: None,
+            object: None,
+            advice: advice.into(),
+        });
+    }
     out.report(&json!({ "leader": null, "problems": problems }), || {
         let effect =
             "Without a majority of the voting key nodes, no node gets a lease or serves clients.";

@@ -98,10 +98,13 @@ impl Bundle {
         write_toml(&config_path, &reachable(self.config.clone()))
     }
 
-    /// Appends to the file, so that the operator's edits and comments stay.
+    /// Appends to the file, so that the operator's edits and comments stay. A voter that has moved is
+    /// then listed twice, and a node tries both addresses.
     fn add_new_voters(&self, config_path: &Path) -> Result<()> {
         let known = read_toml::<NodeConfig>(config_path)?.key_nodes;
-        let is_new = |voter: &&KeyNode| known.iter().all(|old| old.id != voter.id);
+        let is_new = |voter: &&KeyNode| {
+            known.iter().all(|old| (old.id, &old.address) != (voter.id, &voter.address))
+        };
         let new: Vec<_> = self.config.key_nodes.iter().filter(is_new).collect();
         if new.is_empty() {
             return Ok(());
@@ -126,6 +129,14 @@ fn reachable(mut config: NodeConfig) -> NodeConfig {
             listen.set_ip(ip);
         }
     }
+    config
+}
+
+pub fn at_address_of(node: &NodeEntry, mut config: NodeConfig) -> NodeConfig {
+    (config.listen, config.advertise) =
+        (node.listen(node.peer_port()), node.address(node.peer_port()));
+    config.admin.listen = node.listen(node.admin_port());
+    config.s3.iter_mut().for_each(|s3| s3.listen = node.listen(node.port));
     config
 }
 

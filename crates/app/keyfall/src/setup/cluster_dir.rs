@@ -11,7 +11,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keyfall_net::Role;
 use keyfall_net::pki::{Authority, Identity, Quorum, Terms, Trust};
 use keyfall_node::{TRUST_FILE, identity_file, read_toml};
@@ -19,8 +19,10 @@ use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
 
-use super::bundle::{self, Bundle, GENESIS_FILE, IDENTITY_DIR, create_private_dir, write_toml};
-use super::inventory::{FORMAT, check_name};
+use super::bundle::{
+    self, Bundle, CONFIG_FILE, GENESIS_FILE, IDENTITY_DIR, create_private_dir, write_toml,
+};
+use super::inventory::{FORMAT, PORTS_PER_NODE, check_host, check_name};
 use super::{Inventory, NewNode, NodeEntry};
 use crate::client::ClientConfig;
 use crate::output;
@@ -138,6 +140,40 @@ impl ClusterDir {
         self.bundle(&node, self.issue(&authority, &node, None)?, None)?
             .install(&self.node_dir(&node.name))?;
         self.save()?;
+        self.announce(&node)?;
+        Ok(node)
+    }
+
+    /// Gives the node a certificate for another host. Its ports and its zone stay.
+    pub fn move_node(&mut self, name: &str, host: &str) -> Result<NodeEntry> {
+        check_host(host)?;
+        let node = NodeEntry { host: host.into(), ..self.find(name)?.clone() };
+        let authority = Authority::load(&self.authority_path())?;
+        ensure!(
+            self.is_issued_by(&authority, &node)?,
+            "the CA is being replaced; run `keyfall pki renew` first"
+        );
+        let mut others = self.inventory.nodes.iter().filter(|other| other.id != node.id);
+        if let Some(other) = others
+            .find(|other| other.host == host && other.port.abs_diff(node.port) < PORTS_PER_NODE)
+        {
+            bail!("{} has those ports on {host}", other.name);
+        }
+        self.inventory
+            .nodes
+            .iter_mut()
+            .filter(|old| old.id == node.id)
+            .for_each(|old| *old = node.clone());
+        self.refresh(&node, Some(&authority))?;
+        let path = self.node_dir(name).join(CONFIG_FILE);
+        write_toml(&path, &bundle::at_address_of(&node, read_toml(&path)?))?;
+        self.save()?;
+        self.announce(&node)?;
+        Ok(node)
+    }
+
+    /// Puts a key node's address in the files of those who need it.
+    fn announce(&self, node: &NodeEntry) -> Result<()> {
         if node.kind == NodeKind::KeyVoter {
             self.inventory.nodes.iter().try_for_each(|node| self.refresh(node, None))?;
         }
@@ -145,7 +181,12 @@ impl ClusterDir {
             let token = read_toml::<ClientConfig>(&self.client_config_path())?.token;
             self.write_client_config(&self.client_config_path(), token)?;
         }
-        Ok(node)
+        Ok(())
+    }
+
+    pub fn is_issued_by(&self, authority: &Authority, node: &NodeEntry) -> Result<bool> {
+        let is_its = |pem: &String| Identity::from_pem(pem, authority.trust().clone()).is_ok();
+        Ok(self.current_bundle(node)?.identities.iter().all(is_its))
     }
 
     pub fn write_client_config(&self, path: &Path, token: String) -> Result<()> {
@@ -181,7 +222,7 @@ impl ClusterDir {
         let (mut bundle, authority) =
             (self.current_bundle(node)?, Authority::load(&self.authority_path())?);
         // Between `pki new-ca` and `pki renew` the nodes do not yet trust the only CA that can issue.
-        if Identity::from_pem(&bundle.identities[0], authority.trust().clone()).is_ok() {
+        if self.is_issued_by(&authority, node)? {
             bundle.identities = self.issue(&authority, node, Some(deadline))?;
         }
         Ok(bundle)

@@ -132,6 +132,28 @@ pub fn add(args: Add, out: Output) -> Result<()> {
     report(&cluster, &added, out)
 }
 
+#[derive(clap::Args)]
+pub struct Move {
+    name: String,
+    /// Its new host name or IP address
+    host: String,
+    #[command(flatten)]
+    at: DirArg,
+}
+
+pub fn move_node(args: &Move, out: Output) -> Result<()> {
+    let mut cluster = ClusterDir::open_to_change(&args.at.dir)?;
+    let node = cluster.move_node(&args.name, args.host.trim_matches(['[', ']']))?;
+    let (name, advertise) = (&node.name, node.address(node.peer_port()));
+    out.report(&json!({ "name": name, "advertise": advertise }), || {
+        let whom = if node.kind == NodeKind::KeyVoter { "every node" } else { name };
+        format!(
+            "Bring {whom} its files, with `keyfall node token` and `keyfall join`. In the config of {name}, \
+             set `advertise` to {advertise:?}, correct each `listen` that names the old address, and restart it."
+        )
+    })
+}
+
 fn report(cluster: &ClusterDir, nodes: &[NodeEntry], out: Output) -> Result<()> {
     let describe = |node: &NodeEntry| {
         json!({

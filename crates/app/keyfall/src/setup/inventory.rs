@@ -139,9 +139,7 @@ impl Inventory {
     }
 
     pub fn add(&mut self, new: NewNode) -> Result<NodeEntry> {
-        if ServerName::try_from(new.host.as_str()).is_err() {
-            return Err(usage(format!("{:?} is not a host name or an IP address", new.host)));
-        }
+        check_host(&new.host)?;
         let name = new.name.unwrap_or_else(|| self.unused_name(new.kind));
         check_name(&name)?;
         if self.find(&name).is_some() {
@@ -216,6 +214,11 @@ impl Inventory {
         };
         Genesis { settings: self.settings.clone(), nodes: self.nodes.iter().map(founder).collect() }
     }
+}
+
+pub fn check_host(host: &str) -> Result<()> {
+    let refusal = |_| usage(format!("{host:?} is not a host name or an IP address"));
+    ServerName::try_from(host).map(drop).map_err(refusal)
 }
 
 /// Names become folder names and appear in commands, so they are kept plain.

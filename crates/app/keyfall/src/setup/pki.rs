@@ -138,11 +138,7 @@ async fn drop_old_ca(step: &Step) -> Result<ClusterDir> {
     let lacking = "still use the old CA's certificate (see `keyfall pki renew`)";
     require(&cluster, step, |node| node.issued_by_newest_ca, lacking).await?;
     for node in &cluster.inventory.nodes {
-        let renewed = |pem: &String| {
-            keyfall_net::pki::Identity::from_pem(pem, authority.trust().clone()).is_ok()
-        };
-        let bundle = cluster.current_bundle(node)?;
-        ensure!(bundle.identities.iter().all(renewed), "run `keyfall pki renew` first");
+        ensure!(cluster.is_issued_by(&authority, node)?, "run `keyfall pki renew` first");
     }
     // Certificates of destruction that were saved earlier verify only against the old CA.
     let retired = cluster.path().join(format!("ca-until-{}.pem", Timestamp::now().0 / 1000));

@@ -19,6 +19,17 @@ fn the_demo_holds_every_check() {
     assert_says((output.status.code().unwrap(), text), 0, &["checks held"]);
 }
 
+#[test]
+fn a1_a_second_leak_is_reprotected_after_a_job_has_ended() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    for whom in ["acme", "acme", "--all"] {
+        let leaked = cluster.key_states("acme").len() - 1;
+        cluster.run(&format!("reprotect {whom} --yes"));
+        assert_eq!(cluster.key_states("acme")[leaked], "destroyed");
+    }
+}
+
 #[tokio::test]
 async fn a1_reprotect_outlives_its_command_and_never_succeeds_without_revoking() {
     let cluster = Cluster::up(3);

@@ -53,6 +53,7 @@ async fn a6_a_range_is_rebuilt_from_its_last_replica_and_the_old_disks_never_vot
     until_advised(&cluster, true);
     let named = ["storage-1, storage-2", "that storage-3 had not received are lost"];
     assert_says(cluster.try_run("node rebuild-ranges --dry-run"), 0, &named);
+    assert_eq!(cluster.run("node rebuild-ranges --dry-run").matches("acme").count(), 1);
     assert_says(cluster.try_run("node rebuild-ranges --yes"), 0, &named);
     assert!(audited(&cluster, "admin", "rebuild-ranges").contains(named[1]));
     assert_filled(&client).await;

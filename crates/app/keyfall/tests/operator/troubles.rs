@@ -60,3 +60,25 @@ fn e6_a_log_that_nobody_reads_stops_no_work() {
     server.kill().unwrap();
     server.wait().unwrap();
 }
+
+#[tokio::test]
+async fn e2_a_segment_that_stays_unread_has_its_node_named_and_then_evicted_unaided() {
+    let cluster = Cluster::up(4);
+    let client = cluster.tenant("acme").remove(0);
+    fill(&client).await;
+    cluster.dev("stop storage-4");
+    let files = keyfall_testing::files_under(&cluster.dir().join("nodes/storage-4/data/segments"));
+    let segment =
+        files.iter().find(|file| file.extension().is_some_and(|end| end == "seg")).unwrap();
+    // A link that leads to itself cannot be opened, even by root.
+    std::fs::remove_file(segment).unwrap();
+    std::os::unix::fs::symlink(segment, segment).unwrap();
+    cluster.dev("start storage-4");
+    cluster.run("reprotect acme --no-wait --yes");
+    let name = segment.file_name().unwrap().to_str().unwrap();
+    let names_it = |said: &String| said.contains("[node-trouble storage-4]") && said.contains(name);
+    eventually("the blocker", || Some(cluster.run("status acme")).filter(names_it));
+    cluster.run("settings set evict_after=2s");
+    eventually("the job", || (cluster.json("status acme")["phase"] == "done").then_some(()));
+    assert_filled(&client).await;
+}

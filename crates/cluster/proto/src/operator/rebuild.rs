@@ -8,6 +8,8 @@ use super::Order;
 use crate::catalog::{Position, RangeDescriptor};
 use crate::control::ControlResult;
 
+const TENANTS_SHOWN: usize = 10;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RebuildRanges {
     pub order: Order,
@@ -17,7 +19,7 @@ pub struct RebuildRanges {
 /// A range without a majority. It may lose the writes that `rebuilt_from` had not received.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostRange {
-    /// `tenant/bucket/key` of its first name, or `None` for the start of all names.
+    /// `tenant/bucket/key` of its first name, or `None` if it begins between two tenants.
     pub from: Option<String>,
     /// The same for the first name after it.
     pub to: Option<String>,
@@ -25,19 +27,24 @@ pub struct LostRange {
     pub rebuilt_from: Option<String>,
     /// The nodes whose earlier disks are given up.
     pub lost_disks: Vec<String>,
+    /// Those that may have objects in it.
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub tenants: Vec<String>,
 }
 
 impl std::fmt::Display for LostRange {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let name = |name: &Option<String>, end: &str| {
-            name.as_ref().map_or(end.into(), |name| format!("{name:?}"))
-        };
-        let (from, to) = (name(&self.from, "the first"), name(&self.to, "the last"));
         write!(
             f,
-            "objects from {from} to {to}, without the earlier disks of {}: ",
-            self.lost_disks.join(", ")
+            "objects of the tenants {:?}",
+            &self.tenants[..self.tenants.len().min(TENANTS_SHOWN)]
         )?;
+        if self.tenants.len() > TENANTS_SHOWN {
+            write!(f, " and {} more", self.tenants.len() - TENANTS_SHOWN)?;
+        }
+        self.from.iter().try_for_each(|from| write!(f, ", from {from:?}"))?;
+        self.to.iter().try_for_each(|to| write!(f, ", before {to:?}"))?;
+        write!(f, ", without the earlier disks of {}: ", self.lost_disks.join(", "))?;
         match &self.rebuilt_from {
             Some(node) => {
                 write!(f, "writes, deletes and locks that {node} had not received are lost")

@@ -44,7 +44,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use self::cluster_check::{check_cluster, tell_cluster};
 use self::directories::Directories;
 use self::restore::Staged;
-pub use self::restore::stage_restore;
+pub use self::restore::{salvage, stage_restore};
 use self::service::Service;
 use self::voters::IsVoter;
 use crate::state::check_genesis;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_net::Peer;
-use keyfall_proto::catalog::{ObjectName, Position};
+use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Administer, Administration, ListReplicas, LostRange, RebuildRanges};
 use keyfall_types::NodeId;
@@ -72,20 +72,19 @@ impl Service {
 }
 
 fn describe(state: &State, rebuild: &Rebuild) -> LostRange {
-    let name_at = |position: &Position| match ObjectName::from_row(&position.0) {
-        Some((ObjectName { tenant, bucket, key }, _)) => {
-            let name =
-                state.view.tenants.get(&tenant).map_or(tenant.to_string(), |it| it.name.clone());
-            Some(format!("{name}/{bucket}/{key}"))
-        }
-        // A founding range begins between two tenants.
-        None => {
-            let first = keyfall_types::TenantId(u64::from_be_bytes(*position.0.first_chunk()?));
-            Some(format!("{}/", state.view.tenants.get_next(&first)?.1.name))
-        }
+    let name_at = |position: &Position| {
+        let (ObjectName { tenant, bucket, key }, _) = ObjectName::from_row(&position.0)?;
+        let name = state.view.tenants.get(&tenant).map_or(tenant.to_string(), |it| it.name.clone());
+        Some(format!("{name}/{bucket}/{key}"))
     };
+    let tenants = state
+        .view
+        .tenants
+        .iter()
+        .filter(|(id, _)| Span::of_tenant(**id).intersect(&rebuild.span).is_some());
     let node_name = |node: &NodeId| state.view.nodes[node].name.clone();
     LostRange {
+        tenants: tenants.map(|(_, tenant)| tenant.name.clone()).collect(),
         from: name_at(&rebuild.span.start),
         to: rebuild.span.end.as_ref().and_then(name_at),
         rebuilt_from: rebuild.survivor.as_ref().map(|(node, _)| node_name(node)),

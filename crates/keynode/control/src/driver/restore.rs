@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use keyfall_disk::{Disk, Format, Queue};
 use keyfall_member::read_disk_mark;
+use keyfall_net::Role;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::view::Node;
+use keyfall_raft::{Entry, HostConfig, Machine};
 use keyfall_types::FormatVersion;
 
-use super::service::Service;
+use super::directories::Directories;
+use super::replica::Replica;
+use super::service::{GROUP, Service};
 use crate::state::{Backup, BackupPiece, Command};
 
 const STAGED: &str = "control.restore";
@@ -28,6 +32,21 @@ pub fn stage_restore(disk: &dyn Disk, backup: &Backup) -> io::Result<()> {
     let mut state = backup.0.clone();
     state.view.format = FormatVersion::NEWEST;
     disk.save(STAGED, &Backup(state))
+}
+
+/// Control's state as a stopped voter's own files have it. That may be behind, as any backup may.
+pub async fn salvage(disk: Arc<dyn Disk>) -> io::Result<Backup> {
+    let nothing = || io::Error::other("this node has no state of control; use another voter");
+    let directories = Directories(disk);
+    let incarnation = directories.find().await?.ok_or_else(nothing)?;
+    let [folder, log] = directories.open(incarnation).await?;
+    let replica = Replica::open(folder, Default::default()).await?;
+    let (mut config, applied) = (HostConfig::new(log, incarnation, Role::Key), replica.applied());
+    config.log_must_exist = true;
+    let commands = applied.logged_since(&config, GROUP).await.map_err(io::Error::other)?;
+    let entries = commands.into_iter().map(|command| Entry { index: 0, term: 0, command });
+    replica.apply(entries.collect(), applied).await?;
+    Some(replica.state()).filter(|state| state.cluster.is_some()).map(Backup).ok_or_else(nothing)
 }
 
 pub(super) struct Staged(Backup);

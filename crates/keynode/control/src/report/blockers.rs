@@ -123,8 +123,7 @@ impl Reporter {
                 "This key node is silent and lacks the newest key. Start it.",
             ),
             Gap::KeyNotHeld(node) => {
-                let advice =
-                    "This key node is fetching the newest key. If that lasts, read its log.";
+                let advice = "This key node is fetching keys. If that lasts, see `keyfall status` and its log.";
                 (node, "key-not-spread", advice)
             }
             Gap::TooFewNodes(node) if self.state.view.nodes[&node].kind == NodeKind::Storage => {

@@ -1,9 +1,10 @@
 //! What makes clients' requests fail, for the cluster's status.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
-use keyfall_proto::operator::Blocker;
+use keyfall_proto::operator::{Blocker, quoted};
 use keyfall_proto::view::Membership;
 use keyfall_types::NodeId;
 
@@ -18,8 +19,15 @@ impl Reporter {
         let up = nodes.filter(|(_, node)| node.up && node.membership != Membership::Evicted);
         let up: Vec<_> = up.map(|(id, _)| *id).collect();
         let troubles = up.iter().filter_map(|node| self.trouble(*node));
+        let stand_ins = up.iter().filter_map(|node| self.lost_group(*node));
         let failures = up.iter().filter_map(|node| self.failing_requests(*node));
-        self.ranges_without_quorum().into_iter().chain(troubles).chain(failures).collect()
+        self.ranges_without_quorum()
+            .into_iter()
+            .chain(self.waiting_voters())
+            .chain(stand_ins)
+            .chain(troubles)
+            .chain(failures)
+            .collect()
     }
 
     fn ranges_without_quorum(&self) -> Option<Blocker> {
@@ -30,9 +38,46 @@ impl Reporter {
         let count = Some(lacking.count()).filter(|count| *count > 0)?;
         let advice = format!(
             "{count} catalog range(s) have no majority of their nodes, so requests for their objects fail. \
-             Start the nodes that `keyfall node list` shows as down."
+             Start the nodes that `keyfall node list` shows as down, on empty disks if their own are gone."
         );
         Some(Blocker { kind: "no-quorum".into(), node: None, object: None, advice })
+    }
+
+    /// Restarted nodes without whose vote a range has no majority, since another of its nodes is down.
+    fn waiting_voters(&self) -> Vec<Blocker> {
+        let waits = |node: &NodeId| {
+            self.state.nodes[node].standing.as_ref().is_some_and(|it| it.replicas_waiting)
+        };
+        let mut needed = BTreeSet::new();
+        for range in self.state.directory.onward_from(&Position::default()) {
+            let up = range.voters.iter().copied().filter(|node| self.state.is_up(*node));
+            let (waiting, voting): (Vec<_>, Vec<_>) = up.partition(waits);
+            let (up, all) = (waiting.len() + voting.len(), range.voters.len());
+            if voting.len() * 2 <= all && up * 2 > all && up < all {
+                needed.extend(waiting);
+            }
+        }
+        let advice = |node| {
+            format!(
+                "It was restarted, and cannot vote in its ranges until it hears from the nodes that are down, so \
+                 requests fail. Start them. If one is lost, and this node's disk is not an old copy, run \
+                 `keyfall node skip-recovery {}`.",
+                quoted(self.name(node))
+            )
+        };
+        needed.into_iter().map(|node| self.on_node(node, "no-quorum", advice(node))).collect()
+    }
+
+    /// The node keeps a group of which no member has the disk that it had.
+    pub(super) fn lost_group(&self, node: NodeId) -> Option<Blocker> {
+        let advice = || {
+            format!(
+                "Every member of one of its groups runs on another disk than before. Start one on its own disk. \
+             If all are lost, give up that group's data with `keyfall node resume {}`.",
+                quoted(self.name(node))
+            )
+        };
+        self.state.awaits_disk_for_group(node).then(|| self.on_node(node, "other-disk", advice()))
     }
 
     fn failing_requests(&self, node: NodeId) -> Option<Blocker> {

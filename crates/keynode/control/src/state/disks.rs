@@ -75,6 +75,12 @@ impl FormerDisks {
 }
 
 impl State {
+    /// Whether a group with no witness waits for this node's earlier disk, or an operator's word.
+    pub fn awaits_disk_for_group(&self, id: NodeId) -> bool {
+        self.nodes[&id].former_disks.awaits_one_before(self.view.nodes[&id].incarnation)
+            && self.groups_kept_on(id).any(|(_, group)| group.witnesses().next().is_none())
+    }
+
     pub(super) fn is_same_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {
         let (node, record) = (&self.view.nodes[&id], &self.nodes[&id]);
         disk.map_or(node.start == Start(0), |mark| {

@@ -219,3 +219,15 @@ fn a_job_has_a_dead_node_rebuilt_early_but_evicted_no_sooner() {
     world.plan();
     assert_eq!(world.state.view.surveys[&world.survey()].groups.as_ref().unwrap().len(), 30);
 }
+
+#[test]
+fn a_group_that_has_lost_every_disk_names_the_order_that_gives_it_up() {
+    let mut world = World::new(3);
+    (11..14).for_each(|id| _ = world.wipe(id));
+    (11..14).for_each(|id| world.stand(id, Standing::default()));
+    let problems = world.reporter().cluster_status().problems;
+    assert_eq!(named(&problems, "other-disk"), ["node-11", "node-12", "node-13"]);
+    assert_eq!(named(&world.info(11).blockers, "other-disk"), ["node-11"]);
+    world.change_node(11, NodeChange::Resume).unwrap();
+    assert_eq!(named(&world.info(11).blockers, "other-disk"), [""; 0]);
+}

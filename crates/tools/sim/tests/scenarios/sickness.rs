@@ -81,6 +81,46 @@ fn e2_a_job_names_a_node_whose_syncs_fail_and_then_finishes_without_it() {
 }
 
 #[test]
+fn e2_a_job_finishes_unaided_beside_a_node_whose_reads_fail_for_good() {
+    simulate(async {
+        let scene = Scene::of(4).await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        let sick = scene.placement(chunk.group).0.pop().unwrap();
+        sick.drive.lock().files.fail_reads(true);
+        scene.reprotect().await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+    });
+}
+
+#[test]
+fn e3_a_job_is_certified_beside_any_one_sick_key_node_which_stays_a_member() {
+    for (which, folder) in
+        (0..3).flat_map(|which| ["keys", "audit", ""].map(|folder| (which, folder)))
+    {
+        simulate(async {
+            let scene = Scene::of(3).await;
+            scene.put(&name(PLAIN_BUCKET, "0")).await;
+            let sick = &scene.cluster.key_nodes()[which];
+            sick.drive.lock().whole().at(folder).fail_syncs(u32::MAX);
+            // As the command does, if it was talking to that node.
+            if operator::reprotect(&scene.cluster, tenant()).await.is_err() {
+                scene.reprotect().await;
+            }
+            listed(&scene, sick, "in trouble", |info| !info.up || !info.troubles.is_empty()).await;
+            let issued =
+                || scene.cluster.state().destructions.values().find_map(|it| it.issued.clone());
+            eventually("the certificate", || issued().is_some()).await;
+            assert_eq!(
+                issued().unwrap().unconfirmed.contains(&sick.id),
+                folder != "audit",
+                "{folder}"
+            );
+            assert!(!scene.cluster.control.view().is_evicted(sick.id));
+        });
+    }
+}
+
+#[test]
 fn e4_a_job_finishes_without_a_node_that_reaches_only_the_key_nodes() {
     simulate(async {
         let scene = Scene::of(4).await;
