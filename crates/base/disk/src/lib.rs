@@ -2,6 +2,7 @@
 
 mod buffer;
 mod disk;
+#[cfg(feature = "memory")]
 mod memory;
 mod real;
 mod small_file;
@@ -10,6 +11,7 @@ mod threads;
 
 pub use buffer::AlignedBuffer;
 pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, SET_ASIDE, Space};
+#[cfg(feature = "memory")]
 pub use memory::MemoryDisk;
 pub use real::{RealDisk, drop_cache};
 pub use small_file::{Format, FormatError, create_dir, frame, remove, replace, sync_dir, unframe};

@@ -89,6 +89,7 @@ impl Frame {
         [&self.head[..], &self.attachment].into_iter().filter(|part| !part.is_empty())
     }
 
+    #[cfg(feature = "memory")]
     pub fn into_payload(self) -> Bytes {
         [&self.head[HEADER_BYTES..], &self.attachment].concat().into()
     }

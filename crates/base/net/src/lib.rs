@@ -2,12 +2,13 @@
 //!
 //! Declare a call with [`requests!`], serve it with [`Net::handle`] and make it with [`Net::call`].
 //! [`Net::ask`] gets an answer from any of several peers.
-//! A [`Net`] runs over mutual TLS ([`Net::listen`]) or, in tests, over a [`memory::Network`].
+//! A [`Net`] runs over mutual TLS ([`Net::listen`]) or, in tests, over a `memory::Network`.
 
 mod ask;
 mod frame;
 mod handlers;
 mod links;
+#[cfg(feature = "memory")]
 pub mod memory;
 mod net;
 mod peers;

@@ -7,7 +7,6 @@ use futures::{StreamExt, stream};
 use keyfall_types::NodeId;
 use tokio::time::sleep;
 
-use crate::net::Transport;
 use crate::{Lane, Net};
 
 const HANDSHAKES_AT_ONCE: usize = 3;
@@ -18,7 +17,7 @@ const CHECKS_BETWEEN_USES: usize = 200;
 impl Net {
     /// Keeps the links that `wanted` names open, the first ones first, until the node stops.
     pub fn keep_links(&self, wanted: impl Fn() -> Vec<(NodeId, Lane)> + Send + 'static) {
-        let Transport::Tls(client) = self.transport.clone() else { return };
+        let Some(client) = self.transport.tls().cloned() else { return };
         let me = self.me();
         self.host.spawn(async move {
             for check in (0..CHECKS_BETWEEN_USES).cycle() {

@@ -22,7 +22,7 @@ use crate::handlers::Handlers;
 use crate::peers::{Peers, Score};
 use crate::pki::{Identity, PkiError};
 use crate::shed::{Deadline, Shedder};
-use crate::{Lane, Peer, Request, Role, RpcError, memory, tls};
+use crate::{Lane, Peer, Request, Role, RpcError, tls};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A call that has waited this long has its peer probed, even if nobody asks about that peer.
@@ -104,7 +104,19 @@ impl Host {
 #[derive(Clone)]
 pub(crate) enum Transport {
     Tls(Arc<tls::Client>),
-    Memory(memory::Network),
+    #[cfg(feature = "memory")]
+    Memory(crate::memory::Network),
+}
+
+impl Transport {
+    #[cfg_attr(not(feature = "memory"), expect(clippy::unnecessary_wraps))]
+    pub(crate) fn tls(&self) -> Option<&Arc<tls::Client>> {
+        match self {
+            Self::Tls(client) => Some(client),
+            #[cfg(feature = "memory")]
+            Self::Memory(_) => None,
+        }
+    }
 }
 
 /// Makes and serves calls under one identity. Clones are cheap and share everything.
@@ -135,9 +147,9 @@ impl Net {
     #[must_use]
     pub fn with_identity(&self, identity: Identity) -> Self {
         let role = identity.peer().role;
-        let transport = match &self.transport {
-            Transport::Tls(_) => Transport::Tls(tls::Client::new(self.host.clone(), identity)),
-            Transport::Memory(network) => Transport::Memory(network.clone()),
+        let transport = match self.transport.tls() {
+            Some(_) => Transport::Tls(tls::Client::new(self.host.clone(), identity)),
+            None => self.transport.clone(),
         };
         Self { host: self.host.clone(), role, transport }
     }
@@ -149,7 +161,7 @@ impl Net {
         if identity.peer() != expected {
             return Err(PkiError::WrongHolder { expected, found: identity.peer() });
         }
-        if let Transport::Tls(client) = &self.transport {
+        if let Some(client) = self.transport.tls() {
             client.reload(identity);
         }
         Ok(())
@@ -157,10 +169,7 @@ impl Net {
 
     /// The identity in use now. A `Net` in memory has none.
     pub fn identity(&self) -> Option<Identity> {
-        match &self.transport {
-            Transport::Tls(client) => Some(client.watch_identity().borrow().clone()),
-            Transport::Memory(_) => None,
-        }
+        self.transport.tls().map(|client| client.watch_identity().borrow().clone())
     }
 
     /// Closes every connection, aborts running handlers and drops them all.
@@ -273,6 +282,7 @@ impl Net {
         let mut reply = std::pin::pin!(async {
             match &self.transport {
                 Transport::Tls(client) => client.exchange(to, R::LANE, encode).await,
+                #[cfg(feature = "memory")]
                 Transport::Memory(network) => {
                     let version = FormatVersion::NEWEST;
                     Ok((version, network.exchange(self, to, R::LANE, encode(version)?).await?))
@@ -322,10 +332,7 @@ impl Net {
     }
 
     pub(crate) fn has_link(&self, node: NodeId, lane: Lane) -> bool {
-        match &self.transport {
-            Transport::Tls(client) => node == self.me() || client.has_link(node, lane),
-            Transport::Memory(_) => true,
-        }
+        node == self.me() || self.transport.tls().is_none_or(|client| client.has_link(node, lane))
     }
 
     /// Calls that this node has made to others, by method.

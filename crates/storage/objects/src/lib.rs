@@ -12,6 +12,8 @@ pub mod extents;
 mod growth;
 mod history;
 mod listing;
+#[cfg(feature = "memory")]
+mod memory;
 mod model;
 mod reads;
 mod rows;
@@ -20,8 +22,10 @@ mod writes;
 
 pub use buckets::{finish_merge, prepare_split};
 pub use growth::{Growth, growth};
+#[cfg(feature = "memory")]
+pub use memory::MemoryRows;
 pub use model::*;
-pub use rows::{MemoryRows, Rows, RowsMut, Scan, Table, split_point};
+pub use rows::{Rows, RowsMut, Scan, Table, split_point};
 
 use keyfall_proto::catalog::Span;
 
