@@ -11,12 +11,12 @@ use std::process::Stdio;
 use aho_corasick::AhoCorasick;
 use bytes::Bytes;
 use common::{Cluster, Node, eventually};
-use keyfall_crypto::{TenantKey, open};
+use keyfall_crypto::{SealingKey, TenantKey, node_sealing_key, open};
 use keyfall_disk::RealDisk;
 use keyfall_keys::{KeyName, RootKeys, read_key_file};
 use keyfall_proto::chunk::Record;
-use keyfall_proto::keys::{DataKey, KeyMaterial};
-use keyfall_s3_client::{Client, Upload};
+use keyfall_proto::keys::{CREDENTIAL_KEY, DataKey, KeyMaterial};
+use keyfall_s3_client::{Client, Method, Request, Upload};
 use keyfall_store::{all_records, segments_dir};
 use keyfall_testing::{copy_dir, files_under};
 use keyfall_types::{KeyVersion, TenantId};
@@ -37,8 +37,15 @@ fn keys_on(node: &Node) -> BTreeMap<KeyName, KeyMaterial> {
 
 /// Dead ones too.
 fn records_of(cluster: &Cluster) -> Vec<Record> {
+    let mut keys = cluster.key_nodes().into_iter().flat_map(|node| keys_on(&node));
+    let (_, source) = keys.find(|(name, _)| (name.tenant, name.version) == CREDENTIAL_KEY).unwrap();
+    let nodes = cluster.json("node list");
     let read = |node: Node| {
-        all_records(&RealDisk::read_only(&segments_dir(&node.data_dir)).unwrap()).unwrap()
+        let listed = nodes.as_array().unwrap().iter().find(|listed| listed["name"] == node.name);
+        let id = serde_json::from_value(listed.unwrap()["id"].clone()).unwrap();
+        let key = SealingKey::new(&node_sealing_key(&source, id));
+        all_records(&RealDisk::read_only(&segments_dir(&node.data_dir)).unwrap(), Some(&key))
+            .unwrap()
     };
     cluster.storage_nodes().into_iter().flat_map(read).collect()
 }
@@ -172,6 +179,77 @@ async fn the_leaked_key_opens_everything_before_the_job_and_nothing_after() {
     eventually("the old disk's erasure", || {
         (versions_on(&key_node) == [KeyVersion(2)]).then_some(())
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn b1_no_data_directory_shows_a_name_metadata_a_tag_or_a_digest() {
+    let cluster = Cluster::up(3);
+    let s3 = cluster.tenant("acme").remove(0);
+    s3.create_locked_bucket("telling-bucket").await.unwrap();
+    let texts = ["telling-bucket", "telling-name", "telling-metadata", "telling-tag"];
+    let mut needles = texts.map(Vec::from).to_vec();
+    for number in 0..6 {
+        let (name, body) = (format!("telling-name-{number}"), Bytes::from(format!("PIN {number}")));
+        let put = Request::new(Method::PUT, "telling-bucket", &name)
+            .header("x-amz-meta-note", "telling-metadata")
+            .header("x-amz-tagging", "kind=telling-tag");
+        let meta = s3.send(put.body(body.clone())).await.unwrap().meta();
+        needles.extend(common::digests_of(&body, &meta.etag));
+        if number % 2 == 0 {
+            s3.delete("telling-bucket", &name, meta.version_id.as_deref()).await.unwrap();
+        }
+    }
+    cluster.run("reprotect acme --yes");
+    assert_eq!(cluster.files_with(&needles), [] as [PathBuf; 0]);
+    // A clean stop writes out the rows and the footers.
+    cluster.dev("down");
+    assert_eq!(cluster.files_with(&needles), [] as [PathBuf; 0]);
+    let holdings = cluster.json("inspect nodes/storage-1/data");
+    assert_eq!((&holdings[0]["tenant"], &holdings[0]["key_version"]), (&"acme".into(), &2.into()));
+    cluster.dev("up");
+    assert_eq!(s3.get("telling-bucket", "telling-name-1", None).await.unwrap().body, "PIN 1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn b1_a_node_waits_for_its_sealing_key_erases_nothing_and_gets_it_from_a_backup() {
+    let cluster = Cluster::up(3);
+    let s3 = cluster.tenant("acme").remove(0);
+    s3.create_bucket("data").await.unwrap();
+    cluster.run("backup create backup --node nodes/key-1/keyfall.toml --backup-key backup.key");
+    common::write(&s3, "kept").await;
+    cluster.run("key rotate acme");
+    cluster.dev("down");
+    let (key_nodes, storage) = (cluster.key_nodes(), cluster.storage_nodes().remove(0));
+    for file in key_nodes.iter().flat_map(|node| files_under(&node.data_dir.join("keys"))) {
+        let bytes = std::fs::read(&file).unwrap();
+        let mut roots =
+            key_nodes.iter().map(|node| RootKeys::load(&common::root_key(node)).unwrap());
+        let name = roots.find_map(|roots| read_key_file(&bytes, &roots).ok()).map(|(name, _)| name);
+        if name.is_some_and(|name| name.tenant == CREDENTIAL_KEY.0) {
+            std::fs::remove_file(file).unwrap();
+        }
+    }
+    let kept = || {
+        let files =
+            ["catalog", "segments"].map(|folder| files_under(&storage.data_dir.join(folder)));
+        files.concat().into_iter().map(|file| (file.metadata().unwrap().modified().unwrap(), file))
+    };
+    let before: Vec<_> = kept().collect();
+    let start = |node: &Node| {
+        let line = format!("server --config {}", node.config_path().display());
+        cluster.command(&line).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let mut servers: Vec<_> = [&storage].into_iter().chain(&key_nodes).map(start).collect();
+    let mut log = BufReader::new(servers[0].stderr.take().unwrap()).lines().map(Result::unwrap);
+    let waits =
+        log.find(|line| line.contains("waiting for the key") || line.contains(r#""started""#));
+    servers.iter_mut().for_each(|server| _ = server.kill().and(server.wait()).unwrap());
+    assert!(waits.unwrap().contains("waiting for the key"));
+    assert_eq!(kept().collect::<Vec<_>>(), before);
+
+    cluster.run("backup restore backup --node nodes/key-1/keyfall.toml --backup-key backup.key");
+    cluster.dev("up");
+    common::read(&s3, "kept").await;
 }
 
 #[test]

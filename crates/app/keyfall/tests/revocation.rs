@@ -51,7 +51,7 @@ async fn loaded(nodes: u16) -> (Cluster, Vec<Client>) {
 
 fn under_first_key(cluster: &Cluster) -> Vec<RecordHeader> {
     let read = |node: Node| {
-        all_records(&RealDisk::read_only(&segments_dir(&node.data_dir)).unwrap()).unwrap()
+        all_records(&RealDisk::read_only(&segments_dir(&node.data_dir)).unwrap(), None).unwrap()
     };
     let headers = cluster.storage_nodes().into_iter().flat_map(read).map(|record| record.header);
     headers.filter(|header| header.key_version == KeyVersion::FIRST).collect()

@@ -1,4 +1,4 @@
-//! Frees dead space and merges small segments, through the same rewriter as the sweep.
+//! Frees dead space, merges small segments and hides the names in old ones, through the same rewriter as the sweep.
 
 use std::time::Duration;
 
@@ -32,17 +32,22 @@ impl Task for Compaction {
         let (store, member) = (&rewriter.opener.store, &rewriter.opener.member);
         rewriter.buffers.shrink();
         let (job_store, view) = (store.clone(), member.view());
+        let can_hide = member.sealing_key().is_some();
         // With tens of thousands of keys this takes too long for a thread that serves clients.
         let plan = store.disk().run(Queue::Background, move || {
             let (mut segments, is_fenced) = (job_store.segment_infos(), job_store.fenced());
             segments.retain(|s| !is_fenced(s.name.key) && !s.name.is_foreign(&view));
-            plan::compaction(segments, job_store.segment_bytes())
+            let segment_bytes = job_store.segment_bytes();
+            let hiding = plan::hiding(if can_hide { &segments } else { &[] }, segment_bytes);
+            (plan::compaction(segments, segment_bytes), hiding)
         });
-        let plan = plan.await;
+        let (plan, hiding) = plan.await;
         let due_bytes: u64 = plan.steps.iter().flatten().map(|s| s.live_bytes).sum();
         member.scheduler().set_need(Self::CLASS, due_bytes as f64 / CATCH_UP_IN.as_secs_f64());
-        plan.seal.into_iter().for_each(|key| store.seal(key));
-        let steps = stream::iter(plan.steps).take_until(sleep(PLAN_HOLDS_FOR));
+        // Hiding comes last and claims no share, since it may have a whole disk to rewrite.
+        plan.seal.into_iter().chain(hiding.seal).for_each(|key| store.seal(key));
+        let steps = stream::iter(plan.steps.into_iter().chain(hiding.steps))
+            .take_until(sleep(PLAN_HOLDS_FOR));
         let outcomes = steps.map(|step| compact(rewriter, step)).buffer_unordered(STEPS_AT_ONCE);
         outcomes.collect::<Vec<_>>().await.into_iter().collect::<Result<(), _>>()?;
         Ok(Next::Wait)

@@ -106,6 +106,20 @@ pub fn compaction(segments: Vec<SegmentInfo>, segment_bytes: u64) -> Compaction 
     plan
 }
 
+/// Rewrites the segments whose names and digests are in the clear, a key's small ones together.
+pub fn hiding(segments: &[SegmentInfo], segment_bytes: u64) -> Compaction {
+    let (mut plan, mut by_key) = (Compaction::default(), BTreeMap::<SegmentKey, Step>::new());
+    for segment in segments.iter().filter(|segment| segment.name.hidden_by.is_none()) {
+        match segment.phase {
+            Phase::Open => plan.seal.push(segment.name.key),
+            Phase::Sealed => by_key.entry(segment.name.key).or_default().push(*segment),
+            Phase::Claimed | Phase::Unread => {}
+        }
+    }
+    plan.steps.extend(by_key.into_values().flat_map(|all| steps(all, segment_bytes)));
+    plan
+}
+
 #[cfg(test)]
 mod tests {
     use keyfall_store::{SegmentId, SegmentName};
@@ -118,7 +132,7 @@ mod tests {
     fn segment(id: u64, live_mib: u64, file_mib: u64, reads: u64) -> SegmentInfo {
         let key = SegmentKey { tenant: TenantId(1), version: KeyVersion(1) };
         SegmentInfo {
-            name: SegmentName { id: SegmentId(id), key, fingerprint: None },
+            name: SegmentName { id: SegmentId(id), key, fingerprint: None, hidden_by: None },
             phase: Phase::Sealed,
             file_bytes: file_mib * MIB,
             live_bytes: live_mib * MIB,

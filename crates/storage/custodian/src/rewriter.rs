@@ -14,7 +14,7 @@ use keyfall_sched::Class;
 use keyfall_store::format::footer::Listed;
 use keyfall_store::format::record::{Head, head_len};
 use keyfall_store::{
-    Amount, Block, Claim, Listing, Output, Place, PlacedKey, Rewritten, SegmentKey,
+    Amount, Block, Claim, Hiding, Listing, Output, Place, PlacedKey, Rewritten, SegmentKey,
 };
 
 use crate::buffers::{BufferPool, Buffers};
@@ -178,7 +178,11 @@ impl Rewriter {
                 io::Result::Ok((turn, len, buffers))
             };
             let (turn, len, mut buffers) = store.disk().run(Queue::BulkReads, read).await?;
-            let convert = move || (turn, transfer.convert(len, place, &mut buffers), buffers);
+            let (keeper, names) = (store.clone(), [name, output.claim().info.name]);
+            let convert = move || {
+                let hidings = names.map(|name| keeper.hiding(name));
+                (turn, transfer.convert(len, place, hidings, &mut buffers), buffers)
+            };
             store.disk().run(Queue::Background, convert).await
         };
         let (pool, span) = (self.buffers.clone(), start..start + amount.bytes as usize);
@@ -204,10 +208,11 @@ impl Transfer {
         &self,
         len: usize,
         first: Place,
+        [old_hiding, hiding]: [Hiding; 2],
         Buffers { block, scratch }: &mut Buffers,
     ) -> Outcome {
         let Source { listing, keys, .. } = &*self.source;
-        let fetched = listing.find(&self.block, &block[READ_AT..][..len]);
+        let fetched = listing.find(&self.block, old_hiding, &block[READ_AT..][..len]);
         let mut outcome =
             Outcome { new_keys: Vec::with_capacity(fetched.len()), ..Outcome::default() };
         let start = first.offset as usize;
@@ -221,11 +226,11 @@ impl Transfer {
                 block.copy_within(READ_AT + old.start..READ_AT + old.end, new.start);
                 let slot = &mut block[new.clone()];
                 match keys {
-                    None => readdress(head, slot, place),
+                    None => readdress(head, slot, place, hiding),
                     Some(keys) => {
                         let key = keys[at].as_ref().map_err(|flaw| *flaw)?;
                         outcome.new_keys.push((place.offset, key.new.key.clone()));
-                        rekey(head, slot, place, key, scratch)
+                        rekey(head, slot, place, hiding, key, scratch)
                     }
                 }
             });
@@ -243,10 +248,10 @@ impl Transfer {
 }
 
 /// Makes the record that was moved into `slot` one that belongs at `place`.
-fn readdress(head: Head, slot: &mut [u8], place: Place) -> Result<Listed, Flaw> {
+fn readdress(head: Head, slot: &mut [u8], place: Place, hiding: Hiding) -> Result<Listed, Flaw> {
     head.sound_body(slot).ok_or(Flaw::OldRecord)?;
     let head = Head { synced_len: 0, ..head };
-    head.write(place, slot);
+    head.write(place, hiding, slot);
     Ok(Listed::new(&head.header, place, slot.len()))
 }
 
@@ -255,13 +260,14 @@ fn rekey(
     head: Head,
     slot: &mut [u8],
     place: Place,
+    hiding: Hiding,
     key: &Rekey,
     scratch: &mut [u8],
 ) -> Result<Listed, Flaw> {
     let body = &mut slot[head_len(&head.header)..];
     let header = key.reseal(head.header, body)?;
-    Head::new(header, body).write(place, slot);
-    let stored = Head::parse(slot, place).ok_or(Flaw::NewRecord)?;
+    Head::new(header, body).write(place, hiding, slot);
+    let stored = Head::parse(slot, place, hiding).ok_or(Flaw::NewRecord)?;
     key.check(&stored.header, stored.body(slot).ok_or(Flaw::NewRecord)?, scratch)?;
     Ok(Listed::new(&stored.header, place, slot.len()))
 }

@@ -42,13 +42,17 @@ fn header(key: SegmentKey) -> RecordHeader {
 fn write_segment(disk: &dyn Disk, name: SegmentName) -> std::io::Result<()> {
     let place = |offset: usize| Place { segment: name.id, offset: offset as u32 };
     let listed = |nth| Listed::new(&header(name.key), place(nth * RECORD_BYTES), RECORD_BYTES);
-    let mut tail = footer::encode(name.id, &Vec::from_iter((0..COPIES_PER_SEGMENT).map(listed)));
+    let mut tail = footer::encode(
+        name.id,
+        name.hiding(None),
+        &Vec::from_iter((0..COPIES_PER_SEGMENT).map(listed)),
+    );
     let (start, footer_len) = (COPIES_PER_SEGMENT * RECORD_BYTES, tail.len());
     if name.key.version == KeyVersion(VERSIONS) {
         let body = vec![7; UNLISTED_BYTES];
         let head = Head::new(header(name.key), &body);
         tail.resize(footer_len + head_len(&head.header), 0);
-        head.write(place(start + footer_len), &mut tail[footer_len..]);
+        head.write(place(start + footer_len), name.hiding(None), &mut tail[footer_len..]);
         tail.extend(body);
     }
     disk.create(&name.file_name(), Access::Cached)?.write_at(&tail, start as u64)
@@ -64,7 +68,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
                 .map(move |id| SegmentKey { tenant: TenantId(id), version: KeyVersion(version) })
         });
         for (id, key) in (0..).map(SegmentId).zip(keys) {
-            write_segment(&*disk, SegmentName { id, key, fingerprint: None })?;
+            write_segment(&*disk, SegmentName { id, key, fingerprint: None, hidden_by: None })?;
         }
         return Ok(rustix::fs::syncfs(std::fs::File::open(dir)?)?);
     }

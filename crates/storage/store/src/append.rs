@@ -20,7 +20,7 @@ use crate::door::Pass;
 use crate::format::footer::{self, Footer, Listed, footer_len};
 use crate::format::record::{Head, head_len};
 use crate::format::window::Window;
-use crate::format::{Place, SegmentKey, SegmentName, frame};
+use crate::format::{Hiding, Place, SegmentKey, SegmentName, frame};
 use crate::inventory::Phase;
 use crate::space::MAX_SEGMENT_COPIES;
 use crate::store::{Shared, store_error};
@@ -305,7 +305,8 @@ impl Shared {
         // A direct batch shares no block with another, so the page cache never has a stale one.
         let unit = if access == Access::Direct { BLOCK_BYTES } else { 1 };
         let start = segment.len.next_multiple_of(unit);
-        let (heads, records) = lay_out(segment, start + file_header.len(), batch);
+        let (heads, records) =
+            lay_out(segment, self.hiding(segment.name), start + file_header.len(), batch);
         let end = (start + file_header.len() + bytes).next_multiple_of(unit);
         let mut parts = vec![IoSlice::new(&file_header)];
         for (head, append) in heads.iter().zip(batch) {
@@ -362,14 +363,14 @@ impl Shared {
             if segment.records.is_empty() && segment.listed_len > 0 {
                 return Ok(segment.len as u64);
             }
-            let mut window = Window::new(&*file, name.id)?;
+            let mut window = Window::new(&*file, name.id, self.hiding(name))?;
             let mut records = match segment.listed_len {
                 0 => Vec::new(),
                 end => Footer::ending_at(&mut window, end, Footer::listing)?
                     .ok_or_else(|| io::Error::other("the footer before it is damaged"))?,
             };
             records.extend(&segment.records);
-            append_footer(&*file, name, &records)
+            append_footer(&*file, name, self.hiding(name), &records)
         });
         let no_footer = |error: &_| tracing::warn!(file = name.file_name(), %error, "no footer");
         let Ok(size) = written.inspect_err(no_footer) else { return false };
@@ -381,20 +382,30 @@ impl Shared {
 }
 
 /// Returns the file's new size. The records must be synced.
-pub fn append_footer(file: &dyn File, name: SegmentName, records: &[Listed]) -> io::Result<u64> {
-    let (size, footer) = (file.size()?, footer::encode(name.id, records));
+pub fn append_footer(
+    file: &dyn File,
+    name: SegmentName,
+    hiding: Hiding,
+    records: &[Listed],
+) -> io::Result<u64> {
+    let (size, footer) = (file.size()?, footer::encode(name.id, hiding, records));
     file.write_at(&footer, size)?;
     Ok(size + footer.len() as u64)
 }
 
 /// Each record's encoded head, and where it goes.
-fn lay_out(segment: &OpenSegment, start: usize, batch: &[Append]) -> (Vec<Vec<u8>>, Vec<Listed>) {
+fn lay_out(
+    segment: &OpenSegment,
+    hiding: Hiding,
+    start: usize,
+    batch: &[Append],
+) -> (Vec<Vec<u8>>, Vec<Listed>) {
     let mut offset = start;
     let place_next = |append: &Append| {
         let place = Place { segment: segment.name.id, offset: offset as u32 };
         let head = Head { synced_len: segment.len as u32, ..append.head.clone() };
         let mut encoded = vec![0; head_len(&head.header)];
-        head.write(place, &mut encoded);
+        head.write(place, hiding, &mut encoded);
         offset += head.record_len();
         (encoded, Listed::new(&head.header, place, head.record_len()))
     };

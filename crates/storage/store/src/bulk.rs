@@ -11,7 +11,7 @@ use keyfall_sched::{Class, Turn};
 use crate::format::footer::{Entry, Listed};
 use crate::format::record::{Head, MAX_RECORD_BYTES};
 use crate::format::window::{Window, is_about_the_bytes};
-use crate::format::{SegmentId, SegmentName, buffer_for, scan};
+use crate::format::{Hiding, SegmentId, SegmentName, buffer_for, scan};
 use crate::inventory::Phase;
 use crate::store::Store;
 
@@ -58,13 +58,14 @@ impl Listing {
     }
 
     /// Each copy of the block, in what [`Store::read_block`] read.
-    pub fn find(&self, block: &Block, bytes: &[u8]) -> Vec<Fetched<'_>> {
+    pub fn find(&self, block: &Block, hiding: Hiding, bytes: &[u8]) -> Vec<Fetched<'_>> {
         let base = block.span.start - block.span.start % BLOCK_BYTES;
         let fetched =
             self.copies[block.copies.clone()].iter().map(|copy @ Listed { entry, .. }| {
                 let at = entry.offset as usize - base..entry.end() - base;
-                let head =
-                    bytes.get(at.clone()).and_then(|record| Head::parse(record, entry.place()));
+                let head = bytes
+                    .get(at.clone())
+                    .and_then(|record| Head::parse(record, entry.place(), hiding));
                 (copy, head.filter(|head| head.header.chunk.id == entry.chunk).zip(Some(at)))
             });
         fetched.collect()
@@ -77,7 +78,7 @@ impl Store {
         let before = self.0.inventory.lock().segment(name.id);
         let listed = self.0.run(Queue::Background, move |shared| {
             let file = shared.disk.open(&name.file_name(), Access::Direct)?;
-            scan::listing(&mut Window::new(&*file, name.id)?)
+            scan::listing(&mut Window::new(&*file, name.id, shared.hiding(name))?)
         });
         let listed = match listed.await {
             Err(error) if is_about_the_bytes(&error) => Vec::new(),
@@ -126,7 +127,7 @@ impl Store {
         });
         match read {
             Err(error) if is_about_the_bytes(&error) => {
-                let mut file = Window::new(&*file, name.id)?;
+                let mut file = Window::new(&*file, name.id, self.hiding(name))?;
                 let bytes = file.get(base..block.span.end).unwrap_or_default();
                 buffer[..bytes.len()].copy_from_slice(bytes);
                 Ok(bytes.len())
@@ -185,7 +186,11 @@ impl Store {
             }
             None => (*copy, None, false),
         };
-        Ok(listing.find(block, &buffer[..len]).into_iter().map(judge).collect())
+        Ok(listing
+            .find(block, self.hiding(listing.name), &buffer[..len])
+            .into_iter()
+            .map(judge)
+            .collect())
     }
 
     /// Walks the whole index, but only after damage to both a footer and a head.

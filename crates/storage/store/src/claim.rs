@@ -8,7 +8,7 @@ use keyfall_disk::{Access, Disk, Queue};
 use keyfall_types::TenantId;
 
 use crate::format::window::Window;
-use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
+use crate::format::{Hiding, SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::inventory::{Phase, SegmentInfo};
 use crate::store::{Shared, Store};
 use crate::{drops, fence, fence_file, health, space};
@@ -63,7 +63,7 @@ fn key_of_file(folder: &dyn Disk, file_name: &str) -> io::Result<Option<SegmentK
         return Ok(None);
     }
     let file = folder.open(file_name, Access::Cached)?;
-    let mut file = Window::new(&*file, SegmentId(0))?;
+    let mut file = Window::new(&*file, SegmentId(0), Hiding::Unreadable)?;
     let header = SegmentHeader::read(&mut file)?;
     file.check_nothing_is_unknown()?;
     Ok(header.map(|header| header.name.key))

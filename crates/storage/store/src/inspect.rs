@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use keyfall_crypto::SealingKey;
 use keyfall_disk::{Access, Disk, RealDisk};
 use keyfall_proto::chunk::Record;
 use keyfall_types::KeyVersion;
@@ -40,7 +41,7 @@ pub fn inspect(data_dir: &Path) -> io::Result<Vec<Holding>> {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             other => other?,
         };
-        let mut file = Window::new(&*file, name.id)?;
+        let mut file = Window::new(&*file, name.id, name.hiding(None))?;
         names.extend(SegmentHeader::read(&mut file)?.map(|h| (name.key.tenant, h.tenant_name)));
         let (copies, bytes) = totals.entry(name.key).or_default();
         *copies += scan::listing(&mut file)?.len() as u64;
@@ -57,14 +58,14 @@ pub fn inspect(data_dir: &Path) -> io::Result<Vec<Holding>> {
 }
 
 /// Every sound record in a disk's segments, dead ones included: what its thief would have.
-pub fn all_records(disk: &dyn Disk) -> io::Result<Vec<Record>> {
+pub fn all_records(disk: &dyn Disk, key: Option<&SealingKey>) -> io::Result<Vec<Record>> {
     let mut records = Vec::new();
     for name in disk.list()?.iter().filter_map(|file_name| SegmentName::parse(file_name)) {
         let file = match disk.open(&name.file_name(), Access::Direct) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             other => other?,
         };
-        scan::for_each_record(&*file, name.id, |_, head, body| {
+        scan::for_each_record(&*file, name.id, name.hiding(key), |_, head, body| {
             let ciphertext = body.map(Bytes::copy_from_slice);
             records.extend(ciphertext.map(|ciphertext| Record { header: head.header, ciphertext }));
         })?;

@@ -39,7 +39,7 @@ pub use claim::Claim;
 pub use data_keys::PlacedKey;
 pub use door::Admission;
 pub use drops::read as dropped_records;
-pub use format::{Place, SegmentId, SegmentKey, SegmentName};
+pub use format::{Hiding, Place, SegmentId, SegmentKey, SegmentName};
 pub use inspect::{Holding, all_records, inspect, segments_dir};
 pub use inventory::{Amount, Phase, SegmentInfo};
 pub use output::{Output, Rewritten};

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use keyfall_disk::{Access, Disk, Queue};
 use keyfall_member::Member;
 use keyfall_proto::keys::FindFingerprints;
-use keyfall_proto::view::{ClusterView, KeyState};
+use keyfall_proto::view::KeyState;
 use keyfall_types::{Fingerprint, GroupId};
 use tokio::time::sleep;
 
@@ -17,10 +17,11 @@ use crate::append::append_footer;
 use crate::drops;
 use crate::format::footer::{Entry, Footer, footer_len};
 use crate::format::window::Window;
-use crate::format::{Place, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
+use crate::format::{Hiding, Place, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
 use crate::index::IndexBuilder;
 use crate::inventory::{Inventory, Phase};
 use crate::space::can_spare;
+use crate::store::hiding_of;
 
 /// More than there are threads, so that one long scan leaves none of them idle.
 const FILES_AT_ONCE: usize = 256;
@@ -38,11 +39,11 @@ pub async fn load(
     disk: &Arc<dyn Disk>,
     member: &Member,
 ) -> io::Result<(Inventory, Vec<SegmentId>)> {
-    let (job_disk, view) = (disk.clone(), member.view());
+    let (job_disk, job_member) = (disk.clone(), member.clone());
     let ((names, outdated), (drops, rewritten)) = disk
         .run(Queue::Reads, move || {
             io::Result::Ok((
-                list_segments(&*job_disk, &view)?,
+                list_segments(&*job_disk, &job_member)?,
                 drops::read_with_totals(&*job_disk)?,
             ))
         })
@@ -55,8 +56,9 @@ pub async fn load(
         inventory.never_reuse(last.segment);
     }
     let load_one = |name| {
-        let job_disk = disk.clone();
-        disk.run(Queue::Reads, move || (name, load_segment(&*job_disk, name)))
+        let (job_disk, member) = (disk.clone(), member.clone());
+        let job = move || (name, load_segment(&*job_disk, name, hiding_of(name, &member)));
+        disk.run(Queue::Reads, job)
     };
     let mut files = stream::iter(names).map(load_one).buffered(FILES_AT_ONCE);
     while let Some((name, loaded)) = files.next().await {
@@ -82,12 +84,19 @@ pub async fn load(
 /// Those to load, and those that an old disk holds under the numbers of destroyed versions.
 fn list_segments(
     disk: &dyn Disk,
-    view: &ClusterView,
+    member: &Member,
 ) -> io::Result<(Vec<SegmentName>, Vec<SegmentName>)> {
+    let view = member.view();
     let (mut names, mut outdated) = (BTreeMap::<SegmentId, SegmentName>::new(), Vec::new());
     for name in disk.list()?.iter().filter_map(|file_name| SegmentName::parse(file_name)) {
         if view.key_state(name.key.tenant, name.key.version) == Some(KeyState::Destroyed) {
             outdated.push(name);
+        } else if matches!(hiding_of(name, member), Hiding::Unreadable) {
+            let cause = "is sealed under a key that the key nodes did not give this node";
+            return Err(io::Error::new(
+                io::ErrorKind::Unsupported,
+                format!("{} {cause}", name.file_name()),
+            ));
         } else if let Some(other) = names.insert(name.id, name) {
             let (a, b) = (name.file_name(), other.file_name());
             let advice = "two disks were mixed; empty the data directory and the node refills";
@@ -151,9 +160,9 @@ async fn recorded_fingerprints(
     BTreeMap::new()
 }
 
-pub fn load_segment(disk: &dyn Disk, name: SegmentName) -> io::Result<Loaded> {
+pub fn load_segment(disk: &dyn Disk, name: SegmentName, hiding: Hiding) -> io::Result<Loaded> {
     let file = disk.open(&name.file_name(), Access::Direct)?;
-    let mut window = Window::new(&*file, name.id)?;
+    let mut window = Window::new(&*file, name.id, hiding)?;
     if let Some(entries) = Footer::at_end(&mut window, Footer::entries)? {
         return Ok(Loaded { file_bytes: window.file_bytes as u64, entries });
     }
@@ -166,7 +175,7 @@ pub fn load_segment(disk: &dyn Disk, name: SegmentName) -> io::Result<Loaded> {
     // A footer only speeds up the next start, and each power cut may tear one and ask for another.
     if can_spare(disk, footer_len(records.len()) as u64)? {
         let cached = disk.open(&name.file_name(), Access::Cached)?;
-        if let Err(error) = append_footer(&*cached, name, &records) {
+        if let Err(error) = append_footer(&*cached, name, hiding, &records) {
             tracing::warn!(file = name.file_name(), %error, "no footer");
         }
     }

@@ -114,7 +114,7 @@ impl Output {
         let (shared, name) = (&self.claim.shared, self.claim.info.name);
         self.file.sync().map_err(store_error)?;
         let listed: Vec<_> = records.iter().map(|record| record.to).collect();
-        let footer = footer::encode(name.id, &listed);
+        let footer = footer::encode(name.id, shared.hiding(name), &listed);
         let pass = self.pass()?;
         assert!(self.shared_blocks.lock().is_empty(), "a span was not written");
         let written = shared.cached_file(name).and_then(|file| {

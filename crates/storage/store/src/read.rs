@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::format::footer::Entry;
 use crate::format::record::{Head, MAX_HEAD_BYTES, head_len};
 use crate::format::window::{aligned_bytes, is_about_the_bytes};
-use crate::format::{Place, SegmentName, read_aligned};
+use crate::format::{Hiding, Place, SegmentName, read_aligned};
 use crate::index::Damage;
 use crate::store::{Shared, Store, store_error};
 
@@ -28,8 +28,9 @@ pub enum Reader {
     Repair,
 }
 
-fn parse(mut bytes: BytesMut, entry: &Entry) -> Option<Record> {
-    let head = Head::parse(&bytes, entry.place()).filter(|h| h.header.chunk.id == entry.chunk)?;
+fn parse(mut bytes: BytesMut, entry: &Entry, hiding: Hiding) -> Option<Record> {
+    let head =
+        Head::parse(&bytes, entry.place(), hiding).filter(|h| h.header.chunk.id == entry.chunk)?;
     head.sound_body(&bytes)?;
     bytes.advance(head_len(&head.header));
     Some(Record { header: head.header, ciphertext: Bytes::from(bytes) })
@@ -137,7 +138,7 @@ impl Store {
                 Reader::Client => self.0.read_cached(name, entry).await,
                 Reader::Repair => self.0.read_direct(name, entry.offset, entry.bytes()).await,
             };
-            match read.map(|bytes| parse(bytes, &entry)) {
+            match read.map(|bytes| parse(bytes, &entry, self.hiding(name))) {
                 Ok(Some(record)) => {
                     // The page cache may have what the disk has lost.
                     if damage.is_some() && reader == Reader::Repair {
@@ -176,11 +177,13 @@ impl Store {
         loop {
             let (entry, name, _) = self.0.locate(group, chunk, Reader::Repair)?;
             let read = self.0.read_direct(name, entry.offset, entry.bytes().min(MAX_HEAD_BYTES));
-            let error = match read.await.map(|bytes| Head::parse(&bytes, entry.place())) {
-                Ok(Some(head)) => return Ok(head.header),
-                Err(error) if error.kind() != io::ErrorKind::NotFound => store_error(error),
-                _ => StoreError::Damaged,
-            };
+            let error =
+                match read.await.map(|bytes| Head::parse(&bytes, entry.place(), self.hiding(name)))
+                {
+                    Ok(Some(head)) => return Ok(head.header),
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => store_error(error),
+                    _ => StoreError::Damaged,
+                };
             if self.is_at(group, chunk, entry.place()) {
                 return Err(error);
             }

@@ -74,7 +74,7 @@ pub async fn keep_reloading(shared: Weak<Shared>) {
 
 impl Shared {
     fn take_in(&self, name: SegmentName) -> io::Result<()> {
-        let loaded = match load_segment(&*self.disk, name) {
+        let loaded = match load_segment(&*self.disk, name, self.hiding(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Loaded::default(),
             other => other?,
         };
@@ -105,7 +105,9 @@ impl Shared {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             other => other?,
         };
-        scan::for_each_record(&*file, id, |place, _, body| sound.extend(body.map(|_| place)))
+        scan::for_each_record(&*file, id, self.hiding(info.name), |place, _, body| {
+            sound.extend(body.map(|_| place))
+        })
     }
 
     /// Keeps a sound record, then an unfenced one, then the newer.

@@ -21,7 +21,7 @@ use crate::door::Door;
 use crate::drops::DropLog;
 use crate::fence_file::{self, FenceFile};
 use crate::fencing::Keeper;
-use crate::format::{SegmentHeader, SegmentId, SegmentKey, SegmentName};
+use crate::format::{Hiding, SegmentHeader, SegmentId, SegmentKey, SegmentName};
 use crate::health::Health;
 use crate::inventory::{Inventory, Phase};
 use crate::load::load;
@@ -59,6 +59,10 @@ pub(crate) fn store_error(error: io::Error) -> StoreError {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::DiskFull,
         _ => StoreError::Io(error.to_string()),
     }
+}
+
+pub(crate) fn hiding_of(name: SegmentName, member: &Member) -> Hiding<'_> {
+    name.hiding(member.sealing_key().map(Arc::as_ref))
 }
 
 /// Each start leaves a file for the fences. So a witness whose folder is empty at a later start has
@@ -132,6 +136,10 @@ impl Store {
         &self.0.scheduler
     }
 
+    pub fn hiding(&self, name: SegmentName) -> Hiding<'_> {
+        self.0.hiding(name)
+    }
+
     pub fn disk(&self) -> &Arc<dyn Disk> {
         &self.0.disk
     }
@@ -151,10 +159,15 @@ impl Shared {
         let view = self.member.view();
         let live = view.tenants.get(&key.tenant).and_then(|t| t.live_keys.get(&key.version));
         let fingerprint = live.filter(|_| view.format >= FormatVersion::V2).map(|k| k.fingerprint);
+        let hidden_by = self.member.sealing_key().map(|key| key.id());
         let mut inventory = self.inventory.lock();
-        let name = SegmentName { id: inventory.next_id(), key, fingerprint };
+        let name = SegmentName { id: inventory.next_id(), key, fingerprint, hidden_by };
         inventory.add_segment(name, phase);
         name
+    }
+
+    pub fn hiding(&self, name: SegmentName) -> Hiding<'_> {
+        hiding_of(name, &self.member)
     }
 
     pub fn header_of(&self, name: SegmentName) -> SegmentHeader {

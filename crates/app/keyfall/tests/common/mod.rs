@@ -154,6 +154,17 @@ impl Cluster {
         self.storage_nodes().into_iter().map(client).collect()
     }
 
+    /// The files in any node's data directory that hold one of `needles`.
+    pub fn files_with(&self, needles: &[Vec<u8>]) -> Vec<PathBuf> {
+        let search = aho_corasick::AhoCorasick::new(needles).unwrap();
+        let files =
+            self.nodes().into_iter().flat_map(|n| keyfall_testing::files_under(&n.data_dir));
+        let files = files.filter(|file| !file.ends_with("ballast"));
+        files
+            .filter(|file| std::fs::read(file).is_ok_and(|bytes| search.is_match(&bytes)))
+            .collect()
+    }
+
     /// The state of each of the tenant's key versions, from the first.
     pub fn key_states(&self, tenant: &str) -> Vec<String> {
         let keys = self.json(&format!("key list {tenant}"));
@@ -214,6 +225,13 @@ pub async fn write(s3: &Client, key: &str) {
 
 pub async fn read(s3: &Client, key: &str) {
     assert_eq!(s3.get("data", key, None).await.unwrap().body, key.repeat(1000));
+}
+
+/// What would let a guess of a one-chunk `body` be tested: its MD5 and the start of its BLAKE3.
+pub fn digests_of(body: &[u8], etag: &str) -> Vec<Vec<u8>> {
+    let md5 = hex::decode(&etag.trim_matches('"')[..32]).unwrap();
+    let raw = [md5, keyfall_crypto::digest(body).0[..16].to_vec()];
+    raw.into_iter().flat_map(|raw| [hex::encode(&raw).into_bytes(), raw]).collect()
 }
 
 pub fn root_key(node: &Node) -> PathBuf {

@@ -17,6 +17,8 @@ pub const RANGE_SPLIT_BYTES: usize = 1 << 20;
 pub const BUSY_ADMIN: &str = "an-admin-who-gives-the-same-order-again-and-again-and-yet-again";
 /// A little more than makes the catalog write a table, and a Raft group purge its log.
 const BULK_BYTES: usize = 18 << 20;
+/// Of a run with several blocks.
+const RUN_BYTES: u64 = 2 << 10;
 const MOST_BULKS: usize = 4;
 const METADATA_BYTES: usize = 7000;
 const BULK_BUCKET: &str = "bulk";
@@ -37,7 +39,8 @@ pub async fn age_catalog(cluster: &Cluster, client: &Client) {
     let names_in_a_range = RANGE_SPLIT_BYTES / METADATA_BYTES;
     let overwrites = (0..names_in_a_range * 3 / 4).cycle().take(BULK_BYTES / METADATA_BYTES);
     let has_table = |node: &Node| {
-        !files_under(&node.data_dir.join("catalog/1/rows/keyspaces/1/tables")).is_empty()
+        let files = files_under(&node.data_dir.join("catalog/1/sealed-rows"));
+        files.iter().any(|file| file.metadata().is_ok_and(|it| it.len() > RUN_BYTES))
     };
     // How many overwrites merge all the same depends on the machine's speed.
     for _ in 0..MOST_BULKS {

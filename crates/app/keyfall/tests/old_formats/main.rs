@@ -218,8 +218,21 @@ fn has_all_of(now: &Value, then: &Value) -> bool {
     then.as_object().unwrap().iter().all(|(field, value)| now[field] == *value)
 }
 
+/// Names, metadata, tags and digests of what the clients wrote.
+fn telling_bytes(seen: &Seen) -> Vec<Vec<u8>> {
+    let mut needles = ["näme", "x-amz-meta", "text/plain", "sample"].map(Vec::from).to_vec();
+    for version in seen.objects.as_array().unwrap() {
+        if let Some(body) = version[5][0].as_str().filter(|body| !body.is_empty()) {
+            needles.extend(common::digests_of(body.as_bytes(), version[3].as_str().unwrap()));
+        }
+    }
+    needles
+}
+
 async fn assert_opens(archive: &Path) {
     let (cluster, seen) = unpack(archive);
+    let is_sealed = cluster.storage_nodes()[0].data_dir.join("sealed").exists();
+    assert!(is_sealed || cluster.files_with(&telling_bytes(&seen)).len() >= 9);
     cluster.dev("up");
     assert_as_seen(&cluster, &seen).await;
     // A node that took its old files for damaged ones would be refilled by the others, unnoticed.
@@ -229,6 +242,12 @@ async fn assert_opens(archive: &Path) {
 
     cluster.run("sweep resume paused");
     cluster.run("key destroy paused --wait --yes");
+    let needles = telling_bytes(&seen);
+    eventually("the old files to be sealed", || {
+        cluster.files_with(&needles).is_empty().then_some(())
+    });
+    cluster.dev("down");
+    cluster.dev("up");
     assert_eq!(read_objects(&cluster).await, seen.objects);
     let client = cluster.tenant("finished").remove(0);
     let upload = Upload { bucket: BUCKET.into(), key: "open".into(), id: seen.open_upload_id };
@@ -250,7 +269,7 @@ async fn assert_its_backup_restores(archive: &Path) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn every_released_format_is_read_back() {
+async fn b1_every_released_format_is_read_back_and_comes_to_be_sealed() {
     let archives = files_under(&fixtures_dir());
     assert!(!archives.is_empty());
     for archive in archives {

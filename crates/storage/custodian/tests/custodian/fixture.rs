@@ -210,7 +210,7 @@ impl Node {
 }
 
 pub fn assert_only_under(disk: &MemoryDisk, version: u32) {
-    let mut records = all_records(disk).unwrap();
+    let mut records = all_records(disk, None).unwrap();
     records.retain(|record| record.header.owner.object.tenant == TENANT);
     assert!(records.iter().all(|record| record.header.key_version == KeyVersion(version)));
 }

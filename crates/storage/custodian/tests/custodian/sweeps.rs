@@ -25,7 +25,7 @@ async fn a_sweep_leaves_nothing_that_the_old_keys_open_and_no_plaintext() {
     node.store.drop_copies(&[(GROUP, dropped.id)]).await;
     let leaked = FakeKeyService::tenant_key(TENANT, KeyVersion(1));
     let unwrap = |h: &keyfall_proto::chunk::RecordHeader| leaked.unwrap(h.chunk.id, &h.wrapped_key);
-    let before = all_records(&node.disk).unwrap();
+    let before = all_records(&node.disk, None).unwrap();
     node.set_view(view(2)).await;
     node.swept(2).await;
 
@@ -35,7 +35,7 @@ async fn a_sweep_leaves_nothing_that_the_old_keys_open_and_no_plaintext() {
     assert!(totals.key_calls * 100 < totals.copies);
     assert_eq!(node.control.load().sweeps, []);
     node.assert_holds(&chunks).await;
-    assert_eq!(all_records(&node.disk).unwrap().len(), 1500);
+    assert_eq!(all_records(&node.disk, None).unwrap().len(), 1500);
     for old in before.iter().filter(|old| old.header.chunk.id != dropped.id) {
         let new = node.store.read(GROUP, old.header.chunk.id).await.unwrap();
         assert!(unwrap(&new.header).is_err());

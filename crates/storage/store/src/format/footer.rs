@@ -13,11 +13,12 @@ use keyfall_types::{ChunkId, Digest, GroupId};
 
 use super::record::{get_array, get_wrapped, put_wrapped};
 use super::window::Window;
-use super::{Place, SegmentId, checksum};
+use super::{Hiding, Place, SegmentId, checksum};
 
 const MAGIC: [u8; 4] = *b"\xFFKF1";
 const KEY_BYTES: usize = 48;
 const ENTRY_BYTES: usize = 44;
+const DIGEST: std::ops::Range<usize> = 20..36;
 const TRAILER_BYTES: usize = 16;
 const DAMAGED_BIT: u32 = 1 << 31;
 /// Read along with a trailer. It has the entries of most segments, so a start reads those once.
@@ -94,7 +95,7 @@ pub fn footer_len(records: usize) -> usize {
     records * (KEY_BYTES + ENTRY_BYTES) + TRAILER_BYTES
 }
 
-pub fn encode(segment: SegmentId, records: &[Listed]) -> Vec<u8> {
+pub fn encode(segment: SegmentId, hiding: Hiding, records: &[Listed]) -> Vec<u8> {
     let mut out = Vec::with_capacity(footer_len(records.len()));
     records.iter().for_each(|record| put_wrapped(&mut out, &record.wrapped_key));
     for Listed { group, entry, .. } in records {
@@ -104,13 +105,26 @@ pub fn encode(segment: SegmentId, records: &[Listed]) -> Vec<u8> {
         out.put_u32_le(entry.offset);
         out.put_u32_le(entry.len_and_damage);
     }
-    let (keys, entries) = out.split_at(records.len() * KEY_BYTES);
-    let (keys_crc, entries_crc) = (section_crc(segment, keys), section_crc(segment, entries));
+    let (keys, entries) = out.split_at_mut(records.len() * KEY_BYTES);
+    let keys_crc = section_crc(segment, keys);
+    toggle_digests(hiding, segment, keys_crc, entries);
+    let entries_crc = section_crc(segment, entries);
     out.put_u32_le(records.len() as u32);
     out.put_u32_le(keys_crc);
     out.put_u32_le(entries_crc);
     out.put_slice(&MAGIC);
     out
+}
+
+/// Hides or shows them. Two footers with the same keys and first chunk list the same records.
+fn toggle_digests(hiding: Hiding, segment: SegmentId, keys_crc: u32, entries: &mut [u8]) {
+    let (Hiding::Under(key), Some(first)) = (hiding, entries.get(..DIGEST.start)) else { return };
+    let sizes = [segment.0, entries.len() as u64, keys_crc.into()].map(u64::to_le_bytes);
+    let context = [sizes.as_flattened(), first].concat();
+    let (entries, _) = entries.as_chunks_mut::<ENTRY_BYTES>();
+    let mut digests: Vec<[u8; 16]> = entries.iter().map(|it| get_array(&mut &it[DIGEST])).collect();
+    key.toggle_fields(&context, digests.as_flattened_mut());
+    entries.iter_mut().zip(digests).for_each(|(entry, new)| entry[DIGEST].copy_from_slice(&new));
 }
 
 fn section_crc(segment: SegmentId, section: &[u8]) -> u32 {
@@ -167,7 +181,10 @@ impl Footer {
 
     pub fn entries(&self, file: &mut Window) -> io::Result<Option<Vec<(GroupId, Entry)>>> {
         let (start, segment) = (self.start + self.records * KEY_BYTES, file.segment);
-        self.section(file, start, ENTRY_BYTES, self.entries_crc, |mut from| {
+        let section = self.section(file, start, ENTRY_BYTES, self.entries_crc)?;
+        let Some(mut entries) = section.map(<[u8]>::to_vec) else { return Ok(None) };
+        toggle_digests(file.hiding, segment, self.keys_crc, &mut entries);
+        let parse = |mut from: &[u8]| {
             let group = GroupId(from.get_u32_le());
             let entry = Entry {
                 chunk: ChunkId(get_array(&mut from)),
@@ -177,28 +194,29 @@ impl Footer {
                 len_and_damage: from.get_u32_le(),
             };
             (group, entry)
-        })
+        };
+        Ok(Some(entries.chunks_exact(ENTRY_BYTES).map(parse).collect()))
     }
 
     pub fn listing(&self, file: &mut Window) -> io::Result<Option<Vec<Listed>>> {
         let Some(entries) = self.entries(file)? else { return Ok(None) };
         let wrapped_key = |mut from: &[u8]| get_wrapped(&mut from);
-        let keys = self.section(file, self.start, KEY_BYTES, self.keys_crc, wrapped_key)?;
+        let keys = self.section(file, self.start, KEY_BYTES, self.keys_crc)?;
+        let keys = keys.map(|keys| keys.chunks_exact(KEY_BYTES).map(wrapped_key));
         let listed = |((group, entry), wrapped_key)| Listed { group, entry, wrapped_key };
         Ok(keys.map(|keys| entries.into_iter().zip(keys).map(listed).collect()))
     }
 
-    fn section<T>(
+    fn section<'a>(
         &self,
-        file: &mut Window,
+        file: &'a mut Window,
         start: usize,
         item_bytes: usize,
         crc: u32,
-        parse: impl Fn(&[u8]) -> T,
-    ) -> io::Result<Option<Vec<T>>> {
+    ) -> io::Result<Option<&'a [u8]>> {
         let (len, segment) = (self.records * item_bytes, file.segment);
         let bytes = file.get(start..start + len)?;
         let sound = bytes.len() == len && section_crc(segment, bytes) == crc;
-        Ok(sound.then(|| bytes.chunks_exact(item_bytes).map(parse).collect()))
+        Ok(sound.then_some(bytes))
     }
 }

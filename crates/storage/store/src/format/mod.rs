@@ -10,6 +10,7 @@ pub mod window;
 
 use std::io;
 
+use keyfall_crypto::SealingKey;
 use keyfall_disk::{AlignedBuffer, BLOCK_BYTES, File, Format, FormatError};
 pub use keyfall_disk::{frame, unframe};
 use keyfall_proto::chunk::RecordHeader;
@@ -50,13 +51,26 @@ pub struct SegmentName {
     /// Of the key that had this version's number when the file was made. `None` in format 1.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub fingerprint: Option<Fingerprint>,
+    /// The id of the sealing key that hides its names and digests.
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub hidden_by: Option<u32>,
+}
+
+/// How a segment has its records' names and digests.
+#[derive(Clone, Copy)]
+pub enum Hiding<'a> {
+    Clear,
+    Under(&'a SealingKey),
+    /// Under a key that is not at hand. Names read as question marks, and digests as noise.
+    Unreadable,
 }
 
 impl SegmentName {
     pub fn file_name(&self) -> String {
-        let Self { id, key, fingerprint } = self;
+        let Self { id, key, fingerprint, hidden_by } = self;
+        let hidden_by = hidden_by.map(|it| format!("-h{it:08x}")).unwrap_or_default();
         let fingerprint = fingerprint.map(|it| format!("-{it}")).unwrap_or_default();
-        format!("{:016x}-v{}-{:012}{fingerprint}.seg", key.tenant.0, key.version, id.0)
+        format!("{:016x}-v{}-{:012}{fingerprint}{hidden_by}.seg", key.tenant.0, key.version, id.0)
     }
 
     pub fn parse(file_name: &str) -> Option<Self> {
@@ -64,9 +78,16 @@ impl SegmentName {
         let tenant = TenantId(u64::from_str_radix(parts.next()?, 16).ok()?);
         let version = KeyVersion(parts.next()?.strip_prefix('v')?.parse().ok()?);
         let id = SegmentId(parts.next()?.parse().ok()?);
-        let fingerprint = parts.next().and_then(|text| text.parse().ok());
-        Some(Self { id, key: SegmentKey { tenant, version }, fingerprint })
+        let fingerprint = parts.clone().next().and_then(|text| text.parse().ok());
+        let hidden_by =
+            parts.find_map(|text| u32::from_str_radix(text.strip_prefix('h')?, 16).ok());
+        Some(Self { id, key: SegmentKey { tenant, version }, fingerprint, hidden_by })
             .filter(|name| name.file_name() == file_name)
+    }
+
+    pub fn hiding<'a>(&self, key: Option<&'a SealingKey>) -> Hiding<'a> {
+        let Some(id) = self.hidden_by else { return Hiding::Clear };
+        key.filter(|key| key.id() == id).map_or(Hiding::Unreadable, Hiding::Under)
     }
 
     /// Whether it is under a key that `view` does not know, as when control was restored from a

@@ -1,16 +1,20 @@
 //! One record: a head that describes it, then its ciphertext.
 
+use std::borrow::Cow;
+
 use bytes::{Buf, BufMut};
+use keyfall_crypto::SealingKey;
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES, Owner, RecordHeader, WriteId};
 use keyfall_proto::keys::WrappedKey;
 use keyfall_types::{ChunkId, Digest, GroupId, KeyVersion, NodeId, Start, TenantId};
 
-use super::{Place, checksum};
+use super::{Hiding, Place, checksum};
 
 /// No UTF-8 holds 0xFF, so an object's name cannot pose as a record.
 pub const MAGIC: [u8; 4] = *b"\xFFKR1";
 const FIXED_BYTES: usize = 160;
+const DIGEST: std::ops::Range<usize> = 56..88;
 /// For bucket and key together.
 const MAX_NAME_BYTES: usize = 2048;
 const MAX_BODY_BYTES: usize = MAX_CHUNK_BYTES + 16;
@@ -57,11 +61,11 @@ impl Head {
     }
 
     /// Fills the first `head_len` bytes of `out`.
-    pub fn write(&self, place: Place, out: &mut [u8]) {
+    pub fn write(&self, place: Place, hiding: Hiding, out: &mut [u8]) {
         let RecordHeader { chunk, owner: Owner { object, write }, key_version, wrapped_key } =
             &self.header;
-        let (start, fields) = out[..head_len(&self.header)].split_at_mut(8);
-        let mut to = &mut *fields;
+        let head = &mut out[..head_len(&self.header)];
+        let mut to = &mut head[8..];
         to.put_u16_le(object.bucket.len() as u16);
         to.put_u16_le(object.key.len() as u16);
         to.put_u32_le(self.body_len);
@@ -79,12 +83,17 @@ impl Head {
         to.put_u64_le(write.sequence);
         to.put_slice(object.bucket.as_bytes());
         to.put_slice(object.key.as_bytes());
-        start[..4].copy_from_slice(&MAGIC);
-        start[4..].copy_from_slice(&head_crc(place, fields).to_le_bytes());
+        match hiding {
+            Hiding::Clear => {}
+            Hiding::Under(key) => toggle(key, head),
+            Hiding::Unreadable => panic!("a store has the key of each of its segments"),
+        }
+        let crc = head_crc(place, &head[8..]).to_le_bytes();
+        head[..8].copy_from_slice([MAGIC, crc].as_flattened());
     }
 
     /// `None` unless `bytes` start with a sound head that was written for this very place.
-    pub fn parse(bytes: &[u8], place: Place) -> Option<Self> {
+    pub fn parse(bytes: &[u8], place: Place, hiding: Hiding) -> Option<Self> {
         let mut from = bytes.get(..FIXED_BYTES)?.strip_prefix(&MAGIC)?;
         let crc = from.get_u32_le();
         let (bucket_len, key_len) = (from.get_u16_le() as usize, from.get_u16_le() as usize);
@@ -92,6 +101,13 @@ impl Head {
         if head_crc(place, &head[8..]) != crc {
             return None;
         }
+        let mut head = Cow::from(head);
+        match hiding {
+            Hiding::Clear => {}
+            Hiding::Under(key) => toggle(key, head.to_mut()),
+            Hiding::Unreadable => head.to_mut()[FIXED_BYTES..].fill(b'?'),
+        }
+        let mut from = &head[FIXED_BYTES - from.len()..];
         let (body_len, body_crc, synced_len) =
             (from.get_u32_le(), from.get_u32_le(), from.get_u32_le());
         let (tenant, key_version) = (TenantId(from.get_u64_le()), KeyVersion(from.get_u32_le()));
@@ -114,6 +130,16 @@ impl Head {
             RecordHeader { chunk, owner: Owner { object, write }, key_version, wrapped_key };
         Some(Self { header, body_len, body_crc, synced_len }).filter(Self::is_within_limits)
     }
+}
+
+/// Hides or shows the digest and the names. The other fields tell this head from every other.
+fn toggle(key: &SealingKey, head: &mut [u8]) {
+    let (fixed, names) = head.split_at_mut(FIXED_BYTES);
+    let mut hidden = [&fixed[DIGEST], names].concat();
+    fixed[DIGEST].fill(0);
+    key.toggle_fields(&fixed[8..], &mut hidden);
+    fixed[DIGEST].copy_from_slice(&hidden[..DIGEST.len()]);
+    names.copy_from_slice(&hidden[DIGEST.len()..]);
 }
 
 /// Covers the place too, so that a stale or misdirected block is not taken for a record.

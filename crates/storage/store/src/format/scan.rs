@@ -7,7 +7,7 @@ use keyfall_disk::File;
 use super::footer::{Footer, Listed};
 use super::record::{Head, MAGIC, MAX_RECORD_BYTES};
 use super::window::Window;
-use super::{Place, SegmentId};
+use super::{Hiding, Place, SegmentId};
 
 const WINDOW_BYTES: usize = 4 * MAX_RECORD_BYTES;
 
@@ -15,9 +15,10 @@ const WINDOW_BYTES: usize = 4 * MAX_RECORD_BYTES;
 pub fn for_each_record(
     file: &dyn File,
     segment: SegmentId,
+    hiding: Hiding,
     found: impl FnMut(Place, Head, Option<&[u8]>),
 ) -> io::Result<()> {
-    let mut file = Window::new(file, segment)?;
+    let mut file = Window::new(file, segment, hiding)?;
     for_each_record_from(&mut file, 0, found)?;
     file.check_nothing_is_unknown()
 }
@@ -27,7 +28,7 @@ fn for_each_record_from(
     mut start: usize,
     mut found: impl FnMut(Place, Head, Option<&[u8]>),
 ) -> io::Result<()> {
-    let (segment, file_bytes) = (file.segment, file.file_bytes);
+    let (segment, hiding, file_bytes) = (file.segment, file.hiding, file.file_bytes);
     let magic = memchr::memmem::Finder::new(&MAGIC);
     while start < file_bytes {
         let window = file.get(start..start + WINDOW_BYTES)?;
@@ -40,7 +41,7 @@ fn for_each_record_from(
         {
             next += at;
             let place = Place { segment, offset: (start + next) as u32 };
-            let Some(head) = Head::parse(&window[next..], place) else {
+            let Some(head) = Head::parse(&window[next..], place, hiding) else {
                 next += 1;
                 continue;
             };

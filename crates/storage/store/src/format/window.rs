@@ -7,7 +7,7 @@ use bytes::{Buf, BytesMut};
 use keyfall_disk::{BLOCK_BYTES, File};
 use rustix::io::Errno;
 
-use super::SegmentId;
+use super::{Hiding, SegmentId};
 
 /// Each costs a failing drive seconds, and more than this in one read are no passing flaw.
 const MAX_REFUSED_BLOCKS: usize = 256;
@@ -37,6 +37,7 @@ pub fn aligned_bytes(len: usize) -> BytesMut {
 pub struct Window<'a> {
     file: &'a dyn File,
     pub segment: SegmentId,
+    pub hiding: Hiding<'a>,
     pub file_bytes: usize,
     start: usize,
     bytes: BytesMut,
@@ -45,9 +46,17 @@ pub struct Window<'a> {
 }
 
 impl<'a> Window<'a> {
-    pub fn new(file: &'a dyn File, segment: SegmentId) -> io::Result<Self> {
+    pub fn new(file: &'a dyn File, segment: SegmentId, hiding: Hiding<'a>) -> io::Result<Self> {
         let file_bytes = file.size()?.min(u32::MAX.into()) as usize;
-        Ok(Self { file, segment, file_bytes, start: 0, bytes: BytesMut::new(), unknown: None })
+        Ok(Self {
+            file,
+            segment,
+            hiding,
+            file_bytes,
+            start: 0,
+            bytes: BytesMut::new(),
+            unknown: None,
+        })
     }
 
     /// Fewer bytes at the file's end.

@@ -42,14 +42,16 @@ pub struct Copies {
 fn scan(cluster: &Cluster, node: NodeId, files: &dyn Disk, segment: SegmentName) -> Vec<Copy> {
     let mut copies = Vec::new();
     let file = files.open(&segment.file_name(), Access::Direct).expect("an image has no faults");
-    let scanned = for_each_record(&*file, segment.id, |_, head, body| {
-        let record =
-            body.map(|body| Record { header: head.header, ciphertext: body.to_vec().into() });
-        copies.extend(record.and_then(|record| {
-            let piece = Piece::of(&cluster.keys.open(&record)?);
-            Some(Copy { node, chunk: record.header.chunk, key: segment.key, piece })
-        }));
-    });
+    let key = cluster.keys.sealing_key(cluster, node);
+    let scanned =
+        for_each_record(&*file, segment.id, segment.hiding(Some(&key)), |_, head, body| {
+            let record =
+                body.map(|body| Record { header: head.header, ciphertext: body.to_vec().into() });
+            copies.extend(record.and_then(|record| {
+                let piece = Piece::of(&cluster.keys.open(&record)?);
+                Some(Copy { node, chunk: record.header.chunk, key: segment.key, piece })
+            }));
+        });
     scanned.expect("an image has no faults");
     copies
 }
@@ -139,11 +141,11 @@ pub fn chunks_under(node: &Node, keys: &[SegmentKey]) -> Vec<ChunkId> {
     records.map(|(_, header)| header.chunk.id).collect()
 }
 
-/// The records with a sound head, and the bytes that each takes.
+/// The records with a sound head, and the bytes that each takes. Names and digests stay hidden.
 pub fn records_in(files: &dyn Disk, segment: SegmentName) -> Vec<(Range<usize>, RecordHeader)> {
     let mut records = Vec::new();
     if let Ok(file) = files.open(&segment.file_name(), Access::Direct) {
-        _ = for_each_record(&*file, segment.id, |place, head, _| {
+        _ = for_each_record(&*file, segment.id, segment.hiding(None), |place, head, _| {
             let start = place.offset as usize;
             records.push((start..start + head.record_len(), head.header));
         });

@@ -1,14 +1,14 @@
 //! The tenants' keys, as the key nodes' files have them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use keyfall_crypto::TenantKey;
+use keyfall_crypto::{SealingKey, TenantKey, node_sealing_key};
 use keyfall_disk::MemoryDisk;
 use keyfall_keys::{KeyName, RootKeyFile, live_keys, read_key_file};
 use keyfall_proto::chunk::Record;
-use keyfall_proto::keys::KeyMaterial;
+use keyfall_proto::keys::{CREDENTIAL_KEY, KeyMaterial};
 use keyfall_proto::view::{ClusterView, KeyState, Membership};
 use keyfall_store::SegmentKey;
 use keyfall_types::NodeId;
@@ -21,6 +21,8 @@ pub struct Keys {
     /// Every key that was ever in use, as if each had leaked.
     leaked: Mutex<BTreeMap<SegmentKey, Arc<TenantKey>>>,
     disks: Mutex<BTreeMap<NodeId, KeyDisk>>,
+    /// What the sealing keys derive from.
+    credential: OnceLock<KeyMaterial>,
 }
 
 /// What has been true of a key node's present disk, and must stay so.
@@ -55,6 +57,17 @@ impl Keys {
         let (header, key) =
             (&record.header, self.leaked.lock().get(&SegmentKey::of(&record.header))?.clone());
         keyfall_crypto::open(&key.unwrap(header.chunk.id, &header.wrapped_key).ok()?, record).ok()
+    }
+
+    pub(super) fn sealing_key(&self, cluster: &Cluster, node: NodeId) -> SealingKey {
+        let source = self.credential.get_or_init(|| {
+            let fingerprint = cluster.control.view().credential_key.expect("there is a tenant");
+            let (tenant, version) = CREDENTIAL_KEY;
+            let name = KeyName { tenant, version, fingerprint };
+            let held = cluster.key_nodes().iter().find_map(|node| synced_keys(node).remove(&name));
+            held.expect("the credential key is lost")
+        });
+        SealingKey::new(&node_sealing_key(source, node))
     }
 
     pub fn forget_disk(&self, node: NodeId) {

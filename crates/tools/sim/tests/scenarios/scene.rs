@@ -60,7 +60,7 @@ pub fn rot(node: &Node, chunk: &ChunkRef, in_head: bool) {
     let files = node.drive.lock().files.clone();
     for segment in files.files().keys().filter_map(|name| SegmentName::parse(name)) {
         for (bytes, header) in oracle::records_in(&files, segment) {
-            if header.chunk == *chunk {
+            if header.chunk.id == chunk.id {
                 let offset = if in_head { bytes.start + 20 } else { bytes.end - 1 };
                 return files.flip_bit(&segment.file_name(), offset, 0);
             }
