@@ -198,7 +198,12 @@ fn identify(
         return None;
     }
     let [code, message] = api::amend_error(response, &request_id);
-    tracing::info!(request_id, %method, status, code, access_key, "refused an S3 request");
+    if code.as_deref() == Some("SlowDown") {
+        // A line for each would add to the overload, and push the others out of the log's queue.
+        tracing::debug!(request_id, %method, status, code, access_key, "refused an S3 request");
+    } else {
+        tracing::info!(request_id, %method, status, code, access_key, "refused an S3 request");
+    }
     message
 }
 
