@@ -24,6 +24,7 @@ pub use client::{Catalog, CatalogError, WriteTicket};
 pub use leader::{find_lacking, higher_floors};
 pub use server::Ranges;
 pub use store::RowsIn;
+pub use wire::Warrant;
 
 /// Between three and five quarters of `period`, so that nodes and ranges do not act in step.
 fn jittered(period: std::time::Duration) -> std::time::Duration {

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use keyfall_net::requests;
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
+use keyfall_proto::view::ClusterView;
 use keyfall_raft::{RaftError, ReplicaId};
-use keyfall_types::{NodeId, RangeId, Revision, Start, Timestamp};
+use keyfall_types::{NodeId, RangeId, Revision, Start, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::merge::Offer;
@@ -114,6 +115,25 @@ pub struct Commit {
     /// The command's chunks were stored, or found on a majority, in this view or a later one.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub stored_as_of: Revision,
+    /// With a view in which it held. It is for the leader, and is not logged.
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub warrant: Option<(Warrant, Revision)>,
+}
+
+/// What allows a commit. Its sender may stall for any time, so the range's leader looks again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Warrant {
+    AccessKey(String),
+    Deletion(TenantId),
+}
+
+impl Warrant {
+    pub(crate) fn holds_in(&self, view: &ClusterView) -> bool {
+        match self {
+            Self::AccessKey(id) => view.access_keys.contains_key(id),
+            Self::Deletion(id) => view.tenants.get(id).is_some_and(|it| it.deletion.is_some()),
+        }
+    }
 }
 
 /// What became of one query or commit.
@@ -124,7 +144,7 @@ pub enum Outcome {
     Elsewhere,
     /// Left out, because the reply was full.
     Again,
-    /// Below the sender's commit floor or write floor.
+    /// Below the sender's commit floor or write floor, or its warrant has ended.
     Closed,
     Malformed,
     /// A survey of this view has missed the write, so its sender must confirm its chunks (rule 4).

@@ -27,7 +27,7 @@ use self::directory::Directory;
 use self::reach::JUDGEMENT;
 use self::tickets::Sequences;
 pub use self::tickets::WriteTicket;
-use crate::wire::{AskProgress, Commit, Judge, Outcome, Progress, decode, encode};
+use crate::wire::{AskProgress, Commit, Judge, Outcome, Progress, Warrant, decode, encode};
 
 /// Long enough for any failover. Only a range without a majority takes longer.
 const DEADLINE: Duration = Duration::from_secs(10);
@@ -44,7 +44,7 @@ pub enum CatalogError {
     Overloaded,
     #[error("the change is too large for the catalog; upload the object in smaller parts")]
     TooLarge,
-    #[error("the upload was given up before it committed; send it again")]
+    #[error("the write was given up, or lost its right, before it committed; send it again")]
     WriteClosed,
     #[error("too few copies of the upload's chunks are left; send it again")]
     CopiesLost,
@@ -103,6 +103,21 @@ impl Catalog {
 
     /// Applies `command` at most once, however often it has to be sent (rule 9).
     pub async fn write(&self, command: Command) -> Result<Reply, CatalogError> {
+        self.write_under(None, command).await
+    }
+
+    /// The same, unless this node or the range's leader has heard that `warrant` has ended.
+    pub async fn write_under(
+        &self,
+        warrant: Option<Warrant>,
+        command: Command,
+    ) -> Result<Reply, CatalogError> {
+        let view = self.0.member.view();
+        if warrant.as_ref().is_some_and(|warrant| !warrant.holds_in(&view)) {
+            return Err(CatalogError::WriteClosed);
+        }
+        let (warrant, format) = (warrant.map(|warrant| (warrant, view.revision)), view.format);
+        drop(view);
         let encoded = encode(&command);
         if encoded.len() > MAX_COMMAND_BYTES {
             return Err(CatalogError::TooLarge);
@@ -110,9 +125,9 @@ impl Catalog {
         let open = self.0.sequences.begin_commit();
         let (position, written) = (command.position(), command.written());
         let began = written.map(|written| self.0.sequences.began_in(written.write));
-        let can_tell = self.0.member.view().format >= FormatVersion::V2;
-        let stored_as_of = began.filter(|_| can_tell).unwrap_or(Revision(0));
-        let mut commit = Commit { sequence: open.sequence(), command: encoded, stored_as_of };
+        let stored_as_of = began.filter(|_| format >= FormatVersion::V2).unwrap_or(Revision(0));
+        let mut commit =
+            Commit { sequence: open.sequence(), command: encoded, stored_as_of, warrant };
         loop {
             match (self.0.submit(&position, Item::Commit(commit.clone())).await?, written) {
                 (Outcome::Unsurveyed(revision), Some(written)) => {

@@ -89,6 +89,7 @@ async fn try_install(replica: &Replica, bucket: BucketName, epoch: u64) -> io::R
             sequence: epoch,
             command: encode(&install),
             stored_as_of: Default::default(),
+            warrant: None,
         }],
     };
     let entry = Entry { index: epoch, term: 1, command: order.encode().into() };

@@ -62,8 +62,12 @@ impl Whole {
 
     fn commit(&mut self, progress: Progress, sequence: u64, command: &Command) -> Outcome {
         let stamp = Stamp { now: Timestamp(1), retention_now: Timestamp(1), steady: None };
-        let commits =
-            vec![Commit { sequence, command: encode(command), stored_as_of: Default::default() }];
+        let commits = vec![Commit {
+            sequence,
+            command: encode(command),
+            stored_as_of: Default::default(),
+            warrant: None,
+        }];
         let order = Order::Commit { from: GATEWAY, progress, stamp, commits };
         self.0.apply(&mut self.1, 1, order).0.remove(0)
     }
@@ -191,7 +195,7 @@ fn rule_9_relayed_commits_apply_in_order_and_once() {
         commits: vec![Commit {
             sequence,
             command: encode(&put(owner(key, sequence))),
-            stored_as_of: Default::default(),
+            stored_as_of: Default::default(), warrant: None,
         }],
     };
     let stamp = Stamp { now: Timestamp(1), retention_now: Timestamp(1), steady: None };

@@ -8,6 +8,7 @@ use keyfall_net::Request;
 use keyfall_objects::{Command, Query, Rows};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::operator::{ListReplicas, RebuildReplica, ReplicaReport, SkipRecovery};
+use keyfall_proto::view::ClusterView;
 use keyfall_raft::RaftError;
 use keyfall_types::{FormatVersion, Timestamp};
 
@@ -203,30 +204,49 @@ async fn write(
     };
     let outcomes =
         if kept.contains(&true) { commit(server, hosted, call).await? } else { Vec::new() };
-    let mut outcomes = outcomes.into_iter();
     // A gateway of format 1 asks again until its time is up.
     let is_v1 = server.member.view().format < FormatVersion::V2;
     let full = if is_v1 { Outcome::Again } else { Outcome::Full(()) };
-    Ok(kept
-        .into_iter()
-        .filter_map(|kept| if kept { outcomes.next() } else { Some(full.clone()) })
-        .collect())
+    Ok(with_refusals(&kept, outcomes, &full))
+}
+
+/// Puts `refusal` among the outcomes, for each commit that was not kept.
+fn with_refusals(kept: &[bool], outcomes: Vec<Outcome>, refusal: &Outcome) -> Vec<Outcome> {
+    let mut outcomes = outcomes.into_iter();
+    let outcome = |kept: &bool| if *kept { outcomes.next() } else { Some(refusal.clone()) };
+    kept.iter().filter_map(outcome).collect()
+}
+
+/// Takes out the commits whose warrants have ended, and says of each whether it was kept.
+fn keep_warranted(view: &ClusterView, submissions: &mut [Submission]) -> Vec<bool> {
+    let mut kept = Vec::new();
+    for Submission { commits, .. } in submissions {
+        commits.retain_mut(|commit| {
+            let warrant = commit.warrant.take();
+            let holds =
+                warrant.is_none_or(|(it, as_of)| as_of >= view.revision || it.holds_in(view));
+            kept.push(holds);
+            holds
+        });
+    }
+    kept
 }
 
 async fn commit(
     server: &Arc<Server>,
     hosted: &Arc<Hosted>,
-    call: Write,
+    mut call: Write,
 ) -> Result<Vec<Outcome>, Declined> {
     let (spare, member) = (call.may_relay.then(|| call.submissions.clone()), &server.member);
     let (retention_now, steady) = (member.retention_clock(), member.steady_clock());
     let stamp = Stamp { now: Timestamp::now(), retention_now, steady };
+    let kept = keep_warranted(&member.view(), &mut call.submissions);
     // A follower tries too, which makes it check on its leader.
     match (hosted.commit(&Order::of(call.submissions, stamp)).await, spare) {
         (Err(Declined::Raft(RaftError::NotLeader { leader: Some(_) })), Some(submissions)) => {
             let relayed = submissions.into_iter().map(|one| relay(server, hosted, one));
             Ok(try_join_all(relayed).await?.concat())
         }
-        (result, _) => result,
+        (result, _) => Ok(with_refusals(&kept, result?, &Outcome::Closed)),
     }
 }

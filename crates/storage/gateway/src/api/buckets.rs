@@ -66,7 +66,11 @@ impl Caller {
         }
         let bucket = self.bucket(&input.bucket);
         let object_lock = input.object_lock_enabled_for_bucket == Some(true);
-        match self.backend.change_bucket(&bucket, HomeChange::Create { object_lock }).await {
+        match self
+            .backend
+            .change_bucket(self.warrant(), &bucket, HomeChange::Create { object_lock })
+            .await
+        {
             Err(Failure::Refused(Refusal::BucketExists))
                 if self.backend.region == CLASSIC_REGION =>
             {
@@ -93,7 +97,7 @@ impl Caller {
         request: S3Request<DeleteBucketInput>,
     ) -> Reply<DeleteBucketOutput> {
         let bucket = self.bucket(&request.input.bucket);
-        match self.backend.change_bucket(&bucket, HomeChange::Delete).await? {
+        match self.backend.change_bucket(self.warrant(), &bucket, HomeChange::Delete).await? {
             None => Ok(S3Response::new(DeleteBucketOutput::default())),
             Some(_) => {
                 Err(s3_error!(BucketNotEmpty, "Delete every version and delete marker first."))
@@ -138,7 +142,9 @@ impl Caller {
             _ => return Err(s3_error!(MalformedXML, "The status must be Enabled or Suspended.")),
         };
         let bucket = self.bucket(&request.input.bucket);
-        self.backend.change_bucket(&bucket, HomeChange::SetVersioning { enabled }).await?;
+        self.backend
+            .change_bucket(self.warrant(), &bucket, HomeChange::SetVersioning { enabled })
+            .await?;
         Ok(S3Response::new(PutBucketVersioningOutput::default()))
     }
 }

@@ -95,15 +95,17 @@ impl Caller {
         };
         let mut result = with_checksum!(result, Some(&staged.checksum), 0);
         let has_own_conditions = commit.conditions.len() > 2;
-        let changed =
-            match staged.commit(|body| ObjectChange::Put { body, attributes, commit }).await {
-                Err(error) if onto_itself && *error.code() == S3ErrorCode::PreconditionFailed => {
-                    let (object, found) = self.find(name, None, Wanted::Nothing).await?;
-                    let is_unchanged = (object.etag, found.version.modified) == read;
-                    return if is_unchanged && has_own_conditions { Err(error) } else { Ok(None) };
-                }
-                changed => changed?,
-            };
+        let changed = match staged
+            .commit(self.warrant(), |body| ObjectChange::Put { body, attributes, commit })
+            .await
+        {
+            Err(error) if onto_itself && *error.code() == S3ErrorCode::PreconditionFailed => {
+                let (object, found) = self.find(name, None, Wanted::Nothing).await?;
+                let is_unchanged = (object.etag, found.version.modified) == read;
+                return if is_unchanged && has_own_conditions { Err(error) } else { Ok(None) };
+            }
+            changed => changed?,
+        };
         result.last_modified = convert::date(changed.modified);
         let output = CopyObjectOutput {
             copy_object_result: Some(result),
@@ -132,7 +134,9 @@ impl Caller {
 
         let result = CopyPartResult { e_tag: convert::body_etag(staged.md5), ..Default::default() };
         let mut result = with_checksum!(result, started.checksum.map(|_| &staged.checksum), 0);
-        let changed = staged.commit(|body| ObjectChange::PutPart { upload, number, body }).await?;
+        let changed = staged
+            .commit(self.warrant(), |body| ObjectChange::PutPart { upload, number, body })
+            .await?;
         result.last_modified = convert::date(changed.modified);
         let output = UploadPartCopyOutput {
             copy_part_result: Some(result),

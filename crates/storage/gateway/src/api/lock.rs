@@ -65,7 +65,9 @@ impl Caller {
         let default =
             config.rule.map(|rule| parse_default(rule.default_retention.unwrap_or_default()));
         let change = HomeChange::SetObjectLock(default.transpose()?);
-        self.backend.change_bucket(&self.bucket(&request.input.bucket), change).await?;
+        self.backend
+            .change_bucket(self.warrant(), &self.bucket(&request.input.bucket), change)
+            .await?;
         Ok(S3Response::new(PutObjectLockConfigurationOutput::default()))
     }
 
@@ -154,7 +156,10 @@ impl Caller {
         amendment: Amendment,
     ) -> S3Result<Changed> {
         let version = convert::parse_version(version.as_deref())?;
-        Ok(self.backend.change(name, ObjectChange::Amend { version, amendment }).await?)
+        Ok(self
+            .backend
+            .change(self.warrant(), name, ObjectChange::Amend { version, amendment })
+            .await?)
     }
 }
 

@@ -20,6 +20,7 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use http::HeaderMap;
+use keyfall_catalog::Warrant;
 use keyfall_objects::{BucketName, Found, Query, Refusal, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::{AccessKey, Rights};
@@ -70,6 +71,10 @@ impl Caller {
         let (member, (id, key)) = (&self.backend.member, &self.access_key);
         crate::front::await_lease(member).await?;
         if member.view().access_keys.get(id) == Some(key) { Ok(()) } else { Err(unknown_key()) }
+    }
+
+    fn warrant(&self) -> Warrant {
+        Warrant::AccessKey(self.access_key.0.clone())
     }
 
     pub fn owner_id(&self) -> String {

@@ -43,7 +43,7 @@ impl Caller {
         let upload = u128::from(Timestamp::now().0) << 80 | rand::random::<u128>() >> 48;
         let upload = UploadId(upload.to_be_bytes());
         let change = ObjectChange::StartUpload { upload, checksum, attributes };
-        self.backend.change(self.object(&input.bucket, &input.key), change).await?;
+        self.backend.change(self.warrant(), self.object(&input.bucket, &input.key), change).await?;
         let output = CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
             key: Some(input.key),
@@ -106,7 +106,7 @@ impl Caller {
             let assembly = Assembly { parts, md5: etag.md5, checksum: checksum.clone() };
             let commit = self.conditional_commit(headers)?;
             let change = ObjectChange::CompleteUpload { upload: id, assembly, commit };
-            let version_id = match self.backend.change(name.clone(), change).await {
+            let version_id = match self.backend.change(self.warrant(), name.clone(), change).await {
                 // A part was sent again meanwhile, perhaps with the same bytes.
                 Err(Failure::Refused(Refusal::InvalidPart)) => {
                     retries.next().ok_or_else(raced)?;
@@ -146,7 +146,7 @@ impl Caller {
             return Err(lacking("conditional aborts"));
         }
         let change = ObjectChange::AbortUpload(convert::parse_upload(&input.upload_id)?);
-        self.backend.change(self.object(&input.bucket, &input.key), change).await?;
+        self.backend.change(self.warrant(), self.object(&input.bucket, &input.key), change).await?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 

@@ -74,7 +74,9 @@ impl Caller {
             ..Default::default()
         };
         let commit = self.conditional_commit(&headers)?;
-        let changed = staged.commit(|body| ObjectChange::Put { body, attributes, commit }).await?;
+        let changed = staged
+            .commit(self.warrant(), |body| ObjectChange::Put { body, attributes, commit })
+            .await?;
         let version_id = changed.version.map(convert::version_text);
         Ok(S3Response::with_headers(PutObjectOutput { version_id, ..output }, answer))
     }
@@ -108,7 +110,9 @@ impl Caller {
         }
         let output =
             UploadPartOutput { e_tag: convert::body_etag(staged.md5), ..Default::default() };
-        staged.commit(|body| ObjectChange::PutPart { upload, number, body }).await?;
+        staged
+            .commit(self.warrant(), |body| ObjectChange::PutPart { upload, number, body })
+            .await?;
         Ok(S3Response::with_headers(output, answer))
     }
 

@@ -43,12 +43,12 @@ impl Caller {
         change: impl Fn(Option<VersionId>, bool) -> ObjectChange,
     ) -> S3Result<Changed> {
         let plain = change(convert::parse_version(version)?, false);
-        match self.backend.change(name.clone(), plain).await {
+        match self.backend.change(self.warrant(), name.clone(), plain).await {
             Err(Failure::Refused(Refusal::Locked))
                 if asked == Some(true) && self.rights.release_locks =>
             {
                 let version = self.record_release(&name, version, true).await?;
-                Ok(self.backend.change(name, change(Some(version), true)).await?)
+                Ok(self.backend.change(self.warrant(), name, change(Some(version), true)).await?)
             }
             outcome => Ok(outcome?),
         }

@@ -1,5 +1,6 @@
 //! Carries a bucket's changes from its home row to its ranges.
 
+use keyfall_catalog::Warrant;
 use keyfall_objects::{
     BucketName, Command, Entry, Home, HomeChange, Installed, Item, Phase, Query, Refusal,
 };
@@ -20,10 +21,12 @@ impl Backend {
     /// Returns once every range has the change. `None` if the bucket is then gone.
     pub async fn change_bucket(
         &self,
+        warrant: Warrant,
         bucket: &BucketName,
         change: HomeChange,
     ) -> Result<Option<Home>, Failure> {
-        let home: Home = self.write_in(bucket, Command::Home(bucket.clone(), change)).await?;
+        let home: Home =
+            self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await?;
         let created = home.created;
         // By then another client may have made a new bucket of the same name.
         Ok(self.settle(bucket, home).await?.filter(|settled| settled.created == created))

@@ -2,11 +2,13 @@
 //! version's locks as it does for a client (rule 8).
 //!
 //! A deletion that meets a lock ends, and the tenant may write again, while a node that has stalled
-//! still has its turn. So only what was listed before control's word that it goes on is deleted.
+//! still has its turn. So only what was listed before control's word that it goes on is deleted,
+//! and only while the range's leader has not heard of its end.
 
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use keyfall_catalog::Warrant;
 use keyfall_objects::{
     BucketName, Commit, Condition, Entry, HomeChange, Item, Listed, Listing, ObjectChange, Refusal,
 };
@@ -24,7 +26,6 @@ const DELETES_IN_FLIGHT: usize = 64;
 
 impl Backend {
     pub async fn empty_tenant(&self, tenant: TenantId) -> S3Result<Emptiness> {
-        self.check_deletion(tenant)?;
         let started = Instant::now();
         while started.elapsed() < TURN {
             let first = BucketName { tenant, name: String::new() }.home();
@@ -38,14 +39,6 @@ impl Backend {
             }
         }
         Ok(Emptiness::MoreToDo)
-    }
-
-    /// A deletion may be abandoned, and the tenant used again, while this node hears nothing.
-    fn check_deletion(&self, tenant: TenantId) -> S3Result<()> {
-        let is_on = self.member.has_lease()
-            && self.member.view().tenants.get(&tenant).is_some_and(|it| it.deletion.is_some());
-        let unheard = || s3_error!(InternalError, "This node has no fresh word of the deletion.");
-        is_on.then_some(()).ok_or_else(unheard)
     }
 
     /// A page of versions, or else the bucket, which takes its unfinished uploads along.
@@ -66,10 +59,9 @@ impl Backend {
         if !goes_on.map_err(|error| Failure::Unknown(unavailable("key service", error)))? {
             return Err(Failure::Unknown(s3_error!(OperationAborted, "The deletion has ended.")));
         }
-        // Only now, so that the page has nothing that was written after the deletion.
-        self.check_deletion(bucket.tenant).map_err(Failure::Unknown)?;
+        let warrant = || Warrant::Deletion(bucket.tenant);
         if entries.is_empty() {
-            return self.change_bucket(&bucket, HomeChange::Delete).await.map(drop);
+            return self.change_bucket(warrant(), &bucket, HomeChange::Delete).await.map(drop);
         }
         let delete = |Entry { name, item }| {
             let name = bucket.object(name);
@@ -85,7 +77,7 @@ impl Backend {
                 };
                 let change =
                     ObjectChange::Delete { version: Some(id), bypass_governance: false, commit };
-                self.change(name, change).await.map(drop)
+                self.change(warrant(), name, change).await.map(drop)
             }
         };
         stream::iter(entries).map(delete).buffer_unordered(DELETES_IN_FLIGHT).try_collect().await

@@ -7,7 +7,7 @@ mod upload;
 
 use std::pin::pin;
 
-use keyfall_catalog::{Catalog, CatalogError};
+use keyfall_catalog::{Catalog, CatalogError, Warrant};
 use keyfall_member::Member;
 use keyfall_objects::{
     Answer, BucketName, Changed, Command, Entry, Listing, ObjectChange, Page, Query, Refusal, Reply,
@@ -105,11 +105,13 @@ impl Backend {
     /// Writes, first finishing any change of the bucket that is in the way.
     async fn write_in<T: TryFrom<Answer>>(
         &self,
+        warrant: Warrant,
         bucket: &BucketName,
         command: Command,
     ) -> Result<T, Failure> {
         for _ in 0..BUCKET_RETRIES {
-            match self.write(command.clone()).await {
+            let write = self.catalog.write_under(Some(warrant.clone()), command.clone());
+            match answer_of(uncontained(pin!(write)).await) {
                 Err(Failure::Refused(Refusal::BucketChanging)) => match self.home(bucket).await {
                     Ok(_) | Err(Failure::Refused(_)) => {}
                     Err(unknown) => return Err(unknown),
@@ -122,6 +124,7 @@ impl Backend {
 
     pub async fn change(
         &self,
+        warrant: Warrant,
         name: ObjectName,
         mut change: ObjectChange,
     ) -> Result<Changed, Failure> {
@@ -136,7 +139,8 @@ impl Backend {
                 tenant.filter(|it| it.deletion.is_none()).and_then(|it| it.exposure.clone());
         }
         let (tenant, activity) = (name.tenant, activity_of(&change));
-        let changed = self.write_in(&BucketName::of(&name), Command::Object(name, change)).await;
+        let changed =
+            self.write_in(warrant, &BucketName::of(&name), Command::Object(name, change)).await;
         if self.member.view().tenants.get(&tenant).is_some_and(|it| it.quota != Quota::default()) {
             self.member.update_load(|load| load.activity.entry(tenant).or_default().add(activity));
         }

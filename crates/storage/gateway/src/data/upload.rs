@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use futures::{Stream, TryStreamExt};
-use keyfall_catalog::WriteTicket;
+use keyfall_catalog::{Warrant, WriteTicket};
 use keyfall_objects::{Algorithm, Body, Changed, Checksum, Command, ObjectChange, Written};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, Owner};
@@ -67,13 +67,17 @@ pub(crate) async fn stage(
 }
 
 impl Staged {
-    pub async fn commit(mut self, change: impl FnOnce(Body) -> ObjectChange) -> S3Result<Changed> {
+    pub async fn commit(
+        mut self,
+        warrant: Warrant,
+        change: impl FnOnce(Body) -> ObjectChange,
+    ) -> S3Result<Changed> {
         let Chunks { backend, owner, stored, key_versions, .. } = &mut self.chunks;
         let written = Written { write: owner.write, chunks: stored.clone() };
         let can_tell = backend.member.view().format >= FormatVersion::V2;
         let key_versions = if can_tell { std::mem::take(key_versions) } else { BTreeSet::new() };
         let body = Body { written, md5: self.md5, checksum: Some(self.checksum), key_versions };
-        let changed = backend.change(owner.object.clone(), change(body)).await?;
+        let changed = backend.change(warrant, owner.object.clone(), change(body)).await?;
         stored.clear();
         Ok(changed)
     }

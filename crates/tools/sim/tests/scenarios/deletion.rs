@@ -1,9 +1,12 @@
-//! Deleting a tenant.
+//! Deleting a tenant, and other rights to write that end.
+
+use std::time::Duration;
 
 use keyfall_control::state::{Command, DeletionStep};
-use keyfall_proto::operator::{EmptyTenant, Order};
-use keyfall_sim::cluster::{Crash, PLAIN_BUCKET};
-use keyfall_sim::simulate;
+use keyfall_proto::operator::{EmptyTenant, Order, RevokeAccessKey};
+use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET};
+use keyfall_sim::{operator, simulate};
+use tokio::time::sleep;
 
 use crate::scene::{LONG, Scene, eventually, name, tenant};
 
@@ -30,6 +33,38 @@ fn a_node_that_missed_the_end_of_a_deletion_deletes_nothing_for_a_late_call() {
         let ((process, net), to, id) = (voters[0].process().unwrap(), stale.id, tenant());
         _ = process.run(async move { net.call(to, EmptyTenant(id), LONG).await }).await;
         assert!(member.view().tenants[&id].deletion.is_some(), "not set up");
+        assert_eq!(scene.chunks_of(&object).await, [chunk]);
+    });
+}
+
+/// The node that leads no range, whose calls to the others are lost until the network is healed.
+fn cut_off_a_gateway(scene: &Scene) -> &Node {
+    let leads = |node: &Node| {
+        let hosted = node.started().unwrap().node.storage().unwrap().ranges.hosted();
+        hosted.iter().any(|(_, status)| status.is_leader)
+    };
+    let gateway = scene.nodes.iter().find(|node| !leads(node)).unwrap();
+    let others = scene.nodes.iter().filter(|other| other.id != gateway.id);
+    others.for_each(|other| scene.cluster.network.cut_one_way(gateway.id, other.id));
+    gateway
+}
+
+#[test]
+fn d22_a_commit_that_is_held_up_does_not_outlast_its_access_key() {
+    simulate(async {
+        let (scene, object) = (Scene::of(6).await, name(PLAIN_BUCKET, "0"));
+        let (cluster, chunk) = (&scene.cluster, scene.put(&object).await);
+        let gateway = cut_off_a_gateway(&scene).storage().unwrap();
+        let revoke = async {
+            sleep(Duration::from_millis(200)).await;
+            let (order, tenant) = (Order::by("sim"), cluster.tenant(tenant()));
+            let access_key = cluster.state().tenants[&tenant.id].access_keys[0].0.clone();
+            let revoke = RevokeAccessKey { order, tenant: tenant.name.clone(), access_key };
+            operator::ask(cluster, revoke).await.unwrap();
+            cluster.network.heal();
+        };
+        let (deleted, ()) = tokio::join!(scene.clients.delete(&gateway, &object), revoke);
+        assert!(deleted.is_err());
         assert_eq!(scene.chunks_of(&object).await, [chunk]);
     });
 }
