@@ -32,7 +32,13 @@ impl Service {
         }
         let detail = report.iter().map(LostRange::to_string).collect::<Vec<_>>().join("; ");
         let change = Administration::GiveUpDisks { nodes: nodes.into_iter().collect(), detail };
-        self.commit(Command::Administer(Administer { order, change })).await?;
+        let give_up = Command::Administer(Administer { order, change });
+        if state.has_obeyed(&give_up) {
+            return Err(ControlError::Invalid(
+                "that order was carried out before; look at the dry run, and give a new one".into(),
+            ));
+        }
+        self.commit(give_up).await?;
         // A disk may have come back just before it was given up.
         if self.plan_rebuilds().await?.1 != planned {
             return Err(ControlError::Invalid(
