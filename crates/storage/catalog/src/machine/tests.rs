@@ -195,7 +195,8 @@ fn rule_9_relayed_commits_apply_in_order_and_once() {
         commits: vec![Commit {
             sequence,
             command: encode(&put(owner(key, sequence))),
-            stored_as_of: Default::default(), warrant: None,
+            stored_as_of: Default::default(),
+            warrant: None,
         }],
     };
     let stamp = Stamp { now: Timestamp(1), retention_now: Timestamp(1), steady: None };
