@@ -92,6 +92,17 @@ impl Group {
         self.0.read_barrier().await
     }
 
+    /// On the leader: returns its term, once its machine has applied all that it knows to be committed.
+    /// It asks nobody, so it may have been replaced.
+    pub async fn unconfirmed_barrier(&self) -> Result<u64, RaftError> {
+        self.0.unconfirmed_barrier().await
+    }
+
+    /// Never behind the term of a leader whose commits the machine has applied, unlike the status.
+    pub fn term(&self) -> u64 {
+        self.0.log.read().vote.leader_id.term
+    }
+
     /// On the leader: how many entries each other replica lacks.
     pub fn lag(&self) -> BTreeMap<ReplicaId, u64> {
         self.0.lag()

@@ -1,8 +1,8 @@
 //! Counts a node's calls for metadata at the reference load, in simulated time.
 //!
-//! `cargo run -p keyfall-catalog --example calls -- NODES RANGES_PER_NODE [teams]`
+//! `cargo run -p keyfall-catalog --example calls -- NODES RANGES_PER_NODE [pairs]`
 //!
-//! With `teams`, all of a node's ranges have the same five voters. Every write overwrites an object.
+//! With `pairs`, reads are pair reads. Every write overwrites an object.
 
 #[path = "../tests/ranges/stand_ins.rs"]
 mod stand_ins;
@@ -43,12 +43,11 @@ fn key(number: u32) -> String {
     format!("{number:06}")
 }
 
-fn view_of(nodes: u32, ranges: u32, teams: bool) -> ClusterView {
+fn view_of(nodes: u32, ranges: u32, pairs: bool) -> ClusterView {
     let cut = |nth: u32| bucket().object(key(KEYS * nth / ranges)).position();
     let describe = |nth: u32| {
         let leader = nth % nodes;
-        let others =
-            (0..nodes).filter(|node| *node != leader && (!teams || node / 5 == leader / 5));
+        let others = (0..nodes).filter(|node| *node != leader);
         let voters = [leader].into_iter().chain(others.choose_multiple(&mut rand::rng(), 4));
         let start = if nth == 0 { Position::default() } else { cut(nth) };
         RangeDescriptor {
@@ -63,6 +62,8 @@ fn view_of(nodes: u32, ranges: u32, teams: bool) -> ClusterView {
     let mut view =
         ClusterView { format: FormatVersion::NEWEST, first_ranges, ..Default::default() };
     view.settings.delete_grace = Duration::from_secs(20);
+    let pair = |node| (NodeId(node), NodeId((node + nodes / 2) % nodes));
+    view.pairing.partners = Arc::new((0..nodes).filter(|_| pairs).map(pair).collect());
     for id in (0..nodes).map(NodeId) {
         let (name, address, zone) = Default::default();
         let (kind, membership) = (NodeKind::Storage, Membership::Member);

@@ -31,13 +31,27 @@ pub struct Target {
     pub generation: u64,
 }
 
-/// Any replica answers, once a quorum has confirmed that it is current.
+/// Any replica answers, once a quorum has confirmed that it is current, or the leader alone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub target: Target,
     pub queries: Vec<Bytes>,
     /// The caller is spreading its reads over all voters, so each sees only a share.
     pub spread: bool,
+    /// The caller and its partner vouch for the answer of a leader with a permit for this pairing.
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub pairing: Option<Revision>,
+}
+
+/// From a gateway to its partner. Answered with the pairing that the partner is in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskPairing;
+
+/// From a new leader to the holder of the range's permit. True once that no longer leads in `term`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitDeposed {
+    pub range: RangeId,
+    pub term: u64,
 }
 
 /// Answered with an outcome for each commit of each submission.
@@ -278,6 +292,8 @@ impl LeaderLoad {
 
 requests! {
     Read => RangeReply<Vec<Outcome>>, "catalog.read", Foreground, [Storage];
+    AskPairing => Revision, "catalog.pairing", Consensus, [Storage];
+    AwaitDeposed => bool, "catalog.deposed", Consensus, [Storage];
     Write => RangeReply<Vec<Outcome>>, "catalog.write", Foreground, [Storage];
     Judge => RangeReply<Vec<Option<bool>>>, "catalog.judge", Background, [Storage];
     AskProgress => Progress, "catalog.progress", Foreground, [Storage];

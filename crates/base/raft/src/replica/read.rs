@@ -23,13 +23,22 @@ use crate::{RaftError, ReplicaId};
 
 impl Replica {
     pub async fn read_barrier(self: &Arc<Self>) -> Result<(), RaftError> {
+        let barrier = async { self.await_applied(self.read_index().await?.upto).await };
+        self.within_quorum_timeout(barrier).await
+    }
+
+    pub async fn unconfirmed_barrier(&self) -> Result<u64, RaftError> {
         let barrier = async {
-            let index = self.read_index().await?.upto.map_or(0, |id| id.index);
-            let mut applied = self.indexes.applied_index.subscribe();
-            let reached = applied.wait_for(|applied| *applied >= index).await;
-            reached.map(|_| ()).map_err(|_| RaftError::Stopped)
+            let (committed, _) = self.await_commit_as_leader().await?;
+            self.await_applied(Some(committed)).await.map(|()| committed.leader_id.term)
         };
         self.within_quorum_timeout(barrier).await
+    }
+
+    async fn await_applied(&self, upto: Option<LogId>) -> Result<(), RaftError> {
+        let mut applied = self.indexes.applied_index.subscribe();
+        let reached = applied.wait_for(|applied| *applied >= upto.map_or(0, |id| id.index)).await;
+        reached.map(|_| ()).map_err(|_| RaftError::Stopped)
     }
 
     pub(super) async fn read_index_as_leader(self: &Arc<Self>) -> Result<Commit, RaftError> {

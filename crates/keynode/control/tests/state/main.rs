@@ -7,6 +7,7 @@ mod health;
 mod key_nodes;
 mod keys;
 mod nodes;
+mod pairs;
 mod placement;
 mod restore;
 mod safety;

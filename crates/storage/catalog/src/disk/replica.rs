@@ -316,7 +316,11 @@ impl Replica {
         if applied.voters() != header.applied.voters() {
             range.change_voters(applied.voters_since(), &applied.voters());
         }
-        for (index, order) in orders {
+        for (index, term, order) in orders {
+            if !range.shape.admits(term, &order) {
+                replies.push(encode(&None::<()>));
+                continue;
+            }
             // This shelf may still hold an earlier life of the rows that come, or be losing them.
             if matches!(&order, Order::Absorb(offer) if range.shape.takes(offer)) {
                 reshaped.abandoned.push(rows.move_to_fresh_shelf(&range.shape.descriptor.span));
@@ -325,7 +329,7 @@ impl Replica {
             let bytes_put = rows.take_bytes_put();
             range.shape.bytes += bytes_put;
             unwritten_bytes += bytes_put;
-            replies.push(encode(&outcomes));
+            replies.push(encode(&Some(outcomes)));
             reshaped.children.extend(child.map(|child| (child, rows.shelf())));
         }
         let has_frozen = range.shape.is_frozen() && !header.shape.is_frozen();
@@ -438,7 +442,8 @@ pub(super) struct Reshaped {
 }
 
 struct Work {
-    orders: Vec<(u64, Order)>,
+    /// With their indexes and terms.
+    orders: Vec<(u64, u64, Order)>,
     bytes: u64,
     applied: Applied,
 }
@@ -452,11 +457,11 @@ impl Machine for Replica {
     async fn apply(&self, entries: Vec<Entry>, applied: Applied) -> io::Result<Vec<Bytes>> {
         let home = &self.0.home;
         let bytes = entries.iter().map(|entry| entry.command.len() as u64).sum();
-        let decode = |entry: &Entry| Ok((entry.index, Order::decode(&entry.command)?));
+        let decode = |entry: &Entry| Ok((entry.index, entry.term, Order::decode(&entry.command)?));
         let orders: Vec<_> = home.watch_over(entries.iter().map(decode).collect())?;
         let only_commits = orders
             .iter()
-            .all(|(_, order)| matches!(order, Order::Commit { .. } | Order::Relayed { .. }));
+            .all(|(.., order)| matches!(order, Order::Commit { .. } | Order::Relayed { .. }));
         let (replica, work) = (self.clone(), Work { orders, bytes, applied });
         if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
             home.promptly(move || replica.apply_and_write(work)).await

@@ -21,7 +21,7 @@ const PIECE_BYTES: usize = 128 << 10;
 
 #[derive(Serialize, Deserialize)]
 enum Piece {
-    Shape(Shape),
+    Shape(Box<Shape>),
     Ledger(Vec<(Bytes, Bytes)>),
     Rows(Table, Vec<(Bytes, Bytes)>),
 }
@@ -32,7 +32,7 @@ impl Format for Piece {
 }
 
 pub fn send(reader: Reader) -> SnapshotStream {
-    let shape = Piece::Shape(reader.shape().clone());
+    let shape = Piece::Shape(reader.shape().clone().into());
     let prefix = keys::ledger(reader.header.id(), &[]);
     let ledger_keys = prefix.clone()..keys::ledger(reader.header.id(), &[0xFF; 13]);
     let ledger = in_pieces(reader.clone(), ledger_keys, prefix.len()).map_ok(Piece::Ledger);
@@ -79,7 +79,7 @@ pub async fn install(
     let Some(Piece::Shape(shape)) = pieces.try_next().await? else {
         return Err(damage("a snapshot does not begin with its range"));
     };
-    let header = Header { shape, applied, shelf: Shelf::fresh(), birth: None };
+    let header = Header { shape: *shape, applied, shelf: Shelf::fresh(), birth: None };
     let mut batch = Batch::default();
     batch.put(&header.abandoned().key(), &header.abandoned().encode());
     home.commit(batch).await?;

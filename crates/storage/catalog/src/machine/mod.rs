@@ -2,6 +2,7 @@
 
 pub mod ledger;
 pub mod merge;
+mod permit;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::ledger::{Ledger, Seen};
 use self::merge::Offer;
+pub use self::permit::Permit;
 use crate::wire::{Commit, Outcome, Progress, Submission, Target, decode, encode};
 
 const NEIGHBOURS_KEPT: usize = 8;
@@ -60,6 +62,9 @@ pub enum Order {
     /// Forgets these removed versions, if jobs before this one exposed them.
     #[serde(with = "keyfall_types::only_v2")]
     ForgetExposed((JobId, Vec<bytes::Bytes>)),
+    /// From the leader of this term, once no gateway can take an earlier leader's lone answers.
+    #[serde(with = "keyfall_types::only_v3")]
+    Permit((u64, Option<Permit>)),
 }
 
 impl Order {
@@ -126,6 +131,8 @@ pub struct Shape {
     /// It has offered its rows to this range, which may already serve them.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub frozen_for: Option<Target>,
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub permit: Option<Permit>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -152,6 +159,7 @@ impl Range {
             first_generation,
             surveyed: Revision::default(),
             frozen_for: None,
+            permit: None,
         };
         Self { shape, ledger: Ledger::default() }
     }
@@ -185,6 +193,10 @@ impl Range {
             // A frozen range may thaw before the survey reads it.
             Order::Surveying(revision) => {
                 self.shape.surveyed = self.shape.surveyed.max(revision);
+                Vec::new()
+            }
+            Order::Permit((_, permit)) => {
+                self.shape.permit = permit;
                 Vec::new()
             }
             _ if is_frozen => Vec::new(),

@@ -11,14 +11,15 @@ use keyfall_proto::operator::{ListReplicas, RebuildReplica, ReplicaReport, SkipR
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::RaftError;
 use keyfall_types::{FormatVersion, Timestamp};
+use tokio::time::timeout;
 
 use super::relay::{relay, relay_judgement};
 use super::{Hosted, Server, space};
 use crate::leader;
 use crate::machine::{Order, Stamp};
 use crate::wire::{
-    Absorb, AskLeaderLoad, AskMembership, AskToMerge, Declined, Hint, Judge, Outcome, RangeReply,
-    Read, ShortOfSpace, Spread, Submission, Target, Write, decode, encode,
+    Absorb, AskLeaderLoad, AskMembership, AskToMerge, AwaitDeposed, Declined, Hint, Judge, Outcome,
+    RangeReply, Read, ShortOfSpace, Spread, Submission, Target, Write, decode, encode,
 };
 
 /// Once a reply has grown to this, its other queries are asked again.
@@ -58,6 +59,12 @@ pub fn serve(server: &Arc<Server>) {
         let applied = hosted.replica.header()?.applied.clone();
         let mut committed = applied.voters().into_iter().chain(applied.learners());
         Some(includes() || committed.any(|replica| replica == call.replica))
+    });
+    handle(server, |server, AwaitDeposed { range, term }| async move {
+        // A replica that starts later can commit no permit in that term.
+        let Some(mut status) = server.hosted(range).map(|it| it.group.watch()) else { return true };
+        let deposed = status.wait_for(|now| !now.is_leader || now.term != term);
+        timeout(leader::DEPOSAL_TIMEOUT, deposed).await.is_ok_and(|seen| seen.is_ok())
     });
     handle(server, |server, AskToMerge { left, right }| async move {
         let answer = async |hosted: &Arc<Hosted>| leader::may_merge(&server, hosted, &right).await;
@@ -154,7 +161,7 @@ async fn rebuild(server: &Server, order: RebuildReplica) -> Result<(), Declined>
 
 async fn read(server: &Server, hosted: &Hosted, call: Read) -> Result<Vec<Outcome>, Declined> {
     let queries: Vec<Option<Query>> = call.queries.iter().map(|query| decode(query).ok()).collect();
-    let reader = hosted.current().await?;
+    let reader = hosted.current_in(call.pairing).await?;
     if let Some(Some(first)) = queries.first() {
         let share = if call.spread { reader.shape().descriptor.voters.len() } else { 1 };
         hosted.meter.note_reads(queries.len() * share, || Some(first.position()));

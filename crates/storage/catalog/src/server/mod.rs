@@ -12,6 +12,7 @@ mod tending;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use keyfall_disk::{Disk, Format, Queue as DiskQueue};
@@ -19,25 +20,28 @@ use keyfall_member::Member;
 use keyfall_net::{Net, Queue, Role};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_raft::{
-    Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, ReplicaId, Status,
+    Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError, ReplicaId, Status,
 };
-use keyfall_types::{Incarnation, RangeId};
+use keyfall_types::{Incarnation, RangeId, Revision};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use self::load::Meter;
 pub use self::space::can_take_entries;
 use crate::disk::{self, Database, Reader, Replica, Replicas};
-use crate::leader::{self, Leaders};
+use crate::leader::{self, HeldPermit, Leaders};
 use crate::machine::Order;
 use crate::store::{Moving, RowsIn};
 use crate::wire::{Declined, Outcome, Submission, decode};
 
 /// In the data directory. It has a folder for each incarnation.
 const FOLDER: &str = "catalog";
+/// How long a call waits for a new leader to replace its predecessor's permit.
+const SUCCESSION_WAIT: Duration = Duration::from_secs(1);
 
 /// The server side of the catalog on one storage node.
 pub struct Ranges {
@@ -65,6 +69,7 @@ pub struct Hosted {
     pub meter: Meter,
     /// Held from the choice of new voters until they have been proposed.
     pub changing_voters: tokio::sync::Mutex<()>,
+    pub permit: HeldPermit,
     relayed: Queue<Submission, Vec<Outcome>>,
 }
 
@@ -247,22 +252,52 @@ impl Hosted {
 
     /// The range's state, with everything that was committed before this call.
     pub async fn current(&self) -> Result<Reader, Declined> {
-        self.group.read_barrier().await?;
-        self.replica
-            .reader()
-            .filter(|reader| !reader.shape().is_frozen())
-            .ok_or(Declined::NoReplica)
+        self.current_in(None).await
     }
 
-    pub fn ensure_leader(&self) -> Result<(), keyfall_raft::RaftError> {
-        self.group
-            .is_leader()
-            .then_some(())
-            .ok_or(keyfall_raft::RaftError::NotLeader { leader: None })
+    /// The same, provided that a gateway and its partner are still in `pairing` (rule 13).
+    async fn current_in(&self, pairing: Option<Revision>) -> Result<Reader, Declined> {
+        match self.permit.get().filter(|permit| Some(permit.pairing) == pairing) {
+            Some(permit) if self.group.unconfirmed_barrier().await.ok() == Some(permit.term) => {}
+            _ => self.group.read_barrier().await?,
+        }
+        self.await_succession().await;
+        let reader = self.replica.reader().filter(|reader| !reader.shape().is_frozen());
+        let reader = reader.ok_or(Declined::NoReplica)?;
+        // A later term may have committed entries that the permit's holder does not show.
+        match reader.shape().foreign_permit(self.group.term()) {
+            Some(_) => Err(RaftError::Busy.into()),
+            None => Ok(reader),
+        }
+    }
+
+    /// Only spares the caller a retry.
+    async fn await_succession(&self) {
+        let is_due = || {
+            let foreign =
+                self.replica.header().and_then(|at| at.shape.foreign_permit(self.group.term()));
+            foreign.is_none() || !self.group.is_leader()
+        };
+        if !is_due() {
+            _ = timeout(SUCCESSION_WAIT, self.permit.watch().wait_for(|_| is_due())).await;
+        }
+    }
+
+    pub fn ensure_leader(&self) -> Result<(), RaftError> {
+        self.group.is_leader().then_some(()).ok_or(RaftError::NotLeader { leader: None })
     }
 
     pub async fn commit(&self, order: &Order) -> Result<Vec<Outcome>, Declined> {
+        self.await_succession().await;
+        let _ordering =
+            if order.gives_rows_away() { Some(self.permit.suspend().await) } else { None };
+        self.propose(order).await
+    }
+
+    /// Only a permit goes to the log this way, and not through [`Self::commit`].
+    pub async fn propose(&self, order: &Order) -> Result<Vec<Outcome>, Declined> {
         let reply = self.group.propose(order.encode().into()).await?;
-        Ok(decode(&reply).map_err(io::Error::other)?)
+        let outcomes: Option<_> = decode(&reply).map_err(io::Error::other)?;
+        Ok(outcomes.ok_or(RaftError::Busy)?)
     }
 }

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use http::{HeaderMap, HeaderValue};
-use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
+use keyfall_objects::{Found, Object, Part, Query, Refusal, Selected, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use parking_lot::Mutex;
 use s3s::dto::{
@@ -18,7 +18,7 @@ use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use super::amend::Amendment;
 use super::conditions::{self, ReadConditions, Verdict};
 use super::convert::{self, set, text_header, with_checksum, with_headers};
-use super::{Caller, Reply, attributes, lock};
+use super::{Caller, Reply, attributes, lock, object_in};
 use crate::config::MAX_OBJECT_BYTES;
 use crate::error::refused;
 use crate::{checksum, data};
@@ -48,10 +48,20 @@ impl Caller {
         request: S3Request<GetObjectInput>,
     ) -> Reply<GetObjectOutput> {
         let read = read_of!(self, request);
-        let name = read.name.clone();
-        let (headers, selected) = self.describe(read, &request.headers, Wanted::Chunks).await?;
-        let memory = self.buffers(data::download_bytes(&selected)).await?;
-        let bytes = data::download(&self.backend, name, selected, memory).await?;
+        let version = convert::parse_version(read.version.as_deref())?;
+        let query = Query::Version {
+            name: read.name.clone(),
+            version,
+            bytes: Wanted::Chunks(read.selection),
+        };
+        let (this, read, asked) = (&self, &read, &request.headers);
+        let fetch = |answer| async move {
+            let found = object_in(answer, version.is_some())?;
+            let (headers, selected) = this.describe(read, found, asked, Wanted::Chunks).await?;
+            let memory = this.buffers(data::download_bytes(&selected)).await?;
+            Ok((headers, data::download(&this.backend, read.name.clone(), selected, memory).await?))
+        };
+        let (headers, bytes) = self.backend.read_then(query, fetch).await?;
         let body = Some(StreamingBlob::wrap(ResponseBody(Mutex::new(bytes))));
         Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, headers))
     }
@@ -61,26 +71,27 @@ impl Caller {
         request: S3Request<HeadObjectInput>,
     ) -> Reply<HeadObjectOutput> {
         let read = read_of!(self, request);
-        let (headers, _) = self.describe(read, &request.headers, Wanted::Offsets).await?;
+        let (name, version) = (read.name.clone(), read.version.as_deref());
+        let found = self.find(name, version, Wanted::Offsets(read.selection)).await?;
+        let (headers, _) = self.describe(&read, found, &request.headers, Wanted::Offsets).await?;
         Ok(S3Response::with_headers(HeadObjectOutput::default(), headers))
     }
 
     /// The headers of the answer, and the bytes that belong in its body.
     async fn describe(
         &self,
-        mut read: Read,
+        read: &Read,
+        (mut object, mut found): (Object, Found),
         request: &HeaderMap,
         wanted: fn(Selection) -> Wanted,
     ) -> S3Result<(HeaderMap, Selected)> {
-        let version = read.version.as_deref();
-        let (mut object, mut found) =
-            self.find(read.name.clone(), version, wanted(read.selection)).await?;
-        if matches!(read.selection, Selection::Range { .. } | Selection::Suffix(_))
+        let (version, mut selection) = (read.version.as_deref(), read.selection);
+        if matches!(selection, Selection::Range { .. } | Selection::Suffix(_))
             && !conditions::range_applies(request, object.etag, found.version.modified)
         {
             // The client has part of another version, so it gets all of this one.
-            read.selection = Selection::All;
-            (object, found) = self.find(read.name, version, wanted(Selection::All)).await?;
+            selection = Selection::All;
+            (object, found) = self.find(read.name.clone(), version, wanted(Selection::All)).await?;
         }
         let mut headers = object_headers(&object, &found);
         match ReadConditions::of_read(request).judge(object.etag, found.version.modified) {
@@ -88,8 +99,8 @@ impl Caller {
             Verdict::Failed => return Err(refused(Refusal::PreconditionFailed)),
             Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
         }
-        let selected = found.selected.ok_or_else(|| unsatisfiable(read.selection, object.size))?;
-        describe_selection(&mut headers, &object, read.selection, &selected, read.with_checksum);
+        let selected = found.selected.ok_or_else(|| unsatisfiable(selection, object.size))?;
+        describe_selection(&mut headers, &object, selection, &selected, read.with_checksum);
         for (name, value) in request {
             let name = name.as_str().strip_prefix("response-");
             if let Some(name) =

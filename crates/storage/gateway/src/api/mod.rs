@@ -109,17 +109,24 @@ impl Caller {
         bytes: Wanted,
     ) -> S3Result<(keyfall_objects::Object, Found)> {
         let version = convert::parse_version(version)?;
-        let mut found: Found =
-            match self.backend.read(Query::Version { name, version, bytes }).await {
-                Err(Failure::Refused(Refusal::NoSuchKey)) => {
-                    return Err(convert::no_version_error());
-                }
-                outcome => outcome?,
-            };
-        match found.version.object.take() {
-            Some(object) => Ok((object, found)),
-            None => Err(convert::delete_marker_error(&found.version, version.is_some())),
-        }
+        object_in(
+            self.backend.read(Query::Version { name, version, bytes }).await,
+            version.is_some(),
+        )
+    }
+}
+
+fn object_in(
+    answer: Result<Found, Failure>,
+    names_version: bool,
+) -> S3Result<(keyfall_objects::Object, Found)> {
+    let mut found = match answer {
+        Err(Failure::Refused(Refusal::NoSuchKey)) => return Err(convert::no_version_error()),
+        outcome => outcome?,
+    };
+    match found.version.object.take() {
+        Some(object) => Ok((object, found)),
+        None => Err(convert::delete_marker_error(&found.version, names_version)),
     }
 }
 

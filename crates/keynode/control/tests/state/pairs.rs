@@ -1,0 +1,62 @@
+//! Who is whose partner, and which pairs control still waits for (rule 13).
+
+use keyfall_control::planner::partners;
+use keyfall_control::state::{Command, NextPairing, Step};
+use keyfall_proto::operator::{Administer, Administration, NodeChange};
+use keyfall_proto::settings::SettingsChange;
+use keyfall_types::{NodeId, Revision};
+
+use crate::world::{World, order};
+
+fn pair_anew(world: &mut World) -> Revision {
+    let change =
+        Administration::Settings(SettingsChange { pair_reads: Some(true), ..Default::default() });
+    world.apply(Command::Administer(Administer { order: order(), change })).unwrap();
+    let (after, partners) = (world.state.view.pairing.since, partners(&world.state));
+    let next = NextPairing { after, partners, forget: Vec::new() };
+    world.apply(Command::Plan(vec![Step::Pair(next)])).unwrap();
+    world.state.view.pairing.since
+}
+
+#[test]
+fn no_zone_holds_a_whole_pair_and_each_node_serves_one_other() {
+    for (nodes, zones) in [(5, 3), (6, 2), (13, 3), (40, 7)] {
+        let mut world = World::in_zones(nodes, zones);
+        pair_anew(&mut world);
+        let view = &world.state.view;
+        let mut partners = Vec::from_iter(view.pairing.partners.values());
+        partners.sort();
+        assert!(partners.len() == nodes as usize && view.pairing.partners.keys().eq(partners));
+        for (gateway, partner) in view.pairing.partners.iter() {
+            assert_ne!(view.nodes[gateway].zone, view.nodes[partner].zone);
+        }
+    }
+}
+
+#[test]
+fn only_an_operators_eviction_stands_in_for_a_silent_nodes_word() {
+    let mut world = World::new(8);
+    let first = pair_anew(&mut world);
+    let holdout = |world: &World| {
+        let old = world.state.ended_pairings.iter().find(|old| old.pairing.since == first)?;
+        let partner = NodeId(15);
+        let reached = |node| if [NodeId(11), partner].contains(&node) { first } else { old.ended };
+        old.pairing.holdout(Some(NodeId(12)), reached, old.ended)
+    };
+    world.kill(11);
+    pair_anew(&mut world);
+    world.apply(Command::Plan(vec![Step::EvictSilent(NodeId(11))])).unwrap();
+    assert_eq!(holdout(&world), Some([NodeId(11), NodeId(15)]));
+    world.change_node(11, NodeChange::Evict).unwrap();
+    assert_eq!(holdout(&world), None);
+}
+
+#[test]
+fn rule_13_a_restore_brings_no_pairing_back() {
+    let mut world = World::new(6);
+    pair_anew(&mut world);
+    let backup = world.state.clone();
+    let latest = pair_anew(&mut world);
+    world.restore(&backup);
+    assert!(world.state.view.pairing.since > latest);
+}

@@ -1,0 +1,40 @@
+//! A leader's permit to answer reads without asking its followers (rule 13).
+//!
+//! Its holder may go on answering after it has been replaced. So the range stands still in every later
+//! term, until that term's leader has made sure that nobody listens, and replaces the permit.
+
+use keyfall_types::{NodeId, Revision};
+use serde::{Deserialize, Serialize};
+
+use super::{Order, Shape};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Permit {
+    pub leader: NodeId,
+    pub term: u64,
+    /// It is good only for gateways in this pairing.
+    pub pairing: Revision,
+}
+
+impl Shape {
+    /// A permit that keeps the range from changing, and from being read, in `term`.
+    pub fn foreign_permit(&self, term: u64) -> Option<Permit> {
+        self.permit.filter(|permit| permit.term != term)
+    }
+
+    /// Whether an entry of `term` is applied. A leader may lose its term and win another while its
+    /// order is on the way to the log, so only the entry can tell.
+    pub fn admits(&self, term: u64, order: &Order) -> bool {
+        match order {
+            Order::Permit((ordered_in, _)) => *ordered_in == term,
+            _ => self.foreign_permit(term).is_none(),
+        }
+    }
+}
+
+impl Order {
+    /// Whether another range may take writes to these rows before this leader knows of the commit.
+    pub fn gives_rows_away(&self) -> bool {
+        matches!(self, Self::Split(_) | Self::Freeze(_))
+    }
+}
