@@ -101,7 +101,8 @@ impl KeyRing {
 
     fn share(&self, caller: NodeId, asked: FetchKeys) -> Option<Fetched> {
         let roster = self.roster();
-        if roster.evicted.contains(&caller) {
+        // The asker would take a key that is only unread here for one that this node lacks.
+        if roster.evicted.contains(&caller) || !self.0.state.read().unread.is_empty() {
             return None;
         }
         let (dead, wanted): (Vec<_>, Vec<_>) =

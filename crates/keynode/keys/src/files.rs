@@ -194,6 +194,10 @@ impl KeyFiles {
             .await
     }
 
+    pub async fn read(&self, name: FileName, roots: Arc<RootKeys>) -> io::Result<Contents> {
+        self.run(move |disk| read(disk, name, &roots, Reading::Cached)).await
+    }
+
     pub async fn read_all(
         &self,
         roots: Arc<RootKeys>,

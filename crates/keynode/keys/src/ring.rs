@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use keyfall_crypto::{TenantKey, fingerprint};
 use keyfall_disk::Disk;
@@ -14,6 +15,7 @@ use keyfall_proto::keys::KeyMaterial;
 use keyfall_proto::view::ClusterView;
 use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::files::{Contents, Failures, FileName, KeyFiles, Reading, RootId};
@@ -22,6 +24,9 @@ use crate::roster::{KeyName, Roster};
 
 /// How many files are written under one hold of the root keys.
 const FILES_PER_TURN: usize = 256;
+
+/// A start that has not read every key file by then goes on without the rest.
+const READ_AT_START: Duration = Duration::from_secs(3);
 
 pub(crate) struct HeldKey {
     name: KeyName,
@@ -52,7 +57,6 @@ pub(crate) struct Inner {
     /// The roster or the files have changed.
     pub changed: Notify,
     pub report: watch::Sender<KeyReport>,
-    /// Why the last try to erase or store a key failed.
     pub trouble: watch::Sender<Option<String>>,
     may_vote: AtomicBool,
     stopped: CancellationToken,
@@ -66,13 +70,23 @@ pub(crate) struct State {
     pub filed: BTreeMap<KeyName, RootId>,
     /// Until then, a key that is not in `filed` may well have a sound file.
     pub has_synced_files: bool,
+    /// Until then too, the files that a slow start has only listed. One is read when it is needed.
+    pub unread: BTreeMap<KeyName, RootId>,
     /// Live keys that every other voter has said it lacks too.
     lost: BTreeSet<KeyName>,
 }
 
 impl State {
     fn missing(&self) -> impl Iterator<Item = KeyName> + '_ {
-        self.roster.live_keys().filter(|name| !self.keys.contains_key(name))
+        self.roster
+            .live_keys()
+            .filter(|name| !self.keys.contains_key(name) && !self.unread.contains_key(name))
+    }
+
+    pub fn hold_if_unread(&mut self, name: KeyName, material: KeyMaterial) {
+        if self.unread.contains_key(&name) && !self.roster.is_dead(&name) {
+            self.hold(name, material);
+        }
     }
 
     fn hold(&mut self, name: KeyName, material: KeyMaterial) {
@@ -89,10 +103,18 @@ impl KeyRing {
         let roots = Arc::new(files.run(move |_| root_key.load()).await?);
         let roster = Arc::new(files.load_roster().await?);
         let mut state = State { roster: roster.clone(), ..State::default() };
-        for (file, contents) in files.read_all(roots.clone(), Reading::Cached).await? {
-            if let Contents::Key(material) = contents {
-                state.hold(file.key, material);
+        if let Ok(found) =
+            timeout(READ_AT_START, files.read_all(roots.clone(), Reading::Cached)).await
+        {
+            for (file, contents) in found? {
+                if let Contents::Key(material) = contents {
+                    state.hold(file.key, material);
+                }
             }
+        } else {
+            let known: Vec<_> = roots.all().iter().map(RootId::of).collect();
+            let listed = files.list().await?.into_iter().filter(|file| known.contains(&file.root));
+            state.unread = listed.map(|file| (file.key, file.root)).collect();
         }
         let ring = Self(Arc::new(Inner {
             net,
@@ -139,6 +161,11 @@ impl KeyRing {
         self.0.may_vote.load(Ordering::Acquire)
     }
 
+    /// Why the last try to erase or store a key failed.
+    pub fn trouble(&self) -> Option<String> {
+        self.0.trouble.borrow().clone()
+    }
+
     pub fn stop(&self) {
         self.0.stopped.cancel();
     }
@@ -153,6 +180,23 @@ impl KeyRing {
 
     pub(crate) fn get(&self, name: &KeyName) -> Option<Arc<HeldKey>> {
         self.0.state.read().keys.get(name).cloned()
+    }
+
+    /// As [`Self::get`], but also a key whose file the start has not read yet.
+    pub(crate) async fn load(&self, key: KeyName) -> Option<Arc<HeldKey>> {
+        let root = {
+            let state = self.0.state.read();
+            match state.keys.get(&key) {
+                Some(held) => return Some(held.clone()),
+                None => *state.unread.get(&key)?,
+            }
+        };
+        let roots = self.0.roots.read().await.clone();
+        if let Ok(Contents::Key(material)) = self.0.files.read(FileName { key, root }, roots).await
+        {
+            self.0.state.write().hold_if_unread(key, material);
+        }
+        self.get(&key)
     }
 
     pub(crate) fn missing(&self) -> Vec<KeyName> {

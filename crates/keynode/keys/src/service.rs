@@ -101,9 +101,11 @@ impl KeyService {
         // Even for an evicted node, which cannot offer its copies or erase its disk without it.
         let keys = self.clone();
         net.handle(move |caller: Peer, NodeSealingKey { fingerprint }| {
-            let (tenant, version) = CREDENTIAL_KEY;
-            let held = keys.key(&KeyName { tenant, version, fingerprint });
-            std::future::ready(held.map(|held| node_sealing_key(&held.material, caller.node)))
+            let (keys, (tenant, version)) = (keys.clone(), CREDENTIAL_KEY);
+            async move {
+                let held = keys.key(KeyName { tenant, version, fingerprint }).await?;
+                Ok(node_sealing_key(&held.material, caller.node))
+            }
         });
         self.on(net, async |keys, _, RotateRootKey| {
             keys.0.ring.rotate_root_key().await.map_err(KeyError::unavailable)
@@ -139,7 +141,7 @@ impl KeyService {
         }
         let active = view.tenants.get(&tenant).map(|tenant| tenant.active);
         let version = active.filter(|active| *active >= at_least).ok_or_else(behind)?;
-        let held = self.key(&key_name(&view, tenant, version).ok_or_else(behind)?)?;
+        let held = self.key(key_name(&view, tenant, version).ok_or_else(behind)?).await?;
         let turn = self.wait_turn(chunks.len()).await?;
         let mut keys = Vec::with_capacity(chunks.len());
         for slice in chunks.chunks(SLICE) {
@@ -201,8 +203,8 @@ impl KeyService {
                     .and_then(|()| key_name(view, tenant, version).ok_or_else(behind))
                 {
                     // Asking another key node would not help, and would hold up the rest of the batch.
-                    Ok(name) if self.0.ring.is_lost(&name) => self.key(&name),
-                    Ok(name) => Ok(self.key(&name)?),
+                    Ok(name) if self.0.ring.is_lost(&name) => self.key(name).await,
+                    Ok(name) => Ok(self.key(name).await?),
                     Err(refusal) => Err(refusal),
                 };
                 keys.extend(run.iter().map(|envelope| {
@@ -229,7 +231,9 @@ impl KeyService {
         let (tenant, first) = CREDENTIAL_KEY;
         let version = access_key.credential_version.unwrap_or(first);
         let fingerprint = view.cluster_key((tenant, version)).ok_or(KeyError::NoSuchAccessKey)?;
-        let held = self.key(&KeyName { tenant, version, fingerprint })?;
+        let held = self.key(KeyName { tenant, version, fingerprint }).await?;
+        // Reading the key may have taken a while.
+        self.leased_view()?.access_keys.get(&asked.access_key).ok_or(KeyError::NoSuchAccessKey)?;
         Ok(Secret(derive_secret(&held.material, &asked.access_key, &access_key.salt)))
     }
 
@@ -238,8 +242,8 @@ impl KeyService {
         member.has_lease().then(|| member.view()).ok_or_else(|| self.cannot("has no lease"))
     }
 
-    fn key(&self, name: &KeyName) -> Result<Arc<HeldKey>, KeyError> {
-        self.0.ring.get(name).ok_or_else(|| self.cannot("does not hold the key"))
+    async fn key(&self, name: KeyName) -> Result<Arc<HeldKey>, KeyError> {
+        self.0.ring.load(name).await.ok_or_else(|| self.cannot("does not hold the key"))
     }
 
     fn cannot(&self, why: &str) -> KeyError {
@@ -316,7 +320,7 @@ async fn forward_reports(ring: KeyRing, audit: Audit, member: Member) {
     loop {
         let (format, audit_level_with) = (member.view().format, level.borrow_and_update().clone());
         member.report_keys(KeyReport { audit_level_with, ..files.borrow_and_update().clone() });
-        member.report_trouble(Work::Keys, trouble.borrow_and_update().clone());
+        member.report_trouble(Work::Keys, ring.trouble());
         tokio::select! {
             biased;
             _ = trouble.changed() => {}

@@ -15,6 +15,7 @@ use crate::ring::KeyRing;
 use crate::roster::Roster;
 
 const RETRY: Backoff = Backoff::between(Duration::from_millis(200), Duration::from_secs(2));
+const STALL: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_mins(1);
 
 /// The tenants of whom a destroyed key's file is left. `None` if that is not known.
@@ -25,14 +26,14 @@ impl KeyRing {
         let mut retry = RETRY;
         loop {
             let roster = self.roster();
-            let erased = self.erase_dead(&roster, &mut saved).await;
+            let erased = self.watched(self.erase_dead(&roster, &mut saved)).await;
             let tenants =
                 |failed: &Failures| failed.0.iter().map(|(file, _)| file.key.tenant).collect();
             let unerased = erased.as_ref().ok().map(tenants);
             let mut outcome = erased.and_then(Failures::check);
             if !self.missing().is_empty() {
                 self.report(&roster, &unerased);
-                outcome = outcome.and(self.fetch_missing().await);
+                outcome = outcome.and(self.watched(self.fetch_missing()).await);
             }
             let trouble = outcome.err().map(|error| error.to_string());
             if trouble != *self.0.trouble.borrow() {
@@ -46,6 +47,18 @@ impl KeyRing {
             };
             _ = timeout(pause, self.0.changed.notified()).await;
         }
+    }
+
+    /// A file that hangs gives no error, and no job may wait for it.
+    async fn watched<T>(&self, step: impl Future<Output = T>) -> T {
+        let mut step = std::pin::pin!(step);
+        if let Ok(done) = timeout(STALL, &mut step).await {
+            return done;
+        }
+        self.0
+            .trouble
+            .send_replace(Some(format!("storing or erasing key files has taken over {STALL:?}")));
+        step.await
     }
 
     /// An erasure is for good only once the roster is saved: after a restart on an older view, the

@@ -35,7 +35,7 @@ impl KeyRing {
     pub(crate) async fn keep_files_sound(self, alone: OwnedMutexGuard<()>) {
         let mut retry = RETRY;
         let mut is_tidy = self.sync_files().await.unwrap_or(false);
-        self.change(|state| state.has_synced_files = true);
+        self.change(|state| (state.has_synced_files, state.unread) = (true, Default::default()));
         self.0.changed.notify_one();
         drop(alone);
         loop {
@@ -59,7 +59,9 @@ impl KeyRing {
         let found = self.0.files.read_all(roots.clone(), Reading::Synced).await?;
         let (mut state, files) = (self.0.state.write(), found.len());
         for (file, contents) in found {
-            if matches!(contents, Contents::Key(_)) && state.keys.contains_key(&file.key) {
+            let Contents::Key(material) = contents else { continue };
+            state.hold_if_unread(file.key, material);
+            if state.keys.contains_key(&file.key) {
                 state.filed.entry(file.key).or_insert(file.root);
             }
         }
