@@ -47,7 +47,7 @@ pub async fn run() -> Report {
     if !faultless {
         actors.spawn(nemesis::inject_faults(cluster.clone()));
     }
-    sleep(random_ms(8_000..=25_000)).await;
+    sleep(random_ms(10_000..=35_000)).await;
     actors.shutdown().await;
 
     cluster.trace.note("heal", ());

@@ -62,7 +62,7 @@ impl Cluster {
         Err(ControlError::NotLeader(None))
     }
 
-    /// Runs in a key node's process, and so checks each view before any other node has it.
+    /// Runs in every node's process, and so checks each view before any node acts on it.
     pub(super) async fn follow(self: Arc<Self>, mut views: watch::Receiver<Arc<ClusterView>>) {
         views.mark_changed();
         while views.changed().await.is_ok() {

@@ -10,8 +10,8 @@ use keyfall_store::SegmentName;
 use tokio::time::sleep;
 
 use super::{Cluster, Crash, Node};
-use crate::random_ms;
 use crate::world::{self, Process};
+use crate::{oracle, random_ms};
 
 pub(super) const SEGMENTS: &str = "segments";
 const KEYS: &str = "keys";
@@ -106,7 +106,7 @@ impl Disk for Mounted {
             }
             job();
             if this.files.path().ends_with(KEYS) && this.process.is_alive() {
-                this.cluster.keys.check_files(&this.cluster, &this.node);
+                oracle::check_key_node(&this.cluster, &this.node);
             }
             if this.files.has_stopped() && this.process.is_alive() {
                 this.node.crash(&this.cluster, Crash::random());

@@ -15,15 +15,15 @@ use keyfall_node::{Host, KeyNode, NodeConfig, S3Config};
 use keyfall_proto::settings::Founder;
 use keyfall_proto::view::NodeKind;
 use keyfall_store::Store;
-use keyfall_types::{Incarnation, NodeId};
+use keyfall_types::{ChunkId, GroupId, Incarnation, NodeId, Start};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::disk::{Mounted, SEGMENTS};
 use super::{Cluster, Drive, founder};
-use crate::random_ms;
 use crate::world::{self, Process, State, WallClock};
+use crate::{oracle, random_ms};
 
 /// So that a small body has several chunks.
 pub const CHUNK_BYTES: usize = 1024;
@@ -66,7 +66,10 @@ struct Life {
     hides_a_loss: bool,
     has_had_a_loss: bool,
     incarnation_at_loss: Option<Incarnation>,
-    has_ever_started: bool,
+    /// The first that ended, and so had its incarnation on the disk.
+    first_whole_start: Option<Start>,
+    /// What its store had in its index when it last ran on this drive.
+    indexed: Vec<(GroupId, ChunkId)>,
     clock_has_stopped: bool,
     held_up_until: Duration,
 }
@@ -213,7 +216,11 @@ impl Node {
         if self.is_key_node() {
             // Or the state that it has applied might be seen nowhere for a while.
             cluster.state();
-            cluster.keys.check_files(cluster, self);
+            oracle::check_key_node(cluster, self);
+        }
+        if let Some(Storage { store, .. }) = self.storage() {
+            let entries = |group| store.all_entries(group).map(move |entry| (group, entry.chunk));
+            self.life.lock().indexed = store.groups().into_iter().flat_map(entries).collect();
         }
         let running = self.life.lock().running.take();
         running.inspect(|running| running.process.set_state(State::Killed));
@@ -252,10 +259,11 @@ impl Node {
     /// Crashes the node, and gives it another drive. Returns the one that it had.
     pub fn swap_drive(&self, cluster: &Cluster, drive: Drive) -> Drive {
         self.crash(cluster, Crash::Kill);
-        self.life.lock().hides_a_loss = true;
-        self.life.lock().has_had_a_loss = true;
         let known = cluster.control.view().nodes.get(&self.id).map(|node| node.incarnation);
-        self.life.lock().incarnation_at_loss = known;
+        let mut life = self.life.lock();
+        (life.hides_a_loss, life.has_had_a_loss, life.incarnation_at_loss) = (true, true, known);
+        life.indexed.clear();
+        drop(life);
         cluster.losses.lock().insert(self.id);
         cluster.swaps.lock().push(self.id);
         cluster.keys.forget_disk(self.id);
@@ -272,10 +280,10 @@ impl Node {
         self.life.lock().incarnation_at_loss
     }
 
-    /// Whether its drive has been given an incarnation, and has never been swapped or damaged.
-    pub fn has_its_first_drive(&self) -> bool {
+    /// Whether its drive had an incarnation by `start`, and has never been swapped or damaged.
+    pub fn has_its_first_drive(&self, start: Start) -> bool {
         let life = self.life.lock();
-        life.has_ever_started && !life.has_had_a_loss
+        life.first_whole_start.is_some_and(|first| first <= start) && !life.has_had_a_loss
     }
 
     /// Returns why the process ends.
@@ -316,11 +324,14 @@ impl Node {
         {
             let mut life = self.life.lock();
             life.running.as_mut().expect("it runs").node = Some(node.clone());
-            (life.hides_a_loss, life.has_ever_started) = (false, true);
+            life.hides_a_loss = false;
+            life.first_whole_start.get_or_insert(node.member().start());
         }
-        if let Some(control) = node.control() {
-            tokio::spawn(cluster.follow(control.view()));
-        }
+        let indexed = std::mem::take(&mut self.life.lock().indexed);
+        oracle::check_start(&cluster, &self, &indexed);
+        // A storage node can be the first to show a view, if control's leader is still starting.
+        let views = node.control().map_or_else(|| node.member().watch(), |control| control.view());
+        tokio::spawn(cluster.follow(views));
         match shutdown.run_until_cancelled(node.must_restart()).await {
             Some(cause) => cause,
             None => {

@@ -42,12 +42,18 @@ pub enum Loss {
 pub struct Losses<'a> {
     cluster: &'a Arc<Cluster>,
     key_share: f64,
+    /// May add passing faults on a node that has just begun to recover.
+    troubles: &'a (dyn Fn(&Arc<Node>) + Sync),
     images: BTreeMap<NodeId, Drive>,
 }
 
 impl<'a> Losses<'a> {
-    pub fn new(cluster: &'a Arc<Cluster>, key_share: f64) -> Self {
-        Self { cluster, key_share, images: BTreeMap::new() }
+    pub fn new(
+        cluster: &'a Arc<Cluster>,
+        key_share: f64,
+        troubles: &'a (dyn Fn(&Arc<Node>) + Sync),
+    ) -> Self {
+        Self { cluster, key_share, troubles, images: BTreeMap::new() }
     }
 
     pub async fn keep_injecting(mut self, kinds: &[Loss], longest_gap_ms: u64) {
@@ -158,6 +164,9 @@ impl<'a> Losses<'a> {
         if kind == Loss::EmptyMount {
             node.start(cluster);
             a_while().await;
+            if rand::random_bool(0.3) {
+                self.wait_until_settled().await;
+            }
             has_no_last_copy(cluster, node).then_some(())?;
             cluster.trace.note("mounted", node.id);
             node.swap_drive(cluster, real.repaired());
@@ -166,6 +175,7 @@ impl<'a> Losses<'a> {
             a_while().await;
         }
         node.start(cluster);
+        (self.troubles)(node);
         Some(())
     }
 }
@@ -189,11 +199,10 @@ async fn thin_the_margin(cluster: &Cluster, node: &Node, at_once: bool) -> Optio
 /// The operator then repairs the audit until every voter's copy is sound. That must drop no entry.
 async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
     let files = node.drive.lock().whole();
-    let chains = files.synced_image().shared_files().into_iter();
-    let (path, bytes) =
-        pick(chains.filter(|(path, bytes)| path.ends_with(".chain") && !bytes.is_empty()))?;
-    let offset =
-        rand::random_range(0..bytes.len().min(files.shared_files().get(&path)?.len()).max(1));
+    let mut chains = files.shared_files();
+    chains.retain(|path, bytes| path.ends_with(".chain") && !bytes.is_empty());
+    let (path, bytes) = pick(chains)?;
+    let offset = mostly_near_the_end(bytes.len());
     cluster.trace.note("damaged-file", (node.id, &path, offset));
     cluster.swaps.lock().push(node.id);
     files.flip_bit(&path, offset, rand::random_range(0..8));
@@ -267,6 +276,10 @@ fn crashed_drive(cluster: &Cluster, node: &Node) -> Drive {
     node.drive.lock().repaired()
 }
 
+fn mostly_near_the_end(len: usize) -> usize {
+    rand::random_range(len.saturating_sub(one_of([100, 300, len]))..len)
+}
+
 fn damage_file(cluster: &Cluster, node: &Node) -> Option<Drive> {
     let drive = crashed_drive(cluster, node);
     let files = drive.whole();
@@ -281,8 +294,7 @@ fn damage_file(cluster: &Cluster, node: &Node) -> Option<Drive> {
     let Some((path, bytes)) = found else { return Some(drive) };
     // Logs end in zeroes, and their last entries matter most.
     let used = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) + 1;
-    let offset =
-        rand::random_range(if rand::random() { 0 } else { used.saturating_sub(100) }..used);
+    let offset = mostly_near_the_end(used);
     let is_removed = rand::random_bool(0.25);
     tracing::info!(path, offset, is_removed, "damaging a file");
     if is_removed {
@@ -358,7 +370,7 @@ async fn flip_one_of_two(cluster: &Arc<Cluster>) -> Option<()> {
     let files = rotten.drive.lock().files.clone();
     for segment in files.shared_files().into_keys().filter_map(|name| SegmentName::parse(&name)) {
         for (bytes, _) in
-            records_in(&files.image(), segment).into_iter().filter(|at| at.1.chunk == chunk)
+            records_in(&files.image(), segment).into_iter().filter(|at| at.1.chunk.id == chunk.id)
         {
             files.flip_bit(
                 &segment.file_name(),

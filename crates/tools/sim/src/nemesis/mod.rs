@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::ValueEnum;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -33,7 +34,6 @@ pub async fn inject_faults(cluster: Arc<Cluster>) {
     let losses = some_kinds::<Loss>(one_of([0.0, 0.3, 0.6]));
     let longest_gap_ms = one_of([500, 2000, 5000]);
     let key_share = one_of([0.0, 0.0, 0.3, 0.7, 1.0]);
-    let mut running = JoinSet::new();
     if passing.contains(&Passing::WrongDisk) {
         passing::run_another_cluster(&cluster).await;
     }
@@ -43,20 +43,23 @@ pub async fn inject_faults(cluster: Arc<Cluster>) {
         cluster.trace.note("lasting-lag", lag);
         cluster.moments.lags.lock().push(lag);
     }
+    let running = Mutex::new(JoinSet::new());
+    let strike = |node: &Arc<Node>, count: usize| {
+        for fault in (0..count).filter_map(|_| pick(&passing)) {
+            running.lock().spawn(passing::inject(cluster.clone(), node.clone(), *fault));
+        }
+    };
     let inject_passing = async {
         while !passing.is_empty() {
             sleep(random_ms(0..=longest_gap_ms)).await;
-            let node = choose_moment(&cluster, key_share).await;
             // Several at once, since a node that is in trouble takes its rarest paths.
-            for _ in 0..one_of([1, 1, 2, 3]) {
-                let fault = *pick(&passing).expect("there are some");
-                running.spawn(passing::inject(cluster.clone(), node.clone(), fault));
-            }
+            strike(&choose_moment(&cluster, key_share).await, one_of([1, 1, 2, 3]));
         }
     };
+    let troubles = |node: &Arc<Node>| strike(node, one_of([0, 0, 1, 2]));
     tokio::join!(
         inject_passing,
-        Losses::new(&cluster, key_share).keep_injecting(&losses, longest_gap_ms)
+        Losses::new(&cluster, key_share, &troubles).keep_injecting(&losses, longest_gap_ms)
     );
 }
 

@@ -207,7 +207,9 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
 /// The node must refuse it, and change none of its files.
 async fn mount_wrong_disk(cluster: &Arc<Cluster>, node: &Arc<Node>) {
     let drives = cluster.other_drives.get().expect("another cluster has run");
-    let Some(drive) = drives.get(&node.id).filter(|_| node.wrong_drive.lock().is_none()) else {
+    // Two voters with such disks would be that other cluster.
+    let is_first = cluster.nodes().iter().all(|node| node.wrong_drive.lock().is_none());
+    let Some(drive) = drives.get(&node.id).filter(|_| is_first) else {
         return;
     };
     let mounted = drive.image();

@@ -44,7 +44,7 @@ fn keys_in(data: &MemoryDisk, system: MemoryDisk) -> BTreeMap<KeyName, KeyMateri
 }
 
 /// What the worst power cut would leave.
-fn synced_keys(node: &Node) -> BTreeMap<KeyName, KeyMaterial> {
+pub(super) fn synced_keys(node: &Node) -> BTreeMap<KeyName, KeyMaterial> {
     keys_in(&node.drive.lock().whole().synced_image(), node.system_disk.lock().synced_image())
 }
 
@@ -75,7 +75,7 @@ impl Keys {
     }
 
     /// After each job on a member's key files: it has lost no live key, and no erased one is back.
-    pub fn check_files(&self, cluster: &Cluster, node: &Node) {
+    pub(super) fn check_files(&self, cluster: &Cluster, node: &Node) {
         let (state, id) = (cluster.state(), node.id);
         if state.view.nodes.get(&id).is_none_or(|node| node.membership != Membership::Member) {
             return;
@@ -83,12 +83,12 @@ impl Keys {
         let synced: BTreeSet<_> = synced_keys(node).into_keys().collect();
         let mut disks = self.disks.lock();
         let disk = disks.entry(id).or_default();
-        let (live, has_started) = (live_keys(&state.view), node.started().is_some());
+        let live = live_keys(&state.view);
         for name in disk.synced.difference(&synced).filter(|name| live.contains(name)) {
-            // A node that is still starting may be the first to learn of a destruction.
+            // A leader that is still starting may have destroyed it unseen.
             let is_revoked =
                 state.view.key_state(name.tenant, name.version) == Some(KeyState::Revoked);
-            assert!(is_revoked && !has_started, "rule 5: node {id} has lost its file of {name:?}");
+            assert!(is_revoked, "rule 5: node {id} has lost its file of {name:?}");
         }
         if !cluster.losses.lock().contains(&id) {
             for gone in state.destructions.values() {

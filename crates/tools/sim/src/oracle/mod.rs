@@ -1,6 +1,7 @@
 //! What the disks must hold. It reads their files itself, with keys from the key nodes' files.
 
 mod audit;
+mod claims;
 mod copies;
 mod fences;
 mod keys;
@@ -16,6 +17,7 @@ use keyfall_store::SegmentKey;
 use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
 
 pub use self::audit::{Note, Notes};
+pub use self::claims::{check_key_node, check_start};
 pub use self::copies::{Copies, Scans, chunks_under, keys_on_disk, records_in};
 pub use self::fences::Fences;
 pub use self::keys::{Keys, check_settled_keys};
@@ -134,7 +136,7 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         let is_new_disk =
             old.nodes.get(id).zip(node).is_some_and(|(was, is)| was.incarnation != is.incarnation);
         let has_cause = || {
-            !cluster.node(*id).has_its_first_drive()
+            !cluster.node(*id).has_its_first_drive(old.nodes[id].start)
                 || cluster.control.was_evicted_since(*id, old.revision)
         };
         assert!(!is_new_disk || has_cause(), "P6: node {id}'s sound disk was taken for a lost one");

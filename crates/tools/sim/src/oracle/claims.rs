@@ -1,0 +1,57 @@
+//! What one node says of its disk must be so, though others could still make up for a lie.
+
+use keyfall_keys::live_keys;
+use keyfall_proto::view::KeyState;
+use keyfall_store::SegmentName;
+use keyfall_types::{ChunkId, GroupId};
+
+use super::keys::synced_keys;
+use super::records_in;
+use crate::cluster::{Cluster, Node};
+
+/// As a start ends. `indexed` is what the node's store had before it.
+pub fn check_start(cluster: &Cluster, node: &Node, indexed: &[(GroupId, ChunkId)]) {
+    let Some(storage) = node.storage() else { return check_key_node(cluster, node) };
+    let mut forgotten = indexed.to_vec();
+    forgotten.retain(|(group, chunk)| storage.store.entry(*group, *chunk).is_none());
+    if forgotten.is_empty() || storage.store.has_unread_segments() || storage.member.is_evicted() {
+        return;
+    }
+    // A copy that is damaged is still not absent. Only a damaged head leaves no trace.
+    let (files, live) = (node.drive.lock().files.image(), super::live_pieces(cluster));
+    let copies = super::Copies::of(cluster);
+    for segment in files.shared_files().keys().filter_map(|name| SegmentName::parse(name)) {
+        for chunk in records_in(&files, segment).into_iter().map(|(_, header)| header.chunk) {
+            let is_live =
+                || live.iter().any(|(_, piece)| Some(*piece) == copies.piece_in(chunk.id));
+            assert!(
+                !forgotten.contains(&(chunk.group, chunk.id)) || !is_live(),
+                "P1: the start of node {} forgot {} in {segment:?}",
+                node.id,
+                chunk.id
+            );
+        }
+    }
+}
+
+/// After each job on a key node's keys, and as it starts and ends.
+pub fn check_key_node(cluster: &Cluster, node: &Node) {
+    cluster.keys.check_files(cluster, node);
+    let (state, Some(started)) = (cluster.state(), node.started()) else { return };
+    let (view, id) = (&state.view, node.id);
+    if view.nodes.get(&id).map(|node| node.start) != Some(started.node.member().start())
+        || view.is_denied_keys(id)
+    {
+        return;
+    }
+    let synced = synced_keys(node);
+    for name in live_keys(view).into_iter().filter(|name| !synced.contains_key(name)) {
+        let Some(tenant) = state.tenants.get(&name.tenant) else { continue };
+        let made = tenant.versions[&name.version].created_revision;
+        assert!(
+            !state.nodes[&id].keys.holds(name.tenant, name.version, made)
+                || view.key_state(name.tenant, name.version) == Some(KeyState::Revoked),
+            "rule 5: control believes that node {id} has synced {name:?}"
+        );
+    }
+}
