@@ -18,7 +18,7 @@ With the later changes to Raft and the client, one range a node gave 615, and tw
 **Wrong guess.** I expected shared voters to save most of the difference. Messages travel together only if they leave in the same moment, and at 40 requests a second for each
 range they seldom do. Fixed teams would also make three failed nodes stop all their ranges at once.
 
-Batching garbage by node could save at most the 4 calls that are left, so it was not built. A cluster founded by 0.1.0 keeps its setting and its ranges.
+Those 4 calls grow with the cluster, since each range calls every holder. So a node's leaders now collect in one round: on 60 nodes with 2.4 ranges each, `store.drop` fell from 13.4 a second to 5.8. A cluster founded by 0.1.0 keeps its setting and its ranges.
 
 **Second wrong guess.** I first chose 512 MiB, from seven ranges a node at 64 MiB. But 60 real machines with the old limit, scaled to their data, made 18 a node: 1,104 splits by size and 26
 by load. That implies larger rows and emptier ranges than I had assumed, and over two ranges a node at 512 MiB. So the limit is 1 GiB. A move took 23 s at 2.6 million objects and 36 s at 5 million, with no error;
