@@ -58,6 +58,15 @@ fn e2_a_sick_node_is_named_passed_over_and_in_time_evicted() {
 }
 
 #[test]
+fn c11_status_names_the_nodes_whose_disks_are_full() {
+    let mut world = World::new(3);
+    world.stand(11, troubled(Work::Space));
+    world.stand(12, troubled(Work::Space));
+    let problems = world.reporter().cluster_status().problems;
+    assert_eq!(named(&problems, "node-trouble"), ["node-11", "node-12"]);
+}
+
+#[test]
 fn e2_a_node_that_recovers_stays_and_so_does_a_full_one() {
     let mut world = World::new(6);
     world.stand(11, troubled(Work::Peers));
