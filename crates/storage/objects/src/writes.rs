@@ -241,6 +241,7 @@ fn check_conditions(conditions: &[Condition], version: &Version) -> Result<(), R
         Condition::Etag(etag) => has_etag(etag),
         Condition::NotEtag(etag) => !has_etag(etag),
         Condition::Size(size) => object.map_or(0, |object| object.size) == *size,
+        Condition::Unchanged(read) => object == Some(read),
         Condition::Modified(time) => seconds(version.modified) == seconds(*time),
     };
     conditions.iter().all(holds).then_some(()).ok_or(Refusal::PreconditionFailed)

@@ -5,7 +5,7 @@ use keyfall_objects::{
     Algorithm, Condition, Object, ObjectChange, Refusal, Selected, Selection, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
-use keyfall_types::Timestamp;
+use keyfall_types::{FormatVersion, Timestamp};
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
     UploadPartCopyInput, UploadPartCopyOutput,
@@ -78,12 +78,14 @@ impl Caller {
         let algorithm = asked.or(source.object.checksum.as_ref().map(|sum| sum.kind.algorithm));
         let copy_source_version_id = source.shown_version.clone();
         let mut commit = self.conditional_commit(headers)?;
-        let read = (source.object.etag, source.modified);
+        let read = (source.object.clone(), source.modified);
+        let has_own_conditions = !commit.conditions.is_empty();
         let onto_itself = source.name == name && !source.named_version;
-        if onto_itself {
-            commit
-                .conditions
-                .extend([Condition::Etag(read.0.to_string()), Condition::Modified(read.1)]);
+        if onto_itself && self.backend.member.view().format >= FormatVersion::V3 {
+            commit.conditions.push(Condition::Unchanged(read.0.clone().into()));
+        } else if onto_itself {
+            let etag = Condition::Etag(read.0.etag.to_string());
+            commit.conditions.extend([etag, Condition::Modified(read.1)]);
         }
         let staged = self.copy(source, name.clone(), algorithm).await?;
 
@@ -94,14 +96,13 @@ impl Caller {
             ..Default::default()
         };
         let mut result = with_checksum!(result, Some(&staged.checksum), 0);
-        let has_own_conditions = commit.conditions.len() > 2;
         let changed = match staged
             .commit(self.warrant(), |body| ObjectChange::Put { body, attributes, commit })
             .await
         {
             Err(error) if onto_itself && *error.code() == S3ErrorCode::PreconditionFailed => {
                 let (object, found) = self.find(name, None, Wanted::Nothing).await?;
-                let is_unchanged = (object.etag, found.version.modified) == read;
+                let is_unchanged = (object, found.version.modified) == read;
                 return if is_unchanged && has_own_conditions { Err(error) } else { Ok(None) };
             }
             changed => changed?,

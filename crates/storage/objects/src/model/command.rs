@@ -9,7 +9,8 @@ use keyfall_types::{KeyVersion, Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, BucketName, BucketState, Checksum, ChecksumKind, DefaultRetention, Pairs, Retention,
+    Attributes, BucketName, BucketState, Checksum, ChecksumKind, DefaultRetention, Object, Pairs,
+    Retention,
 };
 
 /// The time that a range's leader wrote in the log beside a command.
@@ -136,6 +137,9 @@ pub enum Condition {
     Size(u64),
     /// Compared in whole seconds.
     Modified(Timestamp),
+    /// The same write, with the same tags and lock.
+    #[serde(with = "keyfall_types::only_v3")]
+    Unchanged(Box<Object>),
 }
 
 impl Command {

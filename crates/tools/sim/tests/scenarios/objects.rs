@@ -107,6 +107,32 @@ fn d21_a_copy_onto_itself_never_brings_back_what_was_overwritten_or_deleted() {
 }
 
 #[test]
+fn d21_a_copy_onto_itself_undoes_no_change_of_tags_that_leaves_the_etag_alone() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let object = name(PLAIN_BUCKET, "0");
+        let put = || request(Method::PUT, &object);
+        let tags = "<Tagging><TagSet><Tag><Key>new</Key><Value/></Tag></TagSet></Tagging>";
+        for wait_ms in 0..60 {
+            send(&scene, put().digested_body("same")).await.unwrap();
+            let copy =
+                put().copy_of(PLAIN_BUCKET, "0").header("x-amz-metadata-directive", "REPLACE");
+            let change = match wait_ms % 2 {
+                0 => put().query("tagging", "").digested_body(tags),
+                _ => put().header("x-amz-tagging", "new=").digested_body("same"),
+            };
+            let changing = async {
+                sleep(Duration::from_millis(wait_ms / 2)).await;
+                send(&scene, change).await
+            };
+            tokio::try_join!(send(&scene, copy), changing).unwrap();
+            let found = send(&scene, request(Method::GET, &object).query("tagging", "")).await;
+            assert_eq!(elements(&found.unwrap().body, "Key"), ["new"], "round {wait_ms}");
+        }
+    });
+}
+
+#[test]
 fn d23_an_upload_completes_though_a_part_is_sent_again_meanwhile() {
     simulate(async {
         let scene = Scene::of(3).await;
