@@ -53,3 +53,25 @@ the containment from the front, and with two chunks for a download.
   runs. systemd took that for a clean stop and left the node down; the unit now restarts it. That was not tried under systemd.
 - Checksums in a presigned URL's query are ignored, since some SDKs put in that of an empty body.
 - `admin-token add` and the `pki` steps exit 0 with a warning when the cluster could not be told, and `audit verify` does when a voter is down.
+
+## Read again, at 8ec4720
+
+All of `storage/gateway` was read by a model that had written none of it, and about 80 odd requests were tried on a cluster: keys with `?`, `%`, `+`, a zero byte or
+white space in paths, copy sources and XML, and empty or misplaced headers and parameters. Each fault failed its test before the fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| **An object replaced by its own tail.** A client that resumes an upload sends the rest with `Content-Range`, which was ignored | Refused, as RFC 9110 asks, unless the range is the whole body | `test_c2_a_write_is_refused_rather_than_…` |
+| An empty `If-Match`, as from an unset variable, counted as absent, so the write or delete went ahead | `InvalidArgument` | The same |
+| **Acknowledged tags lost.** A copy onto itself went by ETag and date, which a change of tags leaves alone. So does an overwrite with the same bytes in the same second | At format 3 its condition is the whole object that it read | `d21_a_copy_onto_itself_undoes_no_change_of_tags_…` |
+| A SIGHUP ended a node that was restarting itself | The signal stays blocked across the exec | `test_c12_a_node_that_restarts_itself_…` |
+
+Nothing was found in the signatures or in `aws-chunked`, which were compared with Signature Version 4's rules as the reader knew them: the canonical request, the scope, the chain of
+chunks and trailers, and which headers must be signed. Commit 9df2c6b, by which a range's leader checks the access key again, was read too.
+
+Left, by reading only:
+
+- A presigned URL always signs `UNSIGNED-PAYLOAD`. One that signs a body's hash is refused.
+- A tab inside a signed header counts as a space, as in botocore. A signer that keeps it is refused.
+- A retention's end on the steady clock is reckoned from the gateway's wall clock. That may be ahead of the client's by 15 minutes, or with a presigned URL by its life.
+  If two nodes' clocks later jump past the date, the retention ends early by that much.

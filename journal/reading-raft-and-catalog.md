@@ -59,3 +59,25 @@ These come from reading, and have no test.
   Nor does the barrier cover a child of such a child.
 - On full disks, a repeat of a commit that has applied can be answered "full".
 - Two corrections of a range's size can overlap, if the first timed out. A large range could then freeze for a merge that it cannot send.
+
+## The catalog, read again at 8ec4720
+
+All of `storage/catalog` and `storage/objects` was read by a model that had written none of it. **No order was found that loses a write, gives a stale read or condemns a live chunk.**
+
+| Looked at | Why it holds |
+|---|---|
+| A discard that overtakes its write's commit | Forgetting needs the floor, and then finds the live row |
+| A bucket's deletion across a merge or split | The left half always has the newer state, and a range checks all its rows at each step |
+| A judgement while rows wait in memory | Floors come from the database's view alone, which is never ahead of the rows |
+| A survey's mark across a freeze, a merge and a split | Each passes on the higher mark, and a range that has grown scans again |
+| A kill between a split's batch and its sync, and then a power cut | fjall syncs its journal as it opens |
+
+These later changes were read too, with the same result:
+
+| Commit | Change | Looked at |
+|---|---|---|
+| e5f2e72 | One round of garbage for all ranges | Leadership that is lost in mid-round |
+| ccd2a52 | A split fills an empty child | A snapshot or an erasure at the same time |
+| bf2431f | Sealed rows | A crash or failed sync at each step of the move, the flush and the merge; dropped deletions; a lost manifest; a wrong key |
+
+A node takes its first sealing key from one key node, unchecked, and all nodes ask the same one first. No promise covers a key node that answers wrongly, but a rewrite does check with a second.

@@ -52,3 +52,13 @@ With one line taken out or bent for each, `d17_` (both), `a2_a_segment_…`, `a1
 - Foreground questions still retry each by itself.
 - Segments of format 1 have no fingerprint, and go by number. One that is kept for its fingerprint holds up a drain until it is removed.
 - **A whole node with six million copies was not measured again.** Data keys and the cache of chunks share the 256 MiB that the cache had, but the last run had only 23 MiB to spare.
+
+## Read again, at 8ec4720
+
+All of `storage/store`, `custodian` and `repair`, and the writes and reads of `replicas`, were read by a model that had written none of them. **No order was found that loses a chunk or lets a key go early.**
+
+It followed a segment's id through a lost or torn log of drops; a footer and the records after it through failed syncs; an output that was swapped only in part; two former members that
+hand over beside each other with old views; a fill whose source drops, sweeps or restarts; and a late `DiskErased`. Commits 115c4f6 (gradual removal, with a reader that still has the file) and
+a106b17 (hidden names, with a missing or other key) were read too.
+
+One limit beyond those above: an evicted node that returns offers its copies once, and then drops also those that it could not read just then. That matters only after the operator has given up its disk.
