@@ -1,5 +1,6 @@
 //! The untimed passes over this machine's objects: preload and read-back.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -29,8 +30,9 @@ pub async fn preload(target: &Target, dataset: &Dataset, parallel: usize) -> Res
         .map(|(tenant, (bucket, held))| create_bucket(target, tenant, bucket, held));
     created.buffer_unordered(parallel).try_collect::<()>().await?;
 
+    let attempts = Cell::new(0);
     let mut written = stream::iter(dataset.own_objects())
-        .map(|object| write(target, dataset.place(object), dataset.preloaded_size(object)))
+        .map(|object| write(target, dataset.place(object), dataset.preloaded_size(object), &attempts))
         .buffer_unordered(parallel);
     let (mut objects, mut bytes) = (0, 0);
     while let Some(size) = written.try_next().await? {
@@ -38,7 +40,8 @@ pub async fn preload(target: &Target, dataset: &Dataset, parallel: usize) -> Res
         bytes += size;
     }
     let seconds = started.elapsed().as_secs_f64();
-    eprintln!("preloaded {objects} objects, {}, in {seconds:.1} s", ByteSize(bytes).display().si());
+    let (bytes, retries) = (ByteSize(bytes).display().si(), attempts.get() - objects);
+    eprintln!("preloaded {objects} objects, {bytes}, in {seconds:.1} s, with {retries} retries");
     Ok(())
 }
 
@@ -54,8 +57,9 @@ async fn create_bucket(target: &Target, tenant: u64, bucket: String, held: bool)
     with_retries(create).await.with_context(|| format!("cannot create the bucket {bucket}"))
 }
 
-async fn write(target: &Target, place: Place, size: u64) -> Result<u64> {
+async fn write(target: &Target, place: Place, size: u64, attempts: &Cell<u64>) -> Result<u64> {
     let write = || async {
+        attempts.update(|attempts| attempts + 1);
         Ok(transfer::write(&target.client(place.tenant), &place, PRELOADED_GENERATION, size)
             .await?)
     };

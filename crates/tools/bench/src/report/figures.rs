@@ -21,6 +21,8 @@ pub struct Report<'a> {
     /// From the first job's start to the last one's end.
     pub during: Option<Period>,
     pub after: Option<Period>,
+    pub by_second: Vec<Period>,
+    pub by_10_seconds: Vec<Period>,
     pub jobs: Vec<JobFigures<'a>>,
     pub errors: &'a BTreeMap<String, u64>,
     pub checks: &'a Checks,
@@ -83,6 +85,9 @@ impl<'a> Report<'a> {
         let first = results.jobs.iter().map(|job| index(job.start_s)).min();
         let last = results.jobs.iter().map(|job| index((job.start_s + job.ended_s).ceil())).max();
         let period = |range: Range<usize>| (!range.is_empty()).then(|| Period::new(seconds, range));
+        let periods = |length: usize| {
+            (0..end).step_by(length).filter_map(|at| period(at..end.min(at + length))).collect()
+        };
         Self {
             workload: &results.workload,
             machines: results.machines.len(),
@@ -92,6 +97,8 @@ impl<'a> Report<'a> {
             before: first.and_then(|first| period(0..first)),
             during: first.zip(last).and_then(|(first, last)| period(first..last)),
             after: last.and_then(|last| period(last..end)),
+            by_second: periods(1),
+            by_10_seconds: periods(WINDOW_S),
             jobs: results.jobs.iter().map(|job| JobFigures::new(job, results)).collect(),
             errors: &results.errors,
             checks: &results.checks,
