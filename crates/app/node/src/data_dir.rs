@@ -70,9 +70,12 @@ fn check_owner(dir: &Path, name: &str) -> Result<()> {
 /// Waits until the cluster has the newest format, and notes that in the directory.
 pub async fn follow_format(config: &NodeConfig, member: &Member) -> Result<Infallible> {
     member.watch().wait_for(|view| view.format == FormatVersion::NEWEST).await?;
-    let owner = Owner(config.name.clone(), FormatVersion::NEWEST);
+    // An earlier release looks only at the version in the file's head.
+    let owner = Owner(config.name.clone(), FormatVersion::NEWEST).encode_as(FormatVersion::NEWEST);
+    let owner = owner.expect("the newest version has every field");
     let path = config.data_dir.join(OWNER_FILE);
-    if let Err(error) = tokio::task::spawn_blocking(move || owner.save(&path)).await? {
+    let save = move || keyfall_disk::replace(&path, &owner);
+    if let Err(error) = tokio::task::spawn_blocking(save).await? {
         tracing::warn!(%error, "cannot note the cluster's format in the data directory");
     }
     std::future::pending().await

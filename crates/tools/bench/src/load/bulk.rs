@@ -32,7 +32,9 @@ pub async fn preload(target: &Target, dataset: &Dataset, parallel: usize) -> Res
 
     let attempts = Cell::new(0);
     let mut written = stream::iter(dataset.own_objects())
-        .map(|object| write(target, dataset.place(object), dataset.preloaded_size(object), &attempts))
+        .map(|object| {
+            write(target, dataset.place(object), dataset.preloaded_size(object), &attempts)
+        })
         .buffer_unordered(parallel);
     let (mut objects, mut bytes) = (0, 0);
     while let Some(size) = written.try_next().await? {
