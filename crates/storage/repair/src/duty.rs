@@ -58,9 +58,12 @@ pub enum Fill {
 
 /// A source is no witness of a write that it cannot read.
 pub fn judge_fill(group: &Group, sources: &Sources) -> Fill {
-    if covers_every_write(group, &sources.exhausted) {
+    // With fewer witnesses, a write may have been only on the disks that went.
+    if group.witnesses().count() >= MAJORITY && covers_every_write(group, &sources.exhausted) {
         Fill::Complete
-    } else if covers_every_write(group, &sources.copied) && sources.copied == sources.asked {
+    } else if covers_every_write(group, &sources.exhausted)
+        || covers_every_write(group, &sources.copied) && sources.copied == sources.asked
+    {
         Fill::InDoubt
     } else {
         Fill::Unfinished

@@ -17,7 +17,8 @@ fn blocker(kind: &str, advice: impl Into<String>) -> Blocker {
 fn lacking(chunk: &LackingChunk) -> Blocker {
     let blocker = if chunk.good_copies == 0 {
         let advice = "No good copy of part of this object was found. Start any node that is down \
-                      (see `keyfall node list`). If none has it, delete the version that fails to \
+                      (see `keyfall node list`), or one on the disk or directory that it ran on \
+                      before. If none has it, delete the version that fails to \
                       download, by its version id and after lifting any hold. This clears once \
                       `delete_grace` has passed, ten minutes by default.";
         blocker("no-good-copy", advice)
