@@ -5,7 +5,7 @@ use keyfall_catalog::{Catalog, Ranges};
 use keyfall_custodian::{Custodian, Opener};
 use keyfall_gateway::{Gateway, GatewayConfig};
 use keyfall_key_client::{CustodianKeys, KeyClient};
-use keyfall_member::{Member, MemberConfig};
+use keyfall_member::{Applicant, Member, MemberConfig};
 use keyfall_net::Net;
 use keyfall_repair::Repair;
 use keyfall_replicas::Replicas;
@@ -42,7 +42,11 @@ impl StorageParts {
         };
 
         release_ballast_if_full(&segments).await?;
-        let member = Member::join(net.clone(), member).await?;
+        let applicant = Applicant::new(net.clone(), member).await?;
+        if applicant.mark().is_none() {
+            Store::begin_folder(&segments).await?;
+        }
+        let member = applicant.join().await?;
         let (store, ranges) = tokio::try_join!(
             Store::open(segments, member.clone()),
             Ranges::start(net.clone(), member.clone(), host.data, host.rows),

@@ -15,7 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::known_keys::KeyMemory;
 use crate::leader::LeaderFinder;
-use crate::mark_file::{MarkFile, read_disk_mark};
+use crate::mark_file::{FirstNonce, MarkFile, read_disk_mark};
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::voters::{Addresses, KnownVoters};
 
@@ -111,6 +111,7 @@ impl Applicant {
 
     /// Makes this start, or the next if this one fails, a new incarnation.
     pub async fn distrust_disk(&mut self) -> io::Result<()> {
+        FirstNonce::forget(&self.config.disk).await?;
         if let Some(mark) = self.mark {
             let file = MarkFile::open(&self.config.disk, self.mark, mark).await?;
             self.mark = Some(self.config.disk.run(Queue::Writes, move || file.distrust()).await?);
@@ -121,15 +122,17 @@ impl Applicant {
     /// Registers this start, waiting for control as long as it takes. Returns with a view, but
     /// before any lease. A storage node also waits for its sealing key.
     pub async fn join(&self) -> Result<Member, JoinError> {
-        let registered = tokio::select! {
+        let (found, registered) = tokio::select! {
             biased;
-            registered = self.register() => registered?,
+            registered = self.register_disk() => registered?,
             never = self.addresses.keep_asking_for_voters() => never,
         };
         let (disk, incarnation) = (self.config.disk.clone(), registered.disk.incarnation);
         if incarnation != self.mark.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
             tracing::warn!(%incarnation, "the disk is empty, old or damaged; it will be refilled");
         }
+        let mark = MarkFile::open(&disk, found, registered.disk).await?;
+        FirstNonce::forget(&disk).await?;
         let shared = Arc::new(Shared {
             stopped: self.stopped.clone(),
             superseded: self.superseded.clone(),
@@ -137,7 +140,7 @@ impl Applicant {
             stopped_cleanly: registered.stopped_cleanly,
             finder: Some(self.finder.clone()),
             control_clock: Mutex::new(Some((registered.time, Instant::now()))),
-            mark: Some(MarkFile::open(&disk, self.mark, registered.disk).await?),
+            mark: Some(mark),
             ..Shared::new(self.finder.net().me(), incarnation, registered.start)
         });
         let member = Member { shared, _stop_on_drop: self.stop_on_drop.clone() };
@@ -156,10 +159,22 @@ impl Applicant {
         Ok(member)
     }
 
-    async fn register(&self) -> Result<Registered, JoinError> {
+    /// Also returns the mark that the disk has by then.
+    async fn register_disk(&self) -> Result<(Option<DiskMark>, Registered), JoinError> {
+        let (disk, mut mark) = (&self.config.disk, self.mark);
+        if mark.is_none()
+            && let Some(earlier) = FirstNonce::recall_or_store(disk, self.nonce).await?
+        {
+            let given = self.register(earlier, None).await?.disk;
+            MarkFile::open(disk, None, given).await?;
+            mark = Some(given);
+        }
+        Ok((mark, self.register(self.nonce, mark).await?))
+    }
+
+    async fn register(&self, nonce: u64, disk: Option<DiskMark>) -> Result<Registered, JoinError> {
         let MemberConfig { name, kind, address, zone, .. } = self.config.clone();
-        let (nonce, disk, reads) = (self.nonce, self.mark, FormatVersion::NEWEST);
-        let follows = Some(Start(0));
+        let (reads, follows) = (FormatVersion::NEWEST, Some(Start(0)));
         let identity = self.finder.net().identity().map(|identity| identity.sign(REGISTERS));
         let mut request =
             Register { nonce, name, kind, address, zone, disk, reads, follows, identity };

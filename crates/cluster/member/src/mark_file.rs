@@ -48,6 +48,35 @@ pub fn read_disk_mark(disk: &dyn Disk) -> io::Result<Option<DiskMark>> {
     Ok(marks.into_iter().max_by_key(|mark| mark.counter))
 }
 
+/// The nonce under which an empty disk registers, kept until the disk has its mark. A start that
+/// ends in between leaves the next one to ask for the same answer, so the disk is not taken for lost.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FirstNonce(u64);
+
+impl Format for FirstNonce {
+    const MAGIC: [u8; 4] = *b"KFFN";
+    const VERSION: u16 = 1;
+}
+
+impl FirstNonce {
+    const FILE_NAME: &str = "first-nonce";
+
+    /// Returns an earlier start's nonce, or else stores this one.
+    pub async fn recall_or_store(disk: &Arc<dyn Disk>, nonce: u64) -> io::Result<Option<u64>> {
+        let folder = disk.clone();
+        let recall = move || match folder.read_file(Self::FILE_NAME)?.map(|it| Self::decode(&it)) {
+            Some(Ok(Self(earlier))) => Ok(Some(earlier)),
+            _ => folder.save(Self::FILE_NAME, &Self(nonce)).map(|()| None),
+        };
+        disk.run(Queue::Writes, recall).await
+    }
+
+    pub async fn forget(disk: &Arc<dyn Disk>) -> io::Result<()> {
+        let folder = disk.clone();
+        disk.run(Queue::Writes, move || folder.remove(Self::FILE_NAME).map(drop)).await
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct MarkFile {
     disk: Arc<dyn Disk>,

@@ -83,6 +83,16 @@ fn check_folder_is_kept(disk: &dyn Disk, member: &Member) -> io::Result<()> {
 }
 
 impl Store {
+    /// Before an empty disk registers, so that a start that ends early is not taken for a loss.
+    pub async fn begin_folder(disk: &Arc<dyn Disk>) -> io::Result<()> {
+        let folder = disk.clone();
+        let begin = move || match folder.list()?.is_empty() {
+            true => folder.replace_file(fence_file::RESERVE, &[]),
+            false => Ok(()),
+        };
+        disk.run(keyfall_disk::Queue::Writes, begin).await
+    }
+
     /// Loads the segments in `disk`, and registers with `member` as a keeper of fences.
     pub async fn open(disk: Arc<dyn Disk>, member: Member) -> io::Result<Self> {
         let (job_disk, job_member) = (disk.clone(), member.clone());

@@ -406,6 +406,9 @@ async fn rule_11_a_witness_that_has_lost_only_its_segments_does_not_start_as_one
     assert!(open(Node::new().await.disk.power_loss(0)).await.is_ok(), "it had no copies");
     let refusal = open(MemoryDisk::new(DISK_BYTES)).await.err().unwrap();
     assert_eq!(refusal.kind(), std::io::ErrorKind::Interrupted);
+    let begun = MemoryDisk::new(DISK_BYTES);
+    Store::begin_folder(&(Arc::new(begun.clone()) as _)).await.unwrap();
+    assert!(open(begun.synced_image()).await.is_ok(), "its first start ended early");
 }
 
 #[tokio::test(start_paused = true)]
