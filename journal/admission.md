@@ -38,7 +38,28 @@ A gateway now bounds the requests that are working, and the rest queue by tenant
 | a4aed57: refuse after waiting | 95 / 97 / 69% | 184 to 229 ms | 88 to 160 ms | Errors after about 6 s; quiet tenant 0.3 to 4 s |
 | 5299351: refuse on arrival, before parsing, and keep the connection | 78 / 75 / 68% | 117 to 557 ms | 82 to 238 ms | Errors after 5 to 6 s; quiet tenant 4.6 to 5.9 s |
 
-**A wrong guess:** that quick refusals on kept connections would stop the connections from filling at five times. Most errors are still failures to connect, and the quiet tenant waits with everyone else. Whether the gateway or the load tool runs out first was not found.
-The three changes were not measured apart. Connections have no tenant, so fairness would have to start at the accept queue. That is not built.
+**A wrong guess:** that quick refusals on kept connections would stop the connections from filling at five times. They filled because the gateway never noticed the overload.
+It took a growing queue for a failover whenever one request in 32 had worked for over 200 ms, which large objects on busy cores always do. So requests waited out their 2 s, and each held a connection.
+An excess under an eighth was never noticed at all: on 150 two-core machines, a tenth was refused and the rest waited 2 s.
+
+Now it counts stalled requests net of those that end, since slow ones end as fast as they stall, and in a failover they pile up. Any refusal keeps the overload in force for a second.
+With 200 ms there, a tenth of excess filled the queue too slowly, and the model's waits rose to 696 ms. One machine of eight cores, two of them for the servers, one run each:
+
+| | Kept at 2x | p99 until `SlowDown` | Quiet tenant | Kept at 5x | p99 until `SlowDown` | Quiet tenant | 2 s later |
+|---|---|---|---|---|---|---|---|
+| 8ae8366 | 90% | 2,359 ms | 836 ms | 98% | 6,291 ms | 4,981 ms | 265 errors |
+| fc561e3 | 110% | 197 ms | 184 ms | 87% | 188 ms | 287 ms | Normal |
+
+**Fewer requests at work during an overload** should have cut the quiet tenant's wait, which is that number over the rate. With four cores for the servers and three for the load, one run each:
+
+| At work | Kept at 2x | Quiet tenant, reads and writes | Kept at 5x | Quiet tenant |
+|---|---|---|---|---|
+| **24, and 15 ms of the rate** | 91% | 104, 119 ms | 66% | 475, 500 ms |
+| 8, and 15 ms | 70% | 74, 98 ms | 47% | 32 errors |
+| 8 | 68% | 35, 68 ms | 26% | 50 errors |
+| 4, and 7 ms | 65% | 78, 88 ms; 3 errors | 36% | 77 errors |
+
+It trades one goal for the other at twice the peak, and loses both at five times. A cluster with slow links would also stay overloaded after the load had fallen. So 24 stays.
+At five times the servers' cores are full. A refusal costs about a tenth of a served request, mostly in the kernel and in skipping a PUT's body, and each hop of an admitted request queues behind refusals. No function of the profile has over 4%.
 
 One run of the first version reported wrong answers. Two load processes had overlapped on the same objects, each checking against its own writes. With a bucket for each, the second row had none.

@@ -22,6 +22,12 @@ My first version charged for redirects. On paper a failover then spent the saved
 
 **A hedge without budget** first waited 300 ms, like a retry. That left every kind with a longer hedge, such as chunk writes, outside the budget. It now waits four of its own delays.
 
+**Tries without budget** were first bounded for each question, at three a second. With most ranges out of quorum, a node had a thousand questions open and sent 4,200 calls a second.
+One bound for the node would let a dead range starve the failover of another. So questions of a kind share three tries a second *to each peer*, and a success there lifts the wait. In the test, 100 refused questions make about 245 calls in 5 s, where they made about 1,900.
+Background questions share theirs over all peers, spaced by the cluster's size, and leave most saved tries to clients. That restores the bound of 021fbf0's flood test, which an independent reader found weakened.
+
+**Moving on from a peer that shed the call** was free in the first round, so an overloaded leader made each call into five. It is paid now.
+
 **Retries at one layer.** A chunk's read or write retries, and the key calls under it try each key node once.
 
 **Measuring a call's wait.** The time from reading a frame to starting its task is nearly zero under any load, since tokio runs a task that was just spawned first. The real queue is in socket buffers.
