@@ -28,6 +28,12 @@ impl Class {
         }
     }
 
+    /// Beside clients. Copies that cross the network cost several times the CPU of a sweep's, in the
+    /// kernel and on the threads that serve clients, where no wait for the disk shows it.
+    pub(crate) fn most_bytes_per_s(self) -> Option<f64> {
+        (self == Self::Rebuild).then_some(64e6)
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::SmallJob => "small-job",

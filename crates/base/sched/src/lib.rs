@@ -20,6 +20,7 @@ mod task;
 mod throttle;
 
 pub use class::Class;
+pub use pace::Position;
 pub use scheduler::{Scheduler, Turn};
 pub use task::{Next, Task};
 pub use throttle::Throttle;

@@ -14,9 +14,11 @@ const fn ms(millis: u64) -> Duration {
 }
 
 /// A wait for the disk counts as slow from the first of these, and fully at the second.
-pub const SLOW_WAIT: RangeInclusive<Duration> = ms(20)..=ms(50);
+const SLOW_WAIT: RangeInclusive<Duration> = ms(20)..=ms(50);
 /// A request waits for a core several times, on several nodes.
 const HARMLESS_LAG: Duration = ms(10);
+/// A node that is behind takes its waits for the disk as this many times shorter.
+const PATIENCE_BEHIND: u32 = 8;
 /// A second's harm divides the rate by e to this power.
 const CUT_PER_HARM_S: f64 = 8.0;
 /// A cut by this much was for a stall, which shows that the allowance was above what the disk gives.
@@ -43,11 +45,30 @@ const CLIENTS_STAY_FOR: Duration = Duration::from_secs(2);
 
 /// Of a block, and of the transfers that it is read and written in.
 const BYTES_AT_ONCE: RangeInclusive<f64> = 262_144.0..=4_194_304.0;
-/// A client's write goes to the disk about ten times in a row, and may wait behind a transfer each time.
-const TRANSFER_TAKES: Duration = ms(5);
+/// A client's write goes to the disk about ten times in a row, and may wait behind transfers each time.
+/// But a disk that is slow to answer loses speed by short ones. So they are short only while more than
+/// one request in a hundred waits long.
+const TRANSFER_TAKES: RangeInclusive<Duration> = ms(1)..=ms(5);
+pub const LONG_WAIT: Duration = ms(10);
+/// A transfer that takes no longer than this many times the quickest of late has met no long queue.
+const TRANSFER_TAKES_QUICKEST: u32 = 3;
+/// Where even the smallest transfers queue up, as on a shared disk, each is followed by a rest.
+const LEAST_SHARE_OF_TIME: f64 = 1.0 / 8.0;
 const TRANSFER_TAKES_WITHOUT_CLIENTS: Duration = ms(20);
 /// Or a disk whose cap allows bursts would be asked for all of one at once.
 const BLOCKS_PER_S: f64 = 120.0;
+
+/// Where a node stands among those that run the same jobs, which end with the slowest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Position {
+    /// Its speed gains the job nothing, so it keeps to half of its peak.
+    Ahead,
+    #[default]
+    Level,
+    /// Others take its clients' work, and a write needs only the two quicker copies. So its disk
+    /// may keep requests waiting, though not for so long that it would seem to have failed.
+    Behind,
+}
 
 /// What happened since the last one.
 #[derive(Clone, Debug, Default)]
@@ -56,7 +77,7 @@ pub struct Observation {
     pub background_bytes: u64,
     /// Clients' reads and writes.
     pub requests: u64,
-    /// Those that may count as slow.
+    /// Those over [`LONG_WAIT`].
     pub long_waits: Vec<Duration>,
     /// How late the observer ran: for want of a core, or because the host had stopped the machine.
     pub lag: Duration,
@@ -72,6 +93,7 @@ pub struct Harm {
 #[derive(Debug)]
 pub struct Pace {
     cores: usize,
+    pub position: Position,
     bytes_per_s: f64,
     mean_bytes_per_s: f64,
     /// The highest mean so far.
@@ -82,13 +104,18 @@ pub struct Pace {
     since_request: Duration,
     /// The longest of late, which fades as fast as time passes.
     recent_lag: Duration,
+    /// Averaged over the rests, so it may be less than the smallest transfer.
     transfer_bytes: f64,
+    transfer_takes: Duration,
+    /// Of the smallest size. It drifts up, but so slowly that a lasting queue does not pass for the disk.
+    quickest_transfer: Duration,
 }
 
 impl Pace {
     pub fn new(cores: usize) -> Self {
         Self {
             cores,
+            position: Position::Level,
             bytes_per_s: FIRST_BYTES_PER_S,
             mean_bytes_per_s: 0.0,
             peak_bytes_per_s: FIRST_BYTES_PER_S,
@@ -97,7 +124,9 @@ impl Pace {
             requests_per_s: 0.0,
             since_request: CLIENTS_STAY_FOR,
             recent_lag: Duration::ZERO,
-            transfer_bytes: *BYTES_AT_ONCE.end(),
+            transfer_bytes: *BYTES_AT_ONCE.start(),
+            transfer_takes: *TRANSFER_TAKES.start(),
+            quickest_transfer: *TRANSFER_TAKES.end(),
         }
     }
 
@@ -106,7 +135,11 @@ impl Pace {
     }
 
     pub fn bytes_per_s(&self) -> f64 {
-        if self.has_clients() { self.bytes_per_s } else { f64::INFINITY }
+        match self.position {
+            _ if !self.has_clients() => f64::INFINITY,
+            Position::Ahead => self.bytes_per_s.min(self.safe_bytes_per_s().max(FIRST_BYTES_PER_S)),
+            Position::Level | Position::Behind => self.bytes_per_s,
+        }
     }
 
     /// As much as a deadline may claim: what clients are known to leave, with a wide margin.
@@ -121,20 +154,35 @@ impl Pace {
     }
 
     pub fn transfer_bytes(&self) -> usize {
-        self.block_bytes().min(self.transfer_bytes as usize)
+        self.block_bytes().min(self.transfer_bytes.max(*BYTES_AT_ONCE.start()) as usize)
     }
 
-    /// The time includes the wait behind others, so nodes that share a disk make smaller transfers.
-    pub fn observe_transfer(&mut self, bytes: usize, took: Duration) {
-        let limit =
-            if self.has_clients() { TRANSFER_TAKES } else { TRANSFER_TAKES_WITHOUT_CLIENTS };
-        if bytes >= self.transfer_bytes() / 2 {
-            // Only here, as work that leaves the disk alone says nothing about it.
-            self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.mean_bytes_per_s);
-            // Settles where three in four are quick enough, whatever the slowest take.
-            let bytes = self.transfer_bytes * if took <= limit { 1.05 } else { 0.86 };
-            self.transfer_bytes = bytes.clamp(*BYTES_AT_ONCE.start(), *BYTES_AT_ONCE.end());
+    /// Returns how long to rest. The time includes the wait behind others, so nodes that share a disk
+    /// together keep its queue as short as one would.
+    pub fn observe_transfer(&mut self, bytes: usize, took: Duration) -> Duration {
+        if bytes < self.transfer_bytes() / 2 {
+            return Duration::ZERO;
         }
+        // Only here, as work that leaves the disk alone says nothing about it.
+        self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.mean_bytes_per_s);
+        let (smallest, largest) = BYTES_AT_ONCE.into_inner();
+        if (bytes as f64) < 1.5 * smallest {
+            self.quickest_transfer = self.quickest_transfer.mul_f64(1.0001).min(took);
+        }
+        let (limit, least_share) = match self.position {
+            _ if !self.has_clients() => (TRANSFER_TAKES_WITHOUT_CLIENTS, 1.0),
+            Position::Behind => (*TRANSFER_TAKES.end(), 1.0),
+            _ if took <= self.quickest_transfer * TRANSFER_TAKES_QUICKEST
+                && self.transfer_bytes < smallest =>
+            {
+                (took, LEAST_SHARE_OF_TIME)
+            }
+            _ => (self.transfer_takes, LEAST_SHARE_OF_TIME),
+        };
+        // Settles where three in four are quick enough, whatever the slowest take.
+        let bytes = self.transfer_bytes * if took <= limit { 1.05 } else { 0.86 };
+        self.transfer_bytes = bytes.clamp(smallest * least_share, largest);
+        took.min(*TRANSFER_TAKES.end()).mul_f64((smallest / self.transfer_bytes - 1.0).max(0.0))
     }
 
     /// The rate stays at `least_bytes_per_s` or above.
@@ -147,6 +195,9 @@ impl Pace {
         self.since_request =
             if seen.requests > 0 { Duration::ZERO } else { self.since_request + seen.elapsed };
         let harm = self.harm_in(seen);
+        let growth = seen.requests as f64 / 1000.0 - seen.long_waits.len() as f64 / 10.0;
+        self.transfer_takes = (self.transfer_takes.mul_f64(growth.min(1.0).exp()))
+            .clamp(*TRANSFER_TAKES.start(), *TRANSFER_TAKES.end());
         self.since_stall += seen.elapsed;
         if self.since_stall > SIGNS_FADE_AFTER {
             self.signs_of_a_cap = 0;
@@ -167,9 +218,11 @@ impl Pace {
 
     fn harm_in(&mut self, seen: &Observation) -> Harm {
         self.recent_lag = self.recent_lag.saturating_sub(seen.elapsed / 4).max(seen.lag);
+        let patience = if self.position == Position::Behind { PATIENCE_BEHIND } else { 1 };
         // While the whole machine stands still, every wait for the disk looks long.
         let slowness = |wait: &Duration| {
-            let over = wait.saturating_sub(self.recent_lag + *SLOW_WAIT.start());
+            let wait = wait.saturating_sub(self.recent_lag) / patience;
+            let over = wait.saturating_sub(*SLOW_WAIT.start());
             over.div_duration_f64(*SLOW_WAIT.end() - *SLOW_WAIT.start()).min(1.0)
         };
         let slow: f64 = seen.long_waits.iter().map(slowness).sum();
@@ -227,7 +280,12 @@ mod tests {
     /// The mean rate over five minutes on four cores. `waits` gives one request's wait for the disk
     /// and the lag, in ms, from the tick and the rate. Four requests come in a tick.
     fn mean_rate(waits: impl Fn(u64, f64) -> (u64, u64)) -> f64 {
-        let (mut pace, mut bytes, mut total) = (Pace::new(4), 0.0, Duration::ZERO);
+        mean_rate_at(Position::Level, waits)
+    }
+
+    fn mean_rate_at(position: Position, waits: impl Fn(u64, f64) -> (u64, u64)) -> f64 {
+        let (mut pace, mut bytes, mut total) =
+            (Pace { position, ..Pace::new(4) }, 0.0, Duration::ZERO);
         for tick in 0..30_000 {
             let rate = pace.bytes_per_s().min(MOST);
             let (wait, lag) = waits(tick, rate);
@@ -236,7 +294,7 @@ mod tests {
                 elapsed,
                 background_bytes: (rate * elapsed.as_secs_f64()) as u64,
                 requests: 4,
-                long_waits: vec![ms(wait); 4],
+                long_waits: vec![ms(wait); if ms(wait) > LONG_WAIT { 4 } else { 0 }],
                 lag: ms(lag),
             };
             pace.observe(&seen, 24e6);
@@ -263,6 +321,63 @@ mod tests {
     fn rule_12_a_host_that_stops_the_machine_cuts_the_background_to_its_share_of_the_cores() {
         let rate = mean_rate(|tick, _| if tick % 50 == 0 { (65, 60) } else { (3, 0) });
         assert!((500e6..680e6).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn a_node_that_is_behind_bears_stalls_but_not_a_disk_that_stands_still() {
+        let stalls = |wait| move |tick, _| (if tick % 30 == 0 { wait } else { 3 }, 0);
+        assert!(mean_rate(stalls(120)) < 0.1 * MOST);
+        assert!(mean_rate_at(Position::Behind, stalls(120)) > 0.98 * MOST);
+        assert!(mean_rate_at(Position::Behind, stalls(500)) < 0.1 * MOST);
+    }
+
+    #[test]
+    fn a_node_that_is_ahead_keeps_to_half_of_its_peak_until_it_is_level() {
+        let mut pace = Pace {
+            position: Position::Ahead,
+            peak_bytes_per_s: MOST,
+            bytes_per_s: MOST,
+            ..Pace::new(4)
+        };
+        for _ in 0..1000 {
+            let background_bytes = (pace.bytes_per_s().min(MOST) / 100.0) as u64;
+            pace.observe(
+                &Observation {
+                    elapsed: ms(10),
+                    background_bytes,
+                    requests: 4,
+                    ..Default::default()
+                },
+                24e6,
+            );
+            assert_eq!(pace.bytes_per_s(), MOST / 2.0);
+        }
+        pace.position = Position::Level;
+        assert!(pace.bytes_per_s() >= MOST);
+    }
+
+    /// The share of the time for which each of `nodes` is at a disk that takes `alone` for the smallest
+    /// transfer, while clients wait long.
+    fn share_of_time(nodes: f64, alone: Duration) -> f64 {
+        let (mut pace, mut share, mut shares) = (Pace::new(4), 1.0, 0.0);
+        for number in 0..10_000 {
+            let seen = Observation { requests: 1, long_waits: vec![ms(15)], ..Default::default() };
+            pace.observe(&seen, 24e6);
+            let others = (nodes - 1.0) * share * f64::from(number % 16) / 8.0;
+            let took = alone
+                .mul_f64((1.0 + others) * pace.transfer_bytes() as f64 / BYTES_AT_ONCE.start());
+            share =
+                took.div_duration_f64(took + pace.observe_transfer(pace.transfer_bytes(), took));
+            shares += share;
+        }
+        shares / 10_000.0
+    }
+
+    #[test]
+    fn nodes_that_share_a_disk_rest_but_one_with_a_slow_disk_of_its_own_does_not() {
+        assert!((0.2..0.5).contains(&share_of_time(10.0, Duration::from_micros(200))));
+        assert!(share_of_time(1.0, Duration::from_micros(200)) > 0.99);
+        assert!(share_of_time(1.0, ms(3)) > 0.9);
     }
 
     #[test]

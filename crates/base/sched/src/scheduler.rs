@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::metrics::Metrics;
-use crate::pace::{Observation, Pace, SLOW_WAIT};
+use crate::pace::{LONG_WAIT, Observation, Pace, Position};
 use crate::queue::{FairQueue, Ticket};
 use crate::{Class, Throttle};
 
@@ -44,8 +44,9 @@ struct State {
     has_observer: bool,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct ClassState {
+    ceiling: Throttle,
     needed_bytes_per_s: f64,
     asked_at: Option<Instant>,
 }
@@ -109,7 +110,7 @@ impl Scheduler {
     pub fn record_request(&self, wait: Duration) {
         let seen = &mut self.0.state.lock().seen;
         seen.requests += 1;
-        if wait > *SLOW_WAIT.start() && seen.long_waits.len() < MAX_LONG_WAITS {
+        if wait > LONG_WAIT && seen.long_waits.len() < MAX_LONG_WAITS {
             seen.long_waits.push(wait);
         }
     }
@@ -119,12 +120,19 @@ impl Scheduler {
         self.0.state.lock().classes[class as usize].needed_bytes_per_s = bytes_per_s;
     }
 
+    pub fn set_position(&self, position: Position) {
+        self.0.state.lock().pace.position = position;
+    }
+
     /// How much to take a turn for.
     pub fn block_bytes(&self) -> usize {
         self.0.state.lock().pace.block_bytes()
     }
 
     pub async fn turn(&self, class: Class, bytes: usize) -> Turn {
+        if let Some(start) = self.book_under_ceiling(class, bytes) {
+            sleep_until(start).await;
+        }
         let waiter = Arc::new(Notify::new());
         let ticket = self.join(class, bytes, waiter.clone());
         let mut turn = Turn { shared: self.0.clone(), ticket: Some(ticket) };
@@ -138,6 +146,13 @@ impl Scheduler {
         turn.ticket = None;
         self.0.metrics.bytes.get_or_create(&[("class", class.name())]).inc_by(bytes as u64);
         turn
+    }
+
+    /// When the turn may be asked for, if not at once.
+    fn book_under_ceiling(&self, class: Class, bytes: usize) -> Option<Instant> {
+        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        let most = class.most_bytes_per_s().filter(|_| state.pace.has_clients())?;
+        Some(state.classes[class as usize].ceiling.book(now, bytes, most)).filter(|at| *at > now)
     }
 
     fn join(&self, class: Class, bytes: usize, waiter: Arc<Notify>) -> Ticket {
@@ -211,7 +226,7 @@ impl Turn {
     ) -> Result<(), E> {
         self.parts(len).try_for_each(|part| {
             let (bytes, began) = (part.len(), Instant::now());
-            each(part).map(|()| self.record_transfer(bytes, began.elapsed()))
+            each(part).map(|()| std::thread::sleep(self.record_transfer(bytes, began.elapsed())))
         })
     }
 
@@ -222,9 +237,10 @@ impl Turn {
         (0..len.max(1)).step_by(step).map(move |start| start..len.min(start + step))
     }
 
-    pub fn record_transfer(&self, bytes: usize, took: Duration) {
+    /// Returns how long to rest.
+    pub fn record_transfer(&self, bytes: usize, took: Duration) -> Duration {
         self.shared.metrics.disk.inc_by(took.as_secs_f64());
-        self.shared.state.lock().pace.observe_transfer(bytes, took);
+        self.shared.state.lock().pace.observe_transfer(bytes, took)
     }
 }
 

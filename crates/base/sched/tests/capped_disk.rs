@@ -91,7 +91,7 @@ impl Node {
                 for part in turn.parts(bytes) {
                     let began = Instant::now();
                     self.transfer(direction, part.len() as f64).await;
-                    turn.record_transfer(part.len(), began.elapsed());
+                    sleep(turn.record_transfer(part.len(), began.elapsed())).await;
                 }
             }
             *self.swept_bytes.lock() += bytes as f64;
@@ -185,6 +185,12 @@ async fn rule_12_each_class_keeps_its_least_share_however_slow_clients_are() {
     for (share, least) in shares.iter().zip([48, 24, 24, 12, 12, 2]) {
         assert!((least..least + least / 5 + 1).contains(share), "{shares:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_12_beside_clients_a_rebuild_keeps_to_its_ceiling_however_quick_the_disk_is() {
+    let shares = shares(&Scheduler::default(), &[Class::Rebuild], Duration::ZERO).await;
+    assert!((60..=65).contains(&shares[0]), "{shares:?}");
 }
 
 #[tokio::test(start_paused = true)]

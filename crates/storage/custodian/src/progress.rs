@@ -6,7 +6,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use keyfall_member::Member;
-use keyfall_sched::Class;
+use keyfall_proto::view::Condition;
+use keyfall_sched::{Class, Position};
 use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -72,8 +73,8 @@ impl ProgressReports {
     fn publish(&self, member: &Member, bytes_per_s: u64) -> bool {
         let unfinished = self.unfinished.lock();
         let now = member.control_clock().unwrap_or_else(Timestamp::now);
-        let (margin, mut need, mut sweeps) =
-            (member.view().settings.job_deadline / 2, 0.0, Vec::new());
+        let view = member.view();
+        let (margin, mut need, mut sweeps) = (view.settings.job_deadline / 2, 0.0, Vec::new());
         for sweep in unfinished.values().filter_map(Weak::upgrade) {
             let (progress, orders) = (sweep.progress(), sweep.orders());
             if !sweep.steered.is_paused() {
@@ -89,6 +90,11 @@ impl ProgressReports {
         });
         sweeps.truncate(MAX_SWEEPS_SHOWN);
         let is_busy = !sweeps.is_empty();
+        member.scheduler().set_position(match view.condition(member.me()) {
+            Condition { ahead: true, .. } if is_busy => Position::Ahead,
+            Condition { behind: true, .. } if is_busy => Position::Behind,
+            _ => Position::Level,
+        });
         member.update_load(|load| {
             load.sweep_bytes_per_s = if is_busy { bytes_per_s } else { 0 };
             load.sweeps = sweeps;

@@ -183,6 +183,9 @@ pub struct Condition {
     pub barred: bool,
     /// Groups of which it lacks copies.
     pub groups_short: BTreeSet<GroupId>,
+    /// It would finish its sweeps well before the others, so it leaves its clients more room.
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub ahead: bool,
 }
 
 /// The nodes that hold the copies of some chunks.

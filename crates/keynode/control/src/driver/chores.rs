@@ -12,7 +12,7 @@ use keyfall_proto::lease::ClusterId;
 use keyfall_proto::operator::Order;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{FormatVersion, GroupEpoch, GroupId, NodeId, Timestamp};
+use keyfall_types::{GroupEpoch, GroupId, NodeId, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,7 +20,7 @@ use super::replica::Renewals;
 use super::restore::Staged;
 use super::service::Service;
 use crate::planner::{self, Ages};
-use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, Step, SurveyPurpose, Without};
+use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, SurveyPurpose, Without};
 
 const TICK: Duration = Duration::from_secs(1);
 const BEHIND_CHECK_EVERY: Duration = Duration::from_secs(3);
@@ -116,7 +116,7 @@ impl Service {
             repeat("deletions", || self.empty_tenants()),
             repeat("schedules", || self.keep_schedules()),
             repeat("placement", || self.plan(&planning)),
-            repeat("finish line", || self.mark_nodes_behind()),
+            repeat("finish line", || self.mark_positions()),
             repeat("pairs", || self.keep_pairs()),
             repeat("quotas", || self.enforce_quotas(&counts)),
             repeat("voters", || self.adjust_voters()),
@@ -182,15 +182,11 @@ impl Service {
         self.commit_key_change(&Order::by(CLUSTER_ACTOR), &to_rotate, &KeyOrder::Rotate).await
     }
 
-    async fn mark_nodes_behind(&self) -> ControlResult<()> {
+    async fn mark_positions(&self) -> ControlResult<()> {
         sleep(BEHIND_CHECK_EVERY).await;
         let (state, loads) = (self.replica.state(), self.loads.lock().clone());
-        let behind = planner::nodes_behind(&state, &loads);
-        let marked = state.view.conditions.iter().filter(|(_, condition)| condition.behind);
-        if state.format() < FormatVersion::V2 || marked.map(|(id, _)| id).eq(&behind) {
-            return Ok(());
-        }
-        self.commit(Command::Plan(vec![Step::SetBehind(behind)])).await
+        let steps = planner::finish_line_steps(&state, &loads);
+        if steps.is_empty() { Ok(()) } else { self.commit(Command::Plan(steps)).await }
     }
 
     async fn plan(&self, planning: &Mutex<Planning>) -> ControlResult<()> {

@@ -1,15 +1,18 @@
 //! A job ends with its slowest node, and the slowest nodes set every client's p99. So the others take
-//! what they can of those nodes' leaderships, chunk reads and new copies.
+//! what they can of those nodes' leaderships, chunk reads and new copies, and the fastest leave
+//! their clients more room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use keyfall_proto::control::NodeLoad;
-use keyfall_types::NodeId;
+use keyfall_proto::view::Condition;
+use keyfall_types::{FormatVersion, NodeId};
 
-use crate::state::State;
+use crate::state::{State, Step};
 
-/// How much longer than the median node one must need to count as behind, and to stay so.
+/// How much longer than the median node one must need to count as behind, and to stay so. To count as
+/// ahead, the median must need as much longer than it.
 const FALLS_BEHIND_AT: f64 = 1.3;
 const CATCHES_UP_AT: f64 = 1.1;
 /// Leaderships take a few seconds to move.
@@ -29,18 +32,50 @@ fn time_left(load: &NodeLoad) -> f64 {
     left as f64 / sweeps().map(|sweep| sweep.bytes_done).sum::<u64>().max(1) as f64
 }
 
-pub fn nodes_behind(state: &State, loads: &BTreeMap<NodeId, Arc<NodeLoad>>) -> BTreeSet<NodeId> {
+type Loads = BTreeMap<NodeId, Arc<NodeLoad>>;
+
+/// The fit nodes, from the slowest on.
+fn ranking<'a>(state: &State, loads: &'a Loads) -> Vec<(NodeId, &'a NodeLoad)> {
     let fit = state.storage_members().filter(|(id, _)| state.view.is_fit(*id));
     let mut nodes: Vec<_> = fit.filter_map(|(id, _)| Some((id, &**loads.get(&id)?))).collect();
     nodes.sort_by(|(_, a), (_, b)| time_left(b).total_cmp(&time_left(a)));
-    let median = nodes.get(nodes.len() / 2).map_or(0.0, |(_, load)| time_left(load));
+    nodes
+}
+
+/// Whether `slow` will finish well after `fast`, and not soon. A paused sweep has no rate, and never will.
+fn trails(slow: &NodeLoad, fast: &NodeLoad, was_marked: bool) -> bool {
+    let left: u64 = slow.sweeps.iter().map(|(_, sweep)| sweep.bytes_left).sum();
+    time_left(slow) > time_left(fast) * if was_marked { CATCHES_UP_AT } else { FALLS_BEHIND_AT }
+        && left.checked_div(slow.sweep_bytes_per_s).is_some_and(|s| s >= LEAST_SECONDS_LEFT)
+}
+
+/// Those that would change a mark.
+pub fn finish_line_steps(state: &State, loads: &Loads) -> Vec<Step> {
+    let differs = |nodes: &BTreeSet<NodeId>, is_marked: fn(&Condition) -> bool| {
+        !state.view.conditions.iter().filter(|(_, it)| is_marked(it)).map(|(id, _)| id).eq(nodes)
+    };
+    let behind = Some(nodes_behind(state, loads))
+        .filter(|nodes| state.format() >= FormatVersion::V2 && differs(nodes, |it| it.behind));
+    let ahead = Some(nodes_ahead(state, loads))
+        .filter(|nodes| state.format() >= FormatVersion::V3 && differs(nodes, |it| it.ahead));
+    behind.map(Step::SetBehind).into_iter().chain(ahead.map(Step::SetAhead)).collect()
+}
+
+/// Measured against the median, which this never slows, so the job ends no later.
+pub fn nodes_ahead(state: &State, loads: &Loads) -> BTreeSet<NodeId> {
+    let nodes = ranking(state, loads);
+    let ahead = nodes.iter().filter(|(id, load)| {
+        !load.sweeps.is_empty()
+            && trails(nodes[nodes.len() / 2].1, load, state.view.condition(*id).ahead)
+    });
+    ahead.map(|(id, _)| *id).collect()
+}
+
+pub fn nodes_behind(state: &State, loads: &Loads) -> BTreeSet<NodeId> {
+    let nodes = ranking(state, loads);
     let slowest = nodes.iter().take(nodes.len().div_ceil(NODES_PER_NODE_BEHIND));
     let behind = slowest.filter(|(id, load)| {
-        let limit = if state.view.condition(*id).behind { CATCHES_UP_AT } else { FALLS_BEHIND_AT };
-        let left: u64 = load.sweeps.iter().map(|(_, sweep)| sweep.bytes_left).sum();
-        // A node whose sweep is paused has no rate, and nothing to gain.
-        let seconds_left = left.checked_div(load.sweep_bytes_per_s).unwrap_or(0);
-        time_left(load) > median * limit && seconds_left >= LEAST_SECONDS_LEFT
+        trails(load, nodes[nodes.len() / 2].1, state.view.condition(*id).behind)
     });
     let mut behind: BTreeSet<_> = behind.map(|(id, _)| *id).collect();
     let waits = nodes.iter().map(|(id, load)| (load.foreground_p90_us, *id)).collect();

@@ -15,7 +15,7 @@ use keyfall_proto::view::MAJORITY;
 use keyfall_types::{FormatVersion, GroupId, NodeId};
 
 pub use balance::shares;
-pub use finish_line::nodes_behind;
+pub use finish_line::{finish_line_steps, nodes_ahead, nodes_behind};
 pub use new_groups::more_groups;
 pub use partners::partners;
 pub use ranges::place_range;

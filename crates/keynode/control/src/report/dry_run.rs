@@ -20,13 +20,14 @@ fn work(bytes: u64, copies: u64) -> u64 {
 }
 
 impl Reporter {
-    /// That of the fullest node, in the latest job that ran freely and was large enough to time.
+    /// The fullest node's work over the slowest node's time, in the latest job that ran freely and was
+    /// large enough to time.
     fn measured_work_per_s(&self) -> Option<u64> {
         let mut free = self.state.destructions.values().rev().filter(|facts| !facts.held_back);
         free.find_map(|facts| {
-            let reports = facts.reports.iter();
-            let (work, time) =
-                reports.map(|(_, r)| (work(r.totals.bytes, r.totals.copies), r.time)).max()?;
+            let reports = || facts.reports.iter().map(|(_, report)| report);
+            let work = reports().map(|it| work(it.totals.bytes, it.totals.copies)).max()?;
+            let time = reports().map(|it| it.time).max()?;
             (work >= LEAST_WORK_FOR_A_RATE).then(|| rate(work, time.since(facts.started_at)).max(1))
         })
     }

@@ -182,6 +182,9 @@ pub enum Step {
     SetBehind(std::collections::BTreeSet<NodeId>),
     #[serde(with = "keyfall_types::only_v3")]
     Pair(super::NextPairing),
+    /// The nodes that would finish them well before the others.
+    #[serde(with = "keyfall_types::only_v3")]
+    SetAhead(std::collections::BTreeSet<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

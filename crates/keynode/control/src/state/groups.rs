@@ -42,8 +42,9 @@ impl State {
                 }
             }
             Step::EvictSilent(node) => self.evict_silent(node),
-            Step::SetBehind(nodes) => self.set_behind(&nodes),
+            Step::SetBehind(nodes) => self.mark(&nodes, |condition| &mut condition.behind),
             Step::Pair(next) => self.pair_anew(next),
+            Step::SetAhead(nodes) => self.mark(&nodes, |condition| &mut condition.ahead),
         }
     }
 

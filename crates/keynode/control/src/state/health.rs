@@ -57,9 +57,13 @@ impl State {
         self.change_condition(id, |condition| condition.barred = barred);
     }
 
-    pub(super) fn set_behind(&mut self, behind: &BTreeSet<NodeId>) {
+    pub(super) fn mark(
+        &mut self,
+        marked: &BTreeSet<NodeId>,
+        flag: fn(&mut Condition) -> &mut bool,
+    ) {
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
-            self.change_condition(id, |condition| condition.behind = behind.contains(&id));
+            self.change_condition(id, |condition| *flag(condition) = marked.contains(&id));
         }
     }
 

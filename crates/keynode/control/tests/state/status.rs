@@ -1,17 +1,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_control::planner;
 use keyfall_control::report::Reporter;
 use keyfall_control::state::Command;
 use keyfall_proto::catalog::ObjectName;
-use keyfall_proto::control::{LackingChunk, NodeLoad, SweepProgress};
-use keyfall_proto::operator::{Phase, Steer, TenantStatus};
+use keyfall_proto::control::{LackingChunk, NodeLoad, SweepProgress, SweepTotals};
+use keyfall_proto::lease::CleanReport;
+use keyfall_proto::operator::{Holdings, Phase, Steer, TenantStatus};
 use keyfall_types::{ChunkId, NodeId};
 
 use crate::world::{KEY_NODES, TENANT, World, order};
 
 /// Ten seconds into the job, with each node's rate and progress.
 fn status(world: &World, sweeps: Vec<(u32, u64, SweepProgress)>) -> TenantStatus {
+    reporter(world, sweeps).tenant_status(TENANT)
+}
+
+fn reporter(world: &World, sweeps: Vec<(u32, u64, SweepProgress)>) -> Reporter {
     let loads = sweeps.into_iter().map(|(node, sweep_bytes_per_s, progress)| {
         let load =
             NodeLoad { sweep_bytes_per_s, sweeps: vec![(TENANT, progress)], ..NodeLoad::default() };
@@ -20,7 +26,6 @@ fn status(world: &World, sweeps: Vec<(u32, u64, SweepProgress)>) -> TenantStatus
     let (state, now) = (world.state.clone(), world.now.plus(Duration::from_secs(10)));
     let (silences, voters) = Default::default();
     Reporter { state, now, leader: NodeId(1), loads: loads.collect(), silences, voters }
-        .tenant_status(TENANT)
 }
 
 fn left(bytes_left: u64) -> SweepProgress {
@@ -43,6 +48,65 @@ fn the_slowest_node_sets_the_time_left_and_the_warning() {
     assert_eq!((&*early.nodes[0].node, early.seconds_left), ("node-13", Some(20)));
     assert!(!early.deadline_at_risk);
     assert!(status(&world, vec![(12, 1, left(1 << 20)), (13, 100, left(1))]).deadline_at_risk);
+}
+
+#[test]
+fn nodes_are_ahead_only_while_the_median_has_much_longer_to_go() {
+    let mut world = World::new(5);
+    let mut ahead = |bytes_left: [u64; 5]| {
+        let sweeps = (11..).zip(bytes_left).filter(|(_, bytes)| *bytes > 0);
+        let loads =
+            reporter(&world, sweeps.map(|(id, bytes)| (id, 10, left(bytes))).collect()).loads;
+        world.apply(Command::Plan(planner::finish_line_steps(&world.state, &loads))).unwrap();
+        assert_eq!(planner::finish_line_steps(&world.state, &loads), []);
+        Vec::from_iter((11..16).filter(|id| world.state.view.condition(NodeId(*id)).ahead))
+    };
+    assert_eq!(ahead([700, 850, 1000, 1000, 5000]), [11]);
+    assert_eq!(ahead([850, 850, 1000, 1000, 5000]), [11]);
+    assert_eq!(ahead([950, 850, 1000, 1000, 5000]), [0; 0]);
+    assert_eq!(ahead([10, 10, 90, 90, 5000]), [0; 0]);
+}
+
+#[test]
+fn f4_an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_copies() {
+    const GB: u64 = 1_000_000_000;
+    let mut world = World::new(3);
+    world.pass(Duration::from_secs(1));
+    // The slowest node is not the fullest.
+    let job = |world: &mut World, each: Duration| {
+        world.report_keys(&KEY_NODES);
+        for (id, bytes) in [(11, 12 * GB), (12, 3 * GB), (13, 6 * GB)] {
+            world.pass(each);
+            let totals = SweepTotals { bytes, copies: 0, key_calls: 0 };
+            world.renew(id, vec![CleanReport { totals, ..world.clean_report() }], None);
+        }
+        world.pass_surveys();
+        world.report_keys(&KEY_NODES);
+        assert!(world.state.jobs.is_empty());
+    };
+    let seconds = |world: &World, held: [(u64, u64); 3]| {
+        let holdings = (11..).zip(held).map(|(id, (bytes, copies))| {
+            (NodeId(id), Holdings { bytes, copies, free_bytes_needed: 0, free_bytes: 0 })
+        });
+        let report =
+            reporter(world, vec![]).dry_run(TENANT, Default::default(), holdings.collect());
+        report.estimated_seconds
+    };
+    let (uneven, tiny) = ([(12 * GB, 0), (3 * GB, 0), (6 * GB, 0)], [(GB, 3_000_000); 3]);
+    world.reprotect();
+    job(&mut world, Duration::from_secs(20));
+    assert!((60..=62).contains(&seconds(&world, uneven)), "{}", seconds(&world, uneven));
+    assert!(seconds(&world, tiny) > 120);
+
+    let steer = |world: &mut World, steer| {
+        world.apply(Command::Steer { order: order(), tenants: vec![TENANT], steer }).unwrap();
+    };
+    world.reprotect();
+    steer(&mut world, Steer::Limit(Some(GB / 100)));
+    assert_eq!(seconds(&world, uneven), 1200);
+    steer(&mut world, Steer::Limit(None));
+    job(&mut world, Duration::from_secs(400));
+    assert!((60..=62).contains(&seconds(&world, uneven)));
 }
 
 #[test]
