@@ -1,12 +1,11 @@
 //! What a new object's headers say about it, and how that is given back.
 
 use http::{HeaderMap, HeaderName, HeaderValue};
-use keyfall_member::Member;
 use keyfall_objects::{Attributes, Pairs};
 use s3s::{S3Result, s3_error};
 
 use super::convert::text_header;
-use super::{lock, tags};
+use super::{Caller, lock, tags};
 use crate::config::MAX_METADATA_BYTES;
 use crate::error::lacking;
 
@@ -21,13 +20,13 @@ pub(super) const DESCRIPTIVE: [&str; 6] = [
 const ENCRYPTION: &str = "x-amz-server-side-encryption";
 const KMS_KEY_ID: &str = "x-amz-server-side-encryption-aws-kms-key-id";
 
-pub(super) fn from_headers(headers: &HeaderMap, member: &Member) -> S3Result<Attributes> {
+pub(super) fn from_headers(headers: &HeaderMap, caller: &Caller) -> S3Result<Attributes> {
     check_encryption(headers)?;
     if text_header(headers, "x-amz-storage-class").is_some_and(|class| class != "STANDARD") {
         return Err(s3_error!(InvalidStorageClass, "The only storage class is STANDARD."));
     }
     let tags = text_header(headers, "x-amz-tagging").map(tags::from_header).transpose()?;
-    let lock = lock::from_headers(headers, member)?;
+    let lock = lock::from_headers(headers, caller)?;
     Ok(Attributes { headers: kept(headers)?, tags: tags.unwrap_or_default(), lock })
 }
 

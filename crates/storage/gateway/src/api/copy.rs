@@ -48,7 +48,7 @@ impl Caller {
         input: CopyObjectInput,
         headers: &HeaderMap,
     ) -> S3Result<Option<S3Response<CopyObjectOutput>>> {
-        let mut attributes = attributes::from_headers(headers, &self.backend.member)?;
+        let mut attributes = attributes::from_headers(headers, self)?;
         let replaces_metadata = replaces(headers, "x-amz-metadata-directive")?;
         let name = self.object(&input.bucket, &input.key);
         let source =

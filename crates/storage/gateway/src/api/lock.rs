@@ -1,7 +1,6 @@
 //! Object Lock: bucket defaults, retention and legal holds.
 
 use http::{HeaderMap, StatusCode};
-use keyfall_member::Member;
 use keyfall_objects::{
     Amendment, Changed, Clock, DefaultRetention, HomeChange, Lock, ObjectChange, Period, Refusal,
     Retention, RetentionMode, Wanted,
@@ -96,7 +95,7 @@ impl Caller {
             (None, None) => None,
             (Some(mode), Some(until)) => {
                 let mode = parse_mode(mode.as_str()).ok_or_else(malformed)?;
-                Some(retention_until(mode, convert::timestamp(until), &self.backend.member)?)
+                Some(retention_until(mode, convert::timestamp(until), &self)?)
             }
             _ => return Err(malformed()),
         };
@@ -163,7 +162,7 @@ impl Caller {
     }
 }
 
-pub(super) fn from_headers(headers: &HeaderMap, member: &Member) -> S3Result<Lock> {
+pub(super) fn from_headers(headers: &HeaderMap, caller: &Caller) -> S3Result<Lock> {
     let legal_hold = text_header(headers, LEGAL_HOLD).map(|status| {
         parse_hold(status)
             .ok_or_else(|| s3_error!(InvalidArgument, "{LEGAL_HOLD} must be ON or OFF."))
@@ -175,7 +174,7 @@ pub(super) fn from_headers(headers: &HeaderMap, member: &Member) -> S3Result<Loc
         (Some(mode), Some(until)) => {
             let (mode, until) =
                 parse_mode(mode).zip(crate::dates::parse_iso(until)).ok_or_else(invalid)?;
-            Some(retention_until(mode, until, member)?)
+            Some(retention_until(mode, until, caller)?)
         }
         _ => return Err(invalid()),
     };
@@ -192,12 +191,14 @@ pub(super) fn add_headers(headers: &mut HeaderMap, lock: Lock) {
     }
 }
 
-/// The request's signature has just shown that the client agrees with this node's clock.
-fn retention_until(mode: RetentionMode, until: Timestamp, member: &Member) -> S3Result<Retention> {
+/// A clock that is ahead would leave too little time until the date, so the signature's counts if it
+/// is earlier. That may be days old, and the steady clock bounds what this adds.
+fn retention_until(mode: RetentionMode, until: Timestamp, caller: &Caller) -> S3Result<Retention> {
     let past = || s3_error!(InvalidArgument, "The date to retain until must be in the future.");
-    let now = Timestamp::now();
-    let clock = Clock { now, retention_now: now, steady: member.steady_clock() };
-    (until > now).then(|| Retention::new(mode, until, clock)).ok_or_else(past)
+    let (own, steady) = (Timestamp::now(), caller.backend.member.steady_clock());
+    let now = own.min(caller.signed_at.max(steady.unwrap_or_default()));
+    let clock = Clock { now, retention_now: now, steady };
+    (until > own).then(|| Retention::new(mode, until, clock)).ok_or_else(past)
 }
 
 fn parse_default(asked: dto::DefaultRetention) -> S3Result<DefaultRetention> {

@@ -24,7 +24,7 @@ use keyfall_catalog::Warrant;
 use keyfall_objects::{BucketName, Found, Query, Refusal, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::{AccessKey, Rights};
-use keyfall_types::TenantId;
+use keyfall_types::{TenantId, Timestamp};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 
@@ -55,15 +55,24 @@ pub(crate) struct Caller {
     pub tenant: TenantId,
     pub rights: Rights,
     pub access_key: (String, AccessKey),
+    pub signed_at: Timestamp,
     /// The headers for which [`parses_header`] holds.
     pub withheld: HeaderMap,
     pub trailers: Trailers,
 }
 
 impl Caller {
-    pub fn new(backend: Arc<Backend>, id: &str, key: AccessKey) -> Self {
+    pub fn new(backend: Arc<Backend>, id: &str, key: AccessKey, signed_at: Timestamp) -> Self {
         let (tenant, rights, (withheld, trailers)) = (key.tenant, key.rights, Default::default());
-        Self { backend, tenant, rights, access_key: (id.into(), key), withheld, trailers }
+        Self {
+            backend,
+            tenant,
+            rights,
+            access_key: (id.into(), key),
+            signed_at,
+            withheld,
+            trailers,
+        }
     }
 
     /// A body may take any time, and the access key may have been revoked meanwhile.

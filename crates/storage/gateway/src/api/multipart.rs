@@ -36,7 +36,7 @@ impl Caller {
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
         let S3Request { input, headers, .. } = request;
-        let attributes = attributes::from_headers(&headers, &self.backend.member)?;
+        let attributes = attributes::from_headers(&headers, &self)?;
         let checksum = checksum_kind(&headers)?;
         let answer = attributes::encryption_headers(&attributes);
         // Starts with the time, so that a key's uploads are listed in the order they began.

@@ -56,7 +56,7 @@ impl Caller {
         let S3Request { input, headers, .. } = request;
         let offered = Offered::new(&headers, input.body)?;
         check_is_whole(&headers, offered.size)?;
-        let attributes = attributes::from_headers(&headers, &self.backend.member)?;
+        let attributes = attributes::from_headers(&headers, &self)?;
         if offered.size > MAX_CHUNK_BYTES as u64 {
             // Worth a call, to spare the client a long upload to no bucket.
             self.backend.home(&self.bucket(&input.bucket)).await?;

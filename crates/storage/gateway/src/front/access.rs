@@ -46,7 +46,7 @@ pub(super) async fn authenticate(
     let secret = uncontained(pin!(keys.secret(id))).await;
     let secret = secret.map_err(|error| unavailable("key service", error))?;
     let chain = claim.verify(head, parameters, &secret.0)?;
-    Ok((Caller::new(backend.clone(), id, key), chain))
+    Ok((Caller::new(backend.clone(), id, key, claim.signed_at), chain))
 }
 
 /// Runs once the signature holds, and before any of the body is read.

@@ -30,6 +30,8 @@ pub(super) struct Claim<'a> {
     pub access_key: &'a str,
     /// `DAY/REGION/s3/aws4_request`.
     scope: &'a str,
+    pub signed_at: Timestamp,
+    /// The same, as it is signed.
     time: String,
     signed_headers: Vec<&'a str>,
     payload: &'a str,
@@ -52,7 +54,7 @@ impl<'a> Claim<'a> {
             return Err(version_2());
         }
         let authorization = header(AUTHORIZATION.as_str()).filter(|text| !text.is_empty());
-        let (fields, time, payload) = match (authorization, parameter(SIGNATURE_PARAMETER)) {
+        let (fields, signed_at, payload) = match (authorization, parameter(SIGNATURE_PARAMETER)) {
             (None, None) => return Err(s3_error!(AccessDenied, "Requests must be signed.")),
             (Some(_), Some(_)) => {
                 return Err(s3_error!(InvalidArgument, "Sign a request only once."));
@@ -88,7 +90,7 @@ impl<'a> Claim<'a> {
             return Err(malformed());
         };
         let (access_key, scope) = credential.split_once('/').ok_or_else(malformed)?;
-        let time = dates::basic_iso(time);
+        let time = dates::basic_iso(signed_at);
         if !matches!(scope.split('/').collect::<Vec<_>>()[..], [day, _region, "s3", "aws4_request"] if time.get(..8) == Some(day))
         {
             return Err(malformed());
@@ -97,7 +99,7 @@ impl<'a> Claim<'a> {
         signed_headers.sort_unstable();
         signed_headers.dedup();
         check_coverage(head, &signed_headers)?;
-        Ok(Self { access_key, scope, time, signed_headers, payload, signature })
+        Ok(Self { access_key, scope, signed_at, time, signed_headers, payload, signature })
     }
 
     pub fn verify(&self, head: &Parts, parameters: &Parameters, secret: &str) -> S3Result<Chain> {

@@ -59,6 +59,32 @@ fn a7_a_jump_of_every_clock_ends_no_retention() {
 }
 
 #[test]
+fn a7_a_gateway_whose_clock_is_a_little_ahead_shortens_no_retention() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (object, node) = (name(LOCKED_BUCKET, "0"), scene.gateway());
+        let until = Timestamp::now().plus(Duration::from_secs(70));
+        let put = request(Method::PUT, &object)
+            .digested_body("")
+            .header("x-amz-object-lock-mode", "COMPLIANCE")
+            .header("x-amz-object-lock-retain-until-date", until.to_string());
+        let credentials = &scene.cluster.tenant(tenant()).credentials;
+        let by_the_right_time = jiff::Timestamp::from_millisecond(Timestamp::now().0 as i64);
+        let put = credentials.sign(put, "s3", by_the_right_time.unwrap()).unwrap();
+        set_clocks(&scene.cluster, true, 60_000);
+        let gateway = node.gateway.clone();
+        let answer = node.process.run(async move { gateway.handle(put).await }).await.unwrap();
+        let version = answer.headers()["x-amz-version-id"].to_str().ok();
+        let delete = || request(Method::DELETE, &object).version(version);
+        set_clocks(&scene.cluster, false, DAY_MS);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(send(&scene, delete()).await.err().and_then(|error| error.status()), Some(403));
+        sleep(Duration::from_secs(20)).await;
+        send(&scene, delete()).await.unwrap();
+    });
+}
+
+#[test]
 fn d20_clocks_that_are_behind_shorten_no_default_retention() {
     simulate(async {
         let scene = Scene::of(3).await;
