@@ -245,7 +245,7 @@ pub struct AskToMerge {
     pub right: RangeDescriptor,
 }
 
-/// Answered with the outcome of [`crate::machine::Order::Absorb`].
+/// Answered with the outcome of [`crate::machine::RangeOrder::Absorb`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Absorb {
     pub left: Target,

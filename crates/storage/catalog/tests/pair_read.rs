@@ -7,7 +7,7 @@
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
-use keyfall_catalog::machine::{Order, Permit, Range, Shape};
+use keyfall_catalog::machine::{Permit, Range, RangeOrder, Shape};
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::view::Pairing;
 use keyfall_types::{NodeId, RangeId, Revision};
@@ -108,7 +108,7 @@ impl Bounds {
         let mut at = Applied { shape: Range::new(range).shape, version: 0, is_split: false };
         for &(term, entry) in &world.log[..upto.into()] {
             let Entry::Permit(ordered_in, pairing) = entry else {
-                let change = Order::Weighed { excess_bytes: 0 };
+                let change = RangeOrder::Weighed { excess_bytes: 0 };
                 if at.shape.admits(term.into(), &change) || self.has(Flaw::WritesUnderForeignPermit)
                 {
                     at.version += u8::from(entry == Entry::Put);
@@ -122,7 +122,7 @@ impl Bounds {
                 term: ordered_in.into(),
                 pairing: Revision(since.into()),
             });
-            let order = Order::Permit((ordered_in.into(), permit));
+            let order = RangeOrder::Permit((ordered_in.into(), permit));
             if at.shape.admits(term.into(), &order) || self.has(Flaw::LatePermitCounts) {
                 at.shape.permit = permit;
             }

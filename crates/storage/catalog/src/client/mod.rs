@@ -191,10 +191,10 @@ fn reply_in(outcome: Outcome) -> Result<Reply, CatalogError> {
 }
 
 /// Chunks by position, then by their index in the caller's list.
-type Docket<'a> = BTreeMap<(Position, usize), &'a (ChunkRef, Owner)>;
+type Unjudged<'a> = BTreeMap<(Position, usize), &'a (ChunkRef, Owner)>;
 
-fn first<'a>(docket: &'a Docket<'_>) -> &'a Position {
-    &docket.first_key_value().expect("the docket is not empty").0.0
+fn first<'a>(unjudged: &'a Unjudged<'_>) -> &'a Position {
+    &unjudged.first_key_value().expect("some are unjudged").0.0
 }
 
 impl Client {
@@ -234,12 +234,15 @@ impl Client {
     }
 
     /// Has some chunks judged by the range that holds the first of them.
-    async fn judge_first(self: &Arc<Self>, docket: &Docket<'_>) -> Vec<((Position, usize), bool)> {
+    async fn judge_first(
+        self: &Arc<Self>,
+        unjudged: &Unjudged<'_>,
+    ) -> Vec<((Position, usize), bool)> {
         let mut attempts = 0;
         loop {
-            let route = self.route(first(docket)).await;
+            let route = self.route(first(unjudged)).await;
             let span = route.descriptor().span;
-            let (keys, chunks): (Vec<_>, Vec<_>) = (docket.iter().enumerate())
+            let (keys, chunks): (Vec<_>, Vec<_>) = (unjudged.iter().enumerate())
                 .take_while(|(nth, (key, _))| *nth == 0 || span.contains(&key.0))
                 .take(CHUNKS_PER_JUDGEMENT)
                 .map(|(_, (key, chunk))| (key.clone(), (*chunk).clone()))
@@ -253,7 +256,7 @@ impl Client {
                 return judged;
             }
             if has_moved {
-                self.look_up(&route, first(docket).clone());
+                self.look_up(&route, first(unjudged).clone());
             }
             pause(&mut attempts).await;
         }

@@ -14,7 +14,7 @@ mod tests;
 
 pub use database::Database;
 pub use replica::{Reader, Replica};
-pub use replicas::Replicas;
+pub use replicas::LocalReplicas;
 
 use std::io;
 

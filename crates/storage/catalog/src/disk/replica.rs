@@ -23,10 +23,10 @@ use tokio_util::sync::CancellationToken;
 use super::database::{Batch, View};
 use super::keys::{self, Abandoned, Shelf};
 use super::rows::{Overlay, ShelfRows};
-use super::{Replicas, damage, snapshot};
+use super::{LocalReplicas, damage, snapshot};
 use crate::machine::ledger::{self, Ledger};
 use crate::machine::merge::Offer;
-use crate::machine::{Child, Order, Range, Shape};
+use crate::machine::{Child, Range, RangeOrder, Shape};
 use crate::wire::{Progress, decode, encode};
 
 /// Waking another thread and being woken by it costs more than applying this much.
@@ -103,7 +103,7 @@ pub struct Replica(Arc<Inner>);
 
 struct Inner {
     id: RangeId,
-    home: Arc<Replicas>,
+    home: Arc<LocalReplicas>,
     /// Held while this replica writes to the database. The three locks are taken in this order,
     /// with the home's `births` after the first.
     writing: Mutex<()>,
@@ -121,7 +121,7 @@ pub struct Reader {
     pub(super) header: Arc<Header>,
     pub(super) view: View,
     overlay: Overlay,
-    pub(super) home: Arc<Replicas>,
+    pub(super) home: Arc<LocalReplicas>,
 }
 
 impl Reader {
@@ -166,7 +166,7 @@ impl Reader {
     }
 
     /// Floors that the range has committed for a gateway (rule 7): those of the latest
-    /// [`Order::Condemn`], or higher ones. They are never ahead of the rows.
+    /// [`RangeOrder::Condemn`], or higher ones. They are never ahead of the rows.
     pub async fn progress_of(
         &self,
         nodes: BTreeSet<NodeId>,
@@ -185,7 +185,11 @@ impl Reader {
 }
 
 impl Replica {
-    pub(super) fn new(home: Arc<Replicas>, id: RangeId, state: Option<(Header, Ledger)>) -> Self {
+    pub(super) fn new(
+        home: Arc<LocalReplicas>,
+        id: RangeId,
+        state: Option<(Header, Ledger)>,
+    ) -> Self {
         let (header, ledger) = state.unzip();
         Self(Arc::new(Inner {
             id,
@@ -322,7 +326,7 @@ impl Replica {
                 continue;
             }
             // This shelf may still hold an earlier life of the rows that come, or be losing them.
-            if matches!(&order, Order::Absorb(offer) if range.shape.takes(offer)) {
+            if matches!(&order, RangeOrder::Absorb(offer) if range.shape.takes(offer)) {
                 reshaped.abandoned.push(rows.move_to_fresh_shelf(&range.shape.descriptor.span));
             }
             let (outcomes, child) = range.apply(&mut rows, index, order);
@@ -425,7 +429,7 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn home(&self) -> &Arc<Replicas> {
+    pub(super) fn home(&self) -> &Arc<LocalReplicas> {
         &self.0.home
     }
 
@@ -443,7 +447,7 @@ pub(super) struct Reshaped {
 
 struct Work {
     /// With their indexes and terms.
-    orders: Vec<(u64, u64, Order)>,
+    orders: Vec<(u64, u64, RangeOrder)>,
     bytes: u64,
     applied: Applied,
 }
@@ -457,11 +461,12 @@ impl Machine for Replica {
     async fn apply(&self, entries: Vec<Entry>, applied: Applied) -> io::Result<Vec<Bytes>> {
         let home = &self.0.home;
         let bytes = entries.iter().map(|entry| entry.command.len() as u64).sum();
-        let decode = |entry: &Entry| Ok((entry.index, entry.term, Order::decode(&entry.command)?));
+        let decode =
+            |entry: &Entry| Ok((entry.index, entry.term, RangeOrder::decode(&entry.command)?));
         let orders: Vec<_> = home.watch_over(entries.iter().map(decode).collect())?;
-        let only_commits = orders
-            .iter()
-            .all(|(.., order)| matches!(order, Order::Commit { .. } | Order::Relayed { .. }));
+        let only_commits = orders.iter().all(|(.., order)| {
+            matches!(order, RangeOrder::Commit { .. } | RangeOrder::Relayed { .. })
+        });
         let (replica, work) = (self.clone(), Work { orders, bytes, applied });
         if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
             home.promptly(move || replica.apply_and_write(work)).await

@@ -24,7 +24,7 @@ use crate::machine::{Child, Range};
 
 const DELETES_PER_BATCH: usize = 1024;
 
-pub struct Replicas {
+pub struct LocalReplicas {
     pub(super) database: Database,
     /// How a split names this node among its child's founders.
     me: ReplicaId,
@@ -41,7 +41,7 @@ pub struct Replicas {
     closed: CancellationToken,
 }
 
-impl Replicas {
+impl LocalReplicas {
     /// Every replica, stored or later born, is announced on the returned channel.
     pub fn load(
         database: Database,
@@ -308,7 +308,7 @@ mod tests {
         let database = Database::open(RowsIn::Memory.open(&disk).unwrap(), disk, first);
         let founder = |node| ReplicaId::founder(NodeId(node), first);
         let (home, mut arrivals) =
-            Replicas::load(database.unwrap(), founder(1), Handle::current()).unwrap();
+            LocalReplicas::load(database.unwrap(), founder(1), Handle::current()).unwrap();
         let child = |id, founders| {
             let (span, voters) = (Span::everything(), Vec::new());
             let range = Range::new(RangeDescriptor {

@@ -8,7 +8,7 @@ use keyfall_raft::{Entry, Machine, ReplicaId};
 use keyfall_types::{Incarnation, NodeId, RangeId, TenantId, Timestamp};
 
 use super::*;
-use crate::machine::{Order, Split, Stamp};
+use crate::machine::{RangeOrder, Split, Stamp};
 use crate::store::{RowScan, RowStore, RowView, RowsIn, Writes};
 use crate::wire::{Commit, Progress, encode};
 
@@ -43,17 +43,20 @@ impl RowView for Unreadable {
     }
 }
 
-fn found(fails_reads: &Arc<AtomicBool>) -> (Arc<Replicas>, Replica) {
+fn found(fails_reads: &Arc<AtomicBool>) -> (Arc<LocalReplicas>, Replica) {
     let (disk, first) = (Arc::new(MemoryDisk::new(1 << 30)) as Arc<dyn Disk>, Incarnation::FIRST);
     let store = Unreliable(RowsIn::Memory.open(&disk).unwrap(), fails_reads.clone());
     found_in(Database::open(Box::new(store), disk, first).unwrap())
 }
 
-fn found_in(database: Database) -> (Arc<Replicas>, Replica) {
+fn found_in(database: Database) -> (Arc<LocalReplicas>, Replica) {
     let first = Incarnation::FIRST;
-    let (home, mut arrivals) =
-        Replicas::load(database, ReplicaId::founder(ME, first), tokio::runtime::Handle::current())
-            .unwrap();
+    let (home, mut arrivals) = LocalReplicas::load(
+        database,
+        ReplicaId::founder(ME, first),
+        tokio::runtime::Handle::current(),
+    )
+    .unwrap();
     let (span, voters) = (Span::everything(), vec![ME]);
     home.found(vec![RangeDescriptor {
         id: RangeId(1),
@@ -81,7 +84,7 @@ async fn install(replica: &Replica, bucket: BucketName, epoch: u64) {
 
 async fn try_install(replica: &Replica, bucket: BucketName, epoch: u64) -> io::Result<()> {
     let install = Command::Install { at: bucket.span("").start, bucket, state: state(epoch) };
-    let order = Order::Commit {
+    let order = RangeOrder::Commit {
         from: ME,
         progress: Progress { commit_floor: epoch, ..Progress::default() },
         stamp: Stamp { now: Timestamp(1), retention_now: Timestamp(1), steady: None },
@@ -223,7 +226,7 @@ async fn each_step_that_raft_or_control_relies_on_outlasts_a_power_cut() {
                     scatter: false,
                 };
                 let entry =
-                    Entry { index: 2, term: 1, command: Order::Split(split).encode().into() };
+                    Entry { index: 2, term: 1, command: RangeOrder::Split(split).encode().into() };
                 replica.apply(vec![entry], replica.applied()).await.unwrap();
             }
             Step::Supersede => replica.supersede(None, 100).await.unwrap(),

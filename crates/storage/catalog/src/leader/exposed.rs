@@ -10,7 +10,7 @@ use keyfall_types::{JobId, TenantId};
 use tokio::time::sleep;
 
 use crate::jittered;
-use crate::machine::Order;
+use crate::machine::RangeOrder;
 use crate::server::{Hosted, Server};
 use crate::wire::Declined;
 
@@ -54,7 +54,7 @@ async fn forget_once(
                 .scan_in_background(move |rows| exposed::outdated(rows, &span, newest))
                 .await?;
             if !keys.is_empty() {
-                hosted.commit(&Order::ForgetExposed((newest, keys))).await?;
+                hosted.commit(&RangeOrder::ForgetExposed((newest, keys))).await?;
             }
             unread = next.map(|start| Span { start, end });
         }

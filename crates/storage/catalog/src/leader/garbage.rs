@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use crate::disk::Reader;
 use crate::jittered;
-use crate::machine::Order;
+use crate::machine::RangeOrder;
 use crate::server::{Hosted, Server};
 use crate::wire::{AskProgress, Declined, Outcome, Progress};
 
@@ -108,7 +108,7 @@ async fn forget(
         return Ok(Vec::new());
     }
     let released = expired.iter().map(|extent| extent.owner.clone()).collect();
-    let order = Order::Condemn { floors: floors.into_iter().collect(), released };
+    let order = RangeOrder::Condemn { floors: floors.into_iter().collect(), released };
     let outcomes = hosted.commit(&order).await?;
     let condemned =
         expired.into_iter().zip(outcomes).filter(|(_, o)| matches!(o, Outcome::Done(_)));
@@ -146,7 +146,7 @@ pub async fn judge(
     if floors.is_empty() {
         return Ok(verdicts);
     }
-    let order = Order::Condemn { floors: floors.into_iter().collect(), released: Vec::new() };
+    let order = RangeOrder::Condemn { floors: floors.into_iter().collect(), released: Vec::new() };
     hosted.commit(&order).await?;
     // A write may have committed just before its floor rose, so the rows are read again.
     Ok(verdicts_of(hosted.current().await?, chunks).await?.0)

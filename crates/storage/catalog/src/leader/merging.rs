@@ -12,7 +12,7 @@ use keyfall_types::{Backoff, FormatVersion};
 use tokio::time::sleep;
 
 use crate::jittered;
-use crate::machine::Order;
+use crate::machine::RangeOrder;
 use crate::machine::merge::{MAX_MERGED_BYTES, Offer};
 use crate::server::{Hosted, Server};
 use crate::wire::{Absorb, AskToMerge, Declined, Outcome, RangeReply, Target};
@@ -45,7 +45,7 @@ pub async fn merge_when_small(server: &Server, hosted: &Hosted) -> Infallible {
             continue;
         };
         // Whatever the answer, it may have committed.
-        _ = hosted.commit(&Order::Freeze(left)).await;
+        _ = hosted.commit(&RangeOrder::Freeze(left)).await;
         see_offer_through(server, hosted).await;
     }
 }
@@ -74,7 +74,7 @@ async fn is_small(
     }
     let weighed = reader.scan_in_background(move |rows| weigh(rows, &span, limit)).await?;
     let Some(bytes) = weighed else { return Ok(false) };
-    hosted.commit(&Order::Weighed { excess_bytes: estimate - bytes }).await.map(|_| true)
+    hosted.commit(&RangeOrder::Weighed { excess_bytes: estimate - bytes }).await.map(|_| true)
 }
 
 /// `None` if the rows have more than `limit` bytes.
@@ -97,13 +97,13 @@ async fn see_offer_through(server: &Server, hosted: &Hosted) {
 /// `Some` if there is nothing to offer.
 async fn offer(server: &Server, hosted: &Hosted) -> Option<()> {
     // An entry behind any freeze that is still on its way.
-    hosted.commit(&Order::Weighed { excess_bytes: 0 }).await.ok()?;
+    hosted.commit(&RangeOrder::Weighed { excess_bytes: 0 }).await.ok()?;
     let Some(offer) = hosted.replica.offer().await.ok()? else { return Some(()) };
     let (right, frozen_for) = (&offer.shape.descriptor, offer.shape.frozen_for?);
     let outcomes =
         ask_left(server, right, |left| Absorb { left, offer: offer.clone().into() }).await?;
     if outcomes == [Outcome::Closed] {
-        hosted.commit(&Order::Thaw(frozen_for)).await.ok()?;
+        hosted.commit(&RangeOrder::Thaw(frozen_for)).await.ok()?;
     }
     None
 }
@@ -150,7 +150,7 @@ pub async fn absorb(
     hosted: &Hosted,
     offer: Box<Offer>,
 ) -> Result<Vec<Outcome>, Declined> {
-    let outcomes = hosted.commit(&Order::Absorb(offer)).await?;
+    let outcomes = hosted.commit(&RangeOrder::Absorb(offer)).await?;
     // Clients of the frozen range wait until control knows.
     if let (Some(range), [Outcome::Done(_)]) =
         (super::shaping::describe(server, hosted), &outcomes[..])

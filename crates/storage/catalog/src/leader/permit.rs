@@ -8,7 +8,7 @@ use keyfall_raft::RaftError;
 use tokio::sync::{Mutex, MutexGuard, watch};
 use tokio::time::sleep;
 
-use crate::machine::{Order, Permit};
+use crate::machine::{Permit, RangeOrder};
 use crate::server::{Hosted, Server};
 use crate::wire::{AwaitDeposed, Declined};
 
@@ -73,7 +73,7 @@ async fn renew(server: &Server, hosted: &Hosted) -> Result<Option<Permit>, Decli
     if (logged, hosted.permit.get()) != (wanted, wanted) {
         // A successor will look only at the last permit.
         let _ordering = hosted.permit.suspend().await;
-        hosted.propose(&Order::Permit((term, wanted))).await?;
+        hosted.propose(&RangeOrder::Permit((term, wanted))).await?;
         hosted.permit.in_force.send_replace(wanted);
     }
     Ok(wanted)

@@ -13,7 +13,7 @@ use super::cuts::{History, Weights};
 use super::voters::Placer;
 use super::{Leaders, balance};
 use crate::disk::Reader;
-use crate::machine::{Order, Split};
+use crate::machine::{RangeOrder, Split};
 use crate::server::{Hosted, Server};
 use crate::wire::Declined;
 
@@ -112,7 +112,7 @@ impl Shaper<'_> {
             reader.scan_in_background(move |rows| Weights::of(rows, &span, limit)).await?;
         let excess_bytes = estimate.saturating_sub(weights.bytes);
         if excess_bytes > 0 {
-            self.hosted.commit(&Order::Weighed { excess_bytes }).await?;
+            self.hosted.commit(&RangeOrder::Weighed { excess_bytes }).await?;
         }
         // Short of the limit, or the next scan would come too soon.
         if weights.bytes < limit / 4 * 3 {
@@ -136,14 +136,14 @@ impl Shaper<'_> {
         let Some(founders) = self.founders() else { return Ok(()) };
         let child = RangeId(rand::random_range(1 << 32..u64::MAX));
         let split = Split { at, child, founders, left_bytes, right_bytes, scatter };
-        self.hosted.commit(&Order::Split(split)).await?;
+        self.hosted.commit(&RangeOrder::Split(split)).await?;
         tracing::info!(range = %self.hosted.replica.id(), %child, by_load = scatter, "split a range");
         self.server.leaders.metrics.splits.inc();
         *self.history.lock() = History::default();
         self.hosted.meter.reset();
         self.placer.ask_soon();
         // Followers learn of a commit from the next entry, and the child has no voters until they do.
-        self.hosted.commit(&Order::Weighed { excess_bytes: 0 }).await?;
+        self.hosted.commit(&RangeOrder::Weighed { excess_bytes: 0 }).await?;
         Ok(())
     }
 

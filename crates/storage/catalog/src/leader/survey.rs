@@ -25,7 +25,7 @@ use tokio::time::sleep;
 
 use super::witnesses::find_lacking;
 use crate::disk::Reader;
-use crate::machine::Order;
+use crate::machine::RangeOrder;
 use crate::server::{Hosted, Server};
 use crate::wire::Declined;
 
@@ -159,7 +159,7 @@ impl Surveyor<'_> {
             self.hosted.replica.header().is_some_and(|at| at.shape.surveyed >= self.revision);
         let can_tell = self.server.member.view().format >= FormatVersion::V2;
         if self.survey.copies_needed > 0 && can_tell && !is_known {
-            self.hosted.commit(&Order::Surveying(self.revision)).await?;
+            self.hosted.commit(&RangeOrder::Surveying(self.revision)).await?;
         }
         Ok(())
     }

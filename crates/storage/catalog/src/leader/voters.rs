@@ -16,7 +16,7 @@ use keyfall_types::NodeId;
 use tokio::time::{Instant, timeout};
 
 use crate::jittered;
-use crate::machine::Order;
+use crate::machine::RangeOrder;
 use crate::server::{Hosted, Server};
 use crate::wire::Declined;
 
@@ -155,7 +155,7 @@ pub async fn report_leaving_voters(server: &Server, hosted: &Hosted) -> Result<(
         return Ok(());
     }
     // An entry behind any change that is still on its way.
-    hosted.commit(&Order::Weighed { excess_bytes: 0 }).await?;
+    hosted.commit(&RangeOrder::Weighed { excess_bytes: 0 }).await?;
     // In the middle of some changes, the descriptor still has the old voters.
     let range = super::shaping::describe(server, hosted).filter(|range| {
         let mut leaving = hosted.group.status().voters.into_iter().filter(is_leaving);

@@ -25,7 +25,7 @@ const NEIGHBOURS_KEPT: usize = 8;
 
 /// A log entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Order {
+pub enum RangeOrder {
     /// One outcome for each commit.
     Commit {
         from: NodeId,
@@ -44,7 +44,7 @@ pub enum Order {
     Weighed {
         excess_bytes: u64,
     },
-    /// What a follower passed on from several gateways, each applied as an `Order::Commit`.
+    /// What a follower passed on from several gateways, each applied as an `RangeOrder::Commit`.
     Relayed {
         stamp: Stamp,
         submissions: Vec<Submission>,
@@ -67,7 +67,7 @@ pub enum Order {
     Permit((u64, Option<Permit>)),
 }
 
-impl Order {
+impl RangeOrder {
     /// `stamp` has the leader's clocks. Retention goes by the gateway's, where that is earlier.
     pub fn of(mut submissions: Vec<Submission>, stamp: Stamp) -> Self {
         match submissions.len() {
@@ -84,7 +84,7 @@ impl Order {
     }
 }
 
-impl Format for Order {
+impl Format for RangeOrder {
     const MAGIC: [u8; 4] = *b"KFCO";
     const VERSION: u16 = 1;
 }
@@ -172,49 +172,51 @@ impl Range {
         &mut self,
         rows: &mut dyn RowsMut,
         index: u64,
-        order: Order,
+        order: RangeOrder,
     ) -> (Vec<Outcome>, Option<Child>) {
         let is_frozen = self.shape.is_frozen();
         let outcomes = match order {
-            Order::Commit { commits, .. } if is_frozen => vec![Outcome::Elsewhere; commits.len()],
-            Order::Commit { from, progress, stamp, commits } => {
+            RangeOrder::Commit { commits, .. } if is_frozen => {
+                vec![Outcome::Elsewhere; commits.len()]
+            }
+            RangeOrder::Commit { from, progress, stamp, commits } => {
                 let start = progress.start;
                 self.ledger.advance(from, progress);
                 commits.iter().map(|one| self.commit(rows, from, start, stamp, one)).collect()
             }
-            Order::Relayed { stamp, submissions } => (submissions.into_iter())
-                .flat_map(|one| self.apply(rows, index, Order::of_one(one, stamp)).0)
+            RangeOrder::Relayed { stamp, submissions } => (submissions.into_iter())
+                .flat_map(|one| self.apply(rows, index, RangeOrder::of_one(one, stamp)).0)
                 .collect(),
-            Order::Absorb(offer) => vec![self.absorb(rows, index, *offer)],
-            Order::Thaw(left) => {
+            RangeOrder::Absorb(offer) => vec![self.absorb(rows, index, *offer)],
+            RangeOrder::Thaw(left) => {
                 self.thaw(index, left);
                 Vec::new()
             }
             // A frozen range may thaw before the survey reads it.
-            Order::Surveying(revision) => {
+            RangeOrder::Surveying(revision) => {
                 self.shape.surveyed = self.shape.surveyed.max(revision);
                 Vec::new()
             }
-            Order::Permit((_, permit)) => {
+            RangeOrder::Permit((_, permit)) => {
                 self.shape.permit = permit;
                 Vec::new()
             }
             _ if is_frozen => Vec::new(),
-            Order::ForgetExposed((newest, keys)) => {
+            RangeOrder::ForgetExposed((newest, keys)) => {
                 let mine = keys.into_iter().map(Position).filter(|key| self.span().contains(key));
                 mine.for_each(|key| keyfall_objects::exposed::forget(rows, &key.0, newest));
                 Vec::new()
             }
-            Order::Freeze(left) => {
+            RangeOrder::Freeze(left) => {
                 self.freeze(index, left);
                 Vec::new()
             }
-            Order::Condemn { floors, released } => {
+            RangeOrder::Condemn { floors, released } => {
                 floors.into_iter().for_each(|(node, progress)| self.ledger.advance(node, progress));
                 released.iter().map(|owner| self.forget(rows, owner)).collect()
             }
-            Order::Split(split) => return (Vec::new(), self.split(rows, index, split)),
-            Order::Weighed { excess_bytes } => {
+            RangeOrder::Split(split) => return (Vec::new(), self.split(rows, index, split)),
+            RangeOrder::Weighed { excess_bytes } => {
                 self.shape.bytes = self.shape.bytes.saturating_sub(excess_bytes);
                 Vec::new()
             }

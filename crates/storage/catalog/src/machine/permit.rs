@@ -6,7 +6,7 @@
 use keyfall_types::{NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
-use super::{Order, Shape};
+use super::{RangeOrder, Shape};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Permit {
@@ -24,15 +24,15 @@ impl Shape {
 
     /// Whether an entry of `term` is applied. A leader may lose its term and win another while its
     /// order is on the way to the log, so only the entry can tell.
-    pub fn admits(&self, term: u64, order: &Order) -> bool {
+    pub fn admits(&self, term: u64, order: &RangeOrder) -> bool {
         match order {
-            Order::Permit((ordered_in, _)) => *ordered_in == term,
+            RangeOrder::Permit((ordered_in, _)) => *ordered_in == term,
             _ => self.foreign_permit(term).is_none(),
         }
     }
 }
 
-impl Order {
+impl RangeOrder {
     /// Whether another range may take writes to these rows before this leader knows of the commit.
     pub fn gives_rows_away(&self) -> bool {
         matches!(self, Self::Split(_) | Self::Freeze(_))

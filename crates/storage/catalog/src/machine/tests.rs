@@ -68,12 +68,14 @@ impl Whole {
             stored_as_of: Default::default(),
             warrant: None,
         }];
-        let order = Order::Commit { from: GATEWAY, progress, stamp, commits };
+        let order = RangeOrder::Commit { from: GATEWAY, progress, stamp, commits };
         self.0.apply(&mut self.1, 1, order).0.remove(0)
     }
 
     fn condemn(&mut self, floor: Progress, released: Vec<Owner>) -> Vec<Outcome> {
-        self.0.apply(&mut self.1, 1, Order::Condemn { floors: vec![(GATEWAY, floor)], released }).0
+        self.0
+            .apply(&mut self.1, 1, RangeOrder::Condemn { floors: vec![(GATEWAY, floor)], released })
+            .0
     }
 
     fn split(&mut self, key: &str) -> Option<Self> {
@@ -81,7 +83,7 @@ impl Whole {
         let founders = vec![ReplicaId::founder(NodeId(1), Incarnation::FIRST)];
         let (child, left_bytes, right_bytes, scatter) = (RangeId(2), 0, 0, false);
         let split = Split { at: at.clone(), child, founders, left_bytes, right_bytes, scatter };
-        let child = self.0.apply(&mut self.1, 5, Order::Split(split)).1?;
+        let child = self.0.apply(&mut self.1, 5, RangeOrder::Split(split)).1?;
         Some(Self(child.range, self.1.split_off(&at)))
     }
 
@@ -200,7 +202,8 @@ fn rule_9_relayed_commits_apply_in_order_and_once() {
         }],
     };
     let stamp = Stamp { now: Timestamp(1), retention_now: Timestamp(1), steady: None };
-    let order = Order::of(vec![submission("a", 0), submission("a", 1), submission("a", 0)], stamp);
+    let order =
+        RangeOrder::of(vec![submission("a", 0), submission("a", 1), submission("a", 0)], stamp);
     let outcomes = range.0.apply(&mut range.1, 1, order).0;
     assert!(outcomes[0] == outcomes[2] && outcomes[0] != outcomes[1]);
     assert_eq!(range.versions(), 2);
@@ -217,10 +220,10 @@ fn d9_replicas_that_format_1_gave_different_generations_decide_a_merge_alike() {
         left.0.change_voters(batch_end, &voters);
         (left, right)
     });
-    right.0.apply(&mut right.1, 2, Order::Freeze(leader.0.shape.target_as_of(9)));
+    right.0.apply(&mut right.1, 2, RangeOrder::Freeze(leader.0.shape.target_as_of(9)));
     let offer = Offer::of(right.0.shape.clone(), &right.0.ledger, &right.1);
     for left in [&mut leader, &mut follower] {
-        left.0.apply(&mut left.1, 10, Order::Absorb(offer.clone().into()));
+        left.0.apply(&mut left.1, 10, RangeOrder::Absorb(offer.clone().into()));
         assert_eq!((left.versions(), left.0.span()), (1, &Span::everything()));
     }
     assert_eq!(leader.0, follower.0);
@@ -229,7 +232,9 @@ fn d9_replicas_that_format_1_gave_different_generations_decide_a_merge_alike() {
 #[test]
 fn d13_a_survey_that_is_announced_just_before_a_thaw_still_stops_older_writes() {
     let (mut range, left) = (Whole::new(), Target { range: RangeId(7), generation: 1 });
-    for order in [Order::Freeze(left), Order::Surveying(Revision(5)), Order::Thaw(left)] {
+    for order in
+        [RangeOrder::Freeze(left), RangeOrder::Surveying(Revision(5)), RangeOrder::Thaw(left)]
+    {
         range.0.apply(&mut range.1, 2, order);
     }
     let outcome = range.commit(progress(1, 0, 0), 0, &put(owner("a", 0)));

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::relay::{relay, relay_judgement};
 use super::{Hosted, Server, space};
 use crate::leader;
-use crate::machine::{Order, Stamp};
+use crate::machine::{RangeOrder, Stamp};
 use crate::wire::{
     Absorb, AskLeaderLoad, AskMembership, AskToMerge, AwaitDeposed, Declined, Hint, Judge, Outcome,
     RangeReply, Read, ShortOfSpace, Spread, Submission, Target, Write, decode, encode,
@@ -249,7 +249,7 @@ async fn commit(
     let stamp = Stamp { now: Timestamp::now(), retention_now, steady };
     let kept = keep_warranted(&member.view(), &mut call.submissions);
     // A follower tries too, which makes it check on its leader.
-    match (hosted.commit(&Order::of(call.submissions, stamp)).await, spare) {
+    match (hosted.commit(&RangeOrder::of(call.submissions, stamp)).await, spare) {
         (Err(Declined::Raft(RaftError::NotLeader { leader: Some(_) })), Some(submissions)) => {
             let relayed = submissions.into_iter().map(|one| relay(server, hosted, one));
             Ok(try_join_all(relayed).await?.concat())

@@ -32,9 +32,9 @@ use tokio_util::task::TaskTracker;
 
 use self::load::Meter;
 pub use self::space::can_take_entries;
-use crate::disk::{self, Database, Reader, Replica, Replicas};
+use crate::disk::{self, Database, LocalReplicas, Reader, Replica};
 use crate::leader::{self, HeldPermit, Leaders};
-use crate::machine::Order;
+use crate::machine::RangeOrder;
 use crate::store::{Moving, RowsIn};
 use crate::wire::{Declined, Outcome, Submission, decode};
 
@@ -46,7 +46,7 @@ const SUCCESSION_WAIT: Duration = Duration::from_secs(1);
 /// The server side of the catalog on one storage node.
 pub struct Ranges {
     server: Arc<Server>,
-    replicas: Arc<Replicas>,
+    replicas: Arc<LocalReplicas>,
     _stop_on_drop: DropGuard,
 }
 
@@ -188,7 +188,7 @@ async fn distrust_disk(member: &Member, data_dir: &Arc<dyn Disk>) {
 }
 
 /// The folder for the Raft log, the rows, and the replicas.
-type Opened = (Arc<dyn Disk>, Moving, Arc<Replicas>, mpsc::UnboundedReceiver<Replica>);
+type Opened = (Arc<dyn Disk>, Moving, Arc<LocalReplicas>, mpsc::UnboundedReceiver<Replica>);
 
 fn open_replicas(
     member: &Member,
@@ -206,12 +206,12 @@ fn open_replicas(
     let database = Database::open(Box::new(rows.clone()), data_dir, member.incarnation())?;
     let log = folder.folder("raft")?;
     let me = ReplicaId::founder(member.me(), member.incarnation());
-    let (replicas, arrivals) = Replicas::load(database, me, runtime)?;
+    let (replicas, arrivals) = LocalReplicas::load(database, me, runtime)?;
     Ok((log, rows, replicas, arrivals))
 }
 
 /// Called once the log exists, so that ranges with no log always mean that it was lost.
-fn found_ranges(member: &Member, replicas: &Arc<Replicas>) -> io::Result<()> {
+fn found_ranges(member: &Member, replicas: &Arc<LocalReplicas>) -> io::Result<()> {
     // A later incarnation has forgotten its votes, so it may only join as a new replica (rule 11).
     if member.incarnation() != Incarnation::FIRST {
         return Ok(());
@@ -221,7 +221,7 @@ fn found_ranges(member: &Member, replicas: &Arc<Replicas>) -> io::Result<()> {
     replicas.found(mine.cloned().collect())
 }
 
-struct Opener(Arc<Replicas>);
+struct Opener(Arc<LocalReplicas>);
 
 #[async_trait]
 impl Factory for Opener {
@@ -287,7 +287,7 @@ impl Hosted {
         self.group.is_leader().then_some(()).ok_or(RaftError::NotLeader { leader: None })
     }
 
-    pub async fn commit(&self, order: &Order) -> Result<Vec<Outcome>, Declined> {
+    pub async fn commit(&self, order: &RangeOrder) -> Result<Vec<Outcome>, Declined> {
         self.await_succession().await;
         let _ordering =
             if order.gives_rows_away() { Some(self.permit.suspend().await) } else { None };
@@ -295,7 +295,7 @@ impl Hosted {
     }
 
     /// Only a permit goes to the log this way, and not through [`Self::commit`].
-    pub async fn propose(&self, order: &Order) -> Result<Vec<Outcome>, Declined> {
+    pub async fn propose(&self, order: &RangeOrder) -> Result<Vec<Outcome>, Declined> {
         let reply = self.group.propose(order.encode().into()).await?;
         let outcomes: Option<_> = decode(&reply).map_err(io::Error::other)?;
         Ok(outcomes.ok_or(RaftError::Busy)?)
