@@ -50,10 +50,13 @@ const BYTES_AT_ONCE: RangeInclusive<f64> = 262_144.0..=4_194_304.0;
 /// one request in a hundred waits long.
 const TRANSFER_TAKES: RangeInclusive<Duration> = ms(1)..=ms(5);
 pub const LONG_WAIT: Duration = ms(10);
-/// A transfer that takes no longer than this many times the quickest of late has met no long queue.
-const TRANSFER_TAKES_QUICKEST: u32 = 3;
-/// Where even the smallest transfers queue up, as on a shared disk, each is followed by a rest.
+/// On a shared machine all those times are at one disk, behind every node's transfers. So these may
+/// take only twice the quickest, or this long, and else are followed by rests. A node with a disk of
+/// its own never rests: it would take its host's delays for a queue.
+const SHARED_TRANSFER_TAKES: Duration = Duration::from_micros(400);
 const LEAST_SHARE_OF_TIME: f64 = 1.0 / 8.0;
+/// Leaves room for the least shares.
+const LONGEST_REST: Duration = ms(3);
 const TRANSFER_TAKES_WITHOUT_CLIENTS: Duration = ms(20);
 /// Or a disk whose cap allows bursts would be asked for all of one at once.
 const BLOCKS_PER_S: f64 = 120.0;
@@ -94,6 +97,7 @@ pub struct Harm {
 pub struct Pace {
     cores: usize,
     pub position: Position,
+    pub shares_machine: bool,
     bytes_per_s: f64,
     mean_bytes_per_s: f64,
     /// The highest mean so far.
@@ -116,6 +120,7 @@ impl Pace {
         Self {
             cores,
             position: Position::Level,
+            shares_machine: false,
             bytes_per_s: FIRST_BYTES_PER_S,
             mean_bytes_per_s: 0.0,
             peak_bytes_per_s: FIRST_BYTES_PER_S,
@@ -169,20 +174,19 @@ impl Pace {
         if (bytes as f64) < 1.5 * smallest {
             self.quickest_transfer = self.quickest_transfer.mul_f64(1.0001).min(took);
         }
-        let (limit, least_share) = match self.position {
-            _ if !self.has_clients() => (TRANSFER_TAKES_WITHOUT_CLIENTS, 1.0),
-            Position::Behind => (*TRANSFER_TAKES.end(), 1.0),
-            _ if took <= self.quickest_transfer * TRANSFER_TAKES_QUICKEST
-                && self.transfer_bytes < smallest =>
-            {
-                (took, LEAST_SHARE_OF_TIME)
-            }
-            _ => (self.transfer_takes, LEAST_SHARE_OF_TIME),
+        let (limit, least_share) = if !self.has_clients() {
+            (TRANSFER_TAKES_WITHOUT_CLIENTS, 1.0)
+        } else if self.shares_machine {
+            (SHARED_TRANSFER_TAKES.max(2 * self.quickest_transfer), LEAST_SHARE_OF_TIME)
+        } else if self.position == Position::Behind {
+            (*TRANSFER_TAKES.end(), 1.0)
+        } else {
+            (self.transfer_takes, 1.0)
         };
         // Settles where three in four are quick enough, whatever the slowest take.
         let bytes = self.transfer_bytes * if took <= limit { 1.05 } else { 0.86 };
         self.transfer_bytes = bytes.clamp(smallest * least_share, largest);
-        took.min(*TRANSFER_TAKES.end()).mul_f64((smallest / self.transfer_bytes - 1.0).max(0.0))
+        took.mul_f64((smallest / self.transfer_bytes - 1.0).max(0.0)).min(LONGEST_REST)
     }
 
     /// The rate stays at `least_bytes_per_s` or above.
@@ -358,8 +362,8 @@ mod tests {
 
     /// The share of the time for which each of `nodes` is at a disk that takes `alone` for the smallest
     /// transfer, while clients wait long.
-    fn share_of_time(nodes: f64, alone: Duration) -> f64 {
-        let (mut pace, mut share, mut shares) = (Pace::new(4), 1.0, 0.0);
+    fn share_of_time(shares_machine: bool, nodes: f64, alone: Duration) -> f64 {
+        let (mut pace, mut share, mut shares) = (Pace { shares_machine, ..Pace::new(4) }, 1.0, 0.0);
         for number in 0..10_000 {
             let seen = Observation { requests: 1, long_waits: vec![ms(15)], ..Default::default() };
             pace.observe(&seen, 24e6);
@@ -374,10 +378,11 @@ mod tests {
     }
 
     #[test]
-    fn nodes_that_share_a_disk_rest_but_one_with_a_slow_disk_of_its_own_does_not() {
-        assert!((0.2..0.5).contains(&share_of_time(10.0, Duration::from_micros(200))));
-        assert!(share_of_time(1.0, Duration::from_micros(200)) > 0.99);
-        assert!(share_of_time(1.0, ms(3)) > 0.9);
+    fn nodes_rest_only_if_they_share_a_machine_and_queue_up_at_its_disk() {
+        let quick = Duration::from_micros(200);
+        assert!((0.1..0.25).contains(&share_of_time(true, 10.0, quick)));
+        assert!(share_of_time(false, 10.0, quick) > 0.99);
+        assert!([quick, ms(3)].iter().all(|alone| share_of_time(true, 1.0, *alone) > 0.9));
     }
 
     #[test]

@@ -120,8 +120,9 @@ impl Scheduler {
         self.0.state.lock().classes[class as usize].needed_bytes_per_s = bytes_per_s;
     }
 
-    pub fn set_position(&self, position: Position) {
-        self.0.state.lock().pace.position = position;
+    pub fn set_position(&self, position: Position, shares_machine: bool) {
+        let pace = &mut self.0.state.lock().pace;
+        (pace.position, pace.shares_machine) = (position, shares_machine);
     }
 
     /// How much to take a turn for.

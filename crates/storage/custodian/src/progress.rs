@@ -6,9 +6,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use keyfall_member::Member;
-use keyfall_proto::view::Condition;
+use keyfall_proto::view::{ClusterView, Condition};
 use keyfall_sched::{Class, Position};
-use keyfall_types::{TenantId, Timestamp};
+use keyfall_types::{NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Notify;
@@ -28,6 +28,13 @@ pub struct ProgressReports {
     unfinished: Mutex<BTreeMap<TenantId, Weak<Sweep>>>,
     changed: Notify,
     pub swept_bytes: Counter,
+}
+
+/// Whether another node is reached at the same host.
+fn shares_machine(view: &ClusterView, me: NodeId) -> bool {
+    let host_of = |id| Some(view.nodes.get(id)?.address.rsplit_once(':')?.0);
+    let mut others = view.nodes.keys().filter(|id| **id != me && view.is_up(**id));
+    host_of(&me).is_some_and(|mine| others.any(|id| host_of(id) == Some(mine)))
 }
 
 impl ProgressReports {
@@ -90,11 +97,12 @@ impl ProgressReports {
         });
         sweeps.truncate(MAX_SWEEPS_SHOWN);
         let is_busy = !sweeps.is_empty();
-        member.scheduler().set_position(match view.condition(member.me()) {
+        let position = match view.condition(member.me()) {
             Condition { ahead: true, .. } if is_busy => Position::Ahead,
             Condition { behind: true, .. } if is_busy => Position::Behind,
             _ => Position::Level,
-        });
+        };
+        member.scheduler().set_position(position, shares_machine(&view, member.me()));
         member.update_load(|load| {
             load.sweep_bytes_per_s = if is_busy { bytes_per_s } else { 0 };
             load.sweeps = sweeps;
