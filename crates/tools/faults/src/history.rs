@@ -43,6 +43,9 @@ impl fmt::Debug for Tag {
     }
 }
 
+/// Starts every recorded name, and is the metadata of every PUT. It must be sealed on the disks.
+pub const NAME_MARKER: &str = "faults-secret";
+
 /// An object's name. Each slot of time has its own keys, which keeps every key's history short.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key {
@@ -55,7 +58,7 @@ pub struct Key {
 
 impl Key {
     pub fn name(self) -> String {
-        format!("{:08x}/{:08x}", self.slot, self.index)
+        format!("{NAME_MARKER}/{:08x}/{:08x}", self.slot, self.index)
     }
 }
 

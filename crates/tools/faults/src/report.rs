@@ -37,6 +37,8 @@ pub enum Problem {
     /// An access key worked after its revocation, or beyond its rights or its tenant.
     AccessAllowed,
     PlaintextOnDisk,
+    /// A storage node's files show an object's name or metadata.
+    NamesOnDisk,
     /// Overwritten data still fills the disks.
     GarbageKept,
     /// A certificate or the audit is missing or does not verify.

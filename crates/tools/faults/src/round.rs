@@ -251,6 +251,7 @@ impl Round {
             destroyed.check_audit(context).await;
             overwritten.check_disks(context).await;
             watch::copies::count(context).await;
+            watch::sealed::check(context).await;
             let ranges =
                 context.eventually("`status`", async || context.cluster.range_count().await);
             context.tally("splits", ranges.await?.saturating_sub(ranges_at_first));

@@ -6,7 +6,7 @@ use keyfall_s3_client::{Error, Meta, Method, Request};
 use super::body;
 use super::calls::Session;
 use super::memory::OpenUpload;
-use crate::history::{Answer, Call, Condition, Key, Tag, WriteMethod};
+use crate::history::{Answer, Call, Condition, Key, NAME_MARKER, Tag, WriteMethod};
 
 pub enum Guard {
     None,
@@ -19,6 +19,7 @@ impl Session {
     pub async fn put(&self, key: Key, body: Bytes, held: bool, guard: Guard) -> Option<Answer> {
         let (client, bucket, name) = self.address(key);
         let (etag, request) = (body::etag(&body, false), Request::new(Method::PUT, &bucket, &name));
+        let request = request.header("x-amz-meta-note", NAME_MARKER);
         let request = if held { request.held().checksummed_body(body) } else { request.body(body) };
         let (request, only_if) = match guard {
             Guard::None => (request, None),

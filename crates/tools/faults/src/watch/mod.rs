@@ -10,6 +10,7 @@ mod members;
 mod retention;
 mod rotation;
 mod schedule;
+pub mod sealed;
 
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ pub async fn run(context: &Context<'_>, stop: &CancellationToken) -> Overwritten
         garbage::overwrite(context),
         key_states::watch(context, stop),
         retention::watch(context, stop),
+        sealed::watch(context, stop),
         unless_stuck(context, "access keys", access::watch(context, stop)),
         unless_stuck(context, "buckets", buckets::watch(context, stop)),
         unless_stuck(context, "large objects", large::watch(context, stop)),
