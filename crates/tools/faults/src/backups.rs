@@ -155,6 +155,7 @@ async fn try_first_backup(context: &Context<'_>, newest: &Backup<'_>) -> Result<
         context.note(format!("the first backup was refused: {error:#}"));
         return Ok(());
     }
+    context.eventually("the old control", async || find_leader(context).await).await?;
     let line = format!("reprotect {} --again --yes", LOADED_TENANTS[0]);
     let certifies = async {
         while cli.run(&line).await.is_err() {
@@ -173,6 +174,19 @@ async fn try_first_backup(context: &Context<'_>, newest: &Backup<'_>) -> Result<
     ensure!(lost.is_empty(), "an old control erased {lost:?} from a newer backup: {refreshed:?}");
     context.tally("restores of an old backup", 1);
     Ok(())
+}
+
+/// A backup waits for all its voters. If one has been replaced since, `status` names the way out.
+async fn find_leader(context: &Context<'_>) -> Result<()> {
+    let (cluster, voters) = (context.cluster, context.cluster.nodes_of(Role::Key));
+    let status = execute(&mut cluster.cli.command("status")).await?;
+    let voters_ever = cluster.nodes_ever().into_iter().filter(|node| node.role == Role::Key);
+    let advice = format!("node skip-recovery {}", voters[0].name);
+    if voters_ever.count() > voters.len() && status.printed().contains(&advice) {
+        cluster.cli.run(&format!("{advice} --yes")).await?;
+        context.tally("restores past a retired voter", 1);
+    }
+    status.success().map(drop)
 }
 
 fn any_voter(context: &Context<'_>) -> Result<Node> {
