@@ -5,19 +5,20 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use keyfall_disk::{Disk, Queue};
 use keyfall_member::Member;
-use keyfall_net::Net;
+use keyfall_net::{Net, RpcError};
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{Backoff, NodeId};
+use keyfall_types::{Backoff, FormatVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
 use crate::copy::{CANNOT_GROW, CHAIN_SUFFIX, ChainCopy};
 use crate::frame::Tip;
-use crate::peers::{Answer, Append, ReadPiece, ask, gather_tips};
+use crate::peers::{Answer, Append, HasUnread, ReadPiece, ask, gather_tips};
 use crate::reserve::check_room;
 
 pub(crate) const FOLDER: &str = "audit";
@@ -159,6 +160,19 @@ impl Library {
         let others = view.key_nodes().map(|(id, _)| id);
         let peers: Vec<_> =
             others.filter(|id| *id != self.net.me() && !self.net.is_silent(*id)).collect();
+        // Before the tips, since a copy may be read in between. An earlier release cannot say.
+        let may_be_earlier = view.format < FormatVersion::V3;
+        let tells_all = join_all(
+            peers
+                .iter()
+                .map(|&peer| async move {
+                    let reply = self.net.call(peer, HasUnread, TIPS_TIMEOUT).await;
+                    (reply == Ok(false) || may_be_earlier && reply == Err(RpcError::NotServed))
+                        .then_some(peer)
+                })
+                .collect::<Vec<_>>(),
+        )
+        .await;
         let mut answers = gather_tips(&self.net, peers, TIPS_TIMEOUT).await;
         for tips in answers.values_mut() {
             tips.retain(|chain, tip| !view.has_archived(chain, tip.entries));
@@ -182,7 +196,8 @@ impl Library {
             }
         }
         let own = self.tips();
-        for voter in view.key_voters().filter(|_| is_voter) {
+        for voter in view.key_voters().filter(|voter| is_voter && tells_all.contains(&Some(*voter)))
+        {
             let has = |(chain, tip): (&String, &Tip)| {
                 own.get(chain).is_some_and(|own| own.bytes >= tip.bytes)
             };

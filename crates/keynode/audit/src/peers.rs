@@ -27,6 +27,10 @@ pub(crate) struct Append {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Tips;
 
+/// Is there a copy that you could not read, and whose tip you therefore leave out?
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HasUnread;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadPiece {
     pub chain: String,
@@ -48,6 +52,7 @@ pub(crate) struct CheckCopies {
 requests! {
     Append => Answer<u64>, "audit.append", Foreground, [Key];
     Tips => Answer<BTreeMap<String, Tip>>, "audit.tips", Foreground, [Key];
+    HasUnread => bool, "audit.has-unread", Foreground, [Key];
     ReadPiece => Answer<Bytes>, "audit.read", Background, [Key];
     FromCopies<ListAudit> => Answer<AuditPage>, "audit.list-copies", Background, [Key];
     FromCopies<NewestAudit> => Answer<Vec<AuditLine>>, "audit.newest-copies", Background, [Key];
