@@ -64,18 +64,18 @@ impl KeyPlace<'_> {
 pub struct BackedUp {
     /// Live keys that neither the node nor the backup has.
     pub lacking: Vec<KeyName>,
-    /// Whether the backup has a live key that the node lacks.
-    pub has_more: bool,
     /// Files of destroyed keys, which are gone from the backup.
     pub erased: usize,
 }
 
-/// Makes the backup key only for a folder that has no keys yet.
+/// Makes the backup key only for a folder that has no keys yet. One that `may_be_newer` than control
+/// is refused if it has a key that the node lacks, since it may be all that is left of that key.
 pub async fn back_up_keys(
     node: KeyPlace<'_>,
     backup: KeyPlace<'_>,
     live: &[KeyName],
     destroyed: &BTreeSet<Fingerprint>,
+    may_be_newer: bool,
 ) -> io::Result<BackedUp> {
     let mut theirs = node.read().await?;
     let sealing_key = RootKeyFile::at(backup.sealing_key)?;
@@ -94,7 +94,17 @@ pub async fn back_up_keys(
         loaded => Arc::new(loaded?),
     };
     let ours = backup.check_opened(read(&files, roots.clone(), Reading::Synced).await?)?;
-    let has_more = live.iter().any(|name| ours.contains_key(name) && !theirs.contains_key(name));
+    let is_only_here =
+        |name: &&KeyName| !theirs.contains_key(name) && !destroyed.contains(&name.fingerprint);
+    if let Some(KeyName { fingerprint, .. }) =
+        ours.keys().find(is_only_here).filter(|_| may_be_newer)
+    {
+        return Err(io::Error::other(format!(
+            "{} has the key {fingerprint}, which this node lacks, so control is older than that backup. It \
+             is unchanged; restore from it, or give another folder",
+            backup.dir.display()
+        )));
+    }
     let (mut new, mut lacking) = (Vec::new(), Vec::new());
     for name in live.iter().filter(|name| !ours.contains_key(name)) {
         match theirs.remove_entry(name) {
@@ -106,7 +116,7 @@ pub async fn back_up_keys(
     dead.retain(|file| destroyed.contains(&file.key.fingerprint));
     let erased = dead.len();
     files.erase(dead).await?.check()?;
-    Ok(BackedUp { lacking, has_more, erased })
+    Ok(BackedUp { lacking, erased })
 }
 
 #[derive(Debug)]

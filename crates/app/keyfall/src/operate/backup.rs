@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use keyfall_admin::bodies::{BeginBackup, ControlBackup, Done, EndBackup};
 use keyfall_audit::{copy_chains, wait_for_heads};
-use keyfall_control::state::{Backup, VersionRecord};
+use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{KeyName, KeyPlace, back_up_keys, live_keys, restore_keys};
 use keyfall_member::read_disk_mark;
@@ -182,25 +182,22 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
             "{} is another cluster's backup; give another folder",
             dir.display()
         );
-        check_not_newer(earlier, &backup, &dir)?;
     }
+    // Control may have come from an older backup, or from a voter that was behind.
+    let newer = earlier.filter(|Backup(it)| {
+        backup.0.was_restored_since(it) || it.view.revision > backup.0.view.revision
+    });
     let live = live_keys(&backup.0.view);
-    let keys = back_up_keys(keys_of(&config), places.backup(), &live, &destroyed(&backup)).await?;
+    let (node, destroyed) = (keys_of(&config), destroyed(&backup));
+    let keys = back_up_keys(node, places.backup(), &live, &destroyed, newer.is_some()).await?;
     if let Some(KeyName { version, fingerprint, .. }) = keys.lacking.first().filter(|_| !offline) {
         bail!(
             "this node lacks a key (version {version}, fingerprint {fingerprint}), or it was destroyed \
              just now; check that the node is up, see `keyfall status`, and run this again"
         );
     }
-    // Control may have come from an older backup, and know less than this one's state does.
-    if let Some(earlier) = earlier.filter(|earlier| backup.0.was_restored_since(&earlier.0)) {
-        ensure!(
-            !keys.has_more,
-            "{} has a key that this node lacks, so control was restored from an older backup; \
-             restore from this one first, or give another folder",
-            dir.display()
-        );
-        earlier.save(&dir.join(format!("{CONTROL_FILE}.{}", earlier.0.view.revision)))?;
+    if let Some(newer) = newer {
+        newer.save(&dir.join(format!("{CONTROL_FILE}.{}", newer.0.view.revision)))?;
     }
     // A gap in the audit must not stand in the way of backing up the keys.
     backup.save(&dir.join(CONTROL_FILE))?;
@@ -227,25 +224,9 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     })
 }
 
-fn versions(backup: &Backup) -> impl Iterator<Item = &VersionRecord> {
-    backup.0.tenants.values().flat_map(|tenant| tenant.versions.values())
-}
-
 fn destroyed(backup: &Backup) -> BTreeSet<Fingerprint> {
-    versions(backup).filter(|key| key.destroyed_at.is_some()).map(|key| key.fingerprint).collect()
-}
-
-/// After a restore from an older backup, a newer one may be all that is left of some keys.
-fn check_not_newer(earlier: &Backup, now: &Backup, dir: &Path) -> Result<()> {
-    let known: BTreeSet<_> = versions(now).map(|key| key.fingerprint).collect();
-    let mut live = versions(earlier).filter(|key| key.destroyed_at.is_none());
-    let Some(key) = live.find(|key| !known.contains(&key.fingerprint)) else { return Ok(()) };
-    bail!(
-        "{} has the key {}, which the cluster does not know, so control was restored from an older \
-         backup. It is unchanged; restore from it, or give another folder",
-        dir.display(),
-        key.fingerprint
-    )
+    let versions = backup.0.tenants.values().flat_map(|tenant| tenant.versions.values());
+    versions.filter(|key| key.destroyed_at.is_some()).map(|key| key.fingerprint).collect()
 }
 
 /// An entry is committed on any two key nodes, so this one may get it later. Waits for all that the

@@ -18,6 +18,7 @@ use crate::output::{self, Output, bytes, duration};
 
 /// Longer than an election takes.
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
+const NO_ANSWER: &str = "This key node does not answer. Start it, unless it has left the cluster.";
 const SLOWEST_SHOWN: usize = 3;
 const BLOCKERS_SHOWN: usize = 10;
 const JOBS_SHOWN: usize = 20;
@@ -52,29 +53,17 @@ async fn no_key_node_is_ready(api: &Api) {
 
 /// All that can be known without a leader.
 async fn report_key_nodes(api: &Api, out: Output) -> Result<()> {
-    let problem = |(address, health): (String, Option<Health>)| {
-        let (kind, node, advice) = match health {
-            Some(Health { name, trouble, ready, .. }) => {
-                ("no-leader", name, trouble.filter(|_| !ready)?)
-            }
-            None => (
-                "node-down",
-                address,
-                "This key node does not answer. Start it, unless it has left the cluster.".into(),
-            ),
-        };
-        Some(Blocker { kind: kind.into(), node: Some(node), object: None, advice })
+    let problem = |(address, health): (String, Option<Health>)| match health {
+        Some(Health { name, trouble, ready, .. }) => {
+            Some(Blocker::new("no-leader", trouble.filter(|_| !ready)?).on(&name))
+        }
+        None => Some(Blocker::new("node-down", NO_ANSWER).on(&address)),
     };
     let mut problems: Vec<_> = api.survey().await.into_iter().filter_map(problem).collect();
     if problems.iter().any(|problem| problem.kind == "no-leader") {
         let advice = "If most voters have lost their disks, keep the last one's: stop that node, run \
                       `keyfall backup create --offline` there, and restore every voter from that.";
-        problems.push(Blocker {
-            kind: "no-leader".into(),
-            node: None,
-            object: None,
-            advice: advice.into(),
-        });
+        problems.push(Blocker::new("no-leader", advice));
     }
     out.report(&json!({ "leader": null, "problems": problems }), || {
         let effect =

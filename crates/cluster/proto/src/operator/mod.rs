@@ -65,6 +65,17 @@ pub struct Blocker {
     pub advice: String,
 }
 
+impl Blocker {
+    pub fn new(kind: &str, advice: impl Into<String>) -> Self {
+        Self { kind: kind.into(), node: None, object: None, advice: advice.into() }
+    }
+
+    #[must_use]
+    pub fn on(self, node: &str) -> Self {
+        Self { node: Some(node.into()), ..self }
+    }
+}
+
 /// `word` as a shell must be given it, so that a suggested command can be pasted whatever the name.
 pub fn quoted(word: &str) -> String {
     if !word.is_empty() && word.chars().all(|c| c.is_ascii_alphanumeric() || "-_./@".contains(c)) {

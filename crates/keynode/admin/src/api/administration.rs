@@ -19,14 +19,8 @@ impl Caller {
         if self.member()?.view().format < FormatVersion::V2 {
             let advice =
                 "Some nodes run an older release. Upgrade them, or evict those that are gone.";
-            let blocker = Blocker {
-                kind: "upgrading".into(),
-                node: None,
-                object: None,
-                advice: advice.into(),
-            };
             let refusal = ApiError::new(ErrorCode::NotSafeYet, "not possible during the upgrade");
-            return Err(ApiError { blockers: vec![blocker], ..refusal });
+            return Err(ApiError { blockers: vec![Blocker::new("upgrading", advice)], ..refusal });
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ impl ApiError {
                  revoked. To revoke that too, run `{command} --again`. Only to follow the job, run \
                  `{command} --attach`."
             );
-            Blocker { kind: "job-open".into(), node: None, object: None, advice }
+            Blocker::new("job-open", advice)
         };
         let blockers: Vec<_> = changes.iter().filter(|one| one.attached).map(job_open).collect();
         let message = match changes.len() - blockers.len() {

@@ -142,10 +142,8 @@ pub async fn unused_keys(caller: Caller) -> Answer<Vec<bodies::UnusedKeys>> {
 }
 
 pub async fn close_audit(caller: Caller) -> Answer<ClosedAudit> {
+    caller.refuse_while_upgrading()?;
     let view = caller.member()?.view();
-    if view.format < FormatVersion::V2 {
-        return Err(ApiError::new(ErrorCode::Invalid, "first upgrade every node to this release"));
-    }
     let up = view.key_nodes().filter(|(_, node)| node.up);
     let calls: Vec<_> =
         up.map(|(id, _)| caller.node.net.call(id, CloseChain, RECORD_TIMEOUT)).collect();

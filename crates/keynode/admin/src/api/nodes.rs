@@ -37,9 +37,8 @@ pub async fn cluster_status(caller: Caller) -> Answer<ClusterStatus> {
     for (kind, expires, what, step) in endings {
         let expires = Timestamp::from(expires);
         if expires.since(Timestamp::now()) < EXPIRY_WARNING {
-            let (node, advice) =
-                (Some(caller.node.name.clone()), format!("{what} expires at {expires}. {step}."));
-            status.problems.push(Blocker { kind: kind.into(), node, object: None, advice });
+            let advice = format!("{what} expires at {expires}. {step}.");
+            status.problems.push(Blocker::new(kind, advice).on(&caller.node.name));
         }
     }
     Ok(Json(status))

@@ -32,14 +32,7 @@ impl Service {
         let tenant = state.tenant_meant(&request.order, &request.tenant)?;
         if state.view.tenants[&tenant].deletion.is_none() {
             let (data, counted_all) = self.count(tenant, COUNT_WAIT).await?;
-            let refusal = |kind: &str, advice| {
-                ControlError::Blocked(vec![Blocker {
-                    kind: kind.into(),
-                    node: None,
-                    object: None,
-                    advice,
-                }])
-            };
+            let refusal = |kind, advice| ControlError::Blocked(vec![Blocker::new(kind, advice)]);
             if data.held_versions > 0 {
                 let advice =
                     "Lift the holds and wait for the retention to end, or delete such versions";

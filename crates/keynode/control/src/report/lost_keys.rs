@@ -34,11 +34,9 @@ impl Reporter {
     /// What the operator must do about keys, backups and the key nodes' disks.
     pub(super) fn key_problems(&self) -> Vec<Blocker> {
         let (state, view) = (&self.state, &self.state.view);
-        let problem =
-            |kind: &str, advice| Blocker { kind: kind.into(), node: None, object: None, advice };
         let lost = view.tenants.keys().filter_map(|tenant| self.lost_key(*tenant));
         let mut problems: Vec<_> =
-            lost.take(MAX_LOST).map(|advice| problem("key-lost", advice)).collect();
+            lost.take(MAX_LOST).map(|advice| Blocker::new("key-lost", advice)).collect();
         for backup in state.backup_infos() {
             let fault = match (backup.holds_destroyed_keys, backup.lacks_keys) {
                 (true, _) => "holds a destroyed key",
@@ -46,7 +44,7 @@ impl Reporter {
                 (false, false) => continue,
             };
             let place = quoted(&backup.place);
-            problems.push(problem("backup-stale", format!(
+            problems.push(Blocker::new("backup-stale", format!(
                 "The backup at {place} {fault}. Run `keyfall backup create` on it again, or if it \
                  is destroyed, `keyfall backup forget {place}`."
             )));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keyfall_proto::operator::{ClusterStatus, NodeInfo, NodeState};
+use keyfall_proto::operator::{Blocker, ClusterStatus, NodeInfo, NodeState};
 use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_types::{FormatVersion, NodeId};
 
@@ -127,10 +127,8 @@ impl Reporter {
             .concat(),
         }
     }
-}
 
-impl Reporter {
-    fn lost_ranges(&self) -> Option<keyfall_proto::operator::Blocker> {
+    fn lost_ranges(&self) -> Option<Blocker> {
         let lost: Vec<_> = crate::rebuilds::ranges_without_majority(&self.state).collect();
         let nodes: std::collections::BTreeSet<_> =
             lost.iter().flat_map(|(_, nodes)| nodes).collect();
@@ -142,12 +140,6 @@ impl Reporter {
             lost.len(),
             names.join(", "),
         );
-        let kind = "range-lost".into();
-        (!lost.is_empty()).then_some(keyfall_proto::operator::Blocker {
-            kind,
-            node: None,
-            object: None,
-            advice,
-        })
+        (!lost.is_empty()).then(|| Blocker::new("range-lost", advice))
     }
 }

@@ -40,7 +40,7 @@ impl Reporter {
             "{count} catalog range(s) have no majority of their nodes, so requests for their objects fail. \
              Start the nodes that `keyfall node list` shows as down, on empty disks if their own are gone."
         );
-        Some(Blocker { kind: "no-quorum".into(), node: None, object: None, advice })
+        Some(Blocker::new("no-quorum", advice))
     }
 
     /// Restarted nodes without whose vote a range has no majority, since another of its nodes is down.
