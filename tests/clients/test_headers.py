@@ -88,6 +88,12 @@ def test_c2_a_write_is_refused_rather_than_done_without_its_range_or_condition(
     assert raw.send_signed(tenant, "PUT", KEY, whole, b"new").status == 200
 
 
+def test_a12_metadata_that_is_not_ascii_comes_back(tenant: Tenant, s3: S3Client) -> None:
+    assert raw.send_signed(tenant, "PUT", KEY, {"x-amz-meta-a": "Größe"}, b"body").status == 200
+    for method in ("GET", "HEAD"):
+        assert raw.send_signed(tenant, method, KEY).headers.get("x-amz-meta-a") == "Größe"
+
+
 def test_a12_c2_c3_an_objects_headers_come_back_as_sent(tenant: Tenant, s3: S3Client) -> None:
     for expires in (PAST, "0"):
         headers = {
