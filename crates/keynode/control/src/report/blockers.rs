@@ -10,10 +10,6 @@ use crate::state::{Gap, Without};
 
 const MAX_BLOCKERS: usize = 200;
 
-fn blocker(kind: &str, advice: impl Into<String>) -> Blocker {
-    Blocker { kind: kind.into(), node: None, object: None, advice: advice.into() }
-}
-
 fn lacking(chunk: &LackingChunk) -> Blocker {
     let blocker = if chunk.good_copies == 0 {
         let advice = "No good copy of part of this object was found. Start any node that is down \
@@ -21,11 +17,11 @@ fn lacking(chunk: &LackingChunk) -> Blocker {
                       before. If none has it, delete the version that fails to \
                       download, by its version id and after lifting any hold. This clears once \
                       `delete_grace` has passed, ten minutes by default.";
-        blocker("no-good-copy", advice)
+        Blocker::new("no-good-copy", advice)
     } else {
         let advice = "Part of this object has too few good copies. Repair adds them by itself; \
                       start any node that is down (see `keyfall node list`).";
-        blocker("too-few-copies", advice)
+        Blocker::new("too-few-copies", advice)
     };
     Blocker { object: Some(format!("{}/{}", chunk.object.bucket, chunk.object.key)), ..blocker }
 }
@@ -46,7 +42,7 @@ impl Reporter {
         let gaps = self.state.destruction_gaps(tenant).into_iter();
         let mut blockers: Vec<_> = gaps.flat_map(|gap| self.explain(gap, Some(tenant))).collect();
         if !blockers.is_empty() {
-            blockers.extend(self.lost_key(tenant).map(|advice| blocker("key-lost", advice)));
+            blockers.extend(self.lost_key(tenant).map(|advice| Blocker::new("key-lost", advice)));
         }
         blockers.extend(self.certificate_waits(tenant));
         sorted(blockers)
@@ -58,7 +54,7 @@ impl Reporter {
         let mut blockers: Vec<_> = down.map(|(id, _)| self.node_down(id)).collect();
         blockers.extend(self.state.storage_members().filter_map(|(id, _)| self.trouble(id)));
         blockers.extend(self.paused(tenant));
-        blockers.extend(self.lost_key(tenant).map(|advice| blocker("key-lost", advice)));
+        blockers.extend(self.lost_key(tenant).map(|advice| Blocker::new("key-lost", advice)));
         sorted(blockers)
     }
 
@@ -80,7 +76,7 @@ impl Reporter {
     }
 
     pub(super) fn on_node(&self, node: NodeId, kind: &str, advice: impl Into<String>) -> Blocker {
-        Blocker { node: Some(self.name(node).into()), ..blocker(kind, advice) }
+        Blocker::new(kind, advice).on(self.name(node))
     }
 
     fn explain(&self, gap: Gap, tenant: Option<TenantId>) -> Vec<Blocker> {
@@ -165,7 +161,7 @@ impl Reporter {
         let tenant = &self.state.view.tenants[&tenant];
         let advice =
             format!("The sweep is paused. Run `keyfall sweep resume {}`.", quoted(&tenant.name));
-        tenant.steering.paused.then(|| blocker("paused", advice))
+        tenant.steering.paused.then(|| Blocker::new("paused", advice))
     }
 
     fn unreported(&self, node: NodeId, tenant: TenantId) -> Vec<Blocker> {
@@ -199,6 +195,6 @@ impl Reporter {
         found.extend(self.survey_waits(survey));
         let advice = "The catalog is confirming every chunk. If that lasts, start any node that \
                       is down (see `keyfall node list`).";
-        if found.is_empty() { vec![blocker("surveying", advice)] } else { found }
+        if found.is_empty() { vec![Blocker::new("surveying", advice)] } else { found }
     }
 }
