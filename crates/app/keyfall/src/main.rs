@@ -4,6 +4,7 @@
 #[macro_use(eprint, eprintln)]
 extern crate anstream;
 
+mod allocator;
 mod client;
 mod demo;
 mod dev;
@@ -23,16 +24,6 @@ use clap::{CommandFactory, Parser};
 
 use crate::operate::Session;
 use crate::output::Output;
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
-/// Huge pages save CPU, few arenas keep them from wasting memory, and each thread keeps freed
-/// buffers of up to a typical chunk's size (journal/allocator-and-build.md).
-#[expect(unsafe_code, reason = "the allocator reads this symbol as a C string")]
-#[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_SETTINGS: &u8 =
-    &c"thp:always,metadata_thp:auto,narenas:4,tcache_max:262144".to_bytes_with_nul()[0];
 
 const AFTER_HELP: &str = "\
 After a leak:  keyfall reprotect TENANT --dry-run, then the same without --dry-run

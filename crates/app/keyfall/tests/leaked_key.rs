@@ -2,8 +2,9 @@
 
 mod common;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -11,6 +12,7 @@ use std::process::Stdio;
 use aho_corasick::AhoCorasick;
 use bytes::Bytes;
 use common::{Cluster, Node, eventually};
+use futures::{StreamExt, stream};
 use keyfall_crypto::{SealingKey, TenantKey, node_sealing_key, open};
 use keyfall_disk::RealDisk;
 use keyfall_keys::{KeyName, RootKeys, read_key_file};
@@ -108,7 +110,7 @@ impl Loot {
 
     /// Plaintext and bare keys, which no disk may hold at any time.
     fn secrets(&self) -> Vec<Vec<u8>> {
-        let keys = self.records.iter().map(|(_, key)| key.0).chain([self.material.0]);
+        let keys = self.records.iter().map(|(_, key)| *key.0).chain([*self.material.0]);
         let in_any_form = |key: [u8; 32]| [key.to_vec(), hex::encode(key).into_bytes()];
         keys.flat_map(in_any_form).chain([MARKER.into()]).collect()
     }
@@ -250,6 +252,52 @@ async fn b1_a_node_waits_for_its_sealing_key_erases_nothing_and_gets_it_from_a_b
     cluster.run("backup restore backup --node nodes/key-1/keyfall.toml --backup-key backup.key");
     cluster.dev("up");
     common::read(&s3, "kept").await;
+}
+
+/// How many of `keys` are in the writable memory of a process. Only root may read a node's.
+fn keys_in_memory(pid: i32, keys: &[Vec<u8>]) -> usize {
+    let (search, mut found) = (AhoCorasick::new(keys).unwrap(), BTreeSet::new());
+    let memory = std::fs::File::open(format!("/proc/{pid}/mem")).expect("this test needs root");
+    let maps = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    for line in maps.lines().filter(|line| line.contains(" rw")) {
+        let mut ends = line.split(['-', ' ']).map(|hex| u64::from_str_radix(hex, 16).unwrap());
+        let (start, end) = (ends.next().unwrap(), ends.next().unwrap());
+        let mut bytes = vec![0; (end - start) as usize];
+        // It may have been unmapped since.
+        _ = memory.read_exact_at(&mut bytes, start);
+        found.extend(search.find_iter(&bytes).map(|hit| hit.pattern()));
+    }
+    found.len()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn b5_after_the_job_no_node_has_an_old_key_in_its_memory() {
+    let cluster = Cluster::up(4);
+    let clients = cluster.tenant("acme");
+    fill(&clients[0]).await;
+    clients[0].create_bucket("data").await.unwrap();
+    let names = || (0..1500).map(|number| (number, format!("key-{number}")));
+    let write =
+        async |(number, name): (usize, String)| common::write(&clients[number % 4], &name).await;
+    stream::iter(names()).for_each_concurrent(16, write).await;
+    // One node must fetch its data keys, and the others have them from the writes.
+    cluster.dev("stop storage-1");
+    cluster.dev("start storage-1");
+    let read =
+        async |(number, name): (usize, String)| common::read(&clients[number % 3], &name).await;
+    stream::iter(names().take(200)).for_each_concurrent(16, read).await;
+    let loot = Loot::take(&cluster, records_of(&cluster)[0].header.owner.object.tenant);
+    let keys = loot.records.iter().map(|(_, key)| &key.0).chain([&loot.material.0]);
+    let keys = Vec::from_iter(keys.map(|key| key.to_vec()).collect::<BTreeSet<_>>());
+    let held = || cluster.nodes().into_iter().map(|node| keys_in_memory(node.pid.unwrap(), &keys));
+    assert!(held().all(|found| found > 0), "the search should see keys that are in use");
+
+    cluster.run("sweep pause acme");
+    cluster.run("key revoke acme --yes");
+    stream::iter(names().skip(200).take(100)).for_each_concurrent(16, read).await;
+    cluster.run("sweep resume acme");
+    cluster.run("key destroy acme --wait --yes");
+    assert_eq!(held().collect::<Vec<_>>(), [0; 7]);
 }
 
 #[test]

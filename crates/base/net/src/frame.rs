@@ -95,6 +95,23 @@ impl Frame {
     }
 }
 
+impl Drop for Frame {
+    fn drop(&mut self) {
+        wipe(&mut self.head);
+    }
+}
+
+/// Messages carry keys. One that its attachment still uses has them only at its start, which the
+/// program's allocator wipes.
+pub(crate) fn discard(payload: Bytes) {
+    _ = payload.try_into_mut().map(|mut bytes| wipe(&mut bytes));
+}
+
+fn wipe(bytes: &mut [u8]) {
+    bytes.fill(0);
+    zeroize::optimization_barrier(bytes);
+}
+
 pub(crate) fn agreed_version(session: &rustls::CommonState) -> std::io::Result<FormatVersion> {
     let agreed = ALPN.iter().find(|(name, _)| session.alpn_protocol() == Some(name));
     agreed

@@ -245,6 +245,7 @@ impl Net {
         let mut stopwatch = timed.then(|| Stopwatch::start(&self.host, to, R::METHOD));
         let (version, payload) = self.exchange(to, request, timeout).await?;
         let reply = version.coding(|| frame::decode_reply::<R>(&payload));
+        frame::discard(payload);
         match (&reply, &mut stopwatch) {
             (Err(_), Some(_)) => self.note_refusal(to),
             (Ok(_), Some(stopwatch)) => stopwatch.answered = true,

@@ -84,7 +84,7 @@ pub fn open_into<'a>(
 const SEALS: &str = "the buffers have the lengths that the header gives";
 
 fn prepare(key: &DataKey, header: &RecordHeader) -> (LessSafeKey, Nonce, Aad<[u8; 32]>) {
-    let cipher = UnboundKey::new(&AES_256_GCM, &key.0).expect("a data key has 32 bytes");
+    let cipher = UnboundKey::new(&AES_256_GCM, &key.0[..]).expect("a data key has 32 bytes");
     let binding = bind(header);
     let nonce: &[u8; NONCE_LEN] = binding.first_chunk().expect("a hash is longer than a nonce");
     (LessSafeKey::new(cipher), Nonce::from(nonce), Aad::from(binding))
@@ -174,7 +174,7 @@ mod tests {
             change(&mut changed);
             assert_eq!(open(&key, &changed), Err(OpenError), "change {index}");
         }
-        assert_eq!(open(&DataKey([0; 32]), &record), Err(OpenError));
+        assert_eq!(open(&DataKey::default(), &record), Err(OpenError));
     }
 
     #[test]

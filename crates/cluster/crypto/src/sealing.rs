@@ -17,7 +17,7 @@ pub struct SealingKey {
 impl SealingKey {
     pub fn new(material: &KeyMaterial) -> Self {
         const FITS: &str = "a key has 32 bytes";
-        let derive = |purpose| Zeroizing::new(blake3::derive_key(purpose, &material.0));
+        let derive = |purpose| Zeroizing::new(blake3::derive_key(purpose, &*material.0));
         let blocks = UnboundKey::new(&AES_256_GCM_SIV, &*derive("keyfall 2027-01 sealed blocks"));
         let fields = UnboundCipherKey::new(&AES_256, &*derive("keyfall 2027-01 sealed fields"));
         Self {

@@ -1,7 +1,7 @@
 //! Keys under keys, with AES-256-GCM-SIV, which has no limit on the number of nonces.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use keyfall_proto::keys::{DataKey, KeyError, KeyMaterial, MintedKey, WrappedKey};
+use keyfall_proto::keys::{DataKey, KeyBytes, KeyError, KeyMaterial, MintedKey, WrappedKey};
 use keyfall_types::{ChunkId, Fingerprint, KeyVersion, NodeId, TenantId};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -10,35 +10,46 @@ use zeroize::Zeroizing;
 /// Key material under a root key.
 pub type SealedKey = WrappedKey;
 
+/// Runs work that copies a key to the stack, and wipes that part of the stack.
+fn traceless<T>(work: impl FnOnce() -> T) -> T {
+    #[inline(never)]
+    fn below<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+    let outcome = below(work);
+    zeroize::zeroize_stack::<{ 16 << 10 }>();
+    outcome
+}
+
 /// Draws them in one call, which costs far less than one call each.
 fn random_data_keys(count: usize) -> Vec<DataKey> {
     let mut bytes = Zeroizing::new(vec![0; count * 32]);
     aws_lc_rs::rand::fill(&mut bytes).expect("the system has a source of randomness");
-    bytes.as_chunks().0.iter().map(|key| DataKey(*key)).collect()
+    bytes.as_chunks().0.iter().map(|key| DataKey(key.into())).collect()
 }
 
 /// The bytes of a new tenant key or root key, straight from the kernel.
 pub fn random_material() -> KeyMaterial {
-    let mut material = KeyMaterial([0; 32]);
-    OsRng.try_fill_bytes(&mut material.0).expect("the system has a source of randomness");
+    let mut material = KeyMaterial::default();
+    OsRng.try_fill_bytes(&mut *material.0).expect("the system has a source of randomness");
     material
 }
 
 pub fn fingerprint(material: &KeyMaterial) -> Fingerprint {
-    let hash = blake3::derive_key("keyfall 2027-01 key fingerprint", &material.0);
+    let hash = traceless(|| blake3::derive_key("keyfall 2027-01 key fingerprint", &*material.0));
     Fingerprint(*hash.first_chunk().expect("a hash is longer than a fingerprint"))
 }
 
 /// An access key's secret, from the cluster's credential key: 40 characters.
 pub fn derive_secret(credential_key: &KeyMaterial, access_key: &str, salt: &[u8; 16]) -> String {
-    let key = Zeroizing::new(blake3::derive_key("keyfall 2027-01 S3 secrets", &credential_key.0));
+    let key = Zeroizing::new(blake3::derive_key("keyfall 2027-01 S3 secrets", &*credential_key.0));
     blake3::keyed_hash(&key, &[salt, access_key.as_bytes()].concat()).to_hex()[..40].to_owned()
 }
 
 /// One storage node's key, from the first credential key. It says nothing of any other node's.
 pub fn node_sealing_key(cluster_key: &KeyMaterial, node: NodeId) -> KeyMaterial {
-    let key = Zeroizing::new(blake3::derive_key("keyfall 2027-01 node keys", &cluster_key.0));
-    KeyMaterial(blake3::keyed_hash(&key, &node.0.to_le_bytes()).into())
+    let key = Zeroizing::new(blake3::derive_key("keyfall 2027-01 node keys", &*cluster_key.0));
+    KeyMaterial(blake3::keyed_hash(&key, &node.0.to_le_bytes()).as_bytes().into())
 }
 
 /// One version of a tenant's key, ready for use. The library wipes it when it is dropped.
@@ -68,7 +79,7 @@ impl TenantKey {
 
     pub fn unwrap(&self, chunk: ChunkId, wrapped: &WrappedKey) -> Result<DataKey, KeyError> {
         let binding = Binding::new(self.tenant, self.version, chunk.0);
-        self.wrapper.unwrap(&binding, wrapped).map(|key| DataKey(*key)).ok_or(KeyError::BadWrap)
+        self.wrapper.unwrap(&binding, wrapped).map(DataKey).ok_or(KeyError::BadWrap)
     }
 }
 
@@ -100,7 +111,7 @@ impl RootKey {
         sealed: &SealedKey,
     ) -> Option<KeyMaterial> {
         let binding = Binding::new(tenant, version, fingerprint.0);
-        self.wrapper.unwrap(&binding, sealed).map(|key| KeyMaterial(*key))
+        self.wrapper.unwrap(&binding, sealed).map(KeyMaterial)
     }
 }
 
@@ -125,20 +136,20 @@ struct Wrapper(LessSafeKey);
 
 impl Wrapper {
     fn new(material: &KeyMaterial) -> Self {
-        let key = UnboundKey::new(&AES_256_GCM_SIV, &material.0).expect("a key has 32 bytes");
-        Self(LessSafeKey::new(key))
+        let key = traceless(|| UnboundKey::new(&AES_256_GCM_SIV, &*material.0));
+        Self(LessSafeKey::new(key.expect("a key has 32 bytes")))
     }
 
-    fn wrap(&self, binding: &Binding, key: &[u8; 32]) -> WrappedKey {
-        let mut sealed = *key;
+    fn wrap(&self, binding: &Binding, key: &KeyBytes) -> WrappedKey {
+        let mut sealed = key.clone();
         let tag =
-            self.0.seal_in_place_separate_tag(binding.nonce(), Aad::from(binding.0), &mut sealed);
+            self.0.seal_in_place_separate_tag(binding.nonce(), Aad::from(binding.0), &mut *sealed);
         let tag = tag.expect("32 bytes always seal").as_ref().try_into().expect("a 16-byte tag");
-        WrappedKey { sealed, tag }
+        WrappedKey { sealed: *sealed, tag }
     }
 
-    fn unwrap(&self, binding: &Binding, wrapped: &WrappedKey) -> Option<Zeroizing<[u8; 32]>> {
-        let mut key = Zeroizing::new([0; 32]);
+    fn unwrap(&self, binding: &Binding, wrapped: &WrappedKey) -> Option<KeyBytes> {
+        let mut key = KeyBytes::default();
         let (nonce, aad) = (binding.nonce(), Aad::from(binding.0));
         self.0.open_separate_gather(nonce, aad, &wrapped.sealed, &wrapped.tag, &mut *key).ok()?;
         Some(key)

@@ -75,12 +75,12 @@ impl FakeKeyService {
     }
 
     pub fn tenant_key(tenant: TenantId, version: KeyVersion) -> TenantKey {
-        let material = KeyMaterial(digest(format!("{tenant}/{version}").as_bytes()).0);
+        let material = KeyMaterial((&digest(format!("{tenant}/{version}").as_bytes()).0).into());
         TenantKey::new(tenant, version, &material)
     }
 
     pub fn secret(access_key: &str) -> Secret {
-        Secret(derive_secret(&KeyMaterial([0; 32]), access_key, &[0; 16]))
+        Secret(derive_secret(&KeyMaterial::default(), access_key, &[0; 16]))
     }
 
     pub fn calls(&self) -> u64 {

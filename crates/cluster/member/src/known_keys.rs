@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use keyfall_disk::{Disk, Format, Queue};
-use keyfall_proto::keys::{KnownKeys, ReportKnownKeys, SEALING_KEY};
+use keyfall_proto::keys::{CREDENTIAL_KEY, KnownKeys, ReportKnownKeys, UNUSED_KEY};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{FormatVersion, TenantId};
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use crate::FenceKeeper;
 use crate::member::{CALL_PATIENCE, Shared};
+use crate::sealing::source_in;
 
 const FILE_NAME: &str = "known-keys";
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -46,8 +47,9 @@ impl KeyMemory {
             loaded => loaded?.unwrap_or_default(),
         };
         known.0.retain(|id, keys| view.tenants.get(id).is_none_or(|now| keys.is_ahead_of(now)));
-        if view.cluster_key(SEALING_KEY).is_some() {
-            known.0.remove(&SEALING_KEY.0);
+        known.0.remove(&UNUSED_KEY.0);
+        if view.credential_key.is_some() {
+            known.0.remove(&CREDENTIAL_KEY.0);
         }
         Ok(Self { disk, ahead: Mutex::new(known) })
     }
@@ -74,8 +76,8 @@ impl FenceKeeper for KeyMemory {
         let mut known = self.ahead.lock().clone();
         // `ahead` may have been dropped for a later view than this one, which then comes next.
         let tenants = view.tenants.iter().map(|(id, tenant)| (*id, KnownKeys::of(tenant)));
-        let sealing = view.cluster_key(SEALING_KEY).map(KnownKeys::of_sealing_key);
-        for (id, now) in tenants.chain(sealing.map(|key| (SEALING_KEY.0, key))) {
+        let sealing = source_in(view).map(KnownKeys::of_credential_key);
+        for (id, now) in tenants.chain(sealing.map(|key| (CREDENTIAL_KEY.0, key))) {
             known.0.entry(id).and_modify(|keys| keys.merge(&now)).or_insert(now);
         }
         let disk = self.disk.clone();

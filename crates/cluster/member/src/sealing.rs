@@ -31,7 +31,8 @@ impl Format for SealedUnder {
     const VERSION: u16 = 3;
 }
 
-fn source_in(view: &ClusterView) -> Option<Fingerprint> {
+/// The key that sealing keys derive from, once sealing is on.
+pub(crate) fn source_in(view: &ClusterView) -> Option<Fingerprint> {
     view.credential_key.filter(|_| view.format >= FormatVersion::V3)
 }
 

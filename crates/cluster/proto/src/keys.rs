@@ -12,36 +12,25 @@ use zeroize::{Zeroize, ZeroizeOnDrop};
 
 pub use crate::audit::{AuditHeads, ChainHead, OperatorAction, RecordActions};
 use crate::control::ControlResult;
+pub use crate::key_bytes::KeyBytes;
 use crate::view::{ClusterView, KeyState, LiveKey, Membership, Node, NodeKind, Tenant};
 
 /// The most keys that one call may mint or unwrap.
 pub const MAX_KEYS_PER_CALL: usize = 16_384;
 
-/// The name under which the key that S3 secrets derive from is kept. No tenant has id zero.
+/// The name under which the key that S3 secrets and sealing keys derive from is kept. No tenant has id zero.
 pub const CREDENTIAL_KEY: (TenantId, KeyVersion) = (TenantId(0), KeyVersion::FIRST);
 
-/// The name of the key that storage nodes' own sealing keys derive from. No tenant has this id.
-pub const SEALING_KEY: (TenantId, KeyVersion) = (TenantId(u64::MAX), KeyVersion::FIRST);
+/// The name of a key that a cluster made at format 2, and that nothing uses. No tenant has this id.
+pub const UNUSED_KEY: (TenantId, KeyVersion) = (TenantId(u64::MAX), KeyVersion::FIRST);
 
 /// Seals one chunk.
-#[derive(Clone, PartialEq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
-pub struct DataKey(pub [u8; 32]);
-
-impl fmt::Debug for DataKey {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("DataKey(..)")
-    }
-}
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DataKey(pub KeyBytes);
 
 /// The bytes of a tenant key or a root key. Only key nodes ever hold those. Also a storage node's sealing key.
-#[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
-pub struct KeyMaterial(pub [u8; 32]);
-
-impl fmt::Debug for KeyMaterial {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("KeyMaterial(..)")
-    }
-}
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct KeyMaterial(pub KeyBytes);
 
 /// The secret half of an S3 access key.
 #[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
@@ -138,10 +127,10 @@ impl KnownKeys {
         Self { name: tenant.name.clone(), active: tenant.active, live: tenant.live_keys.clone() }
     }
 
-    /// The cluster's sealing key, as if it were a tenant's.
-    pub fn of_sealing_key(fingerprint: Fingerprint) -> Self {
-        let live = [(SEALING_KEY.1, LiveKey { fingerprint, revoked: false })].into();
-        Self { name: String::new(), active: SEALING_KEY.1, live }
+    /// The first credential key, as if it were a tenant's.
+    pub fn of_credential_key(fingerprint: Fingerprint) -> Self {
+        let live = [(CREDENTIAL_KEY.1, LiveKey { fingerprint, revoked: false })].into();
+        Self { name: String::new(), active: CREDENTIAL_KEY.1, live }
     }
 
     /// Whether the version may no longer take writes.
@@ -169,7 +158,7 @@ impl KnownKeys {
 }
 
 impl ClusterView {
-    /// The fingerprint of a version of the credential key, or of the sealing key.
+    /// The fingerprint of a version of the credential key.
     pub fn cluster_key(&self, name: (TenantId, KeyVersion)) -> Option<Fingerprint> {
         if name == CREDENTIAL_KEY {
             self.credential_key
@@ -284,10 +273,10 @@ pub struct AccessSecret {
     pub revision: Revision,
 }
 
-/// The caller's own key for what it keeps beside the chunks. Needs format 2, and no lease.
+/// The caller's own key for what it keeps beside the chunks. Needs format 3, and no lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeSealingKey {
-    /// Of the cluster's sealing key.
+    /// Of the first credential key.
     pub fingerprint: Fingerprint,
 }
 

@@ -6,6 +6,7 @@ pub mod certificate;
 pub mod chunk;
 pub mod control;
 pub mod exposure;
+mod key_bytes;
 pub mod keys;
 pub mod lease;
 pub mod operator;

@@ -68,8 +68,8 @@ impl RootKeyFile {
         let missing = || self.explain("read", io::ErrorKind::NotFound.into());
         let bytes = self.read_text()?.ok_or_else(missing)?;
         let parse = |line: &str| {
-            let mut material = KeyMaterial([0; 32]);
-            hex::decode_to_slice(line.strip_prefix(LINE_PREFIX)?, &mut material.0).ok()?;
+            let mut material = KeyMaterial::default();
+            hex::decode_to_slice(line.strip_prefix(LINE_PREFIX)?, &mut *material.0).ok()?;
             Some(material)
         };
         let text = keyfall_disk::decode_text(&bytes).map_err(|cause| self.explain("use", cause))?;
@@ -112,7 +112,7 @@ impl RootKeyFile {
         // Sized once, so that growing leaves no copy behind.
         let mut text = Zeroizing::new(String::with_capacity(materials.len() * 128));
         for material in materials {
-            text.extend([LINE_PREFIX, &Zeroizing::new(hex::encode(material.0)), "\n"]);
+            text.extend([LINE_PREFIX, &Zeroizing::new(hex::encode(&material.0[..])), "\n"]);
         }
         let saved = self.writer.replace_file(&self.name, text.as_bytes());
         saved.map_err(|error| self.explain("write", error))

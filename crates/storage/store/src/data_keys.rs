@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use keyfall_proto::keys::DataKey;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use zeroize::ZeroizeOnDrop;
 
 use crate::format::{Place, SegmentId, SegmentKey};
 use crate::store::Store;
@@ -15,18 +16,30 @@ use crate::store::Store;
 /// With the offset of its record.
 pub type PlacedKey = (u32, DataKey);
 
+/// The same without a box for each, as there are millions.
+#[derive(Clone, Default, ZeroizeOnDrop)]
+struct Kept(u32, [u8; 32]);
+
+impl Kept {
+    /// In place, so that no stack gets a copy.
+    fn set(&mut self, offset: u32, key: &[u8; 32]) {
+        self.0 = offset;
+        self.1.copy_from_slice(key);
+    }
+}
+
 /// Six million keys. The gateway's cache of chunks gives up as much as they take.
 const MAX_BYTES: usize = 208 << 20;
 
 #[derive(Default)]
 pub struct DataKeys {
     /// Each segment's in order of offset.
-    by_segment: Mutex<BTreeMap<SegmentId, (SegmentKey, Vec<PlacedKey>)>>,
+    by_segment: Mutex<BTreeMap<SegmentId, (SegmentKey, Vec<Kept>)>>,
     bytes: watch::Sender<usize>,
 }
 
-fn bytes_of(keys: &Vec<PlacedKey>) -> usize {
-    keys.capacity() * size_of::<PlacedKey>()
+fn bytes_of(keys: &Vec<Kept>) -> usize {
+    keys.capacity() * size_of::<Kept>()
 }
 
 impl DataKeys {
@@ -67,8 +80,8 @@ impl Store {
         let is_fenced = self.0.member.has_lease().then(|| self.fenced())?;
         let by_segment = self.0.data_keys.by_segment.lock();
         let (_, keys) = by_segment.get(&place.segment).filter(|(key, _)| !is_fenced(*key))?;
-        let at = keys.binary_search_by_key(&place.offset, |(offset, _)| *offset).ok()?;
-        Some(keys[at].1.clone())
+        let at = keys.binary_search_by_key(&place.offset, |kept| kept.0).ok()?;
+        Some(DataKey((&keys[at].1).into()))
     }
 
     /// In place of any that the same records had. Ignores those of a segment that is fenced or gone.
@@ -81,14 +94,18 @@ impl Store {
         if keys.len() + new.len() > keys.capacity() && self.has_room_for_data_keys() {
             // A vector that grew by itself would leave its keys behind in freed memory.
             let mut larger = Vec::with_capacity(keys.len() + new.len().max(keys.len() / 8));
-            larger.extend_from_slice(keys);
+            larger.resize(keys.len(), Kept::default());
+            larger.iter_mut().zip(&*keys).for_each(|(new, old)| new.set(old.0, &old.1));
             self.0.data_keys.count(bytes_of(&larger), bytes_of(keys));
             *keys = larger;
         }
-        for placed in new {
-            match keys.binary_search_by_key(&placed.0, |(offset, _)| *offset) {
-                Ok(at) => keys[at] = placed.clone(),
-                Err(at) if keys.len() < keys.capacity() => keys.insert(at, placed.clone()),
+        for (offset, key) in new {
+            match keys.binary_search_by_key(offset, |kept| kept.0) {
+                Ok(at) => keys[at].set(*offset, &key.0),
+                Err(at) if keys.len() < keys.capacity() => {
+                    keys.insert(at, Kept::default());
+                    keys[at].set(*offset, &key.0);
+                }
                 Err(_) => {}
             }
         }

@@ -56,7 +56,7 @@ fn fingerprint_in(bytes: &[u8]) -> Option<Fingerprint> {
     let text = text.trim();
     let decoded = [hex::decode(text).ok(), BASE64_STANDARD.decode(text).ok(), Some(bytes.into())];
     let key = decoded.into_iter().flatten().find_map(|key: Vec<u8>| key.try_into().ok());
-    let of_key = key.map(|key| keyfall_crypto::fingerprint(&KeyMaterial(key)));
+    let of_key = key.map(|key: [u8; 32]| keyfall_crypto::fingerprint(&KeyMaterial((&key).into())));
     of_key.or_else(|| Some(keyfall_keys::name_in_key_file(bytes)?.fingerprint))
 }
 
@@ -67,8 +67,9 @@ mod tests {
     #[test]
     fn a_key_is_found_in_each_spelling_and_nothing_else_is() {
         let key = keyfall_crypto::random_material();
-        let (hex, base64) = (hex::encode_upper(key.0), BASE64_STANDARD.encode(key.0));
-        for bytes in [key.0.into(), format!("\u{feff}{hex}\r\n").into_bytes(), base64.into_bytes()]
+        let (hex, base64) = (hex::encode_upper(*key.0), BASE64_STANDARD.encode(*key.0));
+        for bytes in
+            [key.0.to_vec(), format!("\u{feff}{hex}\r\n").into_bytes(), base64.into_bytes()]
         {
             assert_eq!(fingerprint_in(&bytes), Some(keyfall_crypto::fingerprint(&key)));
         }

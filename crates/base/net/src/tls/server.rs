@@ -168,7 +168,7 @@ impl Connection {
                 let admit = |(due, deadline)| host.shedder.admit(peer.node, lane, due, deadline);
                 let reply = timing.map_or(Ok(()), admit);
                 let reply = reply.map(|()| host.handlers.serve_encoded(peer, version, &payload));
-                drop(payload);
+                frame::discard(payload);
                 let reply = match reply {
                     Ok(reply) => reply.await,
                     Err(refusal) => Frame::refusal(refusal),

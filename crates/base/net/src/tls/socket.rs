@@ -64,26 +64,36 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         out: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let this = self.get_mut();
-        if this.buffer.is_empty() && !this.expects_more {
-            ready!(Pin::new(&mut this.tcp).poll_read(cx, out))?;
-            this.expects_more = out.remaining() == 0;
-            this.pulse.beat();
+        let read = self.get_mut().poll_fill(cx, out);
+        if read.is_pending() {
+            // rustls decrypts in this buffer, and an idle connection would keep its last keys there.
+            out.initialize_unfilled().fill(0);
+        }
+        read
+    }
+}
+
+impl Socket {
+    fn poll_fill(&mut self, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        if self.buffer.is_empty() && !self.expects_more {
+            ready!(Pin::new(&mut self.tcp).poll_read(cx, out))?;
+            self.expects_more = out.remaining() == 0;
+            self.pulse.beat();
             return Poll::Ready(Ok(()));
         }
-        if this.buffer.is_empty() {
-            ready!(this.tcp.poll_read_ready(cx))?;
+        if self.buffer.is_empty() {
+            ready!(self.tcp.poll_read_ready(cx))?;
             let mut buffer = Vec::with_capacity(READ_BYTES);
-            ready!(tokio_util::io::poll_read_buf(Pin::new(&mut this.tcp), cx, &mut buffer))?;
-            this.expects_more = buffer.len() >= out.remaining();
-            (this.buffer, this.consumed) = (buffer, 0);
-            this.pulse.beat();
+            ready!(tokio_util::io::poll_read_buf(Pin::new(&mut self.tcp), cx, &mut buffer))?;
+            self.expects_more = buffer.len() >= out.remaining();
+            (self.buffer, self.consumed) = (buffer, 0);
+            self.pulse.beat();
         }
-        let end = this.buffer.len().min(this.consumed + out.remaining());
-        out.put_slice(&this.buffer[this.consumed..end]);
-        this.consumed = end;
-        if end == this.buffer.len() {
-            this.buffer = Vec::new();
+        let end = self.buffer.len().min(self.consumed + out.remaining());
+        out.put_slice(&self.buffer[self.consumed..end]);
+        self.consumed = end;
+        if end == self.buffer.len() {
+            self.buffer = Vec::new();
         }
         Poll::Ready(Ok(()))
     }

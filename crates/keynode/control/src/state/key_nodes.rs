@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::keys::{CREDENTIAL_KEY, KeyHolder, KnownKeys, SEALING_KEY};
+use keyfall_proto::keys::{CREDENTIAL_KEY, KeyHolder, KnownKeys, UNUSED_KEY};
 use keyfall_proto::operator::{ArchiveAudit, RecordBackup};
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
@@ -54,9 +54,6 @@ impl State {
 
     /// A key of its own that the cluster should make now.
     pub fn due_cluster_key(&self) -> Option<(TenantId, KeyVersion)> {
-        if self.view.cluster_key(SEALING_KEY).is_none() {
-            return self.nodes_with_unheard_keys().is_empty().then_some(SEALING_KEY);
-        }
         // A key node that has left may have kept the credential key.
         let has_left = self.view.former_key_nodes().count() > self.cluster_keys.former_key_nodes;
         self.next_credential_key().filter(|_| has_left)
@@ -70,7 +67,7 @@ impl State {
         let action = if Some(name) == self.next_credential_key() {
             self.cluster_keys.former_key_nodes = self.view.former_key_nodes().count();
             "replace-credential-key"
-        } else if name == SEALING_KEY && self.view.cluster_key(name).is_none() {
+        } else if name == UNUSED_KEY && self.view.cluster_key(name).is_none() {
             "add-sealing-key"
         } else {
             return;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use keyfall_proto::keys::{KnownKeys, SEALING_KEY};
+use keyfall_proto::keys::{CREDENTIAL_KEY, KnownKeys, UNUSED_KEY};
 use keyfall_proto::operator::Order;
 use keyfall_types::{FormatVersion, KeyVersion, NodeId, Revision, Start, TenantId};
 
@@ -55,8 +55,12 @@ impl State {
         let source = format!("as {} remembers", self.view.nodes[&node].name);
         for (id, known) in known {
             match known.live.get(&known.active).filter(|key| !key.revoked) {
-                Some(key) if id == SEALING_KEY.0 => {
-                    self.add_cluster_key(SEALING_KEY, key.fingerprint)
+                Some(key) if id == UNUSED_KEY.0 => {
+                    self.add_cluster_key(UNUSED_KEY, key.fingerprint)
+                }
+                // The disks are sealed under it, so no other may take its place.
+                Some(key) if id == CREDENTIAL_KEY.0 => {
+                    self.view.credential_key.get_or_insert(key.fingerprint);
                 }
                 Some(_) => self.learn_tenants_keys(id, &known, &source),
                 None => {}

@@ -16,6 +16,7 @@ use keyfall_net::{Net, Request, Role};
 use keyfall_proto::audit::{AuditHeads, OperatorAction, RecordActions};
 use keyfall_proto::control::{ControlResult, KeyReport, ReportSurveys, SurveyFinding};
 use keyfall_proto::keys::PrepareKeys;
+use keyfall_proto::keys::{KeyMaterial, NodeSealingKey};
 use keyfall_proto::operator::*;
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::store::DropCopies;
@@ -181,6 +182,7 @@ fn serve_keys(net: &Net, audit: Arc<Mutex<Vec<OperatorAction>>>) {
     net.handle(|_, PrepareKeys { versions, .. }| async move {
         Ok(vec![Fingerprint::default(); versions.len()])
     });
+    net.handle(|_, _: NodeSealingKey| async { Ok(KeyMaterial::default()) });
     net.handle(|_, AuditHeads| async { Ok(Vec::new()) });
     net.handle(move |_, RecordActions { actions }| {
         audit.lock().extend(actions);

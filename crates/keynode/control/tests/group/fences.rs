@@ -39,7 +39,6 @@ async fn a_job_runs_to_its_certificate_without_waiting_for_any_timer() {
         actions,
         [
             "format-raise",
-            "add-sealing-key",
             "create-tenant",
             "add-access-key",
             "revoke",

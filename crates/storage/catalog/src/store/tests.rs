@@ -48,7 +48,7 @@ impl Medium {
 }
 
 pub fn sealing_key(byte: u8) -> Arc<SealingKey> {
-    Arc::new(SealingKey::new(&KeyMaterial([byte; 32])))
+    Arc::new(SealingKey::new(&KeyMaterial((&[byte; 32]).into())))
 }
 
 pub fn open_moving(disk: &MemoryDisk, key: Option<u8>) -> io::Result<Moving> {

@@ -19,7 +19,7 @@ use crate::fixture::record;
 
 const SEGMENT: SegmentId = SegmentId(5);
 
-static KEY: LazyLock<SealingKey> = LazyLock::new(|| SealingKey::new(&KeyMaterial([1; 32])));
+static KEY: LazyLock<SealingKey> = LazyLock::new(|| SealingKey::new(&KeyMaterial::default()));
 
 fn hiding(is_hidden: bool) -> Hiding<'static> {
     if is_hidden { Hiding::Under(&KEY) } else { Hiding::Clear }
