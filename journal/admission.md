@@ -50,6 +50,9 @@ With 200 ms there, a tenth of excess filled the queue too slowly, and the model'
 | 8ae8366 | 90% | 2,359 ms | 836 ms | 98% | 6,291 ms | 4,981 ms | 265 errors |
 | fc561e3 | 110% | 197 ms | 184 ms | 87% | 188 ms | 287 ms | Normal |
 
+That made it too quick. On two-core machines, a gateway whose host withheld CPU refused 57 requests, though none had waited much over a second. So arrivals are now held against the best rate of the last seconds, and not the present one.
+More load is refused at once, and a slowdown gets the 2 s.
+
 **Fewer requests at work during an overload** should have cut the quiet tenant's wait, which is that number over the rate. With four cores for the servers and three for the load, one run each:
 
 | At work | Kept at 2x | Quiet tenant, reads and writes | Kept at 5x | Quiet tenant |

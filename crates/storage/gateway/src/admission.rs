@@ -23,6 +23,8 @@ const TICK: Duration = RECHECK;
 const TICKS: usize = 4;
 /// A growing queue is no burst once the work of so many ticks has arrived, over three ticks or more.
 const OVERLOADED_AT_TICKS_OF_WORK: f32 = 9.0;
+/// It halves in seven seconds.
+const BEST_RATE_KEPT_A_TICK: f32 = 0.995;
 /// After the last refusal. A small excess takes about as long to fill the queue again.
 const OVERLOAD_LASTS_TICKS: u64 = 20;
 
@@ -45,6 +47,8 @@ struct Load {
     held: u64,
     /// What has arrived since the queue began to grow.
     ticks_of_work: f32,
+    /// The most that were admitted in `TICKS`, of late.
+    best_rate: f32,
     overloaded_until: u64,
 }
 
@@ -59,8 +63,10 @@ impl Load {
 
     fn advance_to(&mut self, now: u64) {
         for number in self.now.max(now.saturating_sub(TICKS as u64)) + 1..=now {
-            // A backlog that is clearing, or clients that wait for their answers, arrive no faster.
-            let is_growing = self.sum(|tick| tick.arrived) * 8 > self.sum(|tick| tick.admitted) * 9;
+            // Clients of a backlog that is clearing, or of a machine that is briefly slow, arrive no faster.
+            let admitted = self.sum(|tick| tick.admitted) as f32;
+            self.best_rate = admitted.max(self.best_rate * BEST_RATE_KEPT_A_TICK);
+            let is_growing = self.sum(|tick| tick.arrived) as f32 > self.best_rate * 1.125;
             // Slow requests end about as fast as they stall. In a failover they pile up.
             let stalled: i64 = self.ticks.iter().map(|tick| tick.stalled).sum();
             let is_growing = is_growing && stalled < ALWAYS_AT_WORK as i64 / 2;
@@ -277,6 +283,20 @@ mod tests {
             sleep(ms(1500)).await;
         };
         let (answers, ()) = tokio::join!(model.send(GREEDY, 500, 0..6), stall);
+        assert_eq!(answers.iter().filter(|(served, _)| !served).count(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_second_at_a_quarter_of_the_speed_turns_nobody_away() {
+        let model = Model::new();
+        let slow_down = async {
+            sleep(ms(1000)).await;
+            while model.began.elapsed() < ms(2000) {
+                let _turn = model.server.lock().await;
+                sleep(ms(75)).await;
+            }
+        };
+        let (answers, ()) = tokio::join!(model.send(GREEDY, 800, 0..6), slow_down);
         assert_eq!(answers.iter().filter(|(served, _)| !served).count(), 0);
     }
 
