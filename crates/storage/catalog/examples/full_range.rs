@@ -47,7 +47,7 @@ async fn step(what: &str, slowest: &Mutex<Duration>, mut is_done: impl FnMut() -
 
 #[tokio::main(worker_threads = 4)]
 async fn main() {
-    let objects: usize = std::env::args().nth(1).map_or(2_600_000, |text| text.parse().unwrap());
+    let objects: usize = std::env::args().nth(1).map_or(5_000_000, |text| text.parse().unwrap());
     let mut cluster =
         Cluster::start(4, 3, Settings { range_split_bytes: u64::MAX / 4, ..Settings::default() })
             .await;
