@@ -48,7 +48,20 @@ pub struct HostConfig {
     pub timing: Timing,
 }
 
+const CHECKPOINT_ENTRIES: u64 = 20_000;
+
+#[cfg(feature = "short-logs")]
+thread_local! {
+    static ENTRIES_ON_THIS_THREAD: std::cell::Cell<u64> = const { std::cell::Cell::new(CHECKPOINT_ENTRIES) };
+}
+
 impl HostConfig {
+    /// For every host that this thread opens from now on.
+    #[cfg(feature = "short-logs")]
+    pub fn cut_logs_after(entries: u64) {
+        ENTRIES_ON_THIS_THREAD.set(entries);
+    }
+
     pub fn new(disk: Arc<dyn Disk>, incarnation: Incarnation, role: Role) -> Self {
         Self {
             disk,
@@ -60,7 +73,10 @@ impl HostConfig {
             log_key: None,
             vote_gate: None,
             entry_gate: None,
-            checkpoint_entries: 20_000,
+            #[cfg(not(feature = "short-logs"))]
+            checkpoint_entries: CHECKPOINT_ENTRIES,
+            #[cfg(feature = "short-logs")]
+            checkpoint_entries: ENTRIES_ON_THIS_THREAD.get(),
             announce_commits: role == Role::Key,
             timing: Timing::default(),
         }

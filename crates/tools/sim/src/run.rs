@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::catalog::ObjectName;
+use keyfall_raft::HostConfig;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -36,7 +37,10 @@ fn random_shape() -> Shape {
 /// Draws everything from the thread's random generator. Call it inside a story.
 pub async fn run() -> Report {
     let shape = random_shape();
+    let log_entries = one_of([16, 100, 20_000]);
+    HostConfig::cut_logs_after(log_entries);
     let cluster = Cluster::start(shape.clone()).await;
+    cluster.trace.note("log-entries", log_entries);
     cluster.trace.note(if shape.storage_nodes >= 16 { "large-cluster" } else { "cluster" }, shape);
     let (clients, first_ranges) =
         (Clients::start(&cluster).await, cluster.state().directory.range_count());

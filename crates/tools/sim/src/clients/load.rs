@@ -1,8 +1,11 @@
 //! Random requests to random nodes.
 
+use std::sync::Arc;
+
 use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::view::ClusterView;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Clients, Failure};
 use crate::cluster::{LOCKED_BUCKET, PLAIN_BUCKET, Storage};
@@ -55,7 +58,14 @@ impl Clients {
             (9..=10, _) => {
                 // A whole job may overtake it.
                 let put = self.begin_put(node, &fresh, chunks, held);
-                sleep(random_ms(0..=one_of([300, 3000, 12_000]))).await;
+                let mut views = self.cluster.control.views.subscribe();
+                let active = views.borrow().tenants[&tenant].active;
+                let is_gone = |view: &Arc<ClusterView>| {
+                    !view.tenants[&tenant].live_keys.contains_key(&active)
+                };
+                _ = timeout(random_ms(0..=one_of([300, 3000, 30_000])), views.wait_for(is_gone))
+                    .await;
+                sleep(random_ms(0..=300)).await;
                 match rand::random_bool(0.7) {
                     true => ("slow-put", put.finish().await.map(drop)),
                     false => ("abandoned-put", Ok(())),

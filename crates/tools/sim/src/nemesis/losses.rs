@@ -7,7 +7,7 @@ use clap::ValueEnum;
 use keyfall_disk::Disk;
 use keyfall_member::read_disk_mark;
 use keyfall_proto::operator::{ListNodes, NodeChange, NodeState};
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_store::SegmentName;
 use keyfall_types::NodeId;
 use tokio::time::{sleep, timeout};
@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::{a_while, any_node, choose_moment};
 use crate::clients::Fate;
 use crate::cluster::{Cluster, Crash, Drive, Node};
-use crate::oracle::{self, Copies, records_in};
+use crate::oracle::{self, Copies, Note, records_in};
 use crate::{one_of, operator, pick, random_ms};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -45,6 +45,8 @@ pub struct Losses<'a> {
     /// May add passing faults on a node that has just begun to recover.
     troubles: &'a (dyn Fn(&Arc<Node>) + Sync),
     images: BTreeMap<NodeId, Drive>,
+    /// From before the latest loss. A voter must have their keys and notes again to be settled.
+    before: (Arc<ClusterView>, BTreeSet<Note>),
 }
 
 impl<'a> Losses<'a> {
@@ -53,7 +55,7 @@ impl<'a> Losses<'a> {
         key_share: f64,
         troubles: &'a (dyn Fn(&Arc<Node>) + Sync),
     ) -> Self {
-        Self { cluster, key_share, troubles, images: BTreeMap::new() }
+        Self { cluster, key_share, troubles, images: BTreeMap::new(), before: Default::default() }
     }
 
     pub async fn keep_injecting(mut self, kinds: &[Loss], longest_gap_ms: u64) {
@@ -74,11 +76,13 @@ impl<'a> Losses<'a> {
             let second =
                 if is_thin { thin_the_margin(self.cluster, &node, is_eager).await } else { None };
             let end_cut = async {
-                if second.is_some() {
+                if let Some(second) = second {
                     a_while().await;
                     self.cluster.network.heal();
+                    second.start(self.cluster);
                 }
             };
+            self.before = (self.cluster.control.view(), self.cluster.notes.all());
             tokio::join!(self.inject(&node, kind), end_cut);
             is_eager = self.wait_until_settled().await && rand::random_bool(0.7);
         }
@@ -87,7 +91,7 @@ impl<'a> Losses<'a> {
     /// Returns whether there was a loss to wait for.
     async fn wait_until_settled(&self) -> bool {
         let (cluster, mut waited) = (self.cluster, false);
-        let (view, notes) = (cluster.control.view(), cluster.notes.all());
+        let (view, notes) = &self.before;
         while !cluster.losses.lock().is_empty() {
             waited = true;
             let mut hidden = cluster.nodes();
@@ -106,8 +110,8 @@ impl<'a> Losses<'a> {
                     cluster.trace.note("settled", node.id);
                     cluster.rolled_back.lock().take_if(|id| *id == node.id);
                     if is_settled && cluster.control.view().key_voters().any(|id| id == node.id) {
-                        oracle::check_settled_keys(cluster, &node, &view);
-                        cluster.notes.check_settled(cluster, &node, &notes);
+                        oracle::check_settled_keys(cluster, &node, view);
+                        cluster.notes.check_settled(cluster, &node, notes);
                     }
                 }
             }
@@ -176,24 +180,33 @@ impl<'a> Losses<'a> {
         }
         node.start(cluster);
         (self.troubles)(node);
+        if rand::random_bool(0.3) {
+            // A peer, while it may be the node's source.
+            sleep(random_ms(0..=300)).await;
+            (self.troubles)(&any_node(cluster, f64::from(node.is_key_node())));
+        }
         Some(())
     }
 }
 
-/// One peer misses some writes, and then another is cut off. What the node has may then be the only
+/// One peer misses some writes, and then another may go. What the node has may then be the only
 /// copy within reach. Returns the second.
-async fn thin_the_margin(cluster: &Cluster, node: &Node, at_once: bool) -> Option<NodeId> {
+async fn thin_the_margin(cluster: &Cluster, node: &Node, at_once: bool) -> Option<Arc<Node>> {
     let mut peers = cluster.nodes();
     peers.retain(|peer| peer.is_key_node() == node.is_key_node() && peer.id != node.id);
-    let [first, second] =
-        [(); 2].map(|()| peers.swap_remove(rand::random_range(0..peers.len())).id);
-    cluster.trace.note("thin-margin", (first, second));
-    cluster.network.isolate(first);
+    let [first, second] = [(); 2].map(|()| peers.swap_remove(rand::random_range(0..peers.len())));
+    cluster.trace.note("thin-margin", (first.id, second.id));
+    cluster.network.isolate(first.id);
     if !at_once {
         sleep(random_ms(100..=1500)).await;
     }
     cluster.network.heal();
-    rand::random_bool(0.6).then(|| cluster.network.isolate(second)).map(|()| second)
+    match rand::random_range(0..3) {
+        0 => return None,
+        1 => cluster.network.isolate(second.id),
+        _ => second.crash(cluster, Crash::random()),
+    }
+    Some(second)
 }
 
 /// The operator then repairs the audit until every voter's copy is sound. That must drop no entry.
@@ -351,8 +364,9 @@ async fn flip_one_of_two(cluster: &Arc<Cluster>) -> Option<()> {
     cluster.network.isolate(any_node(cluster, 0.0).id);
     sleep(random_ms(300..=1500)).await;
     let (copies, view) = (Copies::of(cluster), cluster.control.view());
-    let wanted: Vec<_> =
-        cluster.history.lock().pieces().filter(|(.., fate)| *fate != Fate::Garbage).collect();
+    // Half the time one of a write that is still open.
+    let fate = one_of([Fate::Live, Fate::Unknown]);
+    let wanted: Vec<_> = cluster.history.lock().pieces().filter(|piece| piece.2 == fate).collect();
     let of_two = wanted.into_iter().filter_map(|(tenant, piece, _)| {
         let chunk = *copies.chunks_of(piece).first()?;
         let witnesses = view.groups[&chunk.group].witnesses();

@@ -38,8 +38,9 @@ pub async fn inject_faults(cluster: Arc<Cluster>) {
         passing::run_another_cluster(&cluster).await;
     }
     if rand::random_bool(0.4) {
-        // For the whole run, so that some kind of work is always behind on one node.
-        let lag = passing::draw_lag(Some(any_node(&cluster, key_share).id));
+        // For the whole run, so that some kind of work is always behind.
+        let lag =
+            passing::draw_lag(rand::random_bool(0.7).then(|| any_node(&cluster, key_share).id));
         cluster.trace.note("lasting-lag", lag);
         cluster.moments.lags.lock().push(lag);
     }

@@ -128,6 +128,14 @@ async fn crash(cluster: &Arc<Cluster>, nodes: &[Arc<Node>], crash: Crash) {
 }
 
 async fn restart(cluster: &Arc<Cluster>, node: &Arc<Node>) {
+    if rand::random_bool(0.3) {
+        // So that calls which were meant for this process reach the next, and their senders notice nothing.
+        let lag =
+            Lag { node: Some(node.id), salt: rand::random(), one_in: 2, by: random_ms(50..=300) };
+        cluster.moments.lags.lock().push(lag);
+        sleep(random_ms(0..=50)).await;
+        cluster.moments.lags.lock().retain(|other| *other != lag);
+    }
     node.crash(cluster, Crash::random());
     node.start(cluster);
     // So that what follows meets any step of the start.
@@ -146,7 +154,7 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
     }
     let (files, capacity) = some_files(&node);
     match fault {
-        Crash => crash(&cluster, &[node], self::Crash::random()).await,
+        Crash => crash(&cluster, std::slice::from_ref(&node), self::Crash::random()).await,
         CrashMidWrite => {
             files.stop_after(rand::random_range(1..25));
             a_while().await;
@@ -155,7 +163,7 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
         CrashOfAll => crash(&cluster, &cluster.nodes(), self::Crash::PowerLoss).await,
         CrashOfTwo => {
             let other = any_node(&cluster, f64::from(node.is_key_node()));
-            crash(&cluster, &[node, other], self::Crash::random()).await;
+            crash(&cluster, &[node.clone(), other], self::Crash::random()).await;
         }
         CrashWithLateMessages => {
             delay_all_from(&cluster, node.id, random_ms(200..=4000));
@@ -201,6 +209,18 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
         SuddenMoves => move_groups(&cluster).await,
         MovesWithFailedReads => move_with_failed_reads(&cluster, &node).await,
         MovesDuringJob => move_during_job(&cluster, &node).await,
+    }
+    // A failure of the disk that was swallowed shows only once the node's memory is gone.
+    if matches!(fault, FailedSync | StartWithFailedSyncs | FullDisk | StartOnFullDisk)
+        && rand::random()
+    {
+        a_while().await;
+        let other = any_node(&cluster, f64::from(node.is_key_node()));
+        tokio::join!(restart(&cluster, &node), async {
+            if rand::random_bool(0.3) {
+                restart(&cluster, &other).await;
+            }
+        });
     }
 }
 

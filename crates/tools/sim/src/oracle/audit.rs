@@ -19,9 +19,12 @@ pub struct Notes(Mutex<BTreeSet<Note>>);
 
 /// In the chains that the worst power cut would leave.
 fn notes_on(node: &Node) -> BTreeSet<Note> {
+    notes_in(node, |path| path.ends_with(".chain") && !path.contains(SET_ASIDE))
+}
+
+fn notes_in(node: &Node, is_wanted: impl Fn(&str) -> bool) -> BTreeSet<Note> {
     let files = node.drive.lock().whole().synced_image().shared_files();
-    let chains =
-        files.iter().filter(|(path, _)| path.ends_with(".chain") && !path.contains(SET_ASIDE));
+    let chains = files.iter().filter(|(path, _)| is_wanted(path));
     let notes = chains.flat_map(|(_, bytes)| {
         memchr::memmem::find_iter(bytes, PREFIX)
             .filter_map(|at| bytes.get(at..at + PREFIX.len() + DIGITS))
@@ -47,8 +50,10 @@ impl Notes {
     /// It is synced on most voters. `lost` have lost a disk since it was sent.
     pub fn acknowledged(&self, cluster: &Cluster, note: Note, lost: &BTreeSet<NodeId>) {
         let nodes = cluster.key_nodes();
+        // A damaged copy may have taken it, and have been set aside since.
         let holds = |node: &&std::sync::Arc<Node>| {
-            lost.contains(&node.id) || notes_on(node).contains(&note)
+            lost.contains(&node.id)
+                || notes_in(node, |path| path.starts_with("audit/")).contains(&note)
         };
         let holders = nodes.iter().filter(holds).count();
         // While a voter is replaced, there may be one fewer.
