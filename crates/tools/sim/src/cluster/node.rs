@@ -14,7 +14,7 @@ use keyfall_net::{Net, Role};
 use keyfall_node::{Host, KeyNode, NodeConfig, S3Config};
 use keyfall_proto::settings::Founder;
 use keyfall_proto::view::NodeKind;
-use keyfall_store::Store;
+use keyfall_store::{SegmentId, Store};
 use keyfall_types::{ChunkId, GroupId, Incarnation, NodeId, Start};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -69,7 +69,7 @@ struct Life {
     /// The first that ended, and so had its incarnation on the disk.
     first_whole_start: Option<Start>,
     /// What its store had in its index when it last ran on this drive.
-    indexed: Vec<(GroupId, ChunkId)>,
+    indexed: Vec<(GroupId, ChunkId, SegmentId)>,
     clock_has_stopped: bool,
     held_up_until: Duration,
 }
@@ -219,7 +219,9 @@ impl Node {
             oracle::check_key_node(cluster, self);
         }
         if let Some(Storage { store, .. }) = self.storage() {
-            let entries = |group| store.all_entries(group).map(move |entry| (group, entry.chunk));
+            let entries = |group| {
+                store.all_entries(group).map(move |entry| (group, entry.chunk, entry.segment))
+            };
             self.life.lock().indexed = store.groups().into_iter().flat_map(entries).collect();
         }
         let running = self.life.lock().running.take();

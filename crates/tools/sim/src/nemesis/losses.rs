@@ -221,6 +221,9 @@ async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
     files.flip_bit(&path, offset, rand::random_range(0..8));
     loop {
         let voters = cluster.key_nodes();
+        let down =
+            || voters.iter().filter(|voter| voter.process().is_none()).map(|voter| voter.name());
+        let was_down: Vec<_> = down().collect();
         let before: Vec<_> =
             voters.iter().map(|voter| cluster.notes.on(cluster, [voter.id])).collect();
         if let Ok(report) = operator::repair_audit(cluster).await
@@ -234,7 +237,9 @@ async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
                 checked.map(|(voter, notes)| (voter.id, notes)).unzip();
             let before: BTreeSet<_> = before.into_iter().flatten().collect();
             let dropped = &before - &cluster.notes.on(cluster, ids);
-            assert!(dropped.is_empty(), "a repair of the audit dropped {dropped:?}");
+            // A voter that fell silent halfway may have been the source of the repair.
+            let is_whole = down().eq(was_down.clone()) && report.unreachable == was_down;
+            assert!(dropped.is_empty() || !is_whole, "a repair of the audit dropped {dropped:?}");
             if report.unreachable.is_empty() {
                 return Some(());
             }

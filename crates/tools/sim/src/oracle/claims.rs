@@ -2,7 +2,7 @@
 
 use keyfall_keys::live_keys;
 use keyfall_proto::view::KeyState;
-use keyfall_store::SegmentName;
+use keyfall_store::{SegmentId, SegmentName};
 use keyfall_types::{ChunkId, GroupId};
 
 use super::keys::synced_keys;
@@ -10,10 +10,10 @@ use super::records_in;
 use crate::cluster::{Cluster, Node};
 
 /// As a start ends. `indexed` is what the node's store had before it.
-pub fn check_start(cluster: &Cluster, node: &Node, indexed: &[(GroupId, ChunkId)]) {
+pub fn check_start(cluster: &Cluster, node: &Node, indexed: &[(GroupId, ChunkId, SegmentId)]) {
     let Some(storage) = node.storage() else { return check_key_node(cluster, node) };
     let mut forgotten = indexed.to_vec();
-    forgotten.retain(|(group, chunk)| storage.store.entry(*group, *chunk).is_none());
+    forgotten.retain(|(group, chunk, _)| storage.store.entry(*group, *chunk).is_none());
     if forgotten.is_empty() || storage.store.has_unread_segments() || storage.member.is_evicted() {
         return;
     }
@@ -25,7 +25,7 @@ pub fn check_start(cluster: &Cluster, node: &Node, indexed: &[(GroupId, ChunkId)
             let is_live =
                 || live.iter().any(|(_, piece)| Some(*piece) == copies.piece_in(chunk.id));
             assert!(
-                !forgotten.contains(&(chunk.group, chunk.id)) || !is_live(),
+                !forgotten.contains(&(chunk.group, chunk.id, segment.id)) || !is_live(),
                 "P1: the start of node {} forgot {} in {segment:?}",
                 node.id,
                 chunk.id
