@@ -46,3 +46,7 @@ The model's first version had the read's own steps, and did not end. Whatever ha
 
 **Left to an operator's order.** An eviction, a rebuild of ranges and a restore of control each stand in for the word of a pair that is down. A stale read then needs the leader and both of the pair to have been frozen, with
 their clocks, through that order.
+
+**Two processes with one identity.** Found by reading, and not tested, since the network in memory has one process for each node. A replacement answers `AwaitDeposed` for a leader that still runs, cut off,
+and its acknowledgement of a later pairing counts for a gateway or partner that does. A read through the old process can then be old, which a read by quorum cannot. To mend it, permits and pairings must name
+starts, and a start's word must count for an earlier one only once that is known to have ended. Until then the promises state the limit, and it is a second reason why the setting is off.

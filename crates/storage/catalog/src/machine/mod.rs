@@ -44,7 +44,7 @@ pub enum RangeOrder {
     Weighed {
         excess_bytes: u64,
     },
-    /// What a follower passed on from several gateways, each applied as an `RangeOrder::Commit`.
+    /// What a follower passed on from several gateways, each applied as a `RangeOrder::Commit`.
     Relayed {
         stamp: Stamp,
         submissions: Vec<Submission>,
