@@ -152,6 +152,10 @@ paths:
                         modified: { $ref: "#/components/schemas/Time" }
                         deleted: { type: boolean }
                         certain: { type: boolean }
+                        chunks:
+                          description: Ids, as in the audit's entries for reads. Null once collected, or above 65,536
+                          type: [array, "null"]
+                          items: { type: string }
         default: { $ref: "#/components/responses/Error" }
   /v1/tenants/{tenant}/usage:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
