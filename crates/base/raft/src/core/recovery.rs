@@ -222,6 +222,33 @@ mod tests {
         }
     }
 
+    /// A voter that has restarted is one of the two. Each may have lost its disk, or be silent.
+    #[test]
+    fn rule_11_five_voters_recover_beside_any_second_failure_and_once_all_answer() {
+        use LogCondition::{Complete, Doubtful, Lost, Undamaged};
+        let has_enough = |conditions: [Option<LogCondition>; 5]| {
+            let members = Members { configs: vec![ids(0..5)], ..Members::default() };
+            let state = |condition| PeerState {
+                condition,
+                members: members.clone(),
+                ..PeerState::default()
+            };
+            let mut round = Round::new(id(0), state(conditions[0].unwrap()), None);
+            for (node, condition) in (0..).zip(conditions).skip(1) {
+                condition.inspect(|condition| round.handle_answer(id(node), state(*condition)));
+            }
+            round.has_enough_answers()
+        };
+        let (sound, lost) = (Some(Complete), Some(Lost));
+        for own in [Undamaged, Doubtful].map(Some) {
+            for second in [None, lost, Some(Doubtful), Some(Undamaged)] {
+                assert!(has_enough([own, second, sound, sound, sound]));
+            }
+            assert!(has_enough([own; 5]) && has_enough([own, own, own, lost, lost]));
+            assert!(!has_enough([own, None, None, sound, sound]), "that is a third failure");
+        }
+    }
+
     #[test]
     fn a_learner_neither_sets_the_floor_nor_keeps_its_clearance() {
         let state = |index| PeerState {

@@ -1,0 +1,112 @@
+//! What must hold after every step.
+
+use super::*;
+
+impl World<'_> {
+    pub(super) fn check_destruction(&mut self, versions: &[KeyVersion]) {
+        note!(self, "  destroyed {versions:?}");
+        self.seen.insert("destroyed");
+        let view = self.state.view.clone();
+        if versions.iter().any(|v| self.doomed.get(v).is_none_or(|time| *time > self.now)) {
+            self.fail("destroyed unasked");
+        }
+        let keeps = |(id, node): (&NodeId, &Node)| {
+            let under = node.disk.copies.values().map(|(version, _)| version);
+            view.nodes.contains_key(id)
+                && !view.is_evicted(*id)
+                && !node.hides_loss
+                && under.chain(&node.disk.dead_space).any(|version| versions.contains(version))
+        };
+        if self.nodes.iter().any(keeps) {
+            self.fail("P4 old data on a member");
+        }
+        let is_short = |(n, chunk): (usize, &Chunk)| {
+            let group = &view.groups[&chunk.id];
+            let spared = chunk.flipped
+                || group.members.iter().any(|m| !m.filled || self.nodes[&m.node].hides_loss);
+            let good = group.nodes().filter(|id| self.is_good(*id, n)).count();
+            chunk.committed && good + usize::from(spared) < 2
+        };
+        if self.chunks.iter().enumerate().any(is_short) {
+            self.fail("P4 too few copies");
+        }
+        let active = view.tenants[&T].active;
+        let holds = |id: &NodeId| {
+            self.nodes[id].hides_loss
+                || self.nodes[id].disk.keys.contains(&(active, self.drawn_by[&active]))
+        };
+        if view.key_voters().filter(holds).count() * 2 <= view.key_voters().count() {
+            self.fail("rule 5 new key on a minority");
+        }
+    }
+
+    pub(super) fn check(&mut self) {
+        let is_on_a_minority = |(n, chunk): (usize, &Chunk)| {
+            let lacks = |id: &NodeId| !self.is_good(*id, n) && !self.nodes[id].hides_loss;
+            let witnesses = self.state.view.groups[&chunk.id].witnesses();
+            let is_excused =
+                chunk.flipped || chunk.doubted && (!chunk.committed || self.is_in_doubt());
+            chunk.acks >= 2 && !is_excused && witnesses.filter(lacks).count() > 1
+        };
+        if self.chunks.iter().enumerate().any(is_on_a_minority) {
+            self.fail("P1 two witnesses lack a chunk");
+        }
+        for n in (0..self.chunks.len()).filter(|n| self.chunks[*n].committed).collect::<Vec<_>>() {
+            let mut good = self.nodes.keys().filter(|id| self.is_good(**id, n)).peekable();
+            if good.peek().is_none() {
+                self.fail("P1 chunk lost");
+            } else if good.all(|id| self.state.view.is_evicted(*id)) {
+                self.fail("P1 last copy evicted");
+            }
+        }
+        for version in
+            self.chunks.iter().filter(|c| c.committed).map(|c| c.version).collect::<Vec<_>>()
+        {
+            let key = (version, self.drawn_by[&version]);
+            let holds = |id| self.nodes[&id].disk.keys.contains(&key);
+            if !self.is_destroyed(version) && !self.state.view.key_voters().any(holds) {
+                self.fail("rule 5 key lost");
+            }
+        }
+        for (version, at) in self.revoked_at.clone() {
+            let is_fenced = |node: &Node| {
+                node.grants.iter().all(|(_, granted)| *granted >= at)
+                    || node.process.as_ref().is_some_and(|p| self.views[p.fenced].revision >= at)
+            };
+            if !self.returned.contains(&version) && self.nodes.values().all(is_fenced) {
+                self.returned.insert(version);
+            }
+        }
+    }
+
+    pub(super) fn certify(&mut self) -> Option<()> {
+        self.apply(Command::Advance(vec![T]));
+        let serial = *self.state.uncertified.get_min()?;
+        self.apply(Command::Certify { serials: vec![serial], heads: Vec::new() });
+        let certificate = report::certificate(&self.state, serial)?;
+        self.seen.insert("certified");
+        let is_unnamed = |(id, node): (&NodeId, &Node)| {
+            let under = node
+                .disk
+                .copies
+                .values()
+                .map(|copy| copy.0)
+                .chain(node.disk.dead_space.iter().copied());
+            let keys = node
+                .disk
+                .keys
+                .iter()
+                .filter(|(v, by)| self.drawn_by.get(v) == Some(by))
+                .map(|key| key.0);
+            under.chain(keys).any(|v| certificate.versions.iter().any(|gone| gone.version == v))
+                && !node.hides_loss
+                && certificate.disks_outstanding.iter().all(|disk| disk.node != founder(*id).name)
+                // An old disk that came back after the destruction.
+                && (id.0 < 10 || self.state.view.is_evicted(*id))
+        };
+        if self.nodes.iter().any(is_unnamed) {
+            self.fail("P4 certificate omits a disk");
+        }
+        Some(())
+    }
+}

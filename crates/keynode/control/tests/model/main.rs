@@ -1,0 +1,381 @@
+//! A random search over control's real state machine and repair's real `duty.rs`, with small models
+//! of the nodes around them. Views are stale, and calls to control are late, lost or repeated.
+//!
+//! `RUNS=1000000 cargo test -p keyfall-control --test model` searches further, and `SEED=n` prints
+//! one run. `WITHOUT=no-door` takes one of the [`RULES`] out.
+
+macro_rules! note {
+    ($w:expr, $($text:tt)*) => { if $w.verbose { println!($($text)*) } };
+}
+
+mod checks;
+mod events;
+mod keys;
+mod members;
+mod storage;
+
+#[allow(dead_code)]
+#[path = "../../../../storage/repair/src/duty.rs"]
+mod duty;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use duty::{Duty, Fill, Sources};
+use keyfall_control::report;
+use keyfall_control::state::{
+    Command, FreshKey, Gap, KeyCommand, KeyOrder, NewTenant, Outcome, RaiseFormat, State, Step,
+    Without,
+};
+use keyfall_proto::catalog::{RangeDescriptor, Span};
+use keyfall_proto::control::{GroupFilled, KeyReport, SurveyFinding};
+use keyfall_proto::keys::KeyHolder;
+use keyfall_proto::lease::{CleanReport, ClusterId, DiskMark, Register, Renewal};
+use keyfall_proto::operator::{Destruction, NodeChange, Order};
+use keyfall_proto::settings::{Founder, Genesis};
+use keyfall_proto::standing::Standing;
+use keyfall_proto::view::{ClusterView, Group, KeyState, Move, NodeKind, Survey};
+use keyfall_types::*;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+const T: TenantId = TenantId(7);
+const STEPS: usize = 3000;
+const MOST_CHUNKS: usize = 3;
+const MOST_VERSIONS: u32 = 5;
+/// What the models of the nodes can be made to leave out, to show that the search would notice.
+const RULES: [&str; 8] = [
+    "no-door",
+    "no-epoch-check",
+    "no-held-check",
+    "no-lease-at-door",
+    "no-majority-of-sources",
+    "no-offer",
+    "no-survey",
+    "no-walk",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Health {
+    Sound,
+    /// Has a flipped bit that nobody has met.
+    Rotten,
+    Damaged,
+}
+use Health::*;
+
+#[derive(Clone, Debug, Default)]
+struct Disk {
+    mark: Option<DiskMark>,
+    copies: BTreeMap<usize, (KeyVersion, Health)>,
+    dead_space: BTreeSet<KeyVersion>,
+    /// A key node's files: the version, and the order that drew the key.
+    keys: BTreeSet<(KeyVersion, u64)>,
+}
+
+struct Task {
+    view: usize,
+    group: Group,
+    peers: Vec<NodeId>,
+    sources: Sources,
+    withheld: BTreeMap<NodeId, Vec<usize>>,
+    offered: Option<Vec<usize>>,
+}
+
+#[derive(Default)]
+struct Process {
+    start: Start,
+    incarnation: Incarnation,
+    view: usize,
+    fenced: usize,
+    unread: BTreeSet<usize>,
+    clean: Option<CleanReport>,
+    keys: KeyReport,
+    minted: Option<KeyVersion>,
+    tasks: BTreeMap<GroupId, Task>,
+    erased: bool,
+}
+
+#[derive(Default)]
+struct Node {
+    disk: Disk,
+    image: Option<Disk>,
+    process: Option<Process>,
+    grants: Vec<(Start, Revision)>,
+    hides_loss: bool,
+}
+
+struct Chunk {
+    id: GroupId,
+    group: Group,
+    view: usize,
+    version: KeyVersion,
+    unsent: Vec<NodeId>,
+    acks: usize,
+    committed: bool,
+    flipped: bool,
+    /// A survey has read its range while it was open.
+    missed_at: Option<usize>,
+    /// Its group was filled in doubt.
+    doubted: bool,
+}
+
+struct Poll {
+    survey: Survey,
+    doubts: Vec<usize>,
+    view: usize,
+    confirmed: BTreeSet<NodeId>,
+}
+
+struct Prepared {
+    order: Order,
+    change: KeyOrder,
+    version: KeyVersion,
+    holders: Vec<KeyHolder>,
+    voters: Vec<NodeId>,
+    unsent: Vec<NodeId>,
+    stored: usize,
+}
+
+struct World<'a> {
+    without: &'a str,
+    rng: SmallRng,
+    state: State,
+    now: u64,
+    views: Vec<ClusterView>,
+    nodes: BTreeMap<NodeId, Node>,
+    chunks: Vec<Chunk>,
+    mail: Vec<Command>,
+    polls: BTreeMap<SurveyId, Poll>,
+    prepared: Vec<Prepared>,
+    drawn_by: BTreeMap<KeyVersion, u64>,
+    revoked_at: BTreeMap<KeyVersion, Revision>,
+    returned: BTreeSet<KeyVersion>,
+    /// What the operator has asked for, kept apart from control's record.
+    doomed: BTreeMap<KeyVersion, u64>,
+    obeyed: BTreeSet<u64>,
+    broken: Option<&'static str>,
+    seen: BTreeSet<&'static str>,
+    /// Hears nothing from control for a while, though its peers reach it.
+    laggard: Option<NodeId>,
+    verbose: bool,
+}
+
+fn founder(id: NodeId) -> Founder {
+    let kind = if id.0 < 10 { NodeKind::KeyVoter } else { NodeKind::Storage };
+    let name = format!("n{id}");
+    Founder { id, kind, address: String::new(), zone: name.clone(), name }
+}
+
+impl World<'_> {
+    fn flag(&self, name: &str) -> bool {
+        assert!(RULES.contains(&name));
+        self.without == name
+    }
+
+    fn chance(&mut self, p: f64) -> bool {
+        self.rng.random_bool(p)
+    }
+
+    fn fail(&mut self, what: &'static str) {
+        note!(self, "BROKEN {what}");
+        self.broken.get_or_insert(what);
+    }
+
+    fn node(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.get_mut(&id).unwrap()
+    }
+
+    fn process(&mut self, id: NodeId) -> Option<&mut Process> {
+        self.node(id).process.as_mut()
+    }
+
+    fn view_of(&self, id: NodeId) -> Option<ClusterView> {
+        Some(self.views[self.nodes[&id].process.as_ref()?.view].clone())
+    }
+
+    fn any(&mut self, keys: bool) -> NodeId {
+        *self.nodes.keys().filter(|id| (id.0 < 10) == keys).choose(&mut self.rng).unwrap()
+    }
+
+    fn recent_view(&mut self) -> usize {
+        let lag = if self.chance(0.7) { 0 } else { self.rng.random_range(0..6) };
+        (self.views.len() - 1).saturating_sub(lag)
+    }
+
+    fn order(&mut self) -> Order {
+        Order { id: self.rng.random(), ..Order::by("olga") }
+    }
+
+    fn is_destroyed(&self, version: KeyVersion) -> bool {
+        self.state.view.key_state(T, version) == Some(KeyState::Destroyed)
+    }
+
+    fn is_good(&self, node: NodeId, chunk: usize) -> bool {
+        let copy = self.nodes[&node].disk.copies.get(&chunk);
+        copy.is_some_and(|(version, health)| *health == Sound && !self.is_destroyed(*version))
+    }
+
+    /// As the index has it.
+    fn entry(&self, node: NodeId, chunk: usize) -> Option<(KeyVersion, Health)> {
+        let Node { disk, process, .. } = &self.nodes[&node];
+        disk.copies
+            .get(&chunk)
+            .copied()
+            .filter(|_| !process.as_ref().unwrap().unread.contains(&chunk))
+    }
+
+    fn has(&self, node: NodeId, chunk: usize) -> bool {
+        self.entry(node, chunk).is_some_and(|(_, health)| health != Damaged)
+    }
+
+    fn has_lease(&self, id: NodeId) -> bool {
+        let Node { process: Some(process), grants, .. } = &self.nodes[&id] else { return false };
+        let fenced = self.views[process.fenced].revision;
+        grants.iter().any(|(start, at)| *start == process.start && *at <= fenced)
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        let has_doubt = |gap: &Gap| matches!(gap, Gap::InDoubt(..));
+        !self.state.surveys.is_empty() && self.state.gaps(Without::AnyDisk).iter().any(has_doubt)
+    }
+
+    fn apply(&mut self, command: Command) -> Option<Outcome> {
+        let (old, destructions) = (self.state.view.clone(), self.state.destructions.len());
+        let text = self.verbose.then(|| format!("{command:?}"));
+        let outcome = self.state.apply(Timestamp(self.now), command);
+        self.state.unrecorded.clear();
+        if self.state.view.revision != old.revision {
+            note!(self, "r{} {}", self.state.view.revision, text.unwrap());
+            self.views.push(self.state.view.clone());
+            for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+                if self.state.view.is_evicted(id) && !old.is_evicted(id) {
+                    note!(self, "  evicted {id}");
+                    self.seen.insert(if id.0 < 10 { "key node evicted" } else { "evicted" });
+                }
+            }
+            for version in self.state.view.tenants.iter().flat_map(|(_, t)| t.revoked_versions()) {
+                self.revoked_at.entry(version).or_insert(self.state.view.revision);
+            }
+        }
+        if self.state.destructions.len() > destructions {
+            self.check_destruction(&self.state.destructions.get_max().unwrap().1.versions.clone());
+        }
+        outcome.ok()
+    }
+}
+
+fn run(seed: u64, without: &str, verbose: bool) -> (Option<&'static str>, BTreeSet<&'static str>) {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let (storage, groups) = (rng.random_range(4..=5), rng.random_range(1..=2));
+    let founders: Vec<_> = (1..=3).chain(11..11 + storage).map(NodeId).collect();
+    let joiners =
+        (4..4 + rng.random_range(0..=2)).chain(16..16 + rng.random_range(0..=1)).map(NodeId);
+    let mut state = State::default();
+    let genesis =
+        Genesis { nodes: founders.iter().copied().map(founder).collect(), ..Genesis::default() };
+    let range = RangeDescriptor {
+        id: RangeId(1),
+        span: Span::everything(),
+        generation: 2,
+        voters: vec![NodeId(99)],
+        incarnations: Vec::new(),
+    };
+    let (name, access_key) = ("acme".into(), "KEY".into());
+    let tenants = vec![NewTenant {
+        id: T,
+        name,
+        fingerprint: Fingerprint::default(),
+        access_key,
+        salt: [0; 16],
+    }];
+    let order = Order { id: 0, ..Order::by("olga") };
+    state.apply(Timestamp(0), Command::Found { cluster: ClusterId(1), genesis }).unwrap();
+    let raise = RaiseFormat { to: FormatVersion::NEWEST, readers: BTreeMap::new() };
+    state.apply(Timestamp(0), Command::RaiseFormat(raise)).unwrap();
+    state.view.groups =
+        state.view.groups.iter().take(groups).map(|(id, g)| (*id, g.clone())).collect();
+    state.apply(Timestamp(0), Command::Ranges(vec![range])).unwrap();
+    state
+        .apply(Timestamp(0), Command::CreateTenants { order, credential_key: None, tenants })
+        .unwrap();
+    // The kinds and their weights change a few times in a run, so that a long chain can form.
+    let draw_weights = |rng: &mut SmallRng| {
+        let mut weights = vec![80, 60, 120, 50, 50, 30, 30, 25, 20, 20, 15, 4];
+        weights.extend((12..19).map(|_| [0, 0, 3, 10, 30][rng.random_range(0..5)]));
+        weights.extend((19..30).map(|_| [0, 0, 0, 0, 2, 12][rng.random_range(0..6)]));
+        weights[28] *= 4;
+        rand::distr::weighted::WeightedIndex::new(weights).unwrap()
+    };
+    let mut actions = draw_weights(&mut rng);
+    let nodes = founders.iter().copied().chain(joiners).map(|id| (id, Node::default())).collect();
+    let (chunks, mail, polls, prepared, revoked_at, returned, doomed, obeyed, broken, seen) =
+        Default::default();
+    let (views, drawn_by) = (vec![state.view.clone()], [(KeyVersion::FIRST, 0)].into());
+    let mut world = World {
+        without,
+        rng,
+        state,
+        now: 1,
+        views,
+        nodes,
+        chunks,
+        mail,
+        polls,
+        prepared,
+        drawn_by,
+        revoked_at,
+        returned,
+        doomed,
+        obeyed,
+        broken,
+        seen,
+        laggard: None,
+        verbose,
+    };
+    for id in founders {
+        world.node(id).disk.keys.extend((id.0 < 10).then_some((KeyVersion::FIRST, 0)));
+        world.start(id);
+        world.renew(id);
+    }
+    while world.broken.is_none() && world.now < STEPS as u64 {
+        world.now += 1;
+        if world.chance(0.004) {
+            actions = draw_weights(&mut world.rng);
+            let keys = world.chance(0.2);
+            world.laggard = Some(world.any(keys)).filter(|_| world.chance(0.4));
+        }
+        let action = world.rng.sample(&actions);
+        world.act(action);
+        world.mend_budget();
+        world.check();
+    }
+    (world.broken, world.seen)
+}
+
+#[test]
+fn no_order_of_events_breaks_a_proof() {
+    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    let without = std::env::var("WITHOUT").unwrap_or_default();
+    if let Some(seed) = number("SEED") {
+        return assert_eq!(run(seed, &without, true).0, None);
+    }
+    let first = number("FIRST").unwrap_or(0);
+    let (mut broken, mut seen) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+    for seed in first..first + number("RUNS").unwrap_or(3000) {
+        let (what, events) = run(seed, &without, false);
+        seen.extend(events);
+        what.into_iter().for_each(|what| broken.entry(what).or_default().push(seed));
+    }
+    assert!(broken.is_empty(), "{broken:?}");
+    let rare = ["certified", "disk lost", "erased", "evicted", "fill in doubt", "key node evicted"];
+    assert!(rare.iter().all(|event| seen.contains(event)), "the search met only {seen:?}");
+}
+
+#[test]
+fn the_search_notices_each_rule_that_is_taken_out() {
+    for rule in RULES {
+        let found = (0..20_000).find_map(|seed| Some((seed, run(seed, rule, false).0?)));
+        println!("{rule}: {:?}", found.unwrap_or_else(|| panic!("{rule} breaks nothing")));
+    }
+}

@@ -1,0 +1,116 @@
+//! Starts, leases and views, and calls to control that are late or repeated.
+
+use super::*;
+
+impl World<'_> {
+    pub(super) fn post(&mut self, command: Command) {
+        if self.chance(0.75) { self.deliver(command) } else { self.mail.push(command) }
+    }
+
+    pub(super) fn deliver(&mut self, command: Command) {
+        let renewal = match &command {
+            Command::Renew(renewals) => Some((renewals[0].0, renewals[0].1.start)),
+            Command::GroupFilled(_, filled) if filled.in_doubt => {
+                self.seen.insert("fill in doubt");
+                self.chunks
+                    .iter_mut()
+                    .filter(|c| c.id == filled.group)
+                    .for_each(|c| c.doubted = true);
+                None
+            }
+            _ => None,
+        };
+        let was = renewal.is_none().then(|| self.state.view.nodes.clone());
+        let outcome = self.apply(command);
+        if let (Some((id, start)), Some(Outcome::Renewed { revision, granted })) =
+            (renewal, outcome)
+        {
+            if granted[0] {
+                self.node(id).grants.push((start, revision));
+            } else if self.process(id).is_some_and(|p| p.start == start) && self.chance(0.5) {
+                self.node(id).process = None;
+            }
+        }
+        let is_spurious = |(id, node): (&NodeId, &keyfall_proto::view::Node)| {
+            node.incarnation != self.state.view.nodes[id].incarnation
+        };
+        if was.is_some_and(|was| was.iter().any(is_spurious)) {
+            self.fail("new incarnation by a late call");
+        }
+    }
+
+    pub(super) fn start(&mut self, id: NodeId) -> Option<()> {
+        self.nodes[&id].process.is_none().then_some(())?;
+        let Founder { name, kind, address, zone, .. } = founder(id);
+        let (nonce, disk) = (self.rng.random(), self.nodes[&id].disk.mark);
+        let latest = self.state.view.nodes.get(&id).map(|node| node.start);
+        let (reads, follows) = (FormatVersion::NEWEST, Some(latest.unwrap_or_default()));
+        let command = Command::Register(
+            id,
+            Register { nonce, name, kind, address, zone, disk, reads, follows, identity: None },
+        );
+        if self.chance(0.03) {
+            self.mail.push(command.clone());
+        }
+        let Outcome::Registered(answer) = self.apply(command)? else { unreachable!() };
+        let (view, state) = (self.views.len() - 1, self.state.view.clone());
+        let fails_reads = self.chance(0.15);
+        let node = self.node(id);
+        let is_live = |v: &KeyVersion| state.key_state(T, *v) != Some(KeyState::Destroyed);
+        (node.disk.mark, node.hides_loss) = (Some(answer.disk), false);
+        node.disk.copies.retain(|_, (version, _)| is_live(version));
+        node.disk.dead_space.retain(is_live);
+        node.disk.copies.values_mut().filter(|c| c.1 == Damaged).for_each(|c| c.1 = Rotten);
+        let unread = node.disk.copies.keys().copied().filter(|_| fails_reads).collect();
+        let (start, incarnation) = (answer.start, answer.disk.incarnation);
+        node.process =
+            Some(Process { start, incarnation, view, fenced: view, unread, ..Process::default() });
+        note!(self, "start {id}, fails reads {fails_reads}");
+        Some(())
+    }
+
+    pub(super) fn renew(&mut self, id: NodeId) -> Option<()> {
+        let Node { process: Some(process), disk, .. } = self.nodes.get_mut(&id)? else {
+            return None;
+        };
+        let fenced = self.views[process.fenced].revision;
+        let clean: Vec<_> = process.clean.iter().filter(|r| r.fenced <= fenced).cloned().collect();
+        let mark = disk.mark.as_mut()?;
+        mark.counter = mark.counter.next();
+        let keys = (id.0 < 10).then(|| process.keys.clone());
+        let standing = Some(Standing::default());
+        let renewal =
+            Renewal { start: process.start, counter: mark.counter, clean, keys, standing };
+        self.post(Command::Renew(vec![(id, renewal)]));
+        Some(())
+    }
+
+    pub(super) fn follow(&mut self, id: NodeId) -> Option<()> {
+        (!self.state.view.is_former_key_node(id) && self.laggard != Some(id)).then_some(())?;
+        let (view, stores) = (self.recent_view(), self.chance(0.8));
+        let process = self.process(id)?;
+        process.view = process.view.max(view);
+        if stores {
+            process.fenced = process.view;
+        }
+        Some(())
+    }
+
+    pub(super) fn outwait(&mut self, id: NodeId) {
+        if !self.nodes[&id].grants.is_empty() {
+            let kept = if self.chance(0.5) { 0 } else { 1 };
+            let grants = &mut self.node(id).grants;
+            grants.drain(..grants.len() - kept);
+        }
+        if self.nodes[&id].grants.is_empty() && self.state.is_up(id) {
+            self.post(Command::Expire(vec![(id, self.state.nodes[&id].renewals)]));
+        }
+    }
+
+    pub(super) fn catch_up(&mut self, id: NodeId, view: usize) -> Option<()> {
+        let is_cut_off = self.laggard == Some(id);
+        let process = self.process(id).filter(|process| !is_cut_off || process.view >= view)?;
+        process.view = process.view.max(view);
+        Some(())
+    }
+}

@@ -1,0 +1,327 @@
+//! The storage nodes: writes, repair, the sweep and surveys.
+
+use super::*;
+
+impl World<'_> {
+    pub(super) fn put(&mut self, id: NodeId, chunk: usize, copy: Option<(KeyVersion, Health)>) {
+        let Node { disk, process, .. } = self.node(id);
+        process.iter_mut().for_each(|process| _ = process.unread.remove(&chunk));
+        let old = match copy {
+            Some(copy) => disk.copies.insert(chunk, copy),
+            None => disk.copies.remove(&chunk),
+        };
+        disk.dead_space.extend(old.map(|(version, _)| version));
+        note!(self, "node {id} chunk {chunk}: {copy:?}");
+    }
+
+    fn admit(
+        &mut self,
+        id: NodeId,
+        chunk: usize,
+        version: KeyVersion,
+        epoch: Option<GroupEpoch>,
+    ) -> Option<()> {
+        let view = self.view_of(id)?;
+        let group = &view.groups[&self.chunks[chunk].id];
+        let is_welcome = epoch.map_or(group.is_kept_on(id), |epoch| {
+            self.flag("no-epoch-check")
+                || (group.epoch == epoch && group.moving.is_none() && group.has_member(id))
+        });
+        let is_open = view.key_state(T, version)? < KeyState::Revoked || self.flag("no-door");
+        (is_welcome && is_open && (self.has_lease(id) || self.flag("no-lease-at-door")))
+            .then_some(())?;
+        if self.returned.contains(&version) {
+            self.fail("P3 admitted after the revocation");
+        }
+        self.put(id, chunk, Some((version, Sound)));
+        Some(())
+    }
+
+    pub(super) fn write(&mut self) -> Option<()> {
+        (self.chunks.len() < MOST_CHUNKS).then_some(())?;
+        let (version, view) = (self.mint()?, self.recent_view());
+        let (id, group) = self.views[view].groups.iter().choose(&mut self.rng)?;
+        (group.moving.is_none() && group.witnesses().count() >= 2).then_some(())?;
+        let (id, group, mut unsent) = (*id, group.clone(), group.nodes().collect::<Vec<_>>());
+        if self.chance(0.6) {
+            unsent.remove(self.rng.random_range(0..3));
+        }
+        self.chunks.push(Chunk {
+            id,
+            group,
+            view,
+            version,
+            unsent,
+            acks: 0,
+            committed: false,
+            flipped: false,
+            missed_at: None,
+            doubted: false,
+        });
+        Some(())
+    }
+
+    pub(super) fn send_copy(&mut self) -> Option<()> {
+        let n = (0..self.chunks.len())
+            .filter(|n| !self.chunks[*n].unsent.is_empty())
+            .choose(&mut self.rng)?;
+        // A copy for a node that is cut off may be long on its way.
+        (self.chunks[n].unsent.iter().all(|id| self.laggard != Some(*id)) || self.chance(0.15))
+            .then_some(())?;
+        let chunk = &mut self.chunks[n];
+        let id = chunk.unsent.swap_remove(self.rng.random_range(0..chunk.unsent.len()));
+        let (view, version, epoch) = (chunk.view, chunk.version, chunk.group.epoch);
+        self.catch_up(id, view);
+        self.admit(id, n, version, Some(epoch))?;
+        let chunk = &mut self.chunks[n];
+        chunk.acks += usize::from(chunk.group.witnesses().any(|node| node == id));
+        Some(())
+    }
+
+    pub(super) fn commit(&mut self) -> Option<()> {
+        let n = (0..self.chunks.len()).choose(&mut self.rng)?;
+        (self.chunks[n].acks >= 2 && !self.chunks[n].committed).then_some(())?;
+        // catalog/client/recheck.rs
+        if let Some(at) = self.chunks[n].missed_at {
+            let at = at.max(self.recent_view());
+            let group = self.views[at].groups[&self.chunks[n].id].clone();
+            let confirming = group.witnesses().filter(|node| self.confirms(*node, n, at, true));
+            (confirming.count() >= 2).then_some(())?;
+        }
+        note!(self, "commit chunk {n} in group {}", self.chunks[n].id);
+        self.chunks[n].committed = true;
+        Some(())
+    }
+
+    /// `pull` in repair/compare.rs. Returns what the peer withheld.
+    fn pull(
+        &mut self,
+        me: NodeId,
+        peer: NodeId,
+        group: GroupId,
+        view: usize,
+    ) -> Option<Vec<usize>> {
+        self.catch_up(peer, view)?;
+        let (theirs, mine) = (self.view_of(peer)?, self.view_of(me)?);
+        (!theirs.is_evicted(me) && self.chance(0.9)).then_some(())?;
+        let mut withheld = Vec::new();
+        for n in (0..self.chunks.len()).filter(|n| self.chunks[*n].id == group).collect::<Vec<_>>()
+        {
+            let Some((mut version, health)) = self.entry(peer, n).filter(|_| !self.has(me, n))
+            else {
+                continue;
+            };
+            if health != Sound {
+                self.node(peer).disk.copies.insert(n, (version, Damaged));
+                withheld.push(n);
+                continue;
+            }
+            let resealer = if theirs.is_evicted(peer) {
+                mine.is_evicted(peer).then_some(&mine)
+            } else {
+                Some(&theirs)
+            };
+            match resealer.and_then(|view| view.key_state(T, version)) {
+                Some(KeyState::Destroyed) => continue,
+                Some(KeyState::Revoked) if self.is_destroyed(version) => return None,
+                Some(KeyState::Revoked) => version = self.mint()?,
+                _ => {}
+            }
+            self.admit(me, n, version, None)?;
+        }
+        Some(withheld)
+    }
+
+    /// One step of `tend` in repair/groups.rs.
+    pub(super) fn tend(&mut self, me: NodeId, compares: bool) -> Option<()> {
+        let (view, at) = (self.view_of(me)?, self.process(me)?.view);
+        let id = *view.groups.keys().choose(&mut self.rng)?;
+        let Some(mut task) = self.process(me)?.tasks.remove(&id) else {
+            let group = view.groups[&id].clone();
+            let peers: Vec<_> = group.nodes().filter(|n| *n != me && view.is_up(*n)).collect();
+            let here = (0..self.chunks.len())
+                .filter(|n| self.chunks[*n].id == id && self.entry(me, *n).is_some());
+            let offered = match duty::duty(me, &group) {
+                Duty::Keep => {
+                    let peer = *peers.iter().choose(&mut self.rng).filter(|_| compares)?;
+                    return self.pull(me, peer, id, at).map(drop);
+                }
+                Duty::Fill => None,
+                Duty::HandOver => {
+                    Some(Some(here.collect::<Vec<_>>()).filter(|here| !here.is_empty())?)
+                }
+            };
+            let sources = Sources { asked: peers.iter().copied().collect(), ..Sources::default() };
+            let task = Task { view: at, group, peers, sources, withheld: BTreeMap::new(), offered };
+            return self.process(me)?.tasks.insert(id, task).map(drop);
+        };
+        if task.peers.is_empty() {
+            return self.finish(me, id, task);
+        }
+        let peer = task.peers.swap_remove(self.rng.random_range(0..task.peers.len()));
+        if task.offered.is_some() {
+            let pulled =
+                self.catch_up(peer, task.view).and_then(|()| self.pull(peer, me, id, task.view));
+            if pulled.is_some() && duty::duty(peer, &self.view_of(peer)?.groups[&id]) == Duty::Keep
+            {
+                task.sources.copied.insert(peer);
+            }
+        } else if let Some(withheld) = self.pull(me, peer, id, task.view) {
+            if self.process(peer)?.unread.is_empty() {
+                task.withheld.insert(peer, withheld);
+                task.sources.copied.insert(peer);
+            } else if !duty::awaits_unread_segments(me, &task.group) {
+                task.sources.copied.insert(peer);
+            }
+        }
+        self.process(me)?.tasks.insert(id, task).map(drop)
+    }
+
+    fn finish(&mut self, me: NodeId, id: GroupId, mut task: Task) -> Option<()> {
+        if let Some(offered) = task.offered {
+            // repair/groups.rs: `hand_over`.
+            let offers = !self.flag("no-offer");
+            let needs_offer = offered.iter().any(|n| self.has(me, *n)) && offers;
+            (!needs_offer || duty::may_drop(&task.group, &task.sources.copied)).then_some(())?;
+            for n in offered {
+                let lists = |w: &NodeId| self.nodes[w].process.is_some() && self.has(*w, n);
+                let holders = task.sources.copied.iter().copied().filter(lists).collect();
+                let reads = |w: NodeId| lists(&w) && self.is_good(w, n);
+                if !offers
+                    || self.view_of(me)?.is_evicted(me)
+                    || duty::may_drop(&task.group, &holders)
+                    || !self.has(me, n) && task.group.witnesses().any(reads)
+                {
+                    self.put(me, n, None);
+                }
+            }
+            return Some(());
+        }
+        task.withheld.retain(|_, chunks| chunks.iter().all(|n| self.has(me, *n)));
+        task.sources.exhausted = task.withheld.into_keys().collect();
+        let in_doubt = match duty::judge_fill(&task.group, &task.sources) {
+            _ if self.flag("no-majority-of-sources") && !task.sources.copied.is_empty() => false,
+            Fill::Unfinished => return None,
+            fill => fill == Fill::InDoubt,
+        };
+        let incarnation = self.process(me)?.incarnation;
+        self.seen.insert("fill");
+        self.post(Command::GroupFilled(
+            me,
+            GroupFilled { group: id, epoch: task.group.epoch, incarnation, in_doubt },
+        ));
+        Some(())
+    }
+
+    pub(super) fn rejoin(&mut self, me: NodeId) -> Option<()> {
+        let is_empty = (0..self.chunks.len())
+            .all(|n| self.process(me).is_none() || self.entry(me, n).is_none());
+        (self.view_of(me)?.is_evicted(me) && is_empty && self.process(me)?.tasks.is_empty())
+            .then_some(())?;
+        if !std::mem::replace(&mut self.process(me)?.erased, true) {
+            note!(self, "node {me} erases");
+            let disk = &mut self.node(me).disk;
+            (disk.copies, disk.dead_space) = Default::default();
+            self.process(me)?.unread.clear();
+        }
+        self.seen.insert("erased");
+        let incarnation = self.process(me)?.incarnation;
+        self.post(Command::DiskErased(me, incarnation));
+        Some(())
+    }
+
+    pub(super) fn sweep(&mut self, me: NodeId) -> Option<()> {
+        let (view, fenced) = (self.view_of(me)?, self.process(me)?.fenced);
+        let versions: BTreeSet<_> = self.views[fenced].tenants[&T].revoked_versions().collect();
+        let disk = &self.nodes[&me].disk;
+        let left =
+            disk.copies.iter().find(|(_, copy)| versions.contains(&copy.0)).map(|(n, c)| (*n, *c));
+        let has_dead = !disk.dead_space.is_disjoint(&versions) && !self.flag("no-walk");
+        if left.is_none() && !has_dead && !versions.is_empty() {
+            let report = CleanReport {
+                tenant: T,
+                versions,
+                fenced: view.revision,
+                totals: Default::default(),
+            };
+            self.process(me)?.clean = Some(report);
+            return Some(());
+        }
+        (!view.is_evicted(me)).then_some(())?;
+        self.node(me).disk.dead_space.retain(|version| !versions.contains(version));
+        let (n, (old, health)) = left.filter(|(n, _)| self.entry(me, *n).is_some())?;
+        let Some(new) = self.process(me)?.minted.take() else {
+            (!self.is_destroyed(old) && !self.state.view.is_evicted(me)).then_some(())?;
+            self.process(me)?.minted = Some(self.mint()?);
+            return None;
+        };
+        if health != Sound {
+            return self.node(me).disk.copies.insert(n, (old, Damaged)).map(drop);
+        }
+        (!view.tenants[&T].is_fenced(new) && self.has_lease(me)).then_some(())?;
+        if self.returned.contains(&new) {
+            self.fail("P3 rewritten after the revocation");
+        }
+        self.put(me, n, Some((new, Sound)));
+        Some(())
+    }
+
+    /// One step of catalog/leader/survey.rs and witnesses.rs.
+    pub(super) fn survey(&mut self) -> Option<()> {
+        let at = self.recent_view();
+        let (id, survey) = self.views[at]
+            .surveys
+            .iter()
+            .choose(&mut self.rng)
+            .map(|(i, s)| (*i, Survey::clone(s)))?;
+        let Some(mut poll) = self.polls.remove(&id) else {
+            let is_asked =
+                |c: &Chunk| c.committed && survey.groups.as_ref().is_none_or(|g| g.contains(&c.id));
+            let doubts = (0..self.chunks.len()).filter(|n| is_asked(&self.chunks[*n])).collect();
+            for chunk in self.chunks.iter_mut().filter(|chunk| !chunk.committed) {
+                chunk.missed_at = chunk.missed_at.max(Some(at));
+            }
+            note!(self, "survey {id} of {:?} begins with {doubts:?}", survey.groups);
+            return self
+                .polls
+                .insert(id, Poll { survey, doubts, view: at, confirmed: BTreeSet::new() })
+                .map(drop);
+        };
+        let Some(&n) = poll.doubts.last() else {
+            let (range, span, counts) = (RangeId(1), poll.survey.span, Default::default());
+            self.post(Command::Findings(vec![SurveyFinding {
+                survey: id,
+                range,
+                span,
+                counts,
+                lacking: Vec::new(),
+            }]));
+            return Some(());
+        };
+        let (view, group) = (self.views[poll.view].clone(), self.chunks[n].id);
+        let asked = view
+            .witnesses_up(&view.groups[&group])
+            .filter(|w| !poll.confirmed.contains(w))
+            .choose(&mut self.rng);
+        let confirms =
+            asked.filter(|w| self.confirms(*w, n, poll.view, poll.survey.accepts_revoked));
+        poll.confirmed.extend(confirms);
+        if poll.confirmed.len() >= poll.survey.copies_needed.into() || self.flag("no-survey") {
+            poll.doubts.pop();
+            poll.confirmed.clear();
+        } else if confirms.is_none() && self.chance(0.3) {
+            (poll.view, poll.confirmed) = (poll.view.max(at), BTreeSet::new());
+        }
+        self.polls.insert(id, poll).map(drop)
+    }
+
+    fn confirms(&mut self, node: NodeId, n: usize, view: usize, accepts_revoked: bool) -> bool {
+        let Some(theirs) = self.catch_up(node, view).and_then(|()| self.view_of(node)) else {
+            return false;
+        };
+        let is_usable = |(version, _)| accepts_revoked || !theirs.tenants[&T].is_fenced(version);
+        self.has(node, n)
+            && self.entry(node, n).is_some_and(is_usable)
+            && theirs.groups[&self.chunks[n].id].witnesses().any(|witness| witness == node)
+    }
+}
