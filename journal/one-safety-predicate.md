@@ -31,7 +31,7 @@ from nobody, took a write, and lost it when the disks returned. Such a group now
 with two stand-ins closed would be stricter, but would stall the recovery from two lost disks. And a voter whose replica was removed and
 made anew in one process led control without doing its chores. The simulation found that an evicted voter stopped before Raft had dropped it.
 
-**The search.** `tests/model.rs` runs 3,000 random steps a seed over the real state machine and repair's real decisions. Its operator takes a
+**The search.** `tests/model/` runs 3,000 random steps a seed over the real state machine and repair's real decisions. Its operator takes a
 disk as soon as the predicate allows. While a key could still be committed after a key node had left, it found that in 20 of 90,000 seeds,
 and nothing else. With that mended, 120,000 seeds passed. It finds eight of its models' rules within 3,000 seeds when they are taken out. It
 did not notice three others: a new key on one voter only, a report without a new counter, and a commit without its own check.

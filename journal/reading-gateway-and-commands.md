@@ -46,9 +46,7 @@ the containment from the front, and with two chunks for a download.
 
 ## Left
 
-- A request past its last check of the access key may commit after the key's revocation, and a download runs on. To stop the first, the
-  ranges would have to know the keys. The promise now says so.
-- A stalled node may still delete the one page, or the empty bucket, that it had listed while a deletion went on.
+- A download runs on after its access key's revocation. Commits and deletes that outlast their right were [mended later](rare-orders-again.md).
 - A SIGHUP before the handler is installed ends the process, also just after a node restarts itself. No program can handle one before it
   runs. systemd took that for a clean stop and left the node down; the unit now restarts it. That was not tried under systemd.
 - Checksums in a presigned URL's query are ignored, since some SDKs put in that of an empty body.

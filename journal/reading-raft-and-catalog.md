@@ -55,8 +55,6 @@ Nothing was found in reads, the log's files, the rounds of recovery, condemnatio
 These come from reading, and have no test.
 
 - A range that is rebuilt from a replica that had not applied a merge lacks the merged span, even if the entry is in its log. That span then has no range, and the plan does not say so.
-- The catalog tells Raft of a child a moment after the split is applied. In that moment, or under a leader that was a learner at the split, nothing holds back the parent's snapshots.
-  Nor does the barrier cover a child of such a child.
 - On full disks, a repeat of a commit that has applied can be answered "full".
 - Two corrections of a range's size can overlap, if the first timed out. A large range could then freeze for a merge that it cannot send.
 

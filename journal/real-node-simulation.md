@@ -95,10 +95,10 @@ a staged restore, or four in the catalog; the catalog's unit tests were not amon
 
 ## 20,000 fresh seeds
 
-Seeds 900000 to 920000 on 156868d: 19,997 passed. The three failures are open. Each is a cluster that does not come to rest or a false alarm about a disk, and none reported lost data or a wrong answer.
+Seeds 900000 to 920000 on 156868d: 19,997 passed. The three failures are [mended](rare-orders-again.md). Each was a cluster that does not come to rest or a false alarm about a disk, and none reported lost data or a wrong answer.
 
 | Seed | What the trace shows |
 |---|---|
-| 912764 | A range splits while one voter is down, the splitting node's disk is replaced, and then all nodes lose power. Neither half gets a majority again, so its names cannot be served and the job's survey never ends. The voter that was down stays in recovery, even after `skip-recovery`. The cause is not found |
+| 912764 | A range splits while one voter is down, the splitting node's disk is replaced, and then all nodes lose power. Neither half gets a majority again, so its names cannot be served and the job's survey never ends. The voter that was down stays in recovery, even after `skip-recovery`. |
 | 901388 | A key node's copy of an audit chain is damaged. It names the chain and stays `audit-behind`; it does not replace the copy by itself |
 | 907367 | A node loses power 4 ms after it first registers, and its disk is then taken for a lost one |
