@@ -54,7 +54,7 @@ pub fn read_disk_mark(disk: &dyn Disk) -> io::Result<Option<DiskMark>> {
 pub(crate) struct FirstNonce(u64);
 
 impl Format for FirstNonce {
-    const MAGIC: [u8; 4] = *b"KFFN";
+    const MAGIC: [u8; 4] = *b"KFNC";
     const VERSION: u16 = 1;
 }
 

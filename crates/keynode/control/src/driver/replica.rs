@@ -282,6 +282,8 @@ impl Machine for Replica {
     async fn make_durable(&self) -> io::Result<()> {
         let _turn = self.saving.lock().await;
         let (checkpoint, disk) = (self.inner.lock().checkpoint.clone(), self.disk.clone());
+        let checkpoint =
+            if checkpoint.applied.is_empty() { Checkpoint::default() } else { checkpoint };
         self.disk.run(Queue::Writes, move || disk.save(CHECKPOINT, &checkpoint)).await
     }
 
@@ -302,7 +304,33 @@ impl Machine for Replica {
         self.replace(Checkpoint { applied, ..checkpoint }).await
     }
 
+    /// Calls that are under way rely on a state that never goes back, so it stays in memory until
+    /// a snapshot brings a later one.
     async fn erase(&self) -> io::Result<()> {
-        self.replace(Checkpoint::default()).await
+        self.inner.lock().checkpoint.applied = Applied::default();
+        self.make_durable().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_disk::MemoryDisk;
+    use keyfall_proto::lease::ClusterId;
+    use keyfall_raft::ReplicaId;
+    use keyfall_types::Incarnation;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_erased_replica_leaves_its_state_to_running_calls_and_none_on_the_disk() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new(1 << 20));
+        let open = async || Replica::open(disk.clone(), Default::default()).await.unwrap();
+        let (replica, mut checkpoint) = (open().await, Checkpoint::default());
+        checkpoint.applied = Applied::founded(&[ReplicaId::founder(NodeId(1), Incarnation::FIRST)]);
+        checkpoint.state.cluster = Some(ClusterId(1));
+        replica.replace(checkpoint).await.unwrap();
+        replica.erase().await.unwrap();
+        assert!(replica.applied().is_empty() && replica.state().cluster.is_some());
+        assert!(open().await.state() == State::default());
     }
 }
