@@ -240,3 +240,19 @@ async fn d5_a_parent_keeps_its_voters_until_its_child_has_committed() {
     cluster.converge(GroupKey(2)).await;
     leader.remove(founder(3)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn d5_a_split_fills_a_child_that_was_made_empty_before_it() {
+    let (mut cluster, child) = (split_on_one_node().await, GroupKey(2));
+    let has_room = Arc::new(AtomicBool::new(false));
+    let gate = has_room.clone();
+    cluster.entry_gates.insert(2, Arc::new(move |_| gate.load(Ordering::SeqCst)));
+    cluster.start(2).await;
+    eventually("the empty child", || cluster.host(2).group(child).is_some()).await;
+    lose_disk(&mut cluster, 1).await;
+    seconds(1).await;
+    assert!(cluster.commands(2, child).is_empty(), "not set up");
+    has_room.store(true, Ordering::SeqCst);
+    cluster.open(3, true).await.unwrap();
+    assert_child_serves(&cluster).await;
+}
