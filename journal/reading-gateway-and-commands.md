@@ -62,6 +62,7 @@ white space in paths, copy sources and XML, and empty or misplaced headers and p
 | **An object replaced by its own tail.** A client that resumes an upload sends the rest with `Content-Range`, which was ignored | Refused, as RFC 9110 asks, unless the range is the whole body | `test_c2_a_write_is_refused_rather_than_…` |
 | An empty `If-Match`, as from an unset variable, counted as absent, so the write or delete went ahead | `InvalidArgument` | The same |
 | **Acknowledged tags lost.** A copy onto itself went by ETag and date, which a change of tags leaves alone. So does an overwrite with the same bytes in the same second | At format 3 its condition is the whole object that it read | `d21_a_copy_onto_itself_undoes_no_change_of_tags_…` |
+| **A `COMPLIANCE` version deleted early.** Its end on the steady clock was reckoned from the gateway's clock, which may be ahead by 15 minutes, or by a presigned URL's life. After a jump of the wall clocks it ended early by that much | It is reckoned from the signature's time, if that is earlier | `a7_a_gateway_whose_clock_is_a_little_ahead_…` |
 | A SIGHUP ended a node that was restarting itself | The signal stays blocked across the exec | `test_c12_a_node_that_restarts_itself_…` |
 
 Nothing was found in the signatures or in `aws-chunked`, which were compared with Signature Version 4's rules as the reader knew them: the canonical request, the scope, the chain of
@@ -71,5 +72,3 @@ Left, by reading only:
 
 - A presigned URL always signs `UNSIGNED-PAYLOAD`. One that signs a body's hash is refused.
 - A tab inside a signed header counts as a space, as in botocore. A signer that keeps it is refused.
-- A retention's end on the steady clock is reckoned from the gateway's wall clock. That may be ahead of the client's by 15 minutes, or with a presigned URL by its life.
-  If two nodes' clocks later jump past the date, the retention ends early by that much.
