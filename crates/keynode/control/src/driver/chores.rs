@@ -70,21 +70,15 @@ impl Ages for Timings {
 impl Service {
     pub async fn do_chores(self: Arc<Self>, genesis: Option<Genesis>, staged: Option<Arc<Staged>>) {
         loop {
-            let Ok(group) = self.group() else {
+            let turn = async {
+                let mut status = self.group().ok()?.watch();
+                // Another replica may take the place of one that is removed.
+                let now = status.wait_for(|now| now.is_leader || now.removed).await.ok()?.clone();
+                now.is_leader.then_some((status, now.term))
+            };
+            let Some((mut status, term)) = turn.await else {
                 sleep(PAUSE_AFTER_FAILURE / 4).await;
                 continue;
-            };
-            let mut status = group.watch();
-            // A replica that is removed says nothing more, and another may take its place.
-            let leads = timeout(PAUSE_AFTER_FAILURE, status.wait_for(|status| status.is_leader));
-            let led = leads.await.map(|status| status.map(|status| status.term));
-            let term = match led {
-                Ok(Ok(term)) => term,
-                Ok(Err(_closed)) => {
-                    sleep(PAUSE_AFTER_FAILURE).await;
-                    continue;
-                }
-                Err(_elapsed) => continue,
             };
             tracing::info!(term, "this node leads control");
             tokio::select! {

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::orders::override_action;
 use super::service::{GROUP, Service, redirect};
-use crate::state::{Command, State, Without};
+use crate::state::{Command, Without};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const ASK_EVERY: Duration = Duration::from_millis(50);
@@ -195,7 +195,9 @@ impl Service {
                 .map_err(redirect);
         }
         for learner in &status.learners {
-            if holds_every_key(&state, learner)
+            // Rule 5.
+            if state.is_up(learner.node)
+                && state.nodes[&learner.node].keys.holds_all(state.newest_key_revision())
                 && group.wait_caught_up(*learner, CATCH_UP_WAIT).await.is_ok()
             {
                 tracing::info!(node = %learner.node, "a key node becomes a voter");
@@ -210,11 +212,6 @@ impl Service {
         }
         Ok(())
     }
-}
-
-/// Rule 5.
-fn holds_every_key(state: &State, replica: &ReplicaId) -> bool {
-    state.is_up(replica.node) && state.nodes[&replica.node].keys.held >= state.newest_key_revision()
 }
 
 /// False if the others would have no majority. A leader that must go hands over instead.
