@@ -66,7 +66,10 @@ white space in paths, copy sources and XML, and empty or misplaced headers and p
 | A SIGHUP ended a node that was restarting itself | The signal stays blocked across the exec | `test_c12_a_node_that_restarts_itself_…` |
 
 Nothing was found in the signatures or in `aws-chunked`, which were compared with Signature Version 4's rules as the reader knew them: the canonical request, the scope, the chain of
-chunks and trailers, and which headers must be signed. Commit 9df2c6b, by which a range's leader checks the access key again, was read too.
+chunks and trailers, and which headers must be signed. Six worked examples of the S3 reference are now tests (`the_references_…`), and passed at once. Their values were taken from
+other projects' quotations of it.
+
+These later commits were read too: 9df2c6b, by which a range's leader checks the access key again, and fc561e3, 4b1b8ab and 6ded915, on overload.
 
 Left, by reading only:
 

@@ -229,6 +229,7 @@ fn version_2() -> S3Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::front::aws_chunked::Decoder;
     use crate::front::guards::parameters;
 
     const NOW: Timestamp = Timestamp(1_662_166_923_000);
@@ -242,6 +243,112 @@ mod tests {
         let head = request.body(()).unwrap().into_parts().0;
         let error = Claim::of(&head, &parameters(&head.uri).collect(), now).err();
         error.map(|error| error.code().as_str().to_owned())
+    }
+
+    /// The examples in Amazon's S3 API reference share this time, scope and made-up secret.
+    fn verify_example(request: http::request::Builder) -> S3Result<Chain> {
+        let head = request.body(()).unwrap().into_parts().0;
+        let parameters: Vec<_> = parameters(&head.uri).collect();
+        let claim = Claim::of(&head, &parameters, Timestamp(1_369_353_600_000))?;
+        claim.verify(&head, &parameters, "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY")
+    }
+
+    fn example(
+        request: http::request::Builder,
+        headers: &[(&str, &str)],
+        signature: &str,
+    ) -> http::request::Builder {
+        let headers = headers.iter().chain(&[("x-amz-date", "20130524T000000Z")]);
+        let names = headers.clone().map(|pair| pair.0).collect::<Vec<_>>().join(";");
+        let scope = "A/20130524/us-east-1/s3/aws4_request";
+        let signing =
+            format!("{ALGORITHM} Credential={scope},SignedHeaders={names},Signature={signature}");
+        let request = headers.fold(request, |request, pair| request.header(pair.0, pair.1));
+        request.header(AUTHORIZATION, signing)
+    }
+
+    #[test]
+    fn the_references_signatures_hold_for_their_own_requests_only() {
+        let host = ("host", "examplebucket.s3.amazonaws.com");
+        let no_body = hex::encode(digest(&SHA256, b""));
+        for (uri, range, signature) in [
+            (
+                "/test.txt",
+                Some("bytes=0-9"),
+                "f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41",
+            ),
+            (
+                "/?lifecycle",
+                None,
+                "fea454ca298b7da1c68078a5d1bdbfbbe0d65c699e0f91ac7a200a0136783543",
+            ),
+            (
+                "/?prefix=J&max-keys=2",
+                None,
+                "34b48302e7b5fa45bde8084f4b7868a86f0a534bc59db6670ed5711ef69dc6f7",
+            ),
+        ] {
+            let mut headers = vec![host, (PAYLOAD_HEADER, &no_body)];
+            headers.extend(range.map(|range| ("range", range)));
+            let holds = |uri: &str| {
+                verify_example(example(http::Request::get(uri), &headers, signature)).is_ok()
+            };
+            assert!(holds(uri) && !holds(&format!("{uri}x")), "{uri}");
+        }
+        let body = hex::encode(digest(&SHA256, b"Welcome to Amazon S3."));
+        let (date, class) = (
+            ("date", "Fri, 24 May 2013 00:00:00 GMT"),
+            ("x-amz-storage-class", "REDUCED_REDUNDANCY"),
+        );
+        let signature = "98ad721746da40c64f1a55b78f14c238d841ea1380cd77a1b5971af0ece108bd";
+        let headers = [host, date, class, (PAYLOAD_HEADER, &body)];
+        assert!(
+            verify_example(example(http::Request::put("/test$file.text"), &headers, signature))
+                .is_ok()
+        );
+
+        let url = "/test.txt?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Date=20130524T000000Z\
+            &X-Amz-Credential=AKIAIOSFODNN7EXAMPLE%2F20130524%2Fus-east-1%2Fs3%2Faws4_request\
+            &X-Amz-Signature=aeeed9bbccd4d02ee5c0109b86d86835f995330da4c265957d157751f604d404\
+            &X-Amz-SignedHeaders=host&X-Amz-Expires=";
+        let holds = |seconds| {
+            verify_example(http::Request::get(format!("{url}{seconds}")).header(host.0, host.1))
+                .is_ok()
+        };
+        assert_eq!([86_400, 86_401].map(holds), [true, false]);
+    }
+
+    #[test]
+    fn the_references_chunks_and_trailer_hold_until_a_byte_changes() {
+        let headers = [
+            ("host", "s3.amazonaws.com"),
+            ("content-encoding", "aws-chunked"),
+            (PAYLOAD_HEADER, "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"),
+            ("x-amz-decoded-content-length", "66560"),
+            ("x-amz-storage-class", "REDUCED_REDUNDANCY"),
+            ("x-amz-trailer", "x-amz-checksum-crc32c"),
+        ];
+        let decode = |body: String| -> S3Result {
+            let request = http::Request::put("/examplebucket/chunkObject.txt");
+            let seed = "106e2a8a18243abcf37539882f36619c00e2dfc72633413f02d3b74544bfeb8e";
+            let chain = verify_example(example(request, &headers, seed))?;
+            let (mut decoder, mut input) = (Decoder::new(Some(chain), 66_560), body.into());
+            while decoder.next(&mut input)?.is_some() {}
+            decoder.finish().map(drop)
+        };
+        let [first, second] = [65_536, 1024].map(|bytes| "a".repeat(bytes));
+        let body = format!(
+            "10000;chunk-signature=b474d8862b1487a5145d686f57f013e54db672cee1c953b3010fb58501ef5aa2\r\n{first}\r\n\
+            400;chunk-signature=1c1344b170168f8e65b41376b44b20fe354e373826ccbbe2c1d40a8cae51e5c7\r\n{second}\r\n\
+            0;chunk-signature=2ca2aba2005185cf7159c6277faf83795951dd77a3a99e6e65d5c9f85863f992\r\n\
+            x-amz-checksum-crc32c:sOO8/Q==\r\n\
+            x-amz-trailer-signature:d81f82fc3505edab99d459891051a732e8730629a2e4a59689829ca17fe2e435\r\n\r\n"
+        );
+        for (from, to) in [("aaaa", "aaab"), ("sOO8", "sOO9")] {
+            let refusal = decode(body.replacen(from, to, 1)).unwrap_err();
+            assert_eq!(refusal.code().as_str(), "SignatureDoesNotMatch");
+        }
+        decode(body).unwrap();
     }
 
     #[test]
