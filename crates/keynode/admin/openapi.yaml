@@ -509,7 +509,6 @@ components:
         compare_every: { type: string }
         scrub_every: { type: string }
         range_split_bytes: { type: integer }
-        pair_reads: { type: boolean }
     Health:
       type: object
       properties:

@@ -52,10 +52,6 @@ pub struct Settings {
     pub scrub_every: Duration,
     /// A range splits when it holds more bytes of metadata than this.
     pub range_split_bytes: u64,
-    /// A read asks its range's leader and a partner at once, and no follower. That saves a round trip
-    /// and some calls. It is off until real machines have shown the gain (`journal/pair-read.md`).
-    #[serde(with = "keyfall_types::since_v3")]
-    pub pair_reads: bool,
 }
 
 impl Default for Settings {
@@ -68,7 +64,6 @@ impl Default for Settings {
             compare_every: Duration::from_secs(30),
             scrub_every: Duration::from_hours(7 * 24),
             range_split_bytes: 1 << 30,
-            pair_reads: false,
         }
     }
 }
@@ -97,7 +92,6 @@ impl Settings {
             compare_every: change.compare_every.unwrap_or(self.compare_every),
             scrub_every: change.scrub_every.unwrap_or(self.scrub_every),
             range_split_bytes: change.range_split_bytes.unwrap_or(self.range_split_bytes),
-            pair_reads: change.pair_reads.unwrap_or(self.pair_reads),
             ..self.clone()
         }
     }
@@ -118,8 +112,6 @@ pub struct SettingsChange {
     #[serde(with = "humantime_serde")]
     pub scrub_every: Option<Duration>,
     pub range_split_bytes: Option<u64>,
-    #[serde(with = "keyfall_types::since_v3")]
-    pub pair_reads: Option<bool>,
 }
 
 impl fmt::Display for SettingsChange {
@@ -133,7 +125,6 @@ impl fmt::Display for SettingsChange {
         ];
         let times = times.iter().filter_map(|(name, time)| Some(format!("{name}={:?}", (*time)?)));
         let size = self.range_split_bytes.map(|bytes| format!("range_split_bytes={bytes}"));
-        let pairs = self.pair_reads.map(|on| format!("pair_reads={on}"));
-        f.write_str(&times.chain(size).chain(pairs).collect::<Vec<_>>().join(" "))
+        f.write_str(&times.chain(size).collect::<Vec<_>>().join(" "))
     }
 }

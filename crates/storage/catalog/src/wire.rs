@@ -15,6 +15,7 @@ use keyfall_raft::{RaftError, ReplicaId};
 use keyfall_types::{NodeId, RangeId, Revision, Start, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::machine::Permit;
 use crate::machine::merge::Offer;
 
 /// For values that begin with a varint, as all that the catalog encodes do.
@@ -47,11 +48,11 @@ pub struct Read {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskPairing;
 
-/// From a new leader to the holder of the range's permit. True once that no longer leads in `term`.
+/// From a new leader to the holder of the range's permit. True once that no longer leads in its term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitDeposed {
     pub range: RangeId,
-    pub term: u64,
+    pub permit: Permit,
 }
 
 /// Answered with an outcome for each commit of each submission.

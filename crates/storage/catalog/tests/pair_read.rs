@@ -10,7 +10,7 @@ use std::sync::Arc;
 use keyfall_catalog::machine::{Permit, Range, RangeOrder, Shape};
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::view::Pairing;
-use keyfall_types::{NodeId, RangeId, Revision};
+use keyfall_types::{Incarnation, NodeId, RangeId, Revision};
 
 const GATEWAY: u8 = 0;
 const PARTNERS: [u8; 2] = [1, 2];
@@ -119,6 +119,7 @@ impl Bounds {
             let leader = NodeId(world.leaders[usize::from(term)].node.into());
             let permit = pairing.map(|since| Permit {
                 leader,
+                incarnation: Incarnation::FIRST,
                 term: ordered_in.into(),
                 pairing: Revision(since.into()),
             });

@@ -58,9 +58,6 @@ pub struct Options {
     /// Also write, copy and slowly read objects of 16 to 96 MiB
     #[arg(long)]
     pub large_objects: bool,
-    /// Turn on the cluster's setting `pair_reads`
-    #[arg(long, conflicts_with = "upgrade")]
-    pub pair_reads: bool,
     /// Keep a backup up to date through the faults, and at the end restore every voter: from a stale one, and then from it
     #[arg(long)]
     pub backups: bool,
@@ -178,9 +175,6 @@ impl Round {
             ))
             .await?;
         cluster.cli.run("dev up").await?;
-        if self.options.pair_reads {
-            cluster.cli.run("settings set pair_reads=true").await?;
-        }
         let (mut tenants, mut credentials) = (Vec::new(), BTreeMap::new());
         for name in ALL_TENANTS {
             let tenant: Tenant = cluster.cli.json(&format!("tenant create {name}")).await?;

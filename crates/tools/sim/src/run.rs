@@ -30,7 +30,6 @@ fn random_shape() -> Shape {
     });
     shape.key_nodes = if rand::random_bool(0.2) { 5 } else { 3 };
     shape.settings.range_split_bytes = one_of([4 << 10, 16 << 10, 64 << 20]);
-    shape.settings.pair_reads = rand::random();
     shape
 }
 

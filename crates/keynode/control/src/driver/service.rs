@@ -13,7 +13,7 @@ use keyfall_net::{Lane, Net, Peer, Request, Role};
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::keys::KeyError;
 use keyfall_raft::{Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError};
-use keyfall_types::{FormatVersion, Incarnation, NodeId, Revision, Start, Timestamp};
+use keyfall_types::{Incarnation, NodeId, Revision, Start, Timestamp};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -183,11 +183,8 @@ impl Service {
 
     pub async fn propose(&self, command: Command) -> ControlResult<Outcome> {
         let format = self.replica.with(State::format);
-        // A cluster is founded in the first format, which has no place for this setting.
-        let needs_v3 =
-            matches!(&command, Command::Found { genesis, .. } if genesis.settings.pair_reads);
         let logged = Logged(Timestamp::now(), command, format, self.replica.steady_clock())
-            .encode_as(if needs_v3 { FormatVersion::V3 } else { format })
+            .encode_as(format)
             .ok_or_else(|| {
                 ControlError::Unavailable(
                     "this needs every node on this release; upgrade the rest".into(),

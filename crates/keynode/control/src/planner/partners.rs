@@ -16,7 +16,7 @@ pub fn partners(state: &State) -> BTreeMap<NodeId, NodeId> {
     let serves = |id: NodeId| view.is_fit(id) && !view.is_denied_keys(id);
     let members = state.storage_members().filter(|(id, _)| serves(*id));
     let mut ring: Vec<_> = members.map(|(id, node)| (&node.zone, id)).collect();
-    if !view.settings.pair_reads || ring.len() < FEWEST_NODES {
+    if ring.len() < FEWEST_NODES {
         return BTreeMap::new();
     }
     ring.sort();

@@ -2,16 +2,12 @@
 
 use keyfall_control::planner::partners;
 use keyfall_control::state::{Command, NextPairing, Step};
-use keyfall_proto::operator::{Administer, Administration, NodeChange};
-use keyfall_proto::settings::SettingsChange;
+use keyfall_proto::operator::NodeChange;
 use keyfall_types::{NodeId, Revision};
 
-use crate::world::{World, order};
+use crate::world::World;
 
 fn pair_anew(world: &mut World) -> Revision {
-    let change =
-        Administration::Settings(SettingsChange { pair_reads: Some(true), ..Default::default() });
-    world.apply(Command::Administer(Administer { order: order(), change })).unwrap();
     let (after, partners) = (world.state.view.pairing.since, partners(&world.state));
     let next = NextPairing { after, partners, forget: Vec::new() };
     world.apply(Command::Plan(vec![Step::Pair(next)])).unwrap();

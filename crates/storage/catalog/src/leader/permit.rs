@@ -68,7 +68,12 @@ async fn renew(server: &Server, hosted: &Hosted) -> Result<Option<Permit>, Decli
         _ => {}
     }
     let pairing = &server.member.view().pairing;
-    let permit = Permit { leader: server.net.me(), term, pairing: pairing.since };
+    let permit = Permit {
+        leader: server.net.me(),
+        incarnation: server.member.incarnation(),
+        term,
+        pairing: pairing.since,
+    };
     let wanted = Some(permit).filter(|_| !pairing.partners.is_empty());
     if (logged, hosted.permit.get()) != (wanted, wanted) {
         // A successor will look only at the last permit.
@@ -81,13 +86,13 @@ async fn renew(server: &Server, hosted: &Hosted) -> Result<Option<Permit>, Decli
 
 /// Returns once the permit's holder gives no lone answer, or no gateway takes one. No timeout stands in.
 async fn silence(server: &Server, hosted: &Hosted, permit: Permit) -> Result<(), Declined> {
-    let (range, Permit { leader, term, pairing }) = (hosted.replica.id(), permit);
+    let (range, Permit { leader, pairing, .. }) = (hosted.replica.id(), permit);
     let by_control = async {
         sleep(ASK_CONTROL_AFTER).await;
         server.member.call_control(EndPairing { since: pairing, leader }).await
     };
     let by_holder = async {
-        while server.net.call(leader, AwaitDeposed { range, term }, DEPOSAL_TIMEOUT).await
+        while server.net.call(leader, AwaitDeposed { range, permit }, DEPOSAL_TIMEOUT).await
             != Ok(true)
         {
             sleep(ASK_CONTROL_AFTER).await;

@@ -3,7 +3,7 @@
 //! Its holder may go on answering after it has been replaced. So the range stands still in every later
 //! term, until that term's leader has made sure that nobody listens, and replaces the permit.
 
-use keyfall_types::{NodeId, Revision};
+use keyfall_types::{Incarnation, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::{RangeOrder, Shape};
@@ -11,6 +11,7 @@ use super::{RangeOrder, Shape};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Permit {
     pub leader: NodeId,
+    pub incarnation: Incarnation,
     pub term: u64,
     /// It is good only for gateways in this pairing.
     pub pairing: Revision,

@@ -60,10 +60,14 @@ pub fn serve(server: &Arc<Server>) {
         let mut committed = applied.voters().into_iter().chain(applied.learners());
         Some(includes() || committed.any(|replica| replica == call.replica))
     });
-    handle(server, |server, AwaitDeposed { range, term }| async move {
+    handle(server, |server, AwaitDeposed { range, permit }| async move {
+        // The holder may run on, cut off, while its identity is used with another disk.
+        if permit.incarnation != server.member.incarnation() {
+            return false;
+        }
         // A replica that starts later can commit no permit in that term.
         let Some(mut status) = server.hosted(range).map(|it| it.group.watch()) else { return true };
-        let deposed = status.wait_for(|now| !now.is_leader || now.term != term);
+        let deposed = status.wait_for(|now| !now.is_leader || now.term != permit.term);
         timeout(leader::DEPOSAL_TIMEOUT, deposed).await.is_ok_and(|seen| seen.is_ok())
     });
     handle(server, |server, AskToMerge { left, right }| async move {

@@ -32,7 +32,6 @@ impl Roles {
     async fn cast() -> Self {
         let mut shape = Shape::of(12);
         shape.settings.lease = Duration::from_secs(5);
-        shape.settings.pair_reads = true;
         let scene = Scene::shaped(shape).await;
         scene.put_off_evictions().await;
         let pairing = || scene.cluster.control.view().pairing.partners.clone();
