@@ -1,6 +1,6 @@
 //! What a job would rewrite, and how long its fullest node would take.
 
-use keyfall_proto::control::SurveyCounts;
+use keyfall_proto::control::{SurveyCounts, SweepTotals};
 use keyfall_proto::operator::{DryRunReport, Holdings, NodeEstimate};
 use keyfall_proto::view::COPIES;
 use keyfall_types::{NodeId, TenantId};
@@ -9,26 +9,28 @@ use super::tenants::rate;
 use super::{Reporter, count};
 
 /// For an estimate before any job has been timed.
-const ASSUMED_WORK_PER_S: u64 = 400_000_000;
+const ASSUMED_BYTES_PER_S: u64 = 400_000_000;
+const ASSUMED_COPIES_PER_S: u64 = 80_000;
 /// The time of a smaller sweep says little about the rate.
-const LEAST_WORK_FOR_A_RATE: u64 = 256 << 20;
-/// A copy's keys and bookkeeping take as long as this many more bytes would.
-const BYTES_PER_COPY: u64 = 8 << 10;
-
-fn work(bytes: u64, copies: u64) -> u64 {
-    bytes + copies * BYTES_PER_COPY
-}
+const LEAST_BYTES_FOR_A_RATE: u64 = 256 << 20;
+const LEAST_COPIES_FOR_A_RATE: u64 = 32_768;
+/// A sweep of smaller copies waits for their keys and bookkeeping, and one of larger ones for the disk.
+const SMALL_COPY_BYTES: u64 = 4 << 10;
 
 impl Reporter {
-    /// The fullest node's work over the slowest node's time, in the latest job that ran freely and was
-    /// large enough to time.
-    fn measured_work_per_s(&self) -> Option<u64> {
-        let mut free = self.state.destructions.values().rev().filter(|facts| !facts.held_back);
-        free.find_map(|facts| {
+    /// The fullest node's `amount` over the slowest node's time, in the latest job that has one and
+    /// ran freely and alone.
+    fn measured_per_s(&self, amount: impl Fn(SweepTotals) -> Option<u64>) -> Option<u64> {
+        let all = || self.state.destructions.values();
+        all().rev().filter(|facts| !facts.held_back).find_map(|facts| {
             let reports = || facts.reports.iter().map(|(_, report)| report);
-            let work = reports().map(|it| work(it.totals.bytes, it.totals.copies)).max()?;
-            let time = reports().map(|it| it.time).max()?;
-            (work >= LEAST_WORK_FOR_A_RATE).then(|| rate(work, time.since(facts.started_at)).max(1))
+            let fullest = reports().map(|it| it.totals).max_by_key(|totals| totals.bytes)?;
+            let (amount, end) = (amount(fullest)?, reports().map(|it| it.time).max()?);
+            // Only the later of two jobs is marked as held back.
+            let span = facts.started_at..end;
+            let is_alone =
+                !all().any(|it| it.tenant != facts.tenant && span.contains(&it.started_at));
+            is_alone.then(|| rate(amount, end.since(facts.started_at)).max(1))
         })
     }
 
@@ -39,11 +41,20 @@ impl Reporter {
         (data, counted_all): (SurveyCounts, bool),
         holdings: Vec<(NodeId, Holdings)>,
     ) -> DryRunReport {
-        let (tenant, measured) = (&self.state.view.tenants[&id], self.measured_work_per_s());
-        let work_per_s = measured.unwrap_or(ASSUMED_WORK_PER_S);
+        let tenant = &self.state.view.tenants[&id];
+        let are_small = |totals: SweepTotals| totals.bytes < totals.copies * SMALL_COPY_BYTES;
+        let measured = self.measured_per_s(|it| {
+            (!are_small(it) && it.bytes >= LEAST_BYTES_FOR_A_RATE).then_some(it.bytes)
+        });
+        let copies_per_s = self.measured_per_s(|it| {
+            (are_small(it) && it.copies >= LEAST_COPIES_FOR_A_RATE).then_some(it.copies)
+        });
         let limit = tenant.steering.limit_bytes_per_s.unwrap_or(u64::MAX);
-        let milliseconds =
-            |bytes, copies| (work(bytes, copies) * 1000 / work_per_s).max(bytes * 1000 / limit);
+        let bytes_per_s = measured.unwrap_or(ASSUMED_BYTES_PER_S).min(limit);
+        let milliseconds = |bytes: u64, copies: u64| {
+            (bytes * 1000 / bytes_per_s)
+                .max(copies * 1000 / copies_per_s.unwrap_or(ASSUMED_COPIES_PER_S))
+        };
 
         // A node that did not answer is taken to have an even share of what objects refer to.
         let members = u64::from(count(self.state.storage_members())).max(1);
@@ -68,7 +79,7 @@ impl Reporter {
             counted_all,
             bytes_to_rewrite: bytes,
             estimated_seconds: longest.unwrap_or(0).div_ceil(1000).max(1),
-            node_bytes_per_s: work_per_s.min(limit),
+            node_bytes_per_s: bytes_per_s,
             rate_measured: measured.is_some(),
             blockers: self.foreseen_blockers(id),
             bytes_deleted: if has_garbage {

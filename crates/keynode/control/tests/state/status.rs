@@ -3,12 +3,12 @@ use std::time::Duration;
 
 use keyfall_control::planner;
 use keyfall_control::report::Reporter;
-use keyfall_control::state::Command;
+use keyfall_control::state::{Command, Destroyed};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::control::{LackingChunk, NodeLoad, SweepProgress, SweepTotals};
 use keyfall_proto::lease::CleanReport;
 use keyfall_proto::operator::{Holdings, Phase, Steer, TenantStatus};
-use keyfall_types::{ChunkId, NodeId};
+use keyfall_types::{ChunkId, NodeId, TenantId};
 
 use crate::world::{KEY_NODES, TENANT, World, order};
 
@@ -73,11 +73,12 @@ fn f4_an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_c
     let mut world = World::new(3);
     world.pass(Duration::from_secs(1));
     // The slowest node is not the fullest.
-    let job = |world: &mut World, each: Duration| {
+    let (uneven, tiny) = ([(12 * GB, 0), (3 * GB, 0), (6 * GB, 0)], [(GB, 3_000_000); 3]);
+    let job = |world: &mut World, held: [(u64, u64); 3], each: Duration| {
         world.report_keys(&KEY_NODES);
-        for (id, bytes) in [(11, 12 * GB), (12, 3 * GB), (13, 6 * GB)] {
+        for (id, (bytes, copies)) in (11..).zip(held) {
             world.pass(each);
-            let totals = SweepTotals { bytes, copies: 0, key_calls: 0 };
+            let totals = SweepTotals { bytes, copies, key_calls: 0 };
             world.renew(id, vec![CleanReport { totals, ..world.clean_report() }], None);
         }
         world.pass_surveys();
@@ -92,11 +93,23 @@ fn f4_an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_c
             reporter(world, vec![]).dry_run(TENANT, Default::default(), holdings.collect());
         report.estimated_seconds
     };
-    let (uneven, tiny) = ([(12 * GB, 0), (3 * GB, 0), (6 * GB, 0)], [(GB, 3_000_000); 3]);
+    let both = |world: &World| [uneven, tiny].map(|held| seconds(world, held));
+    assert_eq!(both(&world), [30, 38]);
     world.reprotect();
-    job(&mut world, Duration::from_secs(20));
-    assert!((60..=62).contains(&seconds(&world, uneven)), "{}", seconds(&world, uneven));
-    assert!(seconds(&world, tiny) > 120);
+    job(&mut world, uneven, Duration::from_secs(20));
+    assert_eq!(both(&world), [60, 38]);
+    world.reprotect();
+    job(&mut world, tiny, Duration::from_secs(5));
+    assert_eq!(both(&world), [60, 15]);
+
+    // Another tenant's job began together with this one.
+    world.reprotect();
+    job(&mut world, uneven, Duration::from_secs(100));
+    assert_eq!(both(&world)[0], 300);
+    let (serial, last) = world.state.destructions.get_max().cloned().unwrap();
+    let other = Destroyed { tenant: TenantId(99), held_back: true, ..(*last).clone() };
+    world.state.destructions.insert(serial + 100, other.into());
+    assert_eq!(both(&world), [60, 15]);
 
     let steer = |world: &mut World, steer| {
         world.apply(Command::Steer { order: order(), tenants: vec![TENANT], steer }).unwrap();
@@ -105,8 +118,8 @@ fn f4_an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_c
     steer(&mut world, Steer::Limit(Some(GB / 100)));
     assert_eq!(seconds(&world, uneven), 1200);
     steer(&mut world, Steer::Limit(None));
-    job(&mut world, Duration::from_secs(400));
-    assert!((60..=62).contains(&seconds(&world, uneven)));
+    job(&mut world, uneven, Duration::from_secs(400));
+    assert_eq!(both(&world), [60, 15]);
 }
 
 #[test]
