@@ -60,10 +60,10 @@ pub trait Disk: Send + Sync + 'static {
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
     /// A file that is already gone is no error.
     fn remove(&self, name: &str) -> io::Result<()>;
-    /// The same, but frees a large file's blocks a few at a time, since a disk may serve nothing else
-    /// while it discards them. Whoever still has the file open finds it cut short.
-    fn remove_gradually(&self, name: &str) -> io::Result<()> {
-        self.remove(name)
+    /// The same, but may return the file, if it has no other name. Its blocks are then freed as it is
+    /// cut short, or else all at once as it is closed.
+    fn remove_open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        self.remove(name).map(|()| None)
     }
     /// Moves a file or a folder. Either name may be a path below this folder.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

@@ -15,8 +15,6 @@ const FOREGROUND_THREADS: usize = 16;
 const BACKGROUND_THREADS: usize = 8;
 /// About a tenth of a busy core: clients go first, but a sweep never starves.
 const BACKGROUND_NICENESS: i32 = 10;
-/// Discarding this much takes about as long as reading a quarter of it.
-const FREED_AT_ONCE_BYTES: u64 = 4 << 20;
 
 pub struct RealDisk {
     dir: PathBuf,
@@ -117,17 +115,11 @@ impl Disk for RealDisk {
         }
     }
 
-    fn remove_gradually(&self, name: &str) -> io::Result<()> {
-        let file = OpenOptions::new().write(true).open(self.dir.join(name));
+    fn remove_open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        let file = OpenOptions::new().write(true).open(self.dir.join(name)).ok();
         self.remove(name)?;
-        // Closing it frees whatever is left. One that has another name keeps its bytes.
-        if let Ok((file, stat)) = file.and_then(|file| file.metadata().map(|stat| (file, stat)))
-            && stat.nlink() == 0
-        {
-            let pieces = stat.len().div_ceil(FREED_AT_ONCE_BYTES);
-            (1..pieces).rev().try_for_each(|kept| file.set_len(kept * FREED_AT_ONCE_BYTES)).ok();
-        }
-        Ok(())
+        let file = file.filter(|file| file.metadata().is_ok_and(|stat| stat.nlink() == 0));
+        Ok(file.map(|file| Arc::new(RealFile { file, access: Access::Cached }) as _))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -250,16 +242,13 @@ mod tests {
     use crate::AlignedBuffer;
 
     #[test]
-    fn a_gradual_removal_spares_a_file_with_another_name() {
+    fn a_removed_file_is_handed_out_only_if_it_has_no_other_name() {
         let dir = tempfile::tempdir().unwrap();
         let disk = RealDisk::new(dir.path()).unwrap();
-        let file = disk.create("a", Access::Cached).unwrap();
-        file.truncate(10 << 20).unwrap();
+        disk.create("a", Access::Cached).unwrap();
         fs::hard_link(dir.path().join("a"), dir.path().join("b")).unwrap();
-        disk.remove_gradually("a").unwrap();
-        assert_eq!(file.size().unwrap(), 10 << 20);
-        ["b", "gone"].into_iter().for_each(|name| disk.remove_gradually(name).unwrap());
-        assert_eq!((disk.list().unwrap().len(), file.size().unwrap()), (0, 4 << 20));
+        let handed_out = ["a", "b", "b"].map(|name| disk.remove_open(name).unwrap().is_some());
+        assert_eq!((handed_out, disk.list().unwrap().len()), ([false, true, false], 0));
     }
 
     #[tokio::test]

@@ -186,7 +186,11 @@ impl Pace {
         // Settles where three in four are quick enough, whatever the slowest take.
         let bytes = self.transfer_bytes * if took <= limit { 1.05 } else { 0.86 };
         self.transfer_bytes = bytes.clamp(smallest * least_share, largest);
-        took.mul_f64((smallest / self.transfer_bytes - 1.0).max(0.0)).min(LONGEST_REST)
+        self.rest_after(took)
+    }
+
+    pub fn rest_after(&self, took: Duration) -> Duration {
+        took.mul_f64((BYTES_AT_ONCE.start() / self.transfer_bytes - 1.0).max(0.0)).min(LONGEST_REST)
     }
 
     /// The rate stays at `least_bytes_per_s` or above.

@@ -21,6 +21,8 @@ const OBSERVE_EVERY_WITHOUT_CLIENTS: Duration = Duration::from_millis(100);
 /// A class has work for this long after it has asked for a turn.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
 const MAX_LONG_WAITS: usize = 1024;
+/// What a disk discards in the time that it takes to read a byte.
+const FREED_PER_BYTE_READ: usize = 4;
 /// A multiple of what direct I/O needs.
 const TRANSFER_UNIT_BYTES: usize = 64 << 10;
 
@@ -128,6 +130,23 @@ impl Scheduler {
     /// How much to take a turn for.
     pub fn block_bytes(&self) -> usize {
         self.0.state.lock().pace.block_bytes()
+    }
+
+    /// Frees a file's bytes a few at a time, by calling `keep` with ever fewer. Blocks.
+    pub fn free<E>(
+        &self,
+        mut bytes: u64,
+        mut keep: impl FnMut(u64) -> Result<(), E>,
+    ) -> Result<(), E> {
+        while bytes > 0 {
+            let step = self.0.state.lock().pace.transfer_bytes() * FREED_PER_BYTE_READ;
+            bytes = bytes.saturating_sub(step as u64);
+            let began = Instant::now();
+            keep(bytes)?;
+            let rest = self.0.state.lock().pace.rest_after(began.elapsed());
+            std::thread::sleep(rest);
+        }
+        Ok(())
     }
 
     pub async fn turn(&self, class: Class, bytes: usize) -> Turn {

@@ -40,7 +40,10 @@ impl Claim {
             }
             // Closed first, so that the blocks are freed on this thread and not on a client's.
             shared.files.remove(&name.id);
-            shared.disk.remove_gradually(&name.file_name())?;
+            if let Some(file) = shared.disk.remove_open(&name.file_name())? {
+                // A disk may serve nothing else while it discards. Closing frees whatever is left.
+                shared.scheduler.free(claim.info.file_bytes, |kept| file.truncate(kept)).ok();
+            }
             shared.inventory.lock().forget(name.id);
             shared.data_keys.forget(name.id);
             shared.files.remove(&name.id);

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use keyfall_control::planner;
 use keyfall_control::report::Reporter;
-use keyfall_control::state::{Command, Destroyed};
+use keyfall_control::state::{Command, Destroyed, KeyOrder};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::control::{LackingChunk, NodeLoad, SweepProgress, SweepTotals};
 use keyfall_proto::lease::CleanReport;
@@ -74,6 +74,9 @@ fn f4_an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_c
     world.pass(Duration::from_secs(1));
     // The slowest node is not the fullest.
     let (uneven, tiny) = ([(12 * GB, 0), (3 * GB, 0), (6 * GB, 0)], [(GB, 3_000_000); 3]);
+    let begin = |world: &mut World| {
+        world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+    };
     let job = |world: &mut World, held: [(u64, u64); 3], each: Duration| {
         world.report_keys(&KEY_NODES);
         for (id, (bytes, copies)) in (11..).zip(held) {
@@ -95,15 +98,15 @@ fn f4_an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_c
     };
     let both = |world: &World| [uneven, tiny].map(|held| seconds(world, held));
     assert_eq!(both(&world), [30, 38]);
-    world.reprotect();
+    begin(&mut world);
     job(&mut world, uneven, Duration::from_secs(20));
     assert_eq!(both(&world), [60, 38]);
-    world.reprotect();
+    begin(&mut world);
     job(&mut world, tiny, Duration::from_secs(5));
     assert_eq!(both(&world), [60, 15]);
 
     // Another tenant's job began together with this one.
-    world.reprotect();
+    begin(&mut world);
     job(&mut world, uneven, Duration::from_secs(100));
     assert_eq!(both(&world)[0], 300);
     let (serial, last) = world.state.destructions.get_max().cloned().unwrap();
@@ -114,7 +117,7 @@ fn f4_an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_c
     let steer = |world: &mut World, steer| {
         world.apply(Command::Steer { order: order(), tenants: vec![TENANT], steer }).unwrap();
     };
-    world.reprotect();
+    begin(&mut world);
     steer(&mut world, Steer::Limit(Some(GB / 100)));
     assert_eq!(seconds(&world, uneven), 1200);
     steer(&mut world, Steer::Limit(None));
