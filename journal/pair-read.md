@@ -31,7 +31,30 @@ A tenth of those reads still go by quorum, as the gateway or its partner leads t
 A count on ten real processes showed nothing, because the machine was overloaded and a third of the requests failed. But it showed that the partner was hardly asked. I had made gateways avoid a partner that had
 just refused a call, which turns the saving off when it is needed most. Now only silence or control's mark does.
 
-**Failover.** On those ten processes, at 250 requests a second, the longest request took 967 ms when the node that led most was frozen, and 205 ms when it was killed. In the simulation, a leader and the reader's partner
+## Real machines
+
+20 aged machines of two cores, a plain release build, and a setting that was switched every 30 s. The bar was a fifth off the read p99.
+
+| | By quorum | In pairs |
+|---|---|---|
+| Read p99 at three quarters of the reference load, ms | 121, 113, 102, 88 | 123, 72, 76, 80 |
+| Its median; read p50 | 108; 23 | 78; 15 |
+| Write p99 | 135, 131, 113, 100 | 172, 98, 102, 111 |
+| Read p99 at 0.9 of the load | 254, with 71 refusals | 139 |
+| At the full load | Over 1% refused | 213, with 57 refusals |
+| Calls a second for metadata: at three quarters; at the full load | 550; 675 | 462; 605 |
+| The node's cores, at three quarters | 0.59 | 0.56 |
+
+So pairs won, and the setting went. Commit 29f8560 has both. The quorum read itself stays, for small clusters, spread ranges and late partners.
+
+## Calls that were left alone
+
+With pairs, a large cluster's node makes about 118 first appends a second, 10 lazy ones and 5 probes (arithmetic). A commit needs those two appends, no commit index travels by itself, and leaders send no heartbeats.
+Later probes could save 1% of the calls, and would slow a failover.
+
+## Failover
+
+On ten processes, at 250 requests a second, the longest request took 967 ms when the node that led most was frozen, and 205 ms when it was killed. In the simulation, a leader and the reader's partner
 that freeze together cost 800 ms.
 
 ## Checks
@@ -40,13 +63,13 @@ that freeze together cost 800 ms.
 |---|---|
 | `catalog/tests/pair_read.rs` | Every order of events over the real `Shape::admits` and `Pairing::holdout`, up to three terms, three pairings or four entries: 860,000 states. Each of eleven parts, taken out, gives an old answer |
 | `rule_13_no_leader_that_answers_alone_gives_a_stale_answer` | Real replicas that split, move, restart and are cut off, while readers ask all of them |
-| The scenarios in `pair_reads.rs`, and half of the seeds | Whole nodes and real control |
+| The scenarios in `pair_reads.rs`, and every seed with five or more storage nodes | Whole nodes and real control |
 
 The model's first version had the read's own steps, and did not end. Whatever happens during a read could as well happen before it, so a read is now a property of a state.
 
 **Left to an operator's order.** An eviction, a rebuild of ranges and a restore of control each stand in for the word of a pair that is down. A stale read then needs the leader and both of the pair to have been frozen, with
 their clocks, through that order.
 
-**Two processes with one identity.** Found by reading, and not tested, since the network in memory has one process for each node. A replacement answers `AwaitDeposed` for a leader that still runs, cut off,
-and its acknowledgement of a later pairing counts for a gateway or partner that does. A read through the old process can then be old, which a read by quorum cannot. To mend it, permits and pairings must name
-starts, and a start's word must count for an earlier one only once that is known to have ended. Until then the promises state the limit, and it is a second reason why the setting is off.
+**Two processes with one identity.** Found by reading. A replacement said that a leader no longer led, though that process might run on, cut off: one fault was then enough for an old answer. A permit now names
+its holder's incarnation, and only a node on that disk may answer for it. Naming the start would be stricter, but after a power cut every range would then wait for one node of every pair, so two dead nodes could stop them all.
+A replacement's acknowledgement still counts for a gateway or partner. That takes three nodes cut off at once, and the promises state it.
