@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keyfall_disk::{Disk, Queue};
 use keyfall_net::Net;
 use keyfall_proto::control::ControlError;
-use keyfall_proto::lease::{DiskMark, REGISTERS, Register, Registered, WhichProcess};
+use keyfall_proto::lease::{DiskMark, REGISTERS, Register, Registered, TokenUse, WhichProcess};
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{FormatVersion, Incarnation, NodeId, Start};
 use parking_lot::Mutex;
@@ -176,8 +176,10 @@ impl Applicant {
         let MemberConfig { name, kind, address, zone, .. } = self.config.clone();
         let (reads, follows) = (FormatVersion::NEWEST, Some(Start(0)));
         let identity = self.finder.net().identity().map(|identity| identity.sign(REGISTERS));
+        let host = self.finder.net().identity().and_then(|identity| identity.host());
+        let token = TokenUse { join_by: None, host };
         let mut request =
-            Register { nonce, name, kind, address, zone, disk, reads, follows, identity };
+            Register { nonce, name, kind, address, zone, disk, reads, follows, identity, token };
         loop {
             match self.finder.call(request.clone(), CALL_PATIENCE).await {
                 Ok(registered) => return Ok(registered),

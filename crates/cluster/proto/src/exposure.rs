@@ -37,6 +37,10 @@ pub struct ExposedVersion {
     pub deleted: bool,
     /// False if release 0.1.0 wrote it, which noted no key version, and the job spared some versions.
     pub certain: bool,
+    /// Its chunks' ids, as the audit names them for reads. `None` if they have been collected, or
+    /// are too many for a page.
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub chunks: Option<Vec<String>>,
 }
 
 /// From a key node to any storage node.

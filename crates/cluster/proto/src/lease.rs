@@ -50,6 +50,17 @@ pub struct Register {
     /// The caller's signature of [`REGISTERS`], which shows control the terms of its identity.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub identity: Option<Signature>,
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub token: TokenUse,
+}
+
+/// Which host starts with the identity from which join token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenUse {
+    /// The token's deadline, which control reads from the identity. `None` if it is from no token.
+    pub join_by: Option<Timestamp>,
+    /// Drawn by `keyfall join`, and in no token. `None` if an earlier release installed the identity.
+    pub host: Option<u64>,
 }
 
 pub const REGISTERS: &[u8] = b"keyfall register";

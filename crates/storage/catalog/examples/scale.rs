@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use keyfall_catalog::{Catalog, Ranges};
+use keyfall_key_client::FakeKeyService;
 use keyfall_member::Member;
 use keyfall_net::memory::Network;
 use keyfall_net::{Net, Role};
@@ -19,6 +20,7 @@ use keyfall_objects::*;
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::control::{PlaceRange, ReportRanges, ReportSurveys};
+use keyfall_proto::exposure::Exposure;
 use keyfall_proto::store::ConfirmCopies;
 use keyfall_proto::view::{ClusterView, Group, GroupMember, Membership, Node, NodeKind, Survey};
 use keyfall_types::*;
@@ -52,6 +54,7 @@ async fn run() {
     let net = network.join(NODE, Role::Storage);
     net.handle(|_, call: ConfirmCopies| ready(Ok(vec![true; call.chunks.len()])));
     let (member, control) = Member::fake_calling(net.clone(), CONTROL, view.clone());
+    control.give_sealing_key(&Default::default());
     let ranges = Ranges::start(
         net.clone(),
         member.clone(),
@@ -76,13 +79,20 @@ async fn run() {
 
     let span = Span::of_tenant(TENANT);
     let survey = Survey { span, groups: None, copies_needed: 1, accepts_revoked: false };
-    view.surveys.insert(SurveyId(1), Arc::new(survey));
-    view.revision = view.revision.next();
-    let survey = async {
-        control.publish(view);
-        surveyed.wait_for(|chunks| *chunks >= objects).await.unwrap();
-    };
-    measure("chunk surveyed", objects, survey).await;
+    let everything = Exposure { job: JobId(1), through: KeyVersion(1), except: Default::default() };
+    view.tenants = FakeKeyService::view(&[], TENANT, 2).tenants;
+    let kinds =
+        [("chunk surveyed", None), ("chunk surveyed and counted as exposed", Some(everything))];
+    for (nth, (what, exposure)) in (1..).zip(kinds) {
+        Arc::make_mut(&mut view.tenants[&TENANT]).exposure = exposure;
+        view.surveys.clear();
+        view.surveys.insert(SurveyId(nth), Arc::new(survey.clone()));
+        view.revision = view.revision.next();
+        control.publish(view.clone());
+        let done =
+            async { _ = surveyed.wait_for(|chunks| *chunks >= nth * objects).await.unwrap() };
+        measure(what, objects, done).await;
+    }
     println!("{} ranges", ranges.hosted().len());
     ranges.stop().await;
 }

@@ -10,9 +10,13 @@ use keyfall_types::{Digest, JobId, TenantId, VersionId, to_marked};
 
 use crate::history::history_key;
 use crate::rows::{decode, name_of, scan_span, store};
-use crate::{Attributes, Clock, Object, Rows, RowsMut, Table, Version, split_point};
+use crate::{
+    Attributes, Clock, Layout, Object, Rows, RowsMut, Table, Version, extents, split_point, uploads,
+};
 
 const ROWS_PER_PAGE: usize = 2048;
+/// A page ends once it has this many, and a version with more is listed without them.
+const CHUNKS_PER_PAGE: usize = 1 << 16;
 
 type Row = (JobId, Version);
 
@@ -126,12 +130,42 @@ pub(crate) fn page(
             modified: one.version.modified,
             deleted: one.removed.is_some(),
             certain: !object.key_versions.is_empty() || exposure.except.is_empty(),
+            chunks: chunk_ids(rows, &split_point(&one.place)?, object.layout),
         })
     };
-    ExposedPage {
-        versions: found.iter().filter_map(describe).collect(),
-        next: next.map(Bytes::from),
+    let (mut versions, mut chunks) = (Vec::<ExposedVersion>::new(), 0);
+    for (nth, one) in found.iter().enumerate() {
+        // Removed versions may share a place, and a page cannot begin among them.
+        if chunks >= CHUNKS_PER_PAGE && found[nth - 1].place != one.place {
+            next = Some(one.place.clone());
+            break;
+        }
+        if let Some(version) = describe(one) {
+            chunks += version.chunks.as_ref().map_or(0, Vec::len);
+            versions.push(version);
+        }
     }
+    ExposedPage { versions, next: next.map(Bytes::from) }
+}
+
+fn chunk_ids(rows: &dyn Rows, at: &Position, layout: Layout) -> Option<Vec<String>> {
+    let writes = match layout {
+        Layout::Whole(write) => vec![write],
+        Layout::Parts(id) => uploads::manifest(rows, at, id)
+            .ok()?
+            .iter()
+            .filter(|part| part.size > 0)
+            .map(|part| part.write)
+            .collect(),
+    };
+    let mut ids = Vec::new();
+    for write in writes {
+        ids.extend(extents::chunks_of(rows, at, write)?.iter().map(|chunk| chunk.id.to_string()));
+        if ids.len() > CHUNKS_PER_PAGE {
+            return None;
+        }
+    }
+    Some(ids)
 }
 
 /// Counts the versions in `span`, those that are held, and those that the job exposed.

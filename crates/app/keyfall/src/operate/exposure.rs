@@ -1,10 +1,14 @@
 //! `keyfall exposure`.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use keyfall_admin::bodies::ExposedVersions;
 use keyfall_proto::exposure::ExposedVersion;
+use keyfall_types::ChunkId;
+use serde::Serialize;
 
-use super::Session;
+use super::{Session, audit};
 use crate::client::escaped;
 use crate::output;
 
@@ -13,28 +17,49 @@ pub struct Args {
     tenant: String,
 }
 
+#[derive(Serialize)]
+struct Line {
+    #[serde(flatten)]
+    version: ExposedVersion,
+    /// Whether the audit has a read of it through the custodian. `None` if its chunks are unknown.
+    read: Option<bool>,
+}
+
 /// CSV, or with `--json` one object a line.
 pub async fn run(args: Args, session: &Session) -> Result<()> {
     let (api, out) = (session.api()?, session.out);
+    let mut read = HashSet::<ChunkId>::new();
+    let note_reads = |entry: keyfall_proto::audit::AuditLine| {
+        read.extend(entry.chunks.iter().filter_map(|id| id.parse::<ChunkId>().ok()));
+        Ok(())
+    };
+    audit::each_entry(&api, Some(&args.tenant), note_reads).await?;
+    let was_read =
+        |ids: &Vec<String>| ids.iter().any(|id| id.parse().is_ok_and(|id| read.contains(&id)));
     let (mut next, mut count) = (Some(String::new()), 0_u64);
     while let Some(cursor) = next.filter(|_| !output::is_reader_gone()) {
         let path = format!("/tenants/{}/exposure?cursor={cursor}", escaped(&args.tenant));
         let page: ExposedVersions = api.get(&path).await?;
         if cursor.is_empty() && !out.json {
-            output::print("bucket,key,version_id,size,held,modified,deleted,certain")?;
+            output::print("bucket,key,version_id,size,held,modified,deleted,certain,read")?;
         }
-        page.versions.iter().try_for_each(|version| out.report(version, || csv(version)))?;
         (next, count) = (page.next, count + page.versions.len() as u64);
+        for version in page.versions {
+            let read = version.chunks.as_ref().map(was_read).or(read.is_empty().then_some(false));
+            let line = Line { version, read };
+            out.report(&line, || csv(&line))?;
+        }
     }
     eprintln!("{count} object version(s)");
     Ok(())
 }
 
-fn csv(version: &ExposedVersion) -> String {
-    let ExposedVersion { bucket, key, version_id, size, held, modified, deleted, certain } =
+fn csv(Line { version, read }: &Line) -> String {
+    let ExposedVersion { bucket, key, version_id, size, held, modified, deleted, certain, .. } =
         version;
     let [bucket, key, version_id] = [bucket, key, version_id].map(|text| cell(text));
-    format!("{bucket},{key},{version_id},{size},{held},{modified},{deleted},{certain}")
+    let read = read.map(|read| read.to_string()).unwrap_or_default();
+    format!("{bucket},{key},{version_id},{size},{held},{modified},{deleted},{certain},{read}")
 }
 
 /// A name is a tenant's text, which neither a terminal nor a spreadsheet may run.

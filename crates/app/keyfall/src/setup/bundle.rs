@@ -67,6 +67,21 @@ impl Bundle {
         Ok(bundle)
     }
 
+    /// Marks the identities with this host's secret number, by which control tells it from
+    /// another that has the same token.
+    pub fn bind_to_host(&mut self, dir: &Path) -> Result<()> {
+        let (dir, trust) = (dir.join(IDENTITY_DIR), Trust::from_pem(&self.trust)?);
+        let role =
+            Identity::from_pem(self.identities.first().context("no identity")?, trust)?.peer().role;
+        let earlier = match keyfall_disk::read_text(&dir.join(identity_file(role))) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+            text => Identity::host_in(&text?),
+        };
+        let host = earlier.unwrap_or_else(rand::random);
+        self.identities.iter_mut().for_each(|pem| *pem = Identity::on_host(pem, host));
+        Ok(())
+    }
+
     /// Writes the node's files. A config that is already there is kept, so the same
     /// step also brings a running node its renewed certificates, and the addresses of new voters.
     pub fn install(&self, dir: &Path) -> Result<()> {

@@ -219,7 +219,8 @@ fn read_token() -> io::Result<String> {
 
 pub fn join(args: Join, out: Output) -> Result<()> {
     let token = args.token.map_or_else(read_token, Ok).context("cannot read the token")?;
-    let bundle = Bundle::from_token(&token)?;
+    let mut bundle = Bundle::from_token(&token)?;
+    bundle.bind_to_host(&args.dir)?;
     let (config, name) = (args.dir.join(CONFIG_FILE), &bundle.config.name);
     let joined_before = config.exists();
     bundle.install(&args.dir)?;

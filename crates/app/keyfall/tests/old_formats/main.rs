@@ -208,7 +208,9 @@ async fn assert_as_seen(cluster: &Cluster, seen: &Seen) {
     }
     let mut certificate = seen.signed_certificate.clone();
     fs::write(cluster.dir().join("certificate.json"), certificate.to_string()).unwrap();
-    cluster.run("certificate verify certificate.json --ca ca.pem");
+    let verified = cluster.json("certificate verify certificate.json --ca ca.pem");
+    // Release 0.1.0 had one signer.
+    assert_eq!(verified["signers"].as_array().unwrap().len() == 1, seen.records.is_none());
     certificate.as_object_mut().unwrap().remove("signature");
     assert!(has_all_of(&cluster.json("certificate show finished"), &certificate));
 }

@@ -47,6 +47,11 @@ async fn the_list_has_what_existed_at_the_fence_under_a_revoked_key_and_outlasts
     for number in 0..200 {
         first.push(put(client, "plain", &number.to_string(), 4, false).await);
     }
+    let upload = client.start_upload("plain", "parts").await.unwrap();
+    let part = client.send(upload.part(1).body(vec![7; 1_500_000].into())).await.unwrap();
+    client.complete_upload(&upload, &[part.meta().etag]).await.unwrap();
+    first.push(("plain".into(), "parts".into(), "null".into(), 1_500_000, false));
+    client.start_upload("plain", "unfinished").await.unwrap();
     cluster.run("key rotate acme");
     let second =
         [put(client, "locked", "a", 5, false).await, put(client, "plain", "b", 6, false).await];
@@ -56,14 +61,19 @@ async fn the_list_has_what_existed_at_the_fence_under_a_revoked_key_and_outlasts
     let third = [put(client, "plain", "=1+1", 7, false).await];
     client.delete("plain", "0", None).await.unwrap();
     assert_exposed(&cluster, &first);
+    client.get("plain", "parts", None).await.unwrap();
+    client.get("plain", "7", None).await.unwrap();
+    client.get("plain", "b", None).await.unwrap();
     cluster.run("sweep resume acme");
     cluster.run("key destroy acme --wait --yes");
     client.delete("plain", "1", None).await.unwrap();
     cluster.dev("stop storage-2 --kill");
     assert_exposed(&cluster, &first);
+    let read = cluster.json_lines("exposure acme").into_iter().filter(|line| line["read"] == true);
+    assert_eq!(read.map(|line| line["key"].clone()).collect::<Vec<_>>(), ["7", "parts"]);
     assert!(cluster.run("exposure acme").contains("\"plain\",\"'=1+1\",\"null\",2,false,"));
     let certificate = cluster.json("certificate show acme").to_string();
-    assert!(certificate.contains("\"exposed_versions\":202"), "{certificate}");
+    assert!(certificate.contains("\"exposed_versions\":203"), "{certificate}");
     cluster.dev("start storage-2");
 
     // The first job moved its copies to version 3, and left version 2 alone.

@@ -152,7 +152,7 @@ async fn d18_a_drained_node_has_no_ciphertext_and_no_certificate_lists_it() {
 }
 
 #[test]
-fn b4_control_refuses_an_expired_token_whose_date_was_edited() {
+fn b4_control_refuses_a_token_that_was_used_or_whose_date_was_edited() {
     use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
     let cluster = Cluster::up(3);
     cluster.run("node add late=127.0.0.1 --role key-learner --dir .");
@@ -174,4 +174,13 @@ fn b4_control_refuses_an_expired_token_whose_date_was_edited() {
         std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| eventually("it", has_joined)));
     node.kill().and(node.wait()).unwrap();
     joined.unwrap();
+
+    cluster.run(&format!("join {token} --dir thief"));
+    std::fs::copy(
+        cluster.dir().join("host/keyfall.toml"),
+        cluster.dir().join("thief/keyfall.toml"),
+    )
+    .unwrap();
+    assert_says(cluster.try_run("server --config thief/keyfall.toml"), 1, &["already used"]);
+    assert_eq!(keyfall_testing::files_under(&cluster.dir().join("thief/data/keys")).len(), 0);
 }

@@ -18,6 +18,9 @@ use super::{PkiError, Signature, Trust, files, holder, invalid};
 use crate::Peer;
 use crate::frame::ALPN;
 
+/// Begins a line of an identity's file, which PEM readers pass over.
+const HOST_LINE: &str = "keyfall-host ";
+
 /// Cheap to clone. Its file holds the certificate and the key, so one rename replaces both.
 #[derive(Clone)]
 pub struct Identity(Arc<Inner>);
@@ -96,6 +99,21 @@ impl Identity {
     /// Writes the certificate and the key. The bundle is saved apart, through [`Self::trust`].
     pub fn save(&self, path: &Path) -> Result<(), PkiError> {
         files::save(path, &self.0.pem)
+    }
+
+    /// The secret number of the host on which `keyfall join` installed it.
+    pub fn host(&self) -> Option<u64> {
+        Self::host_in(&self.0.pem)
+    }
+
+    pub fn host_in(pem: &str) -> Option<u64> {
+        pem.lines().find_map(|line| line.strip_prefix(HOST_LINE)?.trim().parse().ok())
+    }
+
+    /// `pem`, marked as installed on `host`.
+    pub fn on_host(pem: &str, host: u64) -> String {
+        let unmarked = pem.lines().filter(|line| !line.starts_with(HOST_LINE));
+        unmarked.fold(format!("{HOST_LINE}{host}\n"), |text, line| text + line + "\n")
     }
 
     pub fn peer(&self) -> Peer {

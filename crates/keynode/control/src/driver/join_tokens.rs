@@ -6,6 +6,7 @@ use keyfall_proto::lease::{REGISTERS, Register};
 use keyfall_types::{FormatVersion, Start, Timestamp};
 
 use super::service::Service;
+use crate::state::refuse_token;
 
 impl Service {
     /// Returns the request without its proof, which the log does not need.
@@ -22,21 +23,19 @@ impl Service {
             state.view.nodes.get(&peer.node).is_some_and(|node| node.start > Start(0));
         // A restored control has forgotten who had started.
         let may_have = request.disk.is_some() || state.view.nodes.contains_key(&peer.node);
-        if has_started || state.was_restored() && may_have {
-            return Ok(request);
-        }
+        let is_new = !(has_started || state.was_restored() && may_have);
         let proof = proof.filter(|proof| own.trust().verify(REGISTERS, proof).ok() == Some(peer));
-        match proof.map(|proof| proof.terms().join_by) {
-            Some(Some(deadline)) if deadline < Timestamp::now() => {
-                Err(ControlError::Invalid(format!(
-                    "its join token expired at {deadline}, before its first start; give it a new one \
-                 with `keyfall node token` and `keyfall join`"
-                )))
+        let needs_proof =
+            state.format() >= if is_new { FormatVersion::V2 } else { FormatVersion::V3 };
+        if proof.is_none() && needs_proof {
+            return Err(ControlError::Invalid("the node did not show its identity".into()));
+        }
+        request.token.join_by = proof.and_then(|proof| proof.terms().join_by);
+        match request.token.join_by.filter(|deadline| is_new && *deadline < Timestamp::now()) {
+            Some(deadline) => {
+                Err(refuse_token(format!("expired at {deadline}, before its first start")))
             }
-            None if state.format() >= FormatVersion::V2 => {
-                Err(ControlError::Invalid("the node did not show its identity".into()))
-            }
-            _ => Ok(request),
+            None => Ok(request),
         }
     }
 }

@@ -8,12 +8,15 @@ use keyfall_types::{KeyVersion, NodeId, TenantId};
 use crate::state::{Destroyed, DiskReport, Issued, State};
 
 const FORMAT: u32 = 1;
-const NEVER_SCANNED: [&str; 4] = [
+const NEVER_SCANNED: [&str; 3] = [
     "Copies made outside the cluster, such as snapshots of disks or whatever an attacker took.",
     "Backups of key nodes: one made before the destruction still holds the destroyed key.",
     "Free blocks of file systems and spare cells of flash: segment files were unlinked, not overwritten.",
-    "Object names, sizes, digests and user metadata, which are not encrypted.",
 ];
+const CLEAR_NAMES: &str =
+    "Object names, sizes, digests and user metadata, which are not encrypted.";
+const SEALED_NAMES: &str =
+    "Object names, digests and user metadata, which storage nodes seal under keys of their own.";
 
 pub(super) fn sum_totals<'a>(reports: impl Iterator<Item = &'a DiskReport>) -> SweepTotals {
     reports.fold(SweepTotals::default(), |sum, DiskReport { totals, .. }| SweepTotals {
@@ -27,6 +30,7 @@ pub(super) fn sum_totals<'a>(reports: impl Iterator<Item = &'a DiskReport>) -> S
 pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     let facts = state.destructions.get(&serial)?;
     let issued = facts.issued.as_ref()?;
+    let names = if issued.with_sealing { SEALED_NAMES } else { CLEAR_NAMES };
     let name = |node: &NodeId| state.view.nodes[node].name.clone();
     let reports = || facts.reports.iter().map(|(_, report)| report);
     let nodes = facts.reports.iter().map(|(node, report)| NodeReport {
@@ -70,7 +74,11 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         key_nodes_erased: issued.erased_on.iter().map(name).collect(),
         disks_outstanding: outstanding(state, facts, issued),
         audit_heads: state.heads_of(issued).to_vec(),
-        not_scanned: former_disks.chain(backups).chain(NEVER_SCANNED.map(String::from)).collect(),
+        not_scanned: former_disks
+            .chain(backups)
+            .chain(NEVER_SCANNED.map(String::from))
+            .chain([names.into()])
+            .collect(),
     })
 }
 

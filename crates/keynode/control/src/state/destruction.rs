@@ -54,6 +54,9 @@ pub struct Issued {
     /// Where they are in `issued_heads` instead.
     #[serde(default, with = "keyfall_types::since_v2")]
     shared_heads: Option<u64>,
+    /// Whether storage nodes had begun to seal names, which changes what the certificate says of them.
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub with_sealing: bool,
 }
 
 impl State {
@@ -277,6 +280,14 @@ impl State {
                 facts.former_disks.push(*id);
             }
         }
-        facts.issued = Some(Issued { time: self.now, erased_on, unconfirmed, heads, shared_heads });
+        let with_sealing = self.view.format >= FormatVersion::V3;
+        facts.issued = Some(Issued {
+            time: self.now,
+            erased_on,
+            unconfirmed,
+            heads,
+            shared_heads,
+            with_sealing,
+        });
     }
 }

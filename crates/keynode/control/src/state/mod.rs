@@ -27,6 +27,7 @@ mod restore;
 mod safety;
 mod surveys;
 mod tenants;
+mod tokens;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +40,7 @@ use keyfall_proto::view::ClusterView;
 use keyfall_types::{GroupId, KeyVersion, NodeId, Revision, Start, SurveyId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::tokens::refuse_token;
 pub use command::{Command, FreshKey, KeyOrder, NewTenant, Outcome, Step};
 pub use deletion::DeletionStep;
 pub use departures::{Departure, DepartureStage, Reason};

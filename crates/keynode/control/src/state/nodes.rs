@@ -66,6 +66,8 @@ pub struct NodeRecord {
     /// Than the median node, in its last large job.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub slower_by_percent: u8,
+    #[serde(default, with = "keyfall_types::since_v3")]
+    pub(super) tokens: super::tokens::UsedTokens,
 }
 
 impl State {
@@ -115,7 +117,7 @@ impl State {
             return Ok(answer);
         }
         self.check_registration(id, &request)?;
-        let Register { nonce, name, kind, address, zone, disk, .. } = request;
+        let Register { nonce, name, kind, address, zone, disk, token, .. } = request;
         if !self.nodes.contains_key(&id) {
             self.audit(CLUSTER_ACTOR, "node-join", About::Cluster, &name);
             self.add_node(Founder { id, name, kind, address: address.clone(), zone: zone.clone() });
@@ -126,6 +128,7 @@ impl State {
         let counter = self.first_counter(id, disk);
         self.lapse_with_start(id, disk);
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
+        record.tokens.note(token, self.now);
         (node.address, node.zone, node.start) =
             (address, zone, node.start.max(self.least_start).next());
         let answer = Registered {
@@ -175,7 +178,7 @@ impl State {
             _ if request.follows.is_some_and(|start| start != latest) => {
                 Err(ControlError::StartedSince(latest))
             }
-            _ => Ok(()),
+            _ => self.nodes.get(&id).map_or(Ok(()), |it| it.tokens.check(request.token, self.now)),
         }
     }
 

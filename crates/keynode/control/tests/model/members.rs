@@ -47,7 +47,18 @@ impl World<'_> {
         let (reads, follows) = (FormatVersion::NEWEST, Some(latest.unwrap_or_default()));
         let command = Command::Register(
             id,
-            Register { nonce, name, kind, address, zone, disk, reads, follows, identity: None },
+            Register {
+                nonce,
+                name,
+                kind,
+                address,
+                zone,
+                disk,
+                reads,
+                follows,
+                identity: None,
+                token: Default::default(),
+            },
         );
         if self.chance(0.03) {
             self.mail.push(command.clone());

@@ -118,6 +118,7 @@ impl World {
             ),
             reads: FormatVersion::NEWEST,
             identity: None,
+            token: Default::default(),
         }
     }
 

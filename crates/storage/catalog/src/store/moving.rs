@@ -171,7 +171,8 @@ impl RowStore for Moving {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.current().sync()
+        let store = self.current();
+        store.sync()
     }
 
     fn write_back(&self) -> io::Result<bool> {
