@@ -11,7 +11,11 @@ holder is one, and for a token the time by which a new node must first start.
 |---|---|
 | A signing key that each host makes for itself | The identity would have to vouch for it, so its thief could vouch for another |
 | Further signatures beside `signature` | Scripts that compare or check `del(.signature)` would break. They are inside it instead |
-| Identities made on the host, from a signing request | The only way to make a token single-use, and to keep private keys on their hosts. It needs a second exchange with the CA, which `node token | ssh join` lacks. Not built |
+| Identities made on the host, from a signing request | The only way to make a token worthless once used, and to keep private keys on their hosts. It needs a second exchange with the CA, which `node token | ssh join` lacks. Not built |
 
-**Left open.** The identities of two evicted voters of three still make a valid certificate until the CA is replaced. A token of a
-founder, or of a node that has started, is a working identity whatever its deadline.
+**One host for each token.** Control could not tell a thief with a used token from the real node with a new disk. So `join` writes a random
+number into the identity's file, outside the data directory and in no token, and control remembers it with the token's deadline. A renewed
+identity is shown only at the next start, long after its deadline, so a known host is never refused for that.
+
+**Left open.** The identities of two evicted voters of three still make a valid certificate until the CA is replaced. A token's identity is
+good for calls between nodes without a start. Founders start before the cluster has format 3, so their tokens are bound only at their next start.
