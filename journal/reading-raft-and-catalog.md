@@ -78,7 +78,9 @@ These later changes were read too, with the same result:
 | ccd2a52 | A split fills an empty child | A snapshot or an erasure at the same time |
 | bf2431f | Sealed rows | A crash or failed sync at each step of the move, the flush and the merge; dropped deletions; a lost manifest; a wrong key |
 | 9df2c6b | A range's leader checks the access key again | The whole change |
+| 7b39dc0 | The chunks of exposed versions | Its part in `objects` only: pages that end early |
 
-In 29f8560 (pair reads) the permit, splits, merges and the partner's answer were read. That found one limit, which has no test: [two processes with one identity](pair-read.md).
+In 29f8560 (pair reads) the permit, splits, merges and the partner's answer were read. That found [two processes with one identity](pair-read.md). Commit df20883, also read, mends it for a
+leader on another disk. What remains has no test, and is a limit of P2.
 
 A node takes its first sealing key from one key node, unchecked, and all nodes ask the same one first. No promise covers a key node that answers wrongly, but a rewrite does check with a second.

@@ -63,4 +63,4 @@ a106b17 (hidden names, with a missing or other key) were read too.
 
 One limit beyond those above: an evicted node that returns offers its copies once, and then drops also those that it could not read just then. That matters only after the operator has given up its disk.
 
-Commits aec15e0, d96ba29, ef68926, 4ada93e and 6f9d3a6 (keys in memory) were read afterwards, and nothing was found in them.
+Commits aec15e0, d96ba29, ef68926, 4ada93e, 6f9d3a6 (keys in memory) and c396fed (paced freeing) were read afterwards, and nothing was found in them.
