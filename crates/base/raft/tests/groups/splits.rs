@@ -245,14 +245,18 @@ async fn d5_a_parent_keeps_its_voters_until_its_child_has_committed() {
 async fn d5_a_split_fills_a_child_that_was_made_empty_before_it() {
     let (mut cluster, child) = (split_on_one_node().await, GroupKey(2));
     let has_room = Arc::new(AtomicBool::new(false));
-    let gate = has_room.clone();
-    cluster.entry_gates.insert(2, Arc::new(move |_| gate.load(Ordering::SeqCst)));
-    cluster.start(2).await;
-    eventually("the empty child", || cluster.host(2).group(child).is_some()).await;
+    // Node 2 cannot recover, and so learns of no commit.
+    cluster.cut(2, &[3]);
+    for node in [2, 3] {
+        let has_room = has_room.clone();
+        cluster.entry_gates.insert(node, Arc::new(move |_| has_room.load(Ordering::SeqCst)));
+        cluster.open(node, true).await.unwrap();
+        eventually("the empty child", || cluster.host(node).group(child).is_some()).await;
+    }
     lose_disk(&mut cluster, 1).await;
     seconds(1).await;
     assert!(cluster.commands(2, child).is_empty(), "not set up");
     has_room.store(true, Ordering::SeqCst);
-    cluster.open(3, true).await.unwrap();
+    cluster.network.heal();
     assert_child_serves(&cluster).await;
 }
