@@ -32,13 +32,15 @@ pub(super) fn tell_cluster(net: &Net, cluster: Option<ClusterId>) {
 
 /// `None` if the voter gives no answer.
 async fn ask(net: &Net, voter: NodeId, mine: ClusterId) -> Option<Option<ClusterId>> {
-    let runs_control = match net.call(voter, ListVoters, ASK_TIMEOUT).await {
-        Err(error) if error != RpcError::NotServed => return None,
-        reply => reply.is_ok(),
-    };
-    match net.call(voter, WhichCluster, ASK_TIMEOUT).await {
-        // Release 0.1.0 cannot say.
-        Err(RpcError::NotServed) if runs_control => Some(Some(mine)),
+    let which = || net.call(voter, WhichCluster, ASK_TIMEOUT);
+    match which().await {
+        Err(RpcError::NotServed) => {}
+        reply => return reply.ok(),
+    }
+    // Release 0.1.0 runs control and cannot say. A later one says so before it runs control.
+    net.call(voter, ListVoters, ASK_TIMEOUT).await.ok()?;
+    match which().await {
+        Err(RpcError::NotServed) => Some(Some(mine)),
         reply => reply.ok(),
     }
 }
