@@ -54,13 +54,14 @@ This is the list that the rule was checked against. Paths are short for those un
 | `keys/files.rs` `save_roster` | The earlier roster | Replaced atomically, by one of a later revision |
 | `keys/root.rs` `save` | The earlier root key file | Replaced atomically; a rotation keeps the old keys in it |
 | `keys/backup.rs` `back_up_keys` | A backup's key files | Control has destroyed that very fingerprint |
-| `keyfall/operate/backup.rs` `create` | The backup's earlier `control.state` | Same cluster, every live key is in the folder, and the earlier state has no live key that the cluster does not know |
+| `keyfall/operate/backup.rs` `create` | The backup's earlier `control.state` | Same cluster, never restored since, and no later revision. Otherwise see the row after a restore |
 | `audit/copy.rs` `open` | A chain's torn tail | An incomplete frame or a zeroed sector at the end. Committed entries are on a majority, and are fetched again. A failed read never counts |
 | `audit/copy.rs` `write` | Bytes after the tip | Left by this process's own failed append, which was not acknowledged |
 | `audit/copy.rs` `move_to` | The index; the chain is only renamed | Ordered by `--repair`, and a majority, or a copy at least as long, is sound. Or the copy cannot grow, and a peer offers one at least as long |
 | `audit/copy.rs` `erase_if_within` | An archived chain | The view records an archive that has at least as many entries, with the same hash if as many. Damaged copies stay |
 | `audit/reserve.rs` `tend` | Ballast | Zeroes |
 | `member/known_keys.rs` | The earlier `known-keys` | Merged with the view; what was ahead is dropped only after control has heard it |
+| `keyfall/setup/cluster_dir.rs` `move_node` | A node's identity and addresses in the operator's folder | The operator named its new host. The old certificate stays valid |
 | `control/state/backups.rs` | A backup's record | An audited order |
 | `keys/leaving.rs` | All key files, and the root key | Control's leader says that the node has left, and that most remaining voters hold every key |
 | `keyfall/operate/backup.rs` `create`, after a restore | The folder's `control.state` from before the restore | It is first saved under another name, and the node has every live key that the folder has |

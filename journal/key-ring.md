@@ -38,7 +38,20 @@ One run each, on a dev cluster of 3,000 tenants, on the shared 32-core machine a
 | A start that serves what it reads, and syncs behind that | 180,003 | 3.9 s, 3.6 s; 402 MB |
 | A revocation during `root-key rotate` | 36,003 | 0.25 s. The rotation itself took 87 s |
 
-A node reports that it holds its keys only once the syncs are done. A start after a reboot was not measured.
+A node reports that it holds its keys only once the syncs are done.
+
+That start still read every file first, so it depended on the disk. It now reads for 3 s, and then goes on with the files' names: a key is read when a call needs it, and the pass
+that syncs reads the rest. Meanwhile the node votes on the names alone, reports nothing, and tells no peer that it lacks a key. Destructions and evictions go by reports, so none rests on an unread file.
+
+Five years of monthly rotations of 3,000 tenants are 183,003 files. These are seconds from the start of one killed voter, on the shared machine at a load of 80 to 120, with development builds.
+
+| Cache | Before: ready | After: ready | Settled, either way |
+|---|---|---|---|
+| Warm | 2.0, 2.3 | Not measured | 13, 18 |
+| The files' pages dropped | 9.5, 9.0 | Not measured | 26, 23 |
+| A loop device, mounted afresh | 25.0, 1.9 | 4.2, 2.7 | 55 to 91 |
+
+I cannot explain the 1.9 s; that run may have found a warm cache. The node takes about 550 MB, and a destruction waits until it has settled. `key prune` reduces both.
 
 The 20 syncs and drops of the cache in the ring and the audit were taken out in turn, and each failed a test.
 

@@ -10,11 +10,15 @@
 | After a restore, two nodes on empty directories counted as heard, so a key's number could be used twice | Skip numbers (they would count as destroyed); wait for those disks | The second, with `node resume` to give a disk up |
 | No command gave a moved node a certificate, and configs kept the voters' old addresses | Have a delivery rewrite the config; append the new address | The second, since operators edit configs. A node already tries each address |
 
+**Weakness.** Founding alone rests on the operator's word that the silent voters have no state. If most of them return with their disks, there are two controls.
+
 ## A revocation of 7.3 s
 
 I first took round 199633 for load. The timeline showed otherwise. The order waited for a killed node's lease, and the key node that served the command froze
 meanwhile. The command noticed after 2 s and a timeout of 5 s. It now asks another key node after two seconds at most, and still takes the first one's answer.
 The repeated order would then have waited for the frozen node's lease, since it fenced at the newest revision of any tenant. It now waits for its own revocation.
+
+The same steps by hand took 7.4, 7.3 and 7.3 s before, and 3.7, 4.8 and 4.9 s after.
 
 If control's leader freezes while a revocation waits for another node, the two waits still add up.
 
