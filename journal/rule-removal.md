@@ -1,6 +1,10 @@
 # Taking each rule out makes a named test fail
 
-`tests/rule-removal/run` applies each patch to a scratch copy. All 28 tests below passed with their rule and failed
+The rules were first patches, with a build for each. That took hours, so the set was never run whole, and the patches went stale. They are now
+edits in `rules.toml` that all hang on one switch: 79 take one build and 27 s. That first whole run showed a test that passed without its fix:
+`d25-synced`'s waited ten minutes, in which the node mended its files. [Finding removed fixes](finding-removed-fixes.md) has the later counts of seeds.
+
+The rest is about the first patches. All 28 tests below passed with their rule and failed
 without it. The last column counts the simulation's seeds that also failed, where they were run.
 
 | Rule | What the patch does | Test that failed | Seeds that failed |

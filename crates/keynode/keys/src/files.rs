@@ -295,3 +295,23 @@ impl KeyFiles {
         stream::iter(jobs).buffered(PARALLEL_JOBS).concat().await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keyfall_disk::MemoryDisk;
+
+    use super::*;
+    use crate::RootKeyFile;
+
+    /// The ring's other syncs of the folder come first, unless they fail.
+    #[tokio::test]
+    async fn a_synced_reading_makes_the_names_durable_too() {
+        let disk = MemoryDisk::new(1 << 20);
+        let root = RootKeyFile::on(Arc::new(disk.clone()), "root.key");
+        root.create().unwrap();
+        let files = KeyFiles::open(Arc::new(disk.clone())).await.unwrap();
+        disk.at(FOLDER).create("unsynced", Access::Cached).unwrap();
+        files.read_all(Arc::new(root.load().unwrap()), Reading::Synced).await.unwrap();
+        assert_eq!(disk.synced_image().files(), disk.files());
+    }
+}

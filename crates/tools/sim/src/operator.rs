@@ -1,6 +1,7 @@
 //! What an operator does, by the calls that the admin API makes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -49,7 +50,11 @@ async fn on_a_key_node<T: Send + 'static, F>(
 where
     F: Future<Output = ControlResult<T>> + Send + 'static,
 {
-    let started = cluster.key_nodes().into_iter().filter_map(|node| node.started());
+    let (nodes, view) = (cluster.key_nodes(), cluster.control.view());
+    let started = nodes
+        .iter()
+        .filter(|node| !view.is_former_key_node(node.id))
+        .filter_map(|node| node.started());
     let Some(node) = pick(started.filter(|node| node.process.state() == State::Running)) else {
         sleep(Duration::from_millis(500)).await;
         return Err(unavailable("no key node runs"));
@@ -251,7 +256,9 @@ async fn give_order(cluster: Arc<Cluster>, kind: Kind) -> ControlResult<()> {
 
 async fn replace_key_node(cluster: &Arc<Cluster>) -> ControlResult<()> {
     let founders = cluster.key_nodes();
-    if founders.len() > cluster.founding_key_nodes() {
+    if founders.len() > cluster.founding_key_nodes()
+        || cluster.audit_is_damaged.load(Ordering::Relaxed)
+    {
         return Ok(());
     }
     cluster.join(NodeKind::KeyVoter);

@@ -270,6 +270,17 @@ async fn rule_4_a_walk_sees_unreadable_and_misnamed_files() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_start_that_stores_no_fence_still_erases_for_good() {
+    let node = Node::new().await;
+    node.fill(3, 500).await;
+    let fenced = Node::start(node.disk.crash(), view(2)).await;
+    let mut destroyed = view(2);
+    Arc::make_mut(&mut destroyed.tenants[&TENANT]).live_keys.remove(&KeyVersion(1));
+    let node = Node::start(fenced.disk.crash(), destroyed).await;
+    assert!(!node.disk.synced_image().files().keys().any(|name| name.ends_with(".seg")));
+}
+
+#[tokio::test]
 async fn an_old_disk_loses_its_segments_under_destroyed_keys() {
     let node = Node::new().await;
     node.fill(3, 500).await;

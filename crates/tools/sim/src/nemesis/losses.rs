@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use clap::ValueEnum;
 use keyfall_disk::Disk;
@@ -135,15 +136,7 @@ impl<'a> Losses<'a> {
         } else if kind == Loss::TakenDisk {
             return take_disks_that_have_left(cluster).await;
         }
-        if node.is_key_node() && cluster.key_nodes().len() > cluster.founding_key_nodes() {
-            // Until a new voter votes, one disk may be half of the voters.
-            let nodes = operator::ask(cluster, ListNodes).await.ok()?;
-            let mut voters = nodes
-                .iter()
-                .filter(|n| n.kind != NodeKind::Storage && n.state != NodeState::Evicted);
-            (voters.all(|voter| voter.settled) && nodes.len() == cluster.nodes().len())
-                .then_some(())?;
-        }
+        voters_allow(cluster, node).await?;
         let recent = node.drive.lock().repaired();
         if kind == Loss::RecentDisk {
             sleep(random_ms(0..=one_of([30, 300]))).await;
@@ -171,6 +164,7 @@ impl<'a> Losses<'a> {
             if rand::random_bool(0.3) {
                 self.wait_until_settled().await;
             }
+            voters_allow(cluster, node).await?;
             has_no_last_copy(cluster, node).then_some(())?;
             cluster.trace.note("mounted", node.id);
             node.swap_drive(cluster, real.repaired());
@@ -187,6 +181,17 @@ impl<'a> Losses<'a> {
         }
         Some(())
     }
+}
+
+async fn voters_allow(cluster: &Cluster, node: &Node) -> Option<()> {
+    if node.is_key_node() && cluster.key_nodes().len() > cluster.founding_key_nodes() {
+        // Until a new voter votes, one disk may be half of the voters.
+        let nodes = operator::ask(cluster, ListNodes).await.ok()?;
+        let mut voters =
+            nodes.iter().filter(|n| n.kind != NodeKind::Storage && n.state != NodeState::Evicted);
+        (voters.all(|voter| voter.settled) && nodes.len() == cluster.nodes().len()).then_some(())?;
+    }
+    Some(())
 }
 
 /// One peer misses some writes, and then another may go. What the node has may then be the only
@@ -211,14 +216,27 @@ async fn thin_the_margin(cluster: &Cluster, node: &Node, at_once: bool) -> Optio
 
 /// The operator then repairs the audit until every voter's copy is sound. That must drop no entry.
 async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
+    // With a voter that leaves, that would be two disks.
+    (cluster.key_nodes().len() == cluster.founding_key_nodes()).then_some(())?;
     let files = node.drive.lock().whole();
-    let mut chains = files.shared_files();
-    chains.retain(|path, bytes| path.ends_with(".chain") && !bytes.is_empty());
-    let (path, bytes) = pick(chains)?;
-    let offset = mostly_near_the_end(bytes.len());
-    cluster.trace.note("damaged-file", (node.id, &path, offset));
+    let others = cluster.key_nodes().into_iter().filter(|other| other.id != node.id);
+    let others: Vec<_> =
+        others.map(|other| other.drive.lock().whole().synced_image().shared_files()).collect();
+    // In bytes that another voter has too, and mostly in those that a third lacks.
+    let (is_thin, chains) = (rand::random_bool(0.7), files.shared_files());
+    let spans = chains.iter().filter(|(path, _)| path.ends_with(".chain")).map(|(path, bytes)| {
+        let lengths =
+            || others.iter().map(|files| files.get(path).map_or(0, |theirs| theirs.len()));
+        (path, lengths().min().unwrap_or(0), lengths().max().unwrap_or(0).min(bytes.len()))
+    });
+    let thin =
+        spans.clone().filter_map(|(path, all, some)| Some((path, pick(all..some.min(all + 200))?)));
+    let any = spans.filter_map(|(path, _, some)| Some((path, pick(0..some)?)));
+    let (path, offset) = pick(thin).filter(|_| is_thin).or_else(|| pick(any))?;
+    cluster.trace.note("damaged-file", (node.id, path, offset));
     cluster.swaps.lock().push(node.id);
-    files.flip_bit(&path, offset, rand::random_range(0..8));
+    cluster.audit_is_damaged.store(true, Ordering::Relaxed);
+    files.flip_bit(path, offset, rand::random_range(0..8));
     loop {
         let voters = cluster.key_nodes();
         let down =
@@ -241,6 +259,7 @@ async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
             let is_whole = down().eq(was_down.clone()) && report.unreachable == was_down;
             assert!(dropped.is_empty() || !is_whole, "a repair of the audit dropped {dropped:?}");
             if report.unreachable.is_empty() {
+                cluster.audit_is_damaged.store(false, Ordering::Relaxed);
                 return Some(());
             }
         }
@@ -294,10 +313,6 @@ fn crashed_drive(cluster: &Cluster, node: &Node) -> Drive {
     node.drive.lock().repaired()
 }
 
-fn mostly_near_the_end(len: usize) -> usize {
-    rand::random_range(len.saturating_sub(one_of([100, 300, len]))..len)
-}
-
 fn damage_file(cluster: &Cluster, node: &Node) -> Option<Drive> {
     let drive = crashed_drive(cluster, node);
     let files = drive.whole();
@@ -312,7 +327,7 @@ fn damage_file(cluster: &Cluster, node: &Node) -> Option<Drive> {
     let Some((path, bytes)) = found else { return Some(drive) };
     // Logs end in zeroes, and their last entries matter most.
     let used = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) + 1;
-    let offset = mostly_near_the_end(used);
+    let offset = rand::random_range(used.saturating_sub(one_of([100, 300, used]))..used);
     let is_removed = rand::random_bool(0.25);
     tracing::info!(path, offset, is_removed, "damaging a file");
     if is_removed {

@@ -204,7 +204,13 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
             cluster.reads_have_failed.store(true, Ordering::Relaxed);
             any_part(&node).fail_next_reads(rand::random_range(1..=2));
         }
-        FailedReads | StartWithFailedReads => fail_reads(&cluster, &any_part(&node)).await,
+        FailedReads | StartWithFailedReads => {
+            let part = any_part(&node);
+            // What cannot be read often cannot be written either.
+            part.fail_syncs(one_of([0, u32::MAX]));
+            fail_reads(&cluster, &part).await;
+            part.fail_syncs(0);
+        }
         FullDisk | StartOnFullDisk => fill_disk(&files, capacity).await,
         SuddenMoves => move_groups(&cluster).await,
         MovesWithFailedReads => move_with_failed_reads(&cluster, &node).await,

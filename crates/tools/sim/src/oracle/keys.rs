@@ -83,6 +83,12 @@ impl Keys {
         let synced: BTreeSet<_> = synced_keys(node).into_keys().collect();
         let mut disks = self.disks.lock();
         let disk = disks.entry(id).or_default();
+        let back = synced.iter().find(|name| disk.erased.contains(&key_of(name)));
+        assert!(back.is_none(), "P4: node {id} has {back:?}, which it had reported erased");
+        // After a start of all, control may have decided more than any state that can be seen.
+        if !cluster.key_nodes().iter().any(|node| node.has_lease()) {
+            return disk.synced.extend(synced);
+        }
         let live = live_keys(&state.view);
         for name in disk.synced.difference(&synced).filter(|name| live.contains(name)) {
             // A leader that is still starting may have destroyed it unseen.
@@ -98,8 +104,8 @@ impl Keys {
                 }
             }
         }
-        let back = synced.iter().find(|name| disk.erased.contains(&key_of(name)));
-        assert!(back.is_none(), "P4: node {id} has {back:?}, which it had reported erased");
+        let kept = synced.iter().find(|name| disk.erased.contains(&key_of(name)));
+        assert!(kept.is_none(), "P4: node {id} has reported {kept:?} erased");
         disk.synced = synced;
     }
 

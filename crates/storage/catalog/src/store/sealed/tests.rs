@@ -148,3 +148,18 @@ fn a_changed_or_missing_part_of_a_run_is_damage() {
     disk.remove(&name).unwrap();
     assert!(is_damaged());
 }
+
+#[test]
+fn a_start_makes_the_manifest_that_it_finds_durable() {
+    let (first, disk) = (Arc::new(MemoryDisk::new(1 << 20)), MemoryDisk::new(1 << 20));
+    let store = Sealed::empty(&(first.clone() as _), &sealing_key(1)).unwrap();
+    store.commit(vec![(NAME.into(), Some(NAME.into()))]).unwrap();
+    store.sync().unwrap();
+    // As a process leaves them that is killed before it syncs their names.
+    for (name, bytes) in first.files() {
+        let file = disk.create(&name, keyfall_disk::Access::Cached).unwrap();
+        file.write_at(&bytes, 0).and_then(|()| file.sync()).unwrap();
+    }
+    Sealed::open(&(Arc::new(disk.clone()) as _), Some(&sealing_key(1))).unwrap().unwrap();
+    assert_eq!(disk.synced_image().files(), first.files());
+}
