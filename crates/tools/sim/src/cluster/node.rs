@@ -311,7 +311,7 @@ impl Node {
             custodian: (!self.is_key_node())
                 .then(|| cluster.network.join(self.id, Role::Custodian)),
         };
-        let config = self.config(&cluster);
+        let (config, found) = (self.config(&cluster), self.drive.lock().files.image());
         let node =
             match shutdown.run_until_cancelled(keyfall_node::Node::start(&config, host, net)).await
             {
@@ -330,7 +330,7 @@ impl Node {
             life.first_whole_start.get_or_insert(node.member().start());
         }
         let indexed = std::mem::take(&mut self.life.lock().indexed);
-        oracle::check_start(&cluster, &self, &indexed);
+        oracle::check_start(&cluster, &self, &indexed, &found);
         // A storage node can be the first to show a view, if control's leader is still starting.
         let views = node.control().map_or_else(|| node.member().watch(), |control| control.view());
         tokio::spawn(cluster.follow(views));

@@ -1,5 +1,6 @@
 //! What one node says of its disk must be so, though others could still make up for a lie.
 
+use keyfall_disk::MemoryDisk;
 use keyfall_keys::live_keys;
 use keyfall_proto::view::KeyState;
 use keyfall_store::{SegmentId, SegmentName};
@@ -9,8 +10,13 @@ use super::keys::synced_keys;
 use super::records_in;
 use crate::cluster::{Cluster, Node};
 
-/// As a start ends. `indexed` is what the node's store had before it.
-pub fn check_start(cluster: &Cluster, node: &Node, indexed: &[(GroupId, ChunkId, SegmentId)]) {
+/// As a start ends. `indexed` is what the node's store had before, and `files` what the start found.
+pub fn check_start(
+    cluster: &Cluster,
+    node: &Node,
+    indexed: &[(GroupId, ChunkId, SegmentId)],
+    files: &MemoryDisk,
+) {
     let Some(storage) = node.storage() else { return check_key_node(cluster, node) };
     let mut forgotten = indexed.to_vec();
     forgotten.retain(|(group, chunk, _)| storage.store.entry(*group, *chunk).is_none());
@@ -18,10 +24,9 @@ pub fn check_start(cluster: &Cluster, node: &Node, indexed: &[(GroupId, ChunkId,
         return;
     }
     // A copy that is damaged is still not absent. Only a damaged head leaves no trace.
-    let (files, live) = (node.drive.lock().files.image(), super::live_pieces(cluster));
-    let copies = super::Copies::of(cluster);
+    let (live, copies) = (super::live_pieces(cluster), super::Copies::of(cluster));
     for segment in files.shared_files().keys().filter_map(|name| SegmentName::parse(name)) {
-        for chunk in records_in(&files, segment).into_iter().map(|(_, header)| header.chunk) {
+        for chunk in records_in(files, segment).into_iter().map(|(_, header)| header.chunk) {
             let is_live =
                 || live.iter().any(|(_, piece)| Some(*piece) == copies.piece_in(chunk.id));
             assert!(
