@@ -54,6 +54,10 @@ pub struct ReadChunk {
     pub chunk: ChunkRef,
 }
 
+/// Reads a chunk through this node's cache, from whichever node holds it. Since format 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayChunk(pub ReadChunk);
+
 /// For a survey: which of these chunks have a sound copy here with the right digest?
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConfirmCopies {
@@ -90,6 +94,11 @@ requests! {
     ReadChunk => Result<Bytes, StoreError>, "store.read", Foreground, [Storage] {
         fn reply_attachment(reply: &mut Self::Reply) -> Option<&mut Bytes> {
             reply.as_mut().ok()
+        }
+    };
+    RelayChunk => Option<Bytes>, "store.relay", Foreground, [Storage] {
+        fn reply_attachment(reply: &mut Self::Reply) -> Option<&mut Bytes> {
+            reply.as_mut()
         }
     };
     ConfirmCopies => Result<Vec<bool>, StoreError>, "store.confirm", Background, [Storage];

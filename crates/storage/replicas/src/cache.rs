@@ -1,6 +1,8 @@
 //! Hot chunks, in plaintext. A chunk never changes, so nothing here goes stale.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use keyfall_proto::chunk::ChunkRef;
@@ -8,6 +10,7 @@ use keyfall_types::ChunkId;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 /// Less what the store's data keys take, which save a call for fewer bytes.
 const CAPACITY_BYTES: u64 = 256 << 20;
@@ -15,8 +18,16 @@ const CAPACITY_BYTES: u64 = 256 << 20;
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 const EXPECTED_CHUNKS: usize = 8192;
 const LARGE_CHUNK_BYTES: u32 = 32 << 10;
-/// About as many as the cache could hold.
-const REMEMBERED_LARGE_CHUNKS: usize = 1024;
+/// About as many as the cache could hold large chunks of.
+const REMEMBERED_DOWNLOADS: usize = 1024;
+const REPEATED_WITHIN: Duration = Duration::from_secs(10);
+
+/// How often this gateway is asked for something. Others are taken to be asked as often.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Demand {
+    Once,
+    Repeated,
+}
 
 #[derive(Clone)]
 struct ByLength;
@@ -29,9 +40,8 @@ impl Weighter<ChunkId, Bytes> for ByLength {
 
 pub struct ChunkCache {
     content: Arc<Cache<ChunkId, Bytes, ByLength>>,
-    /// Large chunks are kept from their second read on. Most have no second, and their memory can
-    /// then be used again while it is still in the processor's cache.
-    read_once: Cache<ChunkId, ()>,
+    /// By a hash of what was asked for.
+    last_download: Cache<u64, Instant>,
 }
 
 impl ChunkCache {
@@ -46,20 +56,31 @@ impl ChunkCache {
                 content.set_capacity(CAPACITY_BYTES.saturating_sub(taken_bytes));
             }
         });
-        Self { content, read_once: Cache::new(REMEMBERED_LARGE_CHUNKS) }
+        Self { content, last_download: Cache::new(REMEMBERED_DOWNLOADS) }
+    }
+
+    pub fn note_download(&self, subject: impl Hash) -> Demand {
+        let subject = BuildHasherDefault::<DefaultHasher>::new().hash_one(subject);
+        let last = self.last_download.get(&subject);
+        self.last_download.insert(subject, Instant::now());
+        match last {
+            Some(at) if at.elapsed() < REPEATED_WITHIN => Demand::Repeated,
+            _ => Demand::Once,
+        }
     }
 
     /// Readers of one chunk at one time share a single `fetch`.
     pub async fn get_or_fetch<E>(
         &self,
         chunk: &ChunkRef,
+        demand: Demand,
         fetch: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
+        // Most large chunks are read once. Their memory is then used again while the processor has it.
         if chunk.len >= LARGE_CHUNK_BYTES
+            && demand == Demand::Once
             && !self.content.contains_key(&chunk.id)
-            && self.read_once.get(&chunk.id).is_none()
         {
-            self.read_once.insert(chunk.id, ());
             return fetch.await;
         }
         self.content.get_or_insert_async(&chunk.id, async { fetch.await.map(detach) }).await

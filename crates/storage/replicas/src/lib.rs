@@ -4,6 +4,7 @@ mod cache;
 mod locality;
 mod placement;
 mod read;
+mod relay;
 mod write;
 
 use std::sync::Arc;
@@ -16,6 +17,8 @@ use keyfall_proto::chunk::RecordHeader;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::NodeId;
 use tokio::sync::{Semaphore, watch};
+
+pub use self::cache::Demand;
 
 /// A chunk's read or write, retries included, gives up after this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
@@ -54,14 +57,16 @@ impl Replicas {
     ) -> Self {
         let watcher = member.clone();
         net.keep_links(move || links_to_storage(&watcher.view(), watcher.me()));
-        Self(Arc::new(Inner {
+        let inner = Arc::new(Inner {
             locality: locality::Locality::new(net.me()),
             net,
             member,
             keys,
             cache: cache::ChunkCache::new(data_key_bytes),
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
-        }))
+        });
+        relay::serve(&inner);
+        Self(inner)
     }
 
     /// To be told of each client's write that reaches this node's store, and of its gateway.

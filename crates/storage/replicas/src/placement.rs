@@ -5,6 +5,8 @@ use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::view::{COPIES, ClusterView, Group, GroupMember, MAJORITY};
 use keyfall_types::{GroupId, NodeId};
 
+use crate::relay::COSTLY_BYTES;
+
 /// How many groups are looked at for one with only good members, before a lesser one will do.
 const CANDIDATES: usize = 16;
 const PREFERRED_CANDIDATES: usize = 4;
@@ -48,6 +50,7 @@ pub fn choose_group<'a>(
 
 /// Witnesses by their scores, and this node first among equals. Otherwise the chunk's id decides,
 /// so that all gateways ask the same holder, which then has the data key and the pages at hand.
+/// But all three share the readers of a chunk that is costly to send.
 pub fn read_order(
     group: &Group,
     chunk: &ChunkRef,
@@ -55,7 +58,8 @@ pub fn read_order(
     score: impl Fn(NodeId) -> Score,
 ) -> [NodeId; COPIES] {
     let mut members = group.members;
-    members.rotate_left(usize::from(chunk.id.0[1]) % COPIES);
+    let reader = if chunk.len >= COSTLY_BYTES { me.0 as usize } else { 0 };
+    members.rotate_left((usize::from(chunk.id.0[1]) + reader) % COPIES);
     members.sort_by_cached_key(|&GroupMember { node, filled }| {
         let score = score(node);
         (score == Score::Silent, !filled, score, node != me)

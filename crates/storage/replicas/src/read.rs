@@ -1,5 +1,6 @@
 //! Reads a chunk from any holder, with hedging, and checks it against the catalog's digest.
 
+use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::placement::read_order;
-use crate::{CALL_TIMEOUT, GIVE_UP_AFTER, Inner, ReplicaError, Replicas, too_late, unavailable};
+use crate::{
+    CALL_TIMEOUT, Demand, GIVE_UP_AFTER, Inner, ReplicaError, Replicas, too_late, unavailable,
+};
 
 const READ: Ask = Ask {
     name: "chunk read",
@@ -25,13 +28,30 @@ const READ: Ask = Ask {
 const MISSING_FOR_SURE: Duration = Duration::from_secs(2);
 
 impl Replicas {
-    pub async fn read(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
-        self.0.cache.get_or_fetch(chunk, self.0.fetch(tenant, chunk)).await
+    /// Notes a download, and says whether one of the same `subject` came lately. The subject must
+    /// outlast an overwrite, since that is when every gateway needs the same new chunks at once.
+    pub fn note_download(&self, subject: impl Hash) -> Demand {
+        self.0.cache.note_download(subject)
+    }
+
+    pub async fn read(
+        &self,
+        tenant: TenantId,
+        chunk: &ChunkRef,
+        demand: Demand,
+    ) -> Result<Bytes, ReplicaError> {
+        let fetch = async {
+            match (demand == Demand::Repeated).then(|| self.0.relay_for(chunk)).flatten() {
+                Some(relay) => Box::pin(self.0.fetch_through(relay, tenant, chunk)).await,
+                None => self.0.fetch(tenant, chunk).await,
+            }
+        };
+        self.0.cache.get_or_fetch(chunk, demand, fetch).await
     }
 }
 
 impl Inner {
-    async fn fetch(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
+    pub async fn fetch(&self, tenant: TenantId, chunk: &ChunkRef) -> Result<Bytes, ReplicaError> {
         let (began, lacking) = (Instant::now(), Mutex::new(Vec::new()));
         let holders = || {
             let view = self.member.view();

@@ -13,6 +13,7 @@ use futures::{Stream, StreamExt, stream};
 use keyfall_objects::{ChunkPage, Piece, Query, Selected};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, MAX_CHUNK_BYTES};
+use keyfall_replicas::Demand;
 use keyfall_types::TenantId;
 use s3s::S3Result;
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -28,6 +29,7 @@ type Slice = (ChunkRef, Range<u32>);
 struct Download {
     backend: Arc<Backend>,
     name: ObjectName,
+    demand: Demand,
     own_memory: Arc<Mutex<Share>>,
     reading: VecDeque<AbortOnDropHandle<S3Result<Bytes>>>,
     /// Known chunks that are not yet being read.
@@ -69,6 +71,7 @@ pub(crate) async fn download(
     memory: Share,
 ) -> S3Result<impl Stream<Item = S3Result<Bytes>> + Send + Unpin + use<>> {
     let mut download = Download {
+        demand: backend.replicas.note_download((name.position(), selected.bytes.start)),
         own_memory: Arc::new(Mutex::new(memory)),
         backend: backend.clone(),
         name,
@@ -99,7 +102,7 @@ impl Download {
                 self.slices.push_front(slice);
                 break;
             };
-            let read = read(self.backend.clone(), tenant, slice, memory);
+            let read = read(self.backend.clone(), tenant, slice, self.demand, memory);
             if self.is_finished() {
                 // The only chunk needs no task of its own.
                 return read.await.map(Some);
@@ -142,9 +145,10 @@ async fn read(
     backend: Arc<Backend>,
     tenant: TenantId,
     (chunk, wanted): Slice,
+    demand: Demand,
     _memory: Memory,
 ) -> S3Result<Bytes> {
-    let plain = uncontained(pin!(backend.replicas.read(tenant, &chunk))).await;
+    let plain = uncontained(pin!(backend.replicas.read(tenant, &chunk, demand))).await;
     let plain = plain.map_err(|error| unavailable("store", error))?;
     let bytes = plain.slice(wanted.start as usize..wanted.end as usize);
     Ok(Bytes::from_owner(Counted { bytes, _memory }))

@@ -1,0 +1,83 @@
+//! Spreads the readers of a popular chunk, which would otherwise all ask its holders at once.
+//!
+//! The N storage nodes form √N teams, and one member fetches the chunk for its team. No node then
+//! sends it more than about √N times.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use keyfall_net::{Ask, Lane, Miss, Score};
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::store::{ReadChunk, RelayChunk};
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{FormatVersion, NodeId, TenantId};
+
+use crate::{CALL_TIMEOUT, Demand, GIVE_UP_AFTER, Inner, ReplicaError, too_late};
+
+/// For a smaller chunk, the further step would cost more than the holders' queue.
+pub const COSTLY_BYTES: u32 = 256 << 10;
+const SMALLEST_TEAM: usize = 5;
+
+const RELAY: Ask = Ask {
+    name: "relayed chunk read",
+    lane: Lane::Foreground,
+    soonest_hedge: Duration::from_millis(20),
+    resend_after: GIVE_UP_AFTER,
+    retries: false,
+    limit: GIVE_UP_AFTER,
+};
+
+pub fn serve(inner: &Arc<Inner>) {
+    let weak = Arc::downgrade(inner);
+    inner.net.handle(move |_, RelayChunk(ReadChunk { tenant, chunk })| {
+        let inner = weak.upgrade();
+        async move {
+            let inner = inner?;
+            let fetch = inner.fetch(tenant, &chunk);
+            inner.cache.get_or_fetch(&chunk, Demand::Repeated, fetch).await.ok()
+        }
+    });
+}
+
+impl Inner {
+    /// `None` if this node had better ask a holder, or is one.
+    pub fn relay_for(&self, chunk: &ChunkRef) -> Option<NodeId> {
+        let (view, me) = (self.member.view(), self.net.me());
+        if chunk.len < COSTLY_BYTES
+            || view.format < FormatVersion::V3
+            || view.groups.get(&chunk.group)?.has_member(me)
+        {
+            return None;
+        }
+        let gateways =
+            view.nodes.iter().filter(|(_, node)| node.up && node.kind == NodeKind::Storage);
+        let gateways: Vec<_> = gateways.map(|(id, _)| *id).collect();
+        let size = Some(gateways.len().isqrt()).filter(|size| *size >= SMALLEST_TEAM)?;
+        let team = gateways.chunks(size).find(|team| team.contains(&me))?;
+        let in_turn = team.iter().cycle().skip(usize::from(chunk.id.0[2])).take(team.len());
+        in_turn
+            .copied()
+            .find(|node| self.net.score(*node) <= Score::Slow)
+            .filter(|node| *node != me)
+    }
+
+    /// Asks the holders after all, if the relay fails or is late.
+    pub async fn fetch_through(
+        &self,
+        relay: NodeId,
+        tenant: TenantId,
+        chunk: &ChunkRef,
+    ) -> Result<Bytes, ReplicaError> {
+        let attempt = async |nth: usize, _| {
+            if nth > 0 {
+                return Ok(self.fetch(tenant, chunk).await);
+            }
+            let request = RelayChunk(ReadChunk { tenant, chunk: *chunk });
+            let content = self.net.call(relay, request, CALL_TIMEOUT).await.ok().flatten();
+            let content = content.filter(|content| keyfall_crypto::digest(content) == chunk.digest);
+            content.map(Ok).ok_or(Miss::Elsewhere(()))
+        };
+        self.net.ask(&RELAY, || vec![0, 1], attempt).await.unwrap_or_else(|_| Err(too_late()))
+    }
+}

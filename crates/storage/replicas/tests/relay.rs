@@ -1,0 +1,90 @@
+//! A hundred gateways that all want one chunk, which three other nodes hold.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use keyfall_key_client::{FakeKeyService, KeyClient};
+use keyfall_member::Member;
+use keyfall_net::Role;
+use keyfall_net::memory::Network;
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::store::{ReadChunk, RelayChunk};
+use keyfall_proto::view::{Group, GroupMember, Node, NodeKind};
+use keyfall_replicas::{Demand, Replicas};
+use keyfall_types::{ChunkId, FormatVersion, GroupEpoch, GroupId, NodeId, TenantId};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+const TENANT: TenantId = TenantId(1);
+const HOLDERS: [u32; 3] = [201, 202, 203];
+
+#[derive(Clone, Copy)]
+enum Relays {
+    Sound,
+    Wrong,
+    Frozen,
+}
+
+/// Checks that each gateway gets the content. Returns how often each holder sent it.
+async fn sent_by_holders(demand: Demand, relays: Relays, format: FormatVersion) -> [u32; 3] {
+    let (network, content) = (Network::new(1), Bytes::from(vec![7; 256 << 10]));
+    network.set_delay(Duration::from_millis(1), Duration::from_millis(1));
+    let mut view = FakeKeyService::view(&[NodeId(200)], TENANT, 1);
+    let storage = Node { kind: NodeKind::Storage, ..view.nodes[&NodeId(200)].clone() };
+    view.nodes.extend((1..=100).chain(HOLDERS).map(|id| (NodeId(id), storage.clone())));
+    let members = HOLDERS.map(|id| GroupMember { node: NodeId(id), filled: true });
+    view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
+    view.format = format;
+    let holders = HOLDERS.map(|id| {
+        let (net, sent) = (network.join(NodeId(id), Role::Storage), Arc::new(AtomicU32::new(0)));
+        let (content, counted) = (content.clone(), sent.clone());
+        net.handle(move |_, _: ReadChunk| {
+            counted.fetch_add(1, Relaxed);
+            std::future::ready(Ok(content.clone()))
+        });
+        (net, sent)
+    });
+    let gateways = (1..=100).map(NodeId).map(|id| {
+        let (net, (member, handle)) =
+            (network.join(id, Role::Storage), Member::fake(id, view.clone()));
+        let keys = KeyClient::new(net.clone(), member.clone());
+        let replicas = Replicas::new(net.clone(), member, keys, watch::channel(0).1);
+        match relays {
+            Relays::Sound => {}
+            Relays::Wrong => net.handle(|_, _: RelayChunk| async { Some(Bytes::from("wrong")) }),
+            Relays::Frozen => net.handle(|_, _: RelayChunk| std::future::pending()),
+        }
+        (replicas, handle)
+    });
+    let gateways: Vec<_> = gateways.collect();
+    let (digest, len) = (keyfall_crypto::digest(&content), content.len() as u32);
+    let chunk = ChunkRef { id: ChunkId::random(), group: GroupId(1), digest, len };
+    let reads =
+        join_all(gateways.iter().map(|(replicas, _)| replicas.read(TENANT, &chunk, demand)));
+    let reads = tokio::time::timeout(Duration::from_millis(100), reads).await.unwrap();
+    assert!(reads.iter().all(|read| read.as_ref() == Ok(&content)));
+    sleep(Duration::from_secs(1)).await;
+    holders.map(|(_, sent)| sent.load(Relaxed))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_popular_chunk_leaves_its_holders_once_for_each_team() {
+    let sent = sent_by_holders(Demand::Repeated, Relays::Sound, FormatVersion::V3).await;
+    assert_eq!(sent.iter().sum::<u32>(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_holders_share_the_readers_that_have_no_relay_or_a_bad_one() {
+    for (demand, relays, format) in [
+        (Demand::Once, Relays::Sound, FormatVersion::V3),
+        (Demand::Repeated, Relays::Sound, FormatVersion::V2),
+        (Demand::Repeated, Relays::Wrong, FormatVersion::V3),
+        (Demand::Repeated, Relays::Frozen, FormatVersion::V3),
+    ] {
+        let sent = sent_by_holders(demand, relays, format).await;
+        assert!(sent.iter().all(|sent| (33..=34).contains(sent)), "{sent:?}");
+    }
+}

@@ -1,0 +1,19 @@
+# A popular object is overwritten
+
+**Problem.** On 300 one-core machines that were under half busy, p50 was 14 ms and p99 a second. Single machines stood still for up to 7 s, one after another. A revocation that met one took 4.8 s.
+
+**How I knew.** I first blamed links that had gone cold, and then a paused machine. But a snapshot that fell into such a stall had no idle time, and nearly all of it in the kernel's network code.
+One node sent 908 MB in 19 s, where others sent about 100. The most read key is overwritten several times a second, and now and then by a large object. Every gateway then fetched each of its chunks from the same holder,
+and did so twice, since large chunks were cached from their second read. That is up to 600 MB for each chunk, from a core that sends about 100 MB a second.
+
+| Option | Sent by the busiest node, for 1 MiB and 300 gateways | |
+|---|---|---|
+| As it was | 300 to 600 MB | |
+| Cache a popular object's chunk at its first read | 300 MB | Built. Popularity now goes by the object's name, which outlasts the overwrite |
+| All three holders share a large chunk's readers | 100 MB | Built. A cold chunk is as good at any holder |
+| The holder sends readers on to those it has just served | About 10 MB | Not built: state at the holder, and a further round trip when it is busiest |
+| **√N relays, chosen by the chunk's id** | 17 MB | Built. No state, and the reader checks the digest as before |
+
+The figures are arithmetic. In the test, with 100 gateways, the holders send a chunk 10 times in all, and 33 or 34 times each without relays. The three changes were not timed apart; [aged runs](aged-runs.md) has the runs after them.
+
+A relay costs a step, so it is only for chunks of 256 KiB or more, and for objects that this gateway has served in the last 10 s. One client that reads a large object twice in that time doubles its traffic for nothing.
