@@ -5,7 +5,7 @@ turn, so a synced append waited several times behind up to four blocks of 4 MiB.
 block at a time took write p99 from 47-70 ms to 28-40, at the same speed. On 150 machines the slowest node swept at a third of the median. And
 a job at its deadline took the whole disk: up to 198 ms in the model.
 
-**Chosen** (`crates/base/sched`).
+**Chosen** (`crates/base/sched`). The first two points have since given way to [short transfers](short-transfers.md).
 
 - **One transfer at a time,** under a mutex inside the block's job. So a block is still one job, and two others are with the ciphers meanwhile.
 - **Blocks sized by time.** A transfer's time includes its wait behind other nodes, so nodes that share a disk shrink their blocks with no lock between them.

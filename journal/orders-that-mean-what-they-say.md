@@ -17,7 +17,7 @@ control took a second revocation of that id for a repeat, and left the key alive
 **A second one.** The first whole run of `tenant delete` gave a certificate while all key files were still there. A key node took the last live version for the
 active one, and erased only what lay below it. Its roster now names deleted tenants. The test that caught this looks for the files themselves.
 
-**The dry run's estimate** charges each copy as 8 KiB more, and takes its rate from the fullest node of the last job that ran unsteered and alone. On three nodes of one
+**The dry run's estimate,** before it had [two rates](full-size.md#the-dry-runs-estimate), charged each copy as 8 KiB more, and took its rate from the fullest node of the last job that ran unsteered and alone. On three nodes of one
 busy machine, a tenant of 400 objects of 1 MiB and one of 60,000 of 200 bytes were swept by turns. Estimates against sweeps, in seconds: 1.06 and 2.43 (no job timed yet), 2.43 and 1.36,
 1.66 and 1.43, 1.43 and 1.37, 1.13 and 1.48, 1.81 and 1.49. The two misses are the first job, which took almost twice as long as the same one later, and the estimate made from it.
 

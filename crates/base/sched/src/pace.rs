@@ -55,8 +55,8 @@ pub const LONG_WAIT: Duration = ms(10);
 /// its own never rests: it would take its host's delays for a queue.
 const SHARED_TRANSFER_TAKES: Duration = Duration::from_micros(400);
 const LEAST_SHARE_OF_TIME: f64 = 1.0 / 8.0;
-/// Leaves room for the least shares.
-const LONGEST_REST: Duration = ms(3);
+/// Busy clients alone make transfers slow. Five nodes still sweep at half their idle speed with this.
+const LONGEST_REST: Duration = Duration::from_micros(750);
 const TRANSFER_TAKES_WITHOUT_CLIENTS: Duration = ms(20);
 /// Or a disk whose cap allows bursts would be asked for all of one at once.
 const BLOCKS_PER_S: f64 = 120.0;
@@ -159,7 +159,14 @@ impl Pace {
     }
 
     pub fn transfer_bytes(&self) -> usize {
-        self.block_bytes().min(self.transfer_bytes.max(*BYTES_AT_ONCE.start()) as usize)
+        let bytes = self.transfer_bytes.min(self.largest_transfer_bytes());
+        self.block_bytes().min(bytes.max(*BYTES_AT_ONCE.start()) as usize)
+    }
+
+    /// Or the nodes of a machine would all begin a job with the large ones of a quiet hour.
+    fn largest_transfer_bytes(&self) -> f64 {
+        let is_crowded = self.shares_machine && self.has_clients();
+        *if is_crowded { BYTES_AT_ONCE.start() } else { BYTES_AT_ONCE.end() }
     }
 
     /// Returns how long to rest. The time includes the wait behind others, so nodes that share a disk
@@ -170,7 +177,7 @@ impl Pace {
         }
         // Only here, as work that leaves the disk alone says nothing about it.
         self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.mean_bytes_per_s);
-        let (smallest, largest) = BYTES_AT_ONCE.into_inner();
+        let (smallest, largest) = (*BYTES_AT_ONCE.start(), self.largest_transfer_bytes());
         if (bytes as f64) < 1.5 * smallest {
             self.quickest_transfer = self.quickest_transfer.mul_f64(1.0001).min(took);
         }
@@ -384,7 +391,7 @@ mod tests {
     #[test]
     fn nodes_rest_only_if_they_share_a_machine_and_queue_up_at_its_disk() {
         let quick = Duration::from_micros(200);
-        assert!((0.1..0.25).contains(&share_of_time(true, 10.0, quick)));
+        assert!((0.3..0.7).contains(&share_of_time(true, 10.0, quick)));
         assert!(share_of_time(false, 10.0, quick) > 0.99);
         assert!([quick, ms(3)].iter().all(|alone| share_of_time(true, 1.0, *alone) > 0.9));
     }
