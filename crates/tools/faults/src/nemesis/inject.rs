@@ -52,7 +52,7 @@ pub async fn inject(
             sleep(outage).await;
             network::heal(&node.number.to_string()).await?;
         }
-        Kind::StalePair => strand(context, victims, rng).await?,
+        Kind::StalePair | Kind::StaleTrio => strand(context, victims, rng).await?,
         Kind::KillPair => kill_pair(context, victims).await?,
         Kind::HastyEviction => slips::evict_hastily(context, victims, rng).await?,
         Kind::FullDisk => {
@@ -139,14 +139,17 @@ pub fn cuts(node: &Node, other: &Node, lost: [bool; 4]) -> [Cut; 2] {
 }
 
 /// The nodes wake under their leases, as a leader that has been replaced and a follower that still
-/// believes in it. They reach the key nodes, so only asking a quorum keeps them from stale reads.
-async fn strand(context: &Context<'_>, pair: &[Node], rng: &mut SmallRng) -> Result<()> {
+/// believes in it. Two reach the key nodes, and only a third node's word keeps them from stale reads.
+/// Three may be a leader, a gateway and its partner, and hear of no new pairing, so their range must wait.
+async fn strand(context: &Context<'_>, stranded: &[Node], rng: &mut SmallRng) -> Result<()> {
     let cluster = context.cluster;
-    let mut others = cluster.nodes_of(Role::Storage);
-    others.retain(|other| pair.iter().all(|node| node.name != other.name));
-    let links = pair.iter().flat_map(|node| others.iter().map(move |other| (node, other)));
+    let mut others =
+        if stranded.len() == 2 { cluster.nodes_of(Role::Storage) } else { cluster.nodes() };
+    others.retain(|other| stranded.iter().all(|node| node.name != other.name));
+    let links = stranded.iter().flat_map(|node| others.iter().map(move |other| (node, other)));
     let lost: Vec<Cut> = links.flat_map(|(node, other)| cuts(node, other, [true; 4])).collect();
-    let signal = |signal| try_join_all(pair.iter().map(move |node| cluster.signal(node, signal)));
+    let signal =
+        |signal| try_join_all(stranded.iter().map(move |node| cluster.signal(node, signal)));
     signal(Signal::STOP).await?;
     network::partition("pair", &lost).await?;
     sleep(Duration::from_millis(rng.random_range(1500..3500))).await;

@@ -20,6 +20,8 @@ pub enum Kind {
     OneWay,
     /// Two storage nodes reach only each other, and sleep through the others' elections
     StalePair,
+    /// Three do, and do not reach the key nodes either
+    StaleTrio,
     /// Two storage nodes are killed, and every range must serve without them
     KillPair,
     /// It comes back with nothing in its data directory
@@ -135,6 +137,7 @@ impl Kind {
             || matches!(
                 self,
                 Self::StalePair
+                    | Self::StaleTrio
                     | Self::CutLink
                     | Self::FullDisk
                     | Self::FullDisks
@@ -149,6 +152,7 @@ impl Kind {
             | Self::Grow
             | Self::Silence
             | Self::StalePair
+            | Self::StaleTrio
             | Self::RestartAll
             | Self::MissingMounts
             | Self::Commands
@@ -171,6 +175,7 @@ impl Kind {
                     | Self::KillPair
                     | Self::HastyEviction
                     | Self::StalePair
+                    | Self::StaleTrio
                     | Self::MissingMounts
                     | Self::LateMount
                     | Self::FullDisks

@@ -145,7 +145,7 @@ impl Lane<'_> {
             Kind::FullDisks => free.len(),
             Kind::MissingMounts => rng.random_range(free.len() / 2 + 1..=free.len()),
             Kind::StalePair | Kind::KillPair => 2,
-            Kind::HastyEviction => 3,
+            Kind::StaleTrio | Kind::HastyEviction => 3,
             _ => 1,
         });
         if kind == Kind::CutLink {
