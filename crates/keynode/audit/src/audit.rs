@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 use crate::author::Author;
 use crate::entry::{Counted, Filed, Release, file_action, own_action};
 use crate::library::{FOLDER, Library};
-use crate::peers::{Answer, Append, CheckCopies, FromCopies, HasUnread, ReadPiece, Tips, ask};
+use crate::peers::{AllTips, Answer, Append, CheckCopies, FromCopies, ReadPiece, Tips, ask};
 use crate::{heads, list};
 
 /// Refusals are recorded at once, but a flood of them at most this often.
@@ -221,8 +221,9 @@ impl Audit {
         self.on(async |audit, asked: NewestAudit| audit.list(FromCopies(asked)).await);
         self.on(async |audit, asked: VerifyAudit| audit.verify(asked).await);
         self.on(async |audit, asked: Append| audit.0.library.take(asked).await);
-        self.on(async |audit, HasUnread| {
-            audit.0.library.copies().iter().any(|copy| copy.is_unread())
+        self.on(async |audit, AllTips| {
+            let library = &audit.0.library;
+            (!library.copies().iter().any(|copy| copy.is_unread())).then(|| library.tips())
         });
         self.on(async |audit, Tips| Ok(audit.0.library.tips()));
         self.on(async |audit, FromCopies(asked): FromCopies<ListAudit>| {

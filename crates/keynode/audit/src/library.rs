@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::copy::{CANNOT_GROW, CHAIN_SUFFIX, ChainCopy};
 use crate::frame::Tip;
-use crate::peers::{Answer, Append, HasUnread, ReadPiece, ask, gather_tips};
+use crate::peers::{AllTips, Answer, Append, ReadPiece, ask, gather_tips};
 use crate::reserve::check_room;
 
 pub(crate) const FOLDER: &str = "audit";
@@ -160,19 +160,9 @@ impl Library {
         let others = view.key_nodes().map(|(id, _)| id);
         let peers: Vec<_> =
             others.filter(|id| *id != self.net.me() && !self.net.is_silent(*id)).collect();
-        // Before the tips, since a copy may be read in between. An earlier release cannot say.
-        let may_be_earlier = view.format < FormatVersion::V3;
-        let tells_all = join_all(
-            peers
-                .iter()
-                .map(|&peer| async move {
-                    let reply = self.net.call(peer, HasUnread, TIPS_TIMEOUT).await;
-                    (reply == Ok(false) || may_be_earlier && reply == Err(RpcError::NotServed))
-                        .then_some(peer)
-                })
-                .collect::<Vec<_>>(),
-        )
-        .await;
+        let ask_all =
+            |&peer| async move { (peer, self.net.call(peer, AllTips, TIPS_TIMEOUT).await) };
+        let all_tips = join_all(peers.iter().map(ask_all).collect::<Vec<_>>()).await;
         let mut answers = gather_tips(&self.net, peers, TIPS_TIMEOUT).await;
         for tips in answers.values_mut() {
             tips.retain(|chain, tip| !view.has_archived(chain, tip.entries));
@@ -196,12 +186,20 @@ impl Library {
             }
         }
         let own = self.tips();
-        for voter in view.key_voters().filter(|voter| is_voter && tells_all.contains(&Some(*voter)))
-        {
-            let has = |(chain, tip): (&String, &Tip)| {
-                own.get(chain).is_some_and(|own| own.bytes >= tip.bytes)
+        for (voter, reply) in all_tips {
+            let tips = match reply {
+                // An earlier release cannot say what it leaves out.
+                Err(RpcError::NotServed) if view.format < FormatVersion::V3 => {
+                    answers.remove(&voter)
+                }
+                reply => reply.ok().flatten(),
             };
-            if answers.get(&voter).is_some_and(|tips| tips.iter().all(has)) {
+            let has = |(chain, tip): (&String, &Tip)| {
+                view.has_archived(chain, tip.entries)
+                    || own.get(chain).is_some_and(|own| own.bytes >= tip.bytes)
+            };
+            let both_vote = is_voter && view.key_voters().any(|id| id == voter);
+            if both_vote && tips.is_some_and(|tips| tips.iter().all(has)) {
                 self.level_with.send_if_modified(|voters| voters.insert(voter));
             }
         }

@@ -27,9 +27,10 @@ pub(crate) struct Append {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Tips;
 
-/// Is there a copy that you could not read, and whose tip you therefore leave out?
+/// The same, but `None` if a copy is unread, and so left out. One call, since a restart between two
+/// would let one process vouch for another's tips.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct HasUnread;
+pub(crate) struct AllTips;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadPiece {
@@ -52,7 +53,7 @@ pub(crate) struct CheckCopies {
 requests! {
     Append => Answer<u64>, "audit.append", Foreground, [Key];
     Tips => Answer<BTreeMap<String, Tip>>, "audit.tips", Foreground, [Key];
-    HasUnread => bool, "audit.has-unread", Foreground, [Key];
+    AllTips => Option<BTreeMap<String, Tip>>, "audit.all-tips", Foreground, [Key];
     ReadPiece => Answer<Bytes>, "audit.read", Background, [Key];
     FromCopies<ListAudit> => Answer<AuditPage>, "audit.list-copies", Background, [Key];
     FromCopies<NewestAudit> => Answer<Vec<AuditLine>>, "audit.newest-copies", Background, [Key];
