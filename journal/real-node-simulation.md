@@ -63,6 +63,8 @@ never ended, and one write at rest was refused. The other twelve were put down t
 
 ## How many seeds find a fault
 
+This is the first count. [Finding removed fixes](finding-removed-fixes.md) has the later one.
+
 One build had 25 of the patches in `tests/rule-removal` behind a switch. Each ran from seed 0 for about two minutes on four cores, which is 300 to 600 seeds
 and far from the 20,000 that were wanted. With no patch, seeds 0 to 399 passed.
 
@@ -87,6 +89,8 @@ The reasons below come from reading the faults and checks, and were not tested.
 | `d29`, `d31`, `d32`, `d33` | They need damage, a failed read and a restart or an outage around one chain or chunk |
 
 ## Taking out each sync
+
+This is the first run. It is [now whole, and in CI](sync-removal.md).
 
 `tests/sync-removal/run` switches one sync off in the disk in memory. The first run tried each of 43 against its crate's integration tests and 64 seeds.
 The seeds alone noticed 15, the Raft log's among them. Most of the rest matter only when a kill is followed by a power cut, or when a log moves to its next file,
