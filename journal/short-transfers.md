@@ -42,6 +42,19 @@ Five nodes on eight cores, 6 GB of copies, 550 reads and 148 writes a second. Tw
 
 The last spikes came every three seconds, when all nodes ended their segments together. Discarding 64 MiB stops the disk for 11 to 18 ms.
 
+With those rests, of up to 3 ms, the job ran at a quarter of its idle speed. On a second machine, at the full 1,100 reads and 295 writes:
+
+| Longest rest | The job; 5.0 to 7.3 s when idle | p99 during it, ms |
+|---|---|---|
+| 3 ms | 22.8 s | 39, 53 |
+| 3 ms, but none while freeing | 21.3 s | 20, 37 |
+| 1.5 ms, and half that while freeing | 15.5 s | 16, 20 |
+| 1.2 ms | 15.3 s | 54, 52 |
+| 0.75 ms | 11.9 s | 29, 35 |
+| **That, and the smallest transfers from the start** | 13.9, 13.4, 14.3 s | 20, 31; 35, 43; 29, 44 |
+
+The runs differ by as much as the rows, mostly in the job's first second, when p99 is 30 to 90 ms. I took large first transfers for the cause, and it is still there without them.
+
 **Wrong guesses.** I judged a transfer against the quickest of the last hundred, which a lasting queue soon passes for. And I first let every node rest. On 20 machines of their own, healthy nodes then took their host's
 delays for a queue, and fell to 67-190 MB/s for seconds at a time. No timing that I tried told the two apart, so a node rests only if another has its host name. Nodes on one machine with a disk each rest too, if their transfers are uneven.
 
