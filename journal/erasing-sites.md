@@ -94,6 +94,9 @@ This is the list that the rule was checked against. Paths are short for those un
 | `catalog/src/server/earlier.rs` | The catalog folders of other incarnations | Only after every range of the key space has passed a read barrier without them, and this node's vote in each is the present disk's. Folders with other names stay |
 | `catalog/src/disk/database.rs`, `forget_damaged_mark` | A damaged `catalog.mark` | Only when a new incarnation makes its first database, so the mark is about an earlier one |
 | `catalog/src/store/fjall/recovery.rs` | The journal's tail from its first flaw | The version file is checked first, so a later format is never cut. If the tail was synced, `catalog.mark` shows it, and the node becomes a new incarnation that keeps the folder |
+| `catalog/src/store/moving.rs` | The clear rows; a draft of sealed rows | The first only after the sealed store has every row and is synced, and no view reads the old one. A draft has no manifest, and the clear store has passed the check against `catalog.mark` |
+| `catalog/src/store/sealed/mod.rs` | Runs that the manifest does not list; deleted rows | After a manifest without them is durable. A deletion is dropped only in a merge that includes the oldest run |
+| `raft/src/wal/files.rs`, `start_next` | The bytes in `damaged-frame`, when the log is first sealed | They are in the clear, nothing reads them, and the file stays |
 | `catalog/src/server/tending.rs` | A replica | Its range's leader has committed its removal, or control lists another range over its start at a later generation, which only a committed merge or an audited rebuild makes |
 | `catalog/src/disk/replica.rs`, `replace` | A replica's rows, for a snapshot | The snapshot is whole on a shelf of its own and synced in one step with the switch |
 | `catalog/src/disk/replicas.rs`, `clear_away` | Abandoned rows | Listed in the same batch that ends their use: a replaced or erased replica, a child that lives elsewhere, an unfinished snapshot, a shelf that a merge has copied |

@@ -54,9 +54,3 @@ Five years of monthly rotations of 3,000 tenants are 183,003 files. These are se
 I cannot explain the 1.9 s; that run may have found a warm cache. The node takes about 550 MB, and a destruction waits until it has settled. `key prune` reduces both.
 
 The 20 syncs and drops of the cache in the ring and the audit were taken out in turn, and each failed a test.
-
-## The sealing key
-
-The cluster makes a sealing key once its format is 2, and a key node gives each storage node its own key from it. Nothing is sealed
-with it yet: the catalog's names are its sort keys, so sealing them needs a store of pages, and sealing only the log or records'
-heads would leave the same names beside them. It exists already so that backups have it before any data depends on it.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::DirBuilder;
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv6Addr, ToSocketAddrs};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
@@ -74,7 +75,10 @@ impl Bundle {
         let role =
             Identity::from_pem(self.identities.first().context("no identity")?, trust)?.peer().role;
         let earlier = match keyfall_disk::read_text(&dir.join(identity_file(role))) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+            // A token also mends a damaged file.
+            Err(error) if [ErrorKind::NotFound, ErrorKind::InvalidData].contains(&error.kind()) => {
+                None
+            }
             text => Identity::host_in(&text?),
         };
         let host = earlier.unwrap_or_else(rand::random);

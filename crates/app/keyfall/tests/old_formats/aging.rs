@@ -9,47 +9,37 @@ use keyfall_s3_client::{Client, Method, Request};
 use keyfall_testing::files_under;
 use serde_json::{Value, json};
 
-use crate::common::{Cluster, Node, eventually};
+use crate::common::{Cluster, eventually};
 use crate::{HOST, body};
 
-pub const RANGE_SPLIT_BYTES: usize = 1 << 20;
+/// Small, since a sealed log does not compress.
+pub const RANGE_SPLIT_BYTES: usize = 64 << 10;
 /// Fills the audit. The name is long, since it compresses and an entry's hash does not.
 pub const BUSY_ADMIN: &str = "an-admin-who-gives-the-same-order-again-and-again-and-yet-again";
-/// A little more than makes the catalog write a table, and a Raft group purge its log.
+/// A little more than makes control purge its log.
 const BULK_BYTES: usize = 18 << 20;
-/// Of a run with several blocks.
-const RUN_BYTES: u64 = 2 << 10;
-const MOST_BULKS: usize = 4;
 const METADATA_BYTES: usize = 7000;
 const BULK_BUCKET: &str = "bulk";
 const DETAILED_BUCKET: &str = "detailed";
+
+const THREADS: usize = 8;
+
+fn in_parallel(work: impl Fn() + Sync) {
+    std::thread::scope(|scope| (0..THREADS).for_each(|_| _ = scope.spawn(&work)));
+}
 
 fn wait_for_file(dir: &Path, what: &str, is_it: impl Fn(&Path) -> bool) {
     eventually(what, || files_under(dir).into_iter().find(|file| is_it(file)));
 }
 
-/// Tables, purged logs and split ranges.
+/// Split ranges, and the runs of rows that their syncs leave.
 pub async fn age_catalog(cluster: &Cluster, client: &Client) {
     client.create_bucket(BULK_BUCKET).await.unwrap();
     let put = async |number: usize| {
         let put = Request::new(Method::PUT, BULK_BUCKET, &format!("{number:03}"));
         client.send(put.header("x-amz-meta-bulk", "a".repeat(METADATA_BYTES))).await.unwrap();
     };
-    // Overwrites of one name would merge before they reach the database.
     let names_in_a_range = RANGE_SPLIT_BYTES / METADATA_BYTES;
-    let overwrites = (0..names_in_a_range * 3 / 4).cycle().take(BULK_BYTES / METADATA_BYTES);
-    let has_table = |node: &Node| {
-        let files = files_under(&node.data_dir.join("catalog/1/sealed-rows"));
-        files.iter().any(|file| file.metadata().is_ok_and(|it| it.len() > RUN_BYTES))
-    };
-    // How many overwrites merge all the same depends on the machine's speed.
-    for _ in 0..MOST_BULKS {
-        stream::iter(overwrites.clone()).for_each_concurrent(4, put).await;
-        if cluster.storage_nodes().iter().all(has_table) {
-            break;
-        }
-    }
-    eventually("tables", || cluster.storage_nodes().iter().all(has_table).then_some(()));
     let ranges = || cluster.json("status")["ranges"].as_u64().unwrap();
     let before = ranges();
     stream::iter(0..2 * names_in_a_range).for_each_concurrent(4, put).await;
@@ -99,8 +89,9 @@ pub fn age_audit(cluster: &Cluster) {
     let audit = cluster.key_nodes()[0].data_dir.join("audit");
     let is_index = |file: &Path| file.extension().is_some_and(|ending| ending == "index");
     let order = format!("sweep resume {tenants} --config admin-{BUSY_ADMIN}.toml");
-    let mut orders = (0..1000).map(|_| cluster.run(&order));
-    assert!(orders.any(|_| files_under(&audit).iter().any(|file| is_index(file))));
+    let has_index = || files_under(&audit).iter().any(|file| is_index(file));
+    in_parallel(|| (0..200).take_while(|_| !has_index()).for_each(|_| _ = cluster.run(&order)));
+    assert!(has_index());
 }
 
 /// A voter that the others' configs did not name at their start, and a checkpoint in place of the log.
@@ -112,10 +103,9 @@ pub fn age_control(cluster: &Cluster, tenant: &str) {
     wait_for_file(first, "the list of voters", |file| file.ends_with("voters"));
     // An order that is refused has been logged all the same.
     let unknown_key = "K".repeat(50_000);
-    for _ in 0..BULK_BYTES / unknown_key.len() {
-        let (code, _) = cluster.try_run(&format!("access-key revoke {tenant} {unknown_key} --yes"));
-        assert_eq!(code, 1);
-    }
+    let order = format!("access-key revoke {tenant} {unknown_key} --yes");
+    let orders = BULK_BYTES / unknown_key.len() / THREADS;
+    in_parallel(|| (0..orders).for_each(|_| assert_eq!(cluster.try_run(&order).0, 1)));
     for node in cluster.key_nodes() {
         let names_tenant = |file: &Path| {
             file.ends_with("state")
