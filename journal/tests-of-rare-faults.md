@@ -36,6 +36,7 @@ with its fix taken out of today's code: `tests/rule-removal/run NAME` runs the t
 | D23 | `d23_a_page_that_ends_at_a_null_version_goes_on_from_there_though_that_is_overwritten` | `d23-null-marker` | A page that ends at a null version is marked by that id |
 | D23 | `d23_an_upload_completes_though_a_part_is_sent_again_meanwhile` | `d23-part-again` | A completion fails because a part was sent again |
 | D24 | `d24_the_keys_that_a_voter_held_lapse_with_its_start_and_with_its_own_word` | `d24-key-report` | What a voter once held, it counts as holding for good |
+| D25 | `d25_a_rotation_erases_no_file_whose_successor_failed_to_sync` | `d25-synced` | A rotation takes a file that reads back for one that is synced |
 | D25 | `d25_the_old_root_key_stays_while_a_file_under_it_cannot_be_read` | `d25-unread` | The old root key goes though a file under it could not be read |
 | D26 | `d15_d26_a_key_is_not_used_if_a_key_node_changed_its_disk_or_left_while_it_spread` | `d26-holders` | A new key is used though a disk that stored it was replaced meanwhile |
 | D26 | `d26_a_disk_that_has_not_registered_does_not_count_toward_a_new_key` | `d26-unregistered` | A disk stores new keys before its node has registered |
@@ -72,7 +73,7 @@ Nine rows and eight suspicions had no removal before. Of 51 removals, three did 
 
 | Removal | Why | Change |
 |---|---|---|
-| `d25-synced` | Its test passed without the fix, also when the retry read the page cache | It is left out above. `d25-unread` stands for the row |
+| `d25-synced` | Its test passed without the fix, also when the retry read the page cache | A new test looks at the disk before the node has mended it |
 | `d5-empty-child` | The child got its state another way | A new test, in which only the split can |
 | `d27-earlier-lease` | Its test failed with the fix too: a test double lacked a new call | The double was mended |
 
