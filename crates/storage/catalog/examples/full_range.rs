@@ -98,7 +98,8 @@ async fn main() {
     cluster.kill(leader).await;
     step("failover", &slowest, || !cluster.leaders().is_empty()).await;
     cluster.start_node(leader).await.unwrap();
-    cluster.change_view(|view| view.settings = Settings::default());
+    // Less than its rows take, however many they are.
+    cluster.change_view(|view| view.settings.range_split_bytes = objects as u64 * 100);
     step("split", &slowest, || cluster.leaders().len() > 1).await;
     assert!(clients.try_join_next().is_none(), "a client failed");
     clients.shutdown().await;
