@@ -363,10 +363,13 @@ fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
     let aimed = pick(&records).filter(|_| rand::random()).map(|(bytes, _)| bytes.clone());
     let offset = rand::random_range(aimed.unwrap_or(0..bytes.len())).min(bytes.len() - 1);
     if let Some((_, header)) = records.iter().find(|(bytes, _)| bytes.contains(&offset)) {
-        let (chunk, copies) = (header.chunk, Copies::of(cluster));
+        let copies = Copies::of(cluster);
+        let piece = copies.piece_in(header.chunk.id);
+        // The head hides the digest, which a good copy gives.
+        let chunks = copies.chunks_of(piece?);
+        let chunk = chunks.into_iter().find(|chunk| chunk.id == header.chunk.id)?;
         let mut others = view.groups[&chunk.group].witnesses().filter(|id| *id != node.id);
         let is_spare = others.any(|id| copies.is_kept(cluster, id, &chunk));
-        let piece = copies.piece_in(chunk.id);
         let is_garbage = cluster
             .history
             .lock()
