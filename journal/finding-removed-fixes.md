@@ -85,3 +85,6 @@ The last is a limit of Keyfall too. An eviction surveys chunks, but does not rea
 The new voter then never settles. The simulation now counts that as two lost disks, and avoids it.
 
 **Wrong guess.** "No live chunk is called lost" cannot come back as a check of surveys: they count a silent node as one with no copy.
+
+**A fault that was silently off.** Once heads were sealed, the plain flipped bit in a segment never fired; the one in one of two copies still did. So the second
+build's counts and the 20,000 seeds above lacked it. The check that each kind of fault is met showed that, and only 64 seeds have run since it was mended.
