@@ -64,3 +64,28 @@ a106b17 (hidden names, with a missing or other key) were read too.
 One limit beyond those above: an evicted node that returns offers its copies once, and then drops also those that it could not read just then. That matters only after the operator has given up its disk.
 
 Commits aec15e0, d96ba29, ef68926, 4ada93e, 6f9d3a6 (keys in memory) and c396fed (paced freeing) were read afterwards, and nothing was found in them.
+
+## Sealing, wiping, tokens and transfers, read at abd418f
+
+Read by a model that had written none of it: the sealed rows and their move (whole), the sealed Raft log, hidden heads and footers, the sealing key's source, wiping (6f9d3a6),
+join tokens (7b39dc0), and a rewrite's transfers and freeing. No nonce that is used twice was found, and no key that goes early. Two faults were found, each with a test that failed:
+
+| Order | Got | Test |
+|---|---|---|
+| A bit flips in the keys' checksum of a sealed footer, and the node starts | The digests' IV depends on it, and a start did not check it. Every copy of the segment got a wrong digest, and a survey's mending drops such copies as forged | `no_flipped_bit_in_a_footer_…` |
+| The move's first sync fails after the manifest's rename. A merge ends, and the node crashes before another sync | The merge removed runs that the manifest lists, so the catalog was damaged | `a_merge_after_a_failed_first_sync_…` |
+
+The property about flipped bits missed the first, as it reads a footer's keys too. Checking the keys at a start would double what it reads, so the mend is in the entries' checksum.
+
+By reading only:
+
+- A run that a crash or a full disk cut short stays until the next manifest, so on a full disk it takes room that this sync needs.
+- A control that is restored from before a node moved to another host refuses that node once its token has expired. It needs a new token.
+- A certificate says that names are sealed from the moment the format is 3, though old segments may not be yet.
+
+| Changed test | Verdict |
+|---|---|
+| `rule_12_a_deadline_raises_…` | As strict. The number follows from the turns at once, which went from three to four |
+| The simulation's `rot` and `is_on_some_disk` | They would take a forged copy for the real one, but no scenario that uses them forges. The same change had stopped the flipping of bits, until abd418f |
+| `fences.rs` | As strict. The list is still exact, and the key is no longer made |
+| The aging of format 3's fixture | **Weaker.** It has no purged log of a range, and nothing asserts that it has a run of several blocks. Earlier fixtures cover a purged log in the clear only |
