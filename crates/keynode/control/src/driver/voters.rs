@@ -40,7 +40,8 @@ pub(super) struct IsVoter(pub Incarnation);
 struct RecordOverride(Order);
 
 requests! {
-    IsFounded => bool, "control.is-founded", Consensus, [Key];
+    // A voter that joined after a restored backup is not in the view.
+    IsFounded => bool, "control.is-founded", Consensus, [Key], OPEN_TO_EVICTED;
     IsVoter => ControlResult<bool>, "control.is-voter", Consensus, [Key];
     RecordOverride => ControlResult<()>, "control.record-override", Consensus, [Key];
 }
