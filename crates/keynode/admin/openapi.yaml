@@ -519,6 +519,8 @@ components:
         certificate_expires: { $ref: "#/components/schemas/Time" }
         trust: { type: string, description: Names the bundle of CAs that the node trusts }
         trouble: { type: [string, "null"], description: "Why it is not ready, and the next step" }
+        format: { type: integer, description: "The cluster's format version, as far as this node knows" }
+        leader_silent: { type: boolean, description: "Control's leader does not answer this node, so another may serve an order sooner" }
     ClusterStatus:
       type: object
       properties:

@@ -34,6 +34,11 @@ impl LeaderFinder {
         *self.voters.lock() = voters;
     }
 
+    pub fn is_leader_silent(&self) -> bool {
+        let leader = *self.leader.lock();
+        leader.is_some_and(|leader| self.net.is_silent(leader))
+    }
+
     /// Repeats `request` until the leader answers, and ends within twice `patience`.
     pub async fn call<R, T>(&self, request: R, patience: Duration) -> ControlResult<T>
     where

@@ -243,6 +243,11 @@ impl Member {
         }
     }
 
+    /// The voter that is said to lead does not answer this node, though it may answer others.
+    pub fn is_leader_silent(&self) -> bool {
+        self.shared.finder.as_ref().is_some_and(|finder| finder.is_leader_silent())
+    }
+
     /// The lower of this node's wall clock and control's, so that one jump ends no retention.
     pub fn retention_clock(&self) -> Timestamp {
         Timestamp::now().min(self.control_clock().unwrap_or(Timestamp(u64::MAX)))

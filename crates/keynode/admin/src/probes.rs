@@ -35,6 +35,9 @@ pub struct Health {
     /// The cluster's, as far as this node knows.
     #[serde(default)]
     pub format: FormatVersion,
+    /// Control's leader does not answer this node, so another may serve an order sooner.
+    #[serde(default)]
+    pub leader_silent: bool,
 }
 
 pub fn trust_fingerprint(trust: &Trust) -> String {
@@ -107,6 +110,7 @@ async fn health(State(node): State<Arc<Node>>) -> Json<Health> {
         trust: trust_fingerprint(identity.trust()),
         trouble: node.trouble().await,
         format: node.member.get().map(|member| member.view().format).unwrap_or_default(),
+        leader_silent: node.member.get().is_some_and(|member| member.is_leader_silent()),
     })
 }
 

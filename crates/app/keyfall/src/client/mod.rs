@@ -162,7 +162,7 @@ impl Api {
             // Some answers take minutes, so a frozen key node is told from a busy one by asking it.
             // It may only be slow, so its answer still counts.
             let elsewhere = async {
-                self.until_silent(&address).await;
+                self.until_of_no_use(&address).await;
                 pass_over();
                 Box::pin(self.send(request, give_up_at)).await
             };
@@ -202,9 +202,12 @@ impl Api {
         })
     }
 
-    async fn until_silent(&self, address: &str) {
+    /// Returns once that key node is silent, or cut off from the leader.
+    async fn until_of_no_use(&self, address: &str) {
         sleep(LIVENESS_INTERVAL).await;
-        while let Ok(Some(_)) = timeout(LIVENESS_INTERVAL, self.https.health(address)).await {
+        while let Ok(Some(health)) = timeout(LIVENESS_INTERVAL, self.https.health(address)).await
+            && !health.leader_silent
+        {
             sleep(LIVENESS_INTERVAL).await;
         }
     }
