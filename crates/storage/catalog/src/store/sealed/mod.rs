@@ -183,8 +183,9 @@ impl Sealed {
     fn save_manifest(&self, files: &mut Files) -> io::Result<()> {
         let runs = self.layers().runs.iter().map(|run| run.name).collect();
         self.folder.disk.sync_dir()?;
-        self.folder.disk.save(MANIFEST, &Manifest { key_id: self.folder.key.id(), runs })?;
+        // A save that fails may still have put it in place.
         files.has_manifest = true;
+        self.folder.disk.save(MANIFEST, &Manifest { key_id: self.folder.key.id(), runs })?;
         self.remove_unwanted(files)
     }
 

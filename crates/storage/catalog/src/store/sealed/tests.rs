@@ -163,3 +163,22 @@ fn a_start_makes_the_manifest_that_it_finds_durable() {
     Sealed::open(&(Arc::new(disk.clone()) as _), Some(&sealing_key(1))).unwrap().unwrap();
     assert_eq!(disk.synced_image().files(), first.files());
 }
+
+/// The move's first sync is tried again after a failure, and merges go on meanwhile.
+#[test]
+fn a_merge_after_a_failed_first_sync_keeps_the_runs_that_a_manifest_lists() {
+    for steps in 0..20 {
+        let (memory, key) = (MemoryDisk::new(1 << 30), sealing_key(1));
+        let store = Sealed::empty(&(Arc::new(memory.clone()) as _), &key).unwrap();
+        for name in ["a", "b"] {
+            store.commit(vec![(name.into(), Some(NAME.into()))]).unwrap();
+            store.flush_if_over(0).unwrap();
+        }
+        memory.stop_after(steps);
+        _ = store.sync();
+        memory.end_failures();
+        while store.write_back().unwrap() {}
+        let opened = Sealed::open(&(Arc::new(memory.crash()) as _), Some(&key));
+        assert!(opened.unwrap().is_none_or(|store| everything(&store).len() == 2));
+    }
+}
