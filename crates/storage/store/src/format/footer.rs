@@ -108,7 +108,7 @@ pub fn encode(segment: SegmentId, hiding: Hiding, records: &[Listed]) -> Vec<u8>
     let (keys, entries) = out.split_at_mut(records.len() * KEY_BYTES);
     let keys_crc = section_crc(segment, keys);
     toggle_digests(hiding, segment, keys_crc, entries);
-    let entries_crc = section_crc(segment, entries);
+    let entries_crc = section_crc(segment, entries) ^ entries_mask(hiding, keys_crc);
     out.put_u32_le(records.len() as u32);
     out.put_u32_le(keys_crc);
     out.put_u32_le(entries_crc);
@@ -125,6 +125,11 @@ fn toggle_digests(hiding: Hiding, segment: SegmentId, keys_crc: u32, entries: &m
     let mut digests: Vec<[u8; 16]> = entries.iter().map(|it| get_array(&mut &it[DIGEST])).collect();
     key.toggle_fields(&context, digests.as_flattened_mut());
     entries.iter_mut().zip(digests).for_each(|(entry, new)| entry[DIGEST].copy_from_slice(&new));
+}
+
+/// Hidden digests depend on the keys' checksum, and a start reads no keys. So the entries' covers it.
+fn entries_mask(hiding: Hiding, keys_crc: u32) -> u32 {
+    if matches!(hiding, Hiding::Clear) { 0 } else { keys_crc }
 }
 
 fn section_crc(segment: SegmentId, section: &[u8]) -> u32 {
@@ -181,7 +186,8 @@ impl Footer {
 
     pub fn entries(&self, file: &mut Window) -> io::Result<Option<Vec<(GroupId, Entry)>>> {
         let (start, segment) = (self.start + self.records * KEY_BYTES, file.segment);
-        let section = self.section(file, start, ENTRY_BYTES, self.entries_crc)?;
+        let crc = self.entries_crc ^ entries_mask(file.hiding, self.keys_crc);
+        let section = self.section(file, start, ENTRY_BYTES, crc)?;
         let Some(mut entries) = section.map(<[u8]>::to_vec) else { return Ok(None) };
         toggle_digests(file.hiding, segment, self.keys_crc, &mut entries);
         let parse = |mut from: &[u8]| {

@@ -78,6 +78,24 @@ fn parts() -> impl Strategy<Value = Vec<(Vec<u8>, String, usize)>> {
     vec((junk, ".{0,60}", 0..900usize), 1..8)
 }
 
+/// A start reads only the entries, and repair drops a copy with a wrong digest as forged.
+#[test]
+fn no_flipped_bit_in_a_footer_gives_a_start_wrong_entries() {
+    for hiding in [false, true].map(hiding) {
+        let (sound, listed) = file_of(&vec![(Vec::new(), "name".into(), 9); 2], hiding);
+        let entries: Vec<_> = listed.iter().map(|record| (record.group, record.entry)).collect();
+        for at in sound.len() - footer::footer_len(listed.len())..sound.len() {
+            let disk = MemoryDisk::new(1 << 20);
+            disk.create("f", Access::Cached).unwrap().write_at(&sound, 0).unwrap();
+            disk.flip_bit("f", at, 0);
+            let file = disk.open("f", Access::Direct).unwrap();
+            let mut file = Window::new(&*file, SEGMENT, hiding).unwrap();
+            let found = Footer::at_end(&mut file, Footer::entries).unwrap();
+            assert!(found.is_none_or(|it| it == entries), "{} from the end", sound.len() - at);
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn b1_without_the_key_records_are_counted_but_show_no_name_or_digest(mut parts in parts()) {
@@ -87,7 +105,8 @@ proptest! {
             let shows = |needle: &[u8]| memchr::memmem::find(&bytes, needle).is_some();
             prop_assert_eq!(shows(b"a telling name"), !is_hidden);
             prop_assert!(listed.iter().all(|record| shows(&record.entry.digest.0) != is_hidden));
-            let (footer, scanned) = read(&bytes, SEGMENT, Hiding::Unreadable);
+            let keyless = if is_hidden { Hiding::Unreadable } else { Hiding::Clear };
+            let (footer, scanned) = read(&bytes, SEGMENT, keyless);
             prop_assert_eq!((footer.unwrap().len(), scanned.len()), (parts.len(), parts.len()));
         }
     }
