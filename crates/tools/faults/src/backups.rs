@@ -130,6 +130,9 @@ pub async fn lose_every_voter(context: &Context<'_>) -> bool {
         context.is_restoring.store(true, Ordering::Relaxed);
         try_first_backup(context, &newest).await?;
         newest.restore_every_voter().await?;
+        // The old control made a version that no backup has. Nothing was written under it.
+        let reprotect = async || context.cluster.cli.run(&reprotect_again()).await.map(drop);
+        context.eventually("a job past the lost version", reprotect).await?;
         context.is_restoring.store(false, Ordering::Relaxed);
         crate::nemesis::await_every_node(context).await
     };
@@ -156,7 +159,7 @@ async fn try_first_backup(context: &Context<'_>, newest: &Backup<'_>) -> Result<
         return Ok(());
     }
     context.eventually("the old control", async || find_leader(context).await).await?;
-    let line = format!("reprotect {} --again --yes", LOADED_TENANTS[0]);
+    let line = reprotect_again();
     let certifies = async {
         while cli.run(&line).await.is_err() {
             sleep(BACKUP_EVERY).await;
@@ -174,6 +177,10 @@ async fn try_first_backup(context: &Context<'_>, newest: &Backup<'_>) -> Result<
     ensure!(lost.is_empty(), "an old control erased {lost:?} from a newer backup: {refreshed:?}");
     context.tally("restores of an old backup", 1);
     Ok(())
+}
+
+fn reprotect_again() -> String {
+    format!("reprotect {} --again --yes", LOADED_TENANTS[0])
 }
 
 /// A backup waits for all its voters. If one has been replaced since, `status` names the way out.
