@@ -16,5 +16,7 @@ pub fn find_in(dir: &Path, fingerprints: &[String]) -> Vec<PathBuf> {
     let files = disk::files(&dir.join("keys")).into_iter();
     let is_named =
         |path: &PathBuf| fingerprints.iter().any(|it| path.to_string_lossy().contains(it));
-    files.map(|(path, _)| path).filter(is_named).collect()
+    // `stray-file` leaves noise under such a name, which the node must not erase.
+    let is_own = |path: &PathBuf| path.extension().is_none_or(|it| it != "bak");
+    files.map(|(path, _)| path).filter(is_named).filter(is_own).collect()
 }
