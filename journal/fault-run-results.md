@@ -1,9 +1,41 @@
-# The fault run on db07d58
+# The fault run's results
+
+## On 3383ef1
+
+An optimised build without a profile, each round run once, with fresh seeds but for one. **25 of 28 rounds passed.** Two missed a time limit, and one was a
+false alarm. No client got a wrong answer, and no node ended by itself. Up to 14 clusters shared 32 cores with other work, so most had 16 clients and
+400 requests a second, a sixth of the default.
+
+| Run | Seeds | Passed | Faults | Jobs | Checked operations | Longest wait at a healthy node | Longest revoke |
+|---|---|---|---|---|---|---|---|
+| Every family: 71 slips, and 75 sicknesses | 57878-89 | 12 of 12 | 324 | 347 | 1,666,913 | 10.4 s | 5.3 s |
+| `--upgrade` from 021fbf0, format 1 | 928179-81 | 3 of 3 | 90 | 96 | 379,851 | 6.4 s | 4.8 s |
+| `--upgrade` from format 2 | 836034 | 1 of 1 | 33 | 30 | 128,851 | 0.7 s | 3.6 s |
+| `--families slips --backups` | 967499-500 | 2 of 2 | 42 | 43 | 215,078 | 1.2 s | 7.3 s |
+| `--families sickness`, all ten kinds | 603327-9 | 2 of 3 | 47 | 94 | 502,149 | 1.4 s | 4.6 s |
+| The same, with a seed that had failed before 95392b4 | 958739 | 1 of 1 | 11 | 22 | 87,661 | 0.3 s | 5.1 s |
+| `--faults cut-link` | 882050 | 1 of 1 | 16 | 31 | 113,707 | 0.7 s | 1.1 s |
+| `--nodes 20 --hot-range`, 80 clients | 580866 | 0 of 1 | 9 | 12 | 346,062 | 0.9 s | 10.3 s |
+| `--overlap minority --key-learners 2 --key-nodes 5` | 388283 | 1 of 1 | 102 | 15 | 97,133 | 1.8 s | 5.5 s |
+| `--large-objects --reprotect-all` | 760072 | 1 of 1 | 25 | 13 | 124,123 | 4.1 s | 0.7 s |
+| `--nodes 7 --faults stale-trio` | 244343 | 1 of 1 | 23 | 16 | 60,759 | 8.0 s | 3.5 s |
+| `--single` | 295089 | 0 of 1 | 42 | 22 | 112,734 | 1.2 s | 7.3 s |
+| All | | 25 of 28 | 764 | 741 | 3,835,021 | 10.4 s | 10.3 s |
+
+Clients of healthy nodes got errors only during `missing-mounts`, when most storage nodes lack their disks. All but five of their waits of over 2 s met that or `stale-trio`.
+
+| Seed | Finding | What happened | State |
+|---|---|---|---|
+| 580866 | `Unnamed` | The syncs of the first key node in the admin's config hung, and commands took 10 s each. Jobs finished and clients did not notice. By reading, that node holds each request while it waits for a lease | Open |
+| 295089 | `Slow` | A revocation took 7.3 s, against a limit of 6. A storage node had been killed, and control's leader was killed during the wait | Open |
+| 603329 | `KeyKept` | A false alarm. `stray-file` had left random bytes under a key file's name with `.bak` added, and the node rightly kept them | The check now skips that name. The round was not run again |
+
+## On db07d58
 
 Commit `db07d58`, the profile-guided release build, fresh seeds, each run once. All 18 rounds, all 5,000 simulation seeds and the run on
 separate machines passed. No client got a wrong answer, and no node ended by itself.
 
-## One machine
+### One machine
 
 32 cores at the default load, with eight rounds at a time for four minutes. The two with `--single` took 150 s, beside the simulation.
 No client of a healthy node got an error, in 9.6 million requests.
@@ -49,7 +81,7 @@ The [simulation](../docs/simulation.md) ran 5,000 seeds from 799215275.
 A rolling upgrade of eight nodes from `12d64c1` passed, with two jobs and a SIGKILL in each mix of builds: 60,554 checked operations, and no wait
 over 0.1 s. 748 requests could not reach their node or lost their connection; healthy nodes' clients were not counted apart.
 
-## Separate machines
+### Separate machines
 
 Three key nodes, six storage nodes and a [recorder](../docs/testing.md#on-real-machines), each on a two-core virtual machine, over HTTPS, for 325 s. Every check passed.
 

@@ -24,6 +24,9 @@ repairing and archiving the audit; a cancelled destruction.
 | A group had lost all three disks, and nothing named `node resume` | `status` does |
 | A rebuild named its spans wrongly, as "from the first to the last" | It names the tenants |
 
+A third walk of six procedures, at 3a2002f, found that a voter which had joined after the restored backup started only if it asked in the moment between control's
+founding and its first view. Later it was refused, and waited for good. It was mended in 607eec2, and that walk passes. No test in the tree has this order of events.
+
 Losing three disks of seven, which is beyond the promises, cost what the manual says: 9 objects of 300 had no copy left. When the disks went
 just after a burst of writes, the rebuild lost 47 of those 100, since the two voters that no quorum needs get the log late. Three seconds later it lost none.
 
@@ -41,9 +44,11 @@ and of its reports those on nodes and certificates. Its planner was not read.
 | An order to rebuild ranges is repeated, after d62b00e | Later ranges were rebuilt with no audit entry, and their old disks could still return | Reading the fix | 106216c |
 | Control is restored from a backup that has no tenant | The key that opens every catalog would be in no roster or backup | Reading | 6f9d3a6 |
 
-Each fix was read, and the cases on real processes were run again. The later changes to those parts were read up to 553acec, and with them the sealed rows and
-their move, the hidden names in segments, the pair read, the commit's warrant, the offline backup, and three fixes of the gateway. Nothing else was found.
-The changes to `base/net`, `base/sched` and the store's disk queues were not read.
+Each fix was read, and the cases on real processes were run again. The later changes to those parts were read up to 3383ef1, and with them the sealed rows and
+their move, the hidden names in segments, the pair read, the commit's warrant, the offline backup, three fixes of the gateway, the relays, single-use tokens,
+admission and `net/ask.rs`. Nothing else was found. The other changes to `base/net` and `base/sched`, and the store's disk queues, were not read.
+
+The fault run's `stale-trio` was tried against a build whose leaders do not wait for a pair's permit. On seven nodes both rounds found stale reads. On eight, 18 faults found none.
 
 Left, from reading alone:
 
@@ -64,3 +69,7 @@ Left, from reading alone:
 | `thousands_of_surveys_…` | Yes: it raced with the next leader | As strict |
 | The probes of a silent peer | No | The same numbers. That a slow peer is forgotten is now checked in `net/peers.rs` |
 | Changes from 1148666 to 8a9c66c in the tests of `net`, `sched`, the key client, the audit and the custodian | | As strict, or stricter. Raft's tests of splits moved to a file of their own |
+| `d5_no_empty_replica_…` | Yes, for the new design: a child may now have an empty replica | The same outcome is asserted |
+| `a2_an_older_backup…` | It raced with the keys that storage nodes recall | It waits for the same state |
+| `a20_…` | No | As strict. The damaged bytes must be kept, under any name |
+| The fault run's `--backups`, changed by this reader | Yes: it lost a key version that it had made under the old control, and passed because a refused backup copied that key | It now runs one job after the second restore. So it no longer shows that nodes settle there unaided |
