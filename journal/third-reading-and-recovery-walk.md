@@ -25,7 +25,7 @@ repairing and archiving the audit; a cancelled destruction.
 | A rebuild named its spans wrongly, as "from the first to the last" | It names the tenants |
 
 A third walk of six procedures, at 3a2002f, found that a voter which had joined after the restored backup started only if it asked in the moment between control's
-founding and its first view. Later it was refused, and waited for good. It was mended in 607eec2, and that walk passes. No test in the tree has this order of events.
+founding and its first view. Later it was refused, and waited for good. It was mended in 607eec2. At 3383ef1 all 30 walks pass, that one too. No test in the tree has this order of events.
 
 Losing three disks of seven, which is beyond the promises, cost what the manual says: 9 objects of 300 had no copy left. When the disks went
 just after a burst of writes, the rebuild lost 47 of those 100, since the two voters that no quorum needs get the log late. Three seconds later it lost none.
