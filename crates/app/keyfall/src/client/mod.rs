@@ -202,10 +202,11 @@ impl Api {
         })
     }
 
-    /// Returns once that key node is silent, or cut off from the leader.
+    /// Returns once that key node is silent, not ready, or cut off from the leader.
     async fn until_of_no_use(&self, address: &str) {
         sleep(LIVENESS_INTERVAL).await;
         while let Ok(Some(health)) = timeout(LIVENESS_INTERVAL, self.https.health(address)).await
+            && health.ready
             && !health.leader_silent
         {
             sleep(LIVENESS_INTERVAL).await;
