@@ -110,7 +110,7 @@ def test_c12_a_stop_says_so_and_lets_a_transfer_finish(tenant: Tenant, s3: S3Cli
 def test_c12_a_node_that_restarts_itself_survives_every_reload(cluster: Cluster) -> None:
     node = cluster.directory / "nodes/storage-4"
     cluster.dev("stop", "storage-4")
-    (node / "data/catalog/1/rows/version").unlink()
+    shutil.rmtree(node / "data/catalog/1/raft")
     cluster.dev("start", "storage-4", "--no-wait")
     eventually(lambda: cluster.nodes()[3]["pid"] is not None)
     pid, deadline = cluster.nodes()[3]["pid"], time.time() + 60
