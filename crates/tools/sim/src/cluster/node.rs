@@ -70,6 +70,8 @@ struct Life {
     first_whole_start: Option<Start>,
     /// What its store had in its index when it last ran on this drive.
     indexed: Vec<(GroupId, ChunkId, SegmentId)>,
+    /// The files as its running start found them, with the bits that have flipped since.
+    found: Option<MemoryDisk>,
     clock_has_stopped: bool,
     held_up_until: Duration,
 }
@@ -120,6 +122,16 @@ impl Node {
 
     pub fn is_key_node(&self) -> bool {
         founder(self.id).kind != NodeKind::Storage
+    }
+
+    pub fn flip_bit(&self, name: &str, offset: usize) {
+        let bit = rand::random_range(0..8);
+        self.drive.lock().files.flip_bit(name, offset, bit);
+        if let Some(found) = &self.life.lock().found
+            && found.shared_files().get(name).is_some_and(|bytes| offset < bytes.len())
+        {
+            found.flip_bit(name, offset, bit);
+        }
     }
 
     pub fn name(&self) -> String {
@@ -312,6 +324,7 @@ impl Node {
                 .then(|| cluster.network.join(self.id, Role::Custodian)),
         };
         let (config, found) = (self.config(&cluster), self.drive.lock().files.image());
+        self.life.lock().found = Some(found.clone());
         let node =
             match shutdown.run_until_cancelled(keyfall_node::Node::start(&config, host, net)).await
             {
@@ -326,7 +339,7 @@ impl Node {
         {
             let mut life = self.life.lock();
             life.running.as_mut().expect("it runs").node = Some(node.clone());
-            life.hides_a_loss = false;
+            (life.hides_a_loss, life.found) = (false, None);
             life.first_whole_start.get_or_insert(node.member().start());
         }
         let indexed = std::mem::take(&mut self.life.lock().indexed);

@@ -379,7 +379,7 @@ fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
         cluster.trace.note("rot", (chunk.id, copies.holders(&chunk).count()));
     }
     cluster.trace.note("flipped-bit", (node.id, segment, offset));
-    files.flip_bit(&segment.file_name(), offset, rand::random_range(0..8));
+    node.flip_bit(&segment.file_name(), offset);
     Some(())
 }
 
@@ -409,11 +409,7 @@ async fn flip_one_of_two(cluster: &Arc<Cluster>) -> Option<()> {
         for (bytes, _) in
             records_in(&files.image(), segment).into_iter().filter(|at| at.1.chunk.id == chunk.id)
         {
-            files.flip_bit(
-                &segment.file_name(),
-                rand::random_range(bytes),
-                rand::random_range(0..8),
-            );
+            rotten.flip_bit(&segment.file_name(), rand::random_range(bytes));
         }
     }
     holder.crash(cluster, Crash::random());
