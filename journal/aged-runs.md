@@ -132,7 +132,16 @@ Alternating runs, three of each. Each pair of columns had its own machine.
 | An idle job on 4 GB, s | 7.3 / 13.5 / 9.9 | 9.1 / 12.2 / 10.1 | 13.4 / 9.0 / 13.7 | 12.1 / 10.0 / 10.8 |
 | Its CPU-s | 22.7 / 23.5 / 22.6 | 23.6 / 28.6 / 23.9 | 26.7 / 24.2 / 27.5 | 26.4 / 24.4 / 24.8 |
 
-A read costs 78% of 021fbf0's, and a write 92%, against a goal of 60%. Most of that gain is the profile's.
+A read costs 78% of 021fbf0's, and a write 92%, against a goal of 60%. That gain is mostly the profile's, as both built with no link-time optimisation show:
+
+| | 021fbf0 | 3383ef1 |
+|---|---|---|
+| GET 4 KiB, a second | 19,987 / 18,990 / 20,757 | 19,485 / 21,419 / 20,397 |
+| PUT 4 KiB | 5,861 / 5,955 / 6,810 | 5,717 / 6,004 / 5,861 |
+| GET 128 KiB | 8,962 / 9,962 / 10,113 | 10,000 / 10,028 / 10,120 |
+| PUT 128 KiB | 3,243 / 3,154 / 3,431 | 3,144 / 3,037 / 3,149 |
+| CPU for a read, µs | 1,508 / 1,339 / 1,469 | 1,331 / 1,359 / 1,328 |
+| CPU for a write, µs | 5,459 / 5,010 / 5,298 | 5,789 / 5,478 / 5,402 |
 
 ## The sweep on twenty aged machines
 

@@ -26,9 +26,15 @@ Clients of healthy nodes got errors only during `missing-mounts`, when most stor
 
 | Seed | Finding | What happened | State |
 |---|---|---|---|
-| 580866 | `Unnamed` | The syncs of the first key node in the admin's config hung, and commands took 10 s each. Jobs finished and clients did not notice. By reading, that node holds each request while it waits for a lease | Open |
+| 580866 | `Unnamed` | The syncs of the first key node in the admin's config hung, and commands took 10 s each. Jobs finished and clients did not notice. By reading, that node holds each request while it waits for a lease | A command now turns to another key node when its own is not ready. The seed then passed on a test build, with four such hangs and no revocation over 1.4 s. The other rounds were not repeated |
 | 295089 | `Slow` | A revocation took 7.3 s, against a limit of 6. A storage node had been killed, and control's leader was killed during the wait | Open |
 | 603329 | `KeyKept` | A false alarm. `stray-file` had left random bytes under a key file's name with `.bak` added, and the node rightly kept them | The check now skips that name. The round was not run again |
+
+### Separate machines, on 3383ef1
+
+Three key nodes, six storage nodes and a recorder, for 240 s, with the profile-guided build. Every check passed.
+There were 11 power cuts of one node, four of all key nodes, one of all storage nodes and one of all nine, and four partitions.
+316,120 operations were checked; 3,238 requests failed, and the longest wait was 7.9 s. 108 certificates verified, as did the audit. No node panicked, and no file had plaintext.
 
 ## On db07d58
 

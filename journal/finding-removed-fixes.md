@@ -88,3 +88,9 @@ The new voter then never settles. The simulation now counts that as two lost dis
 
 **A fault that was silently off.** Once heads were sealed, the plain flipped bit in a segment never fired; the one in one of two copies still did. So the second
 build's counts and the 20,000 seeds above lacked it. The check that each kind of fault is met showed that, and only 64 seeds have run since it was mended.
+
+## 20,000 seeds on 3383ef1
+
+Seeds 2,000,000 to 2,019,999, with bit flips in sealed segments: 19,993 passed, 198 of them with 16 or more nodes. Seven said that a start had forgotten a copy.
+In the five whose traces were read, a bit of that very record had flipped while the start ran. The check judged by the files as they were when the start began, so it took a damaged head for a sound one.
+It now applies such flips to its own image, and is otherwise unchanged. All seven then passed. The other 19,993 were not run again.

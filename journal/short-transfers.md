@@ -60,7 +60,7 @@ delays for a queue, and fell to 67-190 MB/s for seconds at a time. No timing tha
 
 ## Twenty aged machines
 
-Four cores each and 11 to 13 GB of copies, at the reference load. The figures are in [Performance](../docs/performance.md#twenty-aged-machines).
+Four cores each and 11 to 13 GB of copies, at the reference load. The figures are in [aged runs](aged-runs.md#the-sweep-on-twenty-aged-machines).
 
 - **Short transfers gained nothing that shows here:** p99 was 54, 52 before and 53, 55 after, and the median node swept at 757 to 829 MB/s before and 725 after. The network and the hosts set the tail.
 - **The slowest node was seldom the same twice,** and in four runs its host took 0.8 to 2 of its cores. Placement then moves groups off a node that is sound again. A job of 20 s is too short to judge by; one of 800 GB is not.
