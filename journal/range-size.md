@@ -25,7 +25,8 @@ by load. That implies larger rows and emptier ranges than I had assumed, and ove
 `docs/scaling.md` has the rest.
 
 Two later runs of `full_range`, with sealed files, had no error. With 5 and 5.5 million objects a survey took 21 and 22 s, a move 33 and 35 s, and a failover held a write up for 128 and 162 ms. All four nodes
-together peaked at 551 and 639 MB. Neither range split within two minutes of the limit being set to 1 GiB. They were probably still under it, but their size was not read, so a split at the full size has not been seen again.
+together peaked at 551 and 639 MB. Neither range split within two minutes of the limit being set to 1 GiB. They were probably still under it, but their size was not read, so a split at exactly the default limit has not been seen.
+With the limit set below its rows, a range of 5.5 million objects split in 7.3 s with no error. The slowest write took 41 ms, and all four nodes peaked at 725 MiB.
 
 ## Merging
 
