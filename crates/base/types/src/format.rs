@@ -1,7 +1,7 @@
 //! How stored values and messages gain fields, though postcard has no field names.
 //!
-//! A new field takes `#[serde(default, with = "keyfall_types::since_v3")]`, and has no bytes in
-//! earlier versions. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v3")]`.
+//! A new field takes `#[serde(default, with = "keyfall_types::since_v4")]`, and has no bytes in
+//! earlier versions. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v4")]`.
 //! Postcard that is called outside this module reads and writes version 1, and fails on anything newer.
 
 use std::cell::Cell;
@@ -55,8 +55,9 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
     /// The latest that this release reads.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 
     /// Runs postcard calls in this version. Writing leaves newer fields out, and fails on a newer variant.
     pub fn coding<T>(self, code: impl FnOnce() -> T) -> T {
@@ -159,8 +160,10 @@ impl<const V: u16> Only<V> {
 pub mod with {
     pub type since_v2 = super::Since<2>;
     pub type since_v3 = super::Since<3>;
+    pub type since_v4 = super::Since<4>;
     pub type only_v2 = super::Only<2>;
     pub type only_v3 = super::Only<3>;
+    pub type only_v4 = super::Only<4>;
 }
 
 #[cfg(test)]
