@@ -68,6 +68,14 @@ impl ClusterView {
             || !self.barred().eq(old.barred())
     }
 
+    /// `None` if it is unknown or revoked, or its tenant is being deleted.
+    pub fn usable_access_key(&self, id: &str) -> Option<&AccessKey> {
+        let is_shut_out = |key: &&AccessKey| {
+            self.tenants.get(&key.tenant).is_some_and(|it| it.deletion.is_some())
+        };
+        self.access_keys.get(id).filter(|key| !is_shut_out(key))
+    }
+
     pub fn is_evicted(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.membership == Membership::Evicted)
     }
@@ -265,7 +273,7 @@ pub struct Tenant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Deletion {
-    /// It has no access key, and its objects and buckets are being deleted.
+    /// It has no usable access key, and its objects and buckets are being deleted.
     Emptying,
     /// It has no bucket, so every copy is garbage. All its keys are revoked, and `active` names none.
     Emptied,

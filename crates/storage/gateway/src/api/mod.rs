@@ -79,7 +79,7 @@ impl Caller {
     async fn confirm_access(&self) -> S3Result {
         let (member, (id, key)) = (&self.backend.member, &self.access_key);
         crate::front::await_lease(member).await?;
-        if member.view().access_keys.get(id) == Some(key) { Ok(()) } else { Err(unknown_key()) }
+        if member.view().usable_access_key(id) == Some(key) { Ok(()) } else { Err(unknown_key()) }
     }
 
     fn warrant(&self) -> Warrant {

@@ -42,7 +42,7 @@ pub(super) async fn authenticate(
         let appears = views.wait_for(|view| view.access_keys.contains_key(id));
         drop(tokio::time::timeout(NEW_KEY_PATIENCE, appears).await);
     }
-    let key = *member.view().access_keys.get(id).ok_or_else(unknown_key)?;
+    let key = *member.view().usable_access_key(id).ok_or_else(unknown_key)?;
     let secret = uncontained(pin!(keys.secret(id))).await;
     let secret = secret.map_err(|error| unavailable("key service", error))?;
     let chain = claim.verify(head, parameters, &secret.0)?;
