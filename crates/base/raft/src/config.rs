@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_disk::Disk;
 use keyfall_net::Role;
-use keyfall_types::Incarnation;
+use keyfall_types::{FormatVersion, Incarnation, NodeId};
 
 use crate::GroupKey;
 
@@ -32,6 +32,10 @@ pub struct HostConfig {
     /// Control has compared the disk with its counter, so it is not an old one. Storage nodes register
     /// before they open their log. Key nodes cannot, since their log is control's.
     pub age_is_checked: bool,
+    /// Whether the cluster has stopped waiting for a node that is away. It must not block.
+    pub is_given_up: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
+    /// The cluster's. The log gets no record that a release of that format could not read.
+    pub format: FormatVersion,
     /// Some machine has state, so a missing log is damage.
     pub log_must_exist: bool,
     /// A sealed log does not open without it. See also [`crate::Host::seal_log`].
@@ -69,6 +73,8 @@ impl HostConfig {
             role,
             clean_stop: false,
             age_is_checked: role == Role::Storage,
+            is_given_up: Arc::new(|_| false),
+            format: FormatVersion::V1,
             log_must_exist: false,
             log_key: None,
             vote_gate: None,

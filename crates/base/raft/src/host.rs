@@ -8,15 +8,15 @@ use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
 use keyfall_net::Net;
-use keyfall_types::NodeId;
-use parking_lot::{Mutex, RwLock};
+use keyfall_types::{FormatVersion, NodeId};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
 
 use crate::core::checkpoint::LogLimits;
 use crate::error::Failure;
-use crate::replica::{Context, Past, Replica};
+use crate::replica::{Context, Past, Replica, Replicas};
 use crate::wal::{Change, GroupLog, Log, Wal};
 use crate::wire::PeerQueues;
 use crate::{
@@ -42,7 +42,7 @@ struct Inner {
     node: NodeId,
     context: Arc<Context>,
     factory: Arc<dyn Factory>,
-    replicas: RwLock<BTreeMap<GroupKey, Arc<Replica>>>,
+    replicas: Arc<Replicas>,
     replica_added: Notify,
     /// Held while a group's replica is opened, made or destroyed.
     locks: Mutex<BTreeMap<GroupKey, Arc<tokio::sync::Mutex<()>>>>,
@@ -65,16 +65,18 @@ impl Host {
         factory: Arc<dyn Factory>,
     ) -> Result<Self, OpenError> {
         let failure = Failure::default();
-        let (wal, mut complete) = Wal::open(&config, failure.clone()).await?;
+        let (wal, mut stop) = Wal::open(&config, failure.clone()).await?;
         if !config.clean_stop {
-            complete.clear();
+            stop.complete.clear();
         }
         let (queues, stopped) = (PeerQueues::new(net.clone()), CancellationToken::new());
+        let replicas = Arc::<Replicas>::default();
         let host = Self(Arc::new(Inner {
             node: net.me(),
             context: Arc::new(Context {
                 config,
                 net: net.clone(),
+                replicas: Arc::downgrade(&replicas),
                 queues,
                 wal,
                 failure,
@@ -82,14 +84,19 @@ impl Host {
                 stopped,
             }),
             factory,
-            replicas: RwLock::default(),
+            replicas,
             replica_added: Notify::new(),
             locks: Mutex::default(),
             missing_founders: Mutex::default(),
         }));
         for log in host.0.context.wal.logs() {
-            let uncleared = complete.remove(&log.group);
-            host.reopen(log, uncleared).await?;
+            let past = match stop.complete.remove(&log.group) {
+                Some(uncleared) => {
+                    Past::Intact { uncleared, floor: stop.floors.remove(&log.group) }
+                }
+                None => Past::Unknown { contact: None },
+            };
+            host.reopen(log, past).await?;
         }
         host.serve(&net);
         tokio::spawn(tick(Arc::downgrade(&host.0), host.0.context.clone()));
@@ -133,7 +140,7 @@ impl Host {
         // The other founders must hear of the split's commit now.
         parent.inspect(|(parent, _)| parent.announce_commit());
         let past = match is_first_life {
-            true => Past::Intact { uncleared: BTreeSet::new() },
+            true => Past::Intact { uncleared: BTreeSet::new(), floor: None },
             false => Past::Unknown { contact: None },
         };
         let applied = Some(machine.applied()).filter(|applied| !applied.is_empty());
@@ -186,7 +193,7 @@ impl Host {
         old.stop().await;
         let alone = old.log.read().alone();
         let log = self.0.context.wal.create(old.key, alone).await?;
-        let past = Past::Intact { uncleared: BTreeSet::new() };
+        let past = Past::Intact { uncleared: BTreeSet::new(), floor: None };
         let replica = self.restart(old, log, old.machine.clone(), past).await?;
         replica.campaign_first();
         Ok(replica)
@@ -238,7 +245,9 @@ impl Host {
         join_all(replicas.iter().map(|replica| replica.stop())).await;
         let complete = replicas.iter().filter(|replica| replica.is_complete());
         let complete = complete.map(|replica| (replica.key, replica.uncleared_members())).collect();
-        if let Err(error) = context.wal.stop(complete).await {
+        let floors = replicas.iter().filter_map(|replica| Some((replica.key, replica.floor()?)));
+        let floors = (context.config.format >= FormatVersion::V4).then(|| floors.collect());
+        if let Err(error) = context.wal.stop(complete, floors).await {
             tracing::warn!(%error, "the Raft log did not stop cleanly");
         }
     }
@@ -260,11 +269,7 @@ impl Host {
         }
     }
 
-    async fn reopen(
-        &self,
-        log: Log,
-        uncleared: Option<BTreeSet<ReplicaId>>,
-    ) -> Result<(), OpenError> {
+    async fn reopen(&self, log: Log, past: Past) -> Result<(), OpenError> {
         let context = &self.0.context;
         let id = log.read().id;
         if !self.is_mine(id) {
@@ -275,8 +280,6 @@ impl Host {
             machine.erase().await?;
             return Ok(context.wal.destroy(log.group, id.serial).await?);
         }
-        let past = uncleared
-            .map_or(Past::Unknown { contact: None }, |uncleared| Past::Intact { uncleared });
         let applied = machine.applied();
         self.insert(Replica::start(context, log, machine, applied, past).await?);
         Ok(())

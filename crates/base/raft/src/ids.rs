@@ -9,12 +9,16 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupKey(pub u64);
 
+/// A rebuild takes the log's indexes back, so it moves all later serials up by this much.
+const SERIALS_PER_REBUILD: u64 = 1 << 40;
+
 /// A member of a group. Never reused: a node that rejoins does so under a higher serial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {
     pub node: NodeId,
     pub incarnation: Incarnation,
-    /// Zero for a founder, or else the group's first uncommitted index when it was added.
+    /// Zero for a founder, or else the group's first uncommitted index when it was added, raised by
+    /// each rebuild before that.
     pub serial: u64,
 }
 
@@ -25,6 +29,15 @@ impl ReplicaId {
 
     pub fn founder(node: NodeId, incarnation: Incarnation) -> Self {
         Self { node, incarnation, serial: 0 }
+    }
+
+    /// The serial of a replica that joins this one's group at `index`.
+    pub(crate) fn serial_at(self, index: u64) -> u64 {
+        self.serial - self.serial % SERIALS_PER_REBUILD + index
+    }
+
+    pub(crate) fn rebuilt_at(self, index: u64) -> Self {
+        Self { serial: self.serial_at(index) + SERIALS_PER_REBUILD, ..self }
     }
 
     pub(crate) fn is_founder(self) -> bool {

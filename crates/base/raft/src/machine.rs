@@ -54,6 +54,11 @@ pub trait Machine: Send + Sync + 'static {
     fn has_uncommitted_child(&self) -> bool {
         false
     }
+
+    /// The group that this one was split off, and the index of that entry, if this replica knows.
+    fn parent(&self) -> Option<(GroupKey, u64)> {
+        None
+    }
 }
 
 /// Opens machines: at the start, and when a leader adds this node to a group.

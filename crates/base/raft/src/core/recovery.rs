@@ -17,8 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ReplicaId;
 use crate::machine::{Members, Position};
+use crate::{GroupKey, ReplicaId};
 
 /// How far a replica's log can be believed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,9 @@ pub struct PeerState {
     pub uncleared: BTreeSet<ReplicaId>,
     #[serde(with = "keyfall_types::since_v2")]
     pub condition: LogCondition,
+    /// See [`crate::Machine::parent`].
+    #[serde(with = "keyfall_types::since_v4")]
+    pub parent: Option<(GroupKey, u64)>,
 }
 
 /// One round of asking. A first round finds out who answers, and a second has the rest withdrawn.
@@ -56,16 +59,33 @@ pub struct Round {
     kept: Option<BTreeSet<ReplicaId>>,
     /// This replica's own state included.
     answers: BTreeMap<ReplicaId, PeerState>,
+    given_up: BTreeSet<ReplicaId>,
 }
 
 impl Round {
     pub fn new(me: ReplicaId, own: PeerState, kept: Option<BTreeSet<ReplicaId>>) -> Self {
-        Self { me, kept, answers: [(me, own)].into() }
+        Self { me, kept, answers: [(me, own)].into(), given_up: BTreeSet::new() }
     }
 
     pub fn handle_answer(&mut self, peer: ReplicaId, state: PeerState) {
         assert_ne!(peer, self.me, "a replica cannot vouch for itself");
         self.answers.insert(peer, state);
+    }
+
+    /// The cluster waits for this peer's node no longer.
+    pub fn give_up(&mut self, peer: ReplicaId) {
+        self.given_up.insert(peer);
+    }
+
+    /// Whether the group was split off so lately that this node has not crashed since. The replica
+    /// has then forgotten nothing, and needs no further answer.
+    pub fn is_newer_than_any_crash(
+        &self,
+        standing_in: impl Fn(GroupKey) -> Option<Standing>,
+    ) -> bool {
+        let split = self.answers.values().find_map(|state| state.parent);
+        let is_new = |(parent, index)| standing_in(parent).is_some_and(|it| it.is_new(index));
+        self.me.is_founder() && split.is_some_and(is_new)
     }
 
     /// Those of the longest log, as in an election.
@@ -82,11 +102,16 @@ impl Round {
 
     /// Whether, in every quorum, somebody has answered who has forgotten nothing.
     pub fn has_enough_answers(&self) -> bool {
-        use LogCondition::{Complete, Lost, Undamaged};
-        // Two disks that both lose synced writes with no trace are beyond the promises.
-        let is_undamaged = self.answers[&self.me].condition == Undamaged;
-        let believed = self.peers(|_, state| {
-            state.condition == Complete || (state.condition == Undamaged && is_undamaged)
+        use LogCondition::{Complete, Lost, Undamaged, Unknown};
+        // Two disks may both have lost synced writes with no trace. So restarted voters vouch for each
+        // other only once no other disk is expected back.
+        let is_last_resort = self.answers[&self.me].condition == Undamaged
+            && self.silent_voters().is_subset(&self.given_up);
+        let believed = self.peers(|_, state| match state.condition {
+            // The release that does not say believes every answer, and an upgrade must not stop it.
+            Complete | Unknown => true,
+            Undamaged => is_last_resort,
+            _ => false,
         });
         // Only a minority can have forgotten, so all the voters together know everything.
         let (members, present) = (self.members(), self.peers(|_, state| state.condition != Lost));
@@ -138,7 +163,7 @@ impl Round {
 pub enum Standing {
     /// It tells its state, and does nothing else.
     Recovering,
-    /// A log that ends at `floor` holds all that was committed before the start.
+    /// A log that ends at `floor` holds all that was committed before the last crash.
     Recovered { floor: Option<Position> },
 }
 
@@ -148,7 +173,7 @@ impl Standing {
         matches!(self, Self::Recovered { floor } if candidate_last >= floor)
     }
 
-    /// Whether the entry at `index` is sure not to have been applied here before the start.
+    /// Whether the entry at `index` is sure not to have been committed before the last crash.
     pub fn is_new(self, index: u64) -> bool {
         matches!(self, Self::Recovered { floor } if floor.is_none_or(|floor| index > floor.index))
     }
@@ -247,6 +272,24 @@ mod tests {
             assert!(has_enough([own; 5]) && has_enough([own, own, own, lost, lost]));
             assert!(!has_enough([own, None, None, sound, sound]), "that is a third failure");
         }
+    }
+
+    /// Of five voters, the first asks and the last is silent.
+    fn round_of(conditions: [LogCondition; 4]) -> Round {
+        let members = Members { configs: vec![ids(0..5)], ..Members::default() };
+        let state =
+            |condition| PeerState { condition, members: members.clone(), ..PeerState::default() };
+        let mut round = Round::new(id(0), state(conditions[0]), None);
+        (1..4).for_each(|node| round.handle_answer(id(node), state(conditions[node as usize])));
+        round
+    }
+
+    #[test]
+    fn an_upgraded_voter_recovers_among_the_first_release_beside_a_dead_one() {
+        use LogCondition::{Complete, Doubtful, Unknown};
+        assert!(round_of([Doubtful, Unknown, Unknown, Unknown]).has_enough_answers());
+        assert!(round_of([Doubtful, Complete, Complete, Unknown]).has_enough_answers());
+        assert!(!round_of([Doubtful, Doubtful, Unknown, Unknown]).has_enough_answers());
     }
 
     #[test]

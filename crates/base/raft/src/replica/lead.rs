@@ -118,7 +118,7 @@ impl Replica {
         if let Some(member) = members.all().into_iter().find(is_there) {
             return Ok(member);
         }
-        let learner = ReplicaId { node, incarnation, serial: committed + 1 };
+        let learner = ReplicaId { node, incarnation, serial: self.id.serial_at(committed + 1) };
         self.commit_change(Change::AddNodes(BTreeMap::from([(learner, ())]))).await?;
         Ok(learner)
     }

@@ -8,14 +8,14 @@ mod serve;
 pub mod snapshot;
 mod timers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use keyfall_net::Net;
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -24,15 +24,18 @@ use self::timers::{Role, Timers};
 use crate::core::recovery::{Cleared, Standing};
 use crate::engine::{self, Followers, MachineAdapter, MachineIndexes, Network, Raft, Vote};
 use crate::error::Failure;
-use crate::machine::Members;
+use crate::machine::{Members, Position};
 use crate::wal::{Change, Log, Wal};
 use crate::wire::{Answer, Link, Message, PeerQueues};
 use crate::{Applied, GroupKey, HostConfig, Machine, RaftError, ReplicaId, Status};
+
+pub type Replicas = RwLock<BTreeMap<GroupKey, Arc<Replica>>>;
 
 /// What all of a host's replicas share.
 pub struct Context {
     pub config: HostConfig,
     pub net: Net,
+    pub replicas: Weak<Replicas>,
     pub queues: Arc<PeerQueues>,
     pub wal: Arc<Wal>,
     pub failure: Failure,
@@ -42,8 +45,8 @@ pub struct Context {
 
 /// What is known of a replica's past as it starts.
 pub enum Past {
-    /// It has forgotten nothing.
-    Intact { uncleared: BTreeSet<ReplicaId> },
+    /// It has forgotten nothing. `floor` is that of its last recovery, if that is on record.
+    Intact { uncleared: BTreeSet<ReplicaId>, floor: Option<Position> },
     /// It may have. An empty replica knows no one but the peer that called it.
     Unknown { contact: Option<ReplicaId> },
 }
@@ -119,12 +122,12 @@ impl Replica {
             (Cleared::default(), Standing::Recovering, BTreeSet::new());
         match past {
             Past::Intact { .. } if was_reset => {}
-            Past::Intact { uncleared } => {
+            Past::Intact { uncleared, floor } => {
                 let members = raft
                     .with_raft_state(|state| engine::members(state.membership_state.effective()));
                 let members = members.await.map_err(io::Error::other)?;
                 cleared.add(&members.all() - &uncleared, cleared.ticket());
-                standing = Standing::Recovered { floor: last.map(engine::position) };
+                standing = Standing::Recovered { floor: floor.or(last.map(engine::position)) };
             }
             Past::Unknown { contact } => contacts.extend(contact),
         }

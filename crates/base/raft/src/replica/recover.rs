@@ -9,11 +9,11 @@ use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
 use super::Replica;
-use crate::ReplicaId;
 use crate::core::liveness::{Follower, PROBE_TIMEOUT_TICKS};
 use crate::core::recovery::{PeerState, Round, Standing};
-use crate::engine;
+use crate::machine::Position;
 use crate::wire::{Answer, Keep, Message, Refusal, Reply};
+use crate::{ReplicaId, engine};
 
 /// How long a leader that is asked for clearance has to commit its log, before it resigns instead.
 const COMMIT_BEFORE_CLEARANCE_TICKS: u32 = PROBE_TIMEOUT_TICKS - 2;
@@ -34,6 +34,12 @@ impl Replica {
     pub fn is_complete(&self) -> bool {
         let last = self.log.read().last().map(engine::position);
         self.standing().may_vote_for(last)
+    }
+
+    /// What the next start may take for its floor, after a clean stop.
+    pub fn floor(&self) -> Option<Position> {
+        let Standing::Recovered { floor } = self.standing() else { return None };
+        Some(floor.unwrap_or(Position { term: 0, index: 0 }))
     }
 
     pub fn uncleared_members(&self) -> BTreeSet<ReplicaId> {
@@ -58,7 +64,8 @@ impl Replica {
             tokio::time::sleep(self.ticks(1)).await;
         }
         self.cleared.lock().add(round.cleared_old_peers(), ticket);
-        *self.standing.lock() = Standing::Recovered { floor: round.floor() };
+        let floor = round.floor().filter(|_| !self.is_newer_than_any_crash(&round));
+        *self.standing.lock() = Standing::Recovered { floor };
         tracing::debug!(group = %self.key, term = round.term(), "recovered");
         self.publish_waiting_for(BTreeSet::new());
         self.publish(&self.timers.lock());
@@ -67,13 +74,20 @@ impl Replica {
         Ok(())
     }
 
+    fn is_newer_than_any_crash(&self, round: &Round) -> bool {
+        let replicas = self.context.replicas.upgrade();
+        round.is_newer_than_any_crash(|group| {
+            Some(replicas.as_ref()?.read().get(&group)?.standing())
+        })
+    }
+
     async fn ask_until_complete(&self) -> Result<Round, Refusal> {
         let (mut keep, mut failed_rounds) = (None, 0);
         loop {
             let skip = self.skip_recovery.swap(false, Ordering::SeqCst);
             let round = self.ask_peers(keep.as_ref()).await?;
             // A second recovery is moot once a leader has filled the log.
-            if round.is_complete() || skip {
+            if round.is_complete() || skip || self.is_newer_than_any_crash(&round) {
                 return Ok(round);
             } else if self.is_complete() {
                 self.publish_waiting_for(BTreeSet::new());
@@ -108,6 +122,9 @@ impl Replica {
         while !round.is_complete() {
             for peer in round.silent_voters().into_iter().chain(std::mem::take(&mut contacts)) {
                 if asked.insert(peer) {
+                    if (self.context.config.is_given_up)(peer.node) {
+                        round.give_up(peer);
+                    }
                     let keep = heard.clone().map_or(Keep::Everybody, Keep::Only);
                     let silent = silent.clone().unwrap_or_default();
                     let message = Message::Recover { silent, keep, shows_election };
@@ -144,6 +161,7 @@ impl Replica {
     async fn state(&self) -> Result<PeerState, Refusal> {
         let (uncleared, standing, is_doubtful) =
             (self.uncleared_members(), self.standing(), self.is_doubtful);
+        let parent = self.machine.parent();
         let state = self.raft.with_raft_state(move |state| {
             let last = state.log_ids.last().copied().map(engine::position);
             PeerState {
@@ -152,6 +170,7 @@ impl Replica {
                 members: engine::members(state.membership_state.effective()),
                 uncleared,
                 condition: standing.condition(last, is_doubtful),
+                parent,
             }
         });
         state.await.map_err(Refusal::failed)

@@ -23,8 +23,8 @@ use tokio::sync::{Notify, oneshot};
 
 use self::files::Files;
 pub use self::files::crc;
-use self::record::Record;
-pub use self::record::{Change, CompleteLogs, GroupLog};
+pub use self::record::{Change, GroupLog};
+use self::record::{CleanStop, CompleteLogs, Floors, Record};
 use crate::engine::{LogEntry, LogId};
 use crate::error::Failure;
 use crate::{GroupKey, HostConfig, LogKey, OpenError};
@@ -77,7 +77,7 @@ impl Wal {
     pub async fn open(
         config: &HostConfig,
         failure: Failure,
-    ) -> Result<(Arc<Self>, CompleteLogs), OpenError> {
+    ) -> Result<(Arc<Self>, CleanStop), OpenError> {
         let HostConfig { disk, log_must_exist, log_key, .. } = config.clone();
         let same_disk = disk.clone();
         let (files, replayed) =
@@ -95,7 +95,7 @@ impl Wal {
             failure,
         });
         wal.write(Record::Started).await?;
-        Ok((wal, replayed.complete))
+        Ok((wal, CleanStop { complete: replayed.complete, floors: replayed.floors }))
     }
 
     pub fn logs(self: &Arc<Self>) -> Vec<Log> {
@@ -146,9 +146,13 @@ impl Wal {
     }
 
     /// Ends the log with the mark of a clean stop.
-    pub async fn stop(self: &Arc<Self>, complete: CompleteLogs) -> io::Result<()> {
+    pub async fn stop(
+        self: &Arc<Self>,
+        complete: CompleteLogs,
+        floors: Option<Floors>,
+    ) -> io::Result<()> {
         // The mark gets a frame of its own, so that damage to any other is known for corruption.
-        self.write(Record::Started).await?;
+        self.write(floors.map_or(Record::Started, Record::Floors)).await?;
         let result = self.write(Record::Stopped(complete)).await;
         self.close();
         result

@@ -6,6 +6,7 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{self, LogEntry, LogId, Vote};
+use crate::machine::Position;
 use crate::{GroupKey, ReplicaId};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -18,9 +19,17 @@ pub enum Record {
     Started,
     /// A clean stop. Lists the replicas that had nothing left to recover, and whom they had not cleared.
     Stopped(CompleteLogs),
+    /// From format 4, ahead of `Stopped`: the floor of each replica's last recovery.
+    Floors(Floors),
 }
 
 pub type CompleteLogs = BTreeMap<GroupKey, BTreeSet<ReplicaId>>;
+pub type Floors = BTreeMap<GroupKey, Position>;
+
+pub struct CleanStop {
+    pub complete: CompleteLogs,
+    pub floors: Floors,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
@@ -57,7 +66,7 @@ impl GroupLog {
         let index = self.last().map_or(0, |last| last.index + 1);
         let term =
             self.vote.leader_id.term.max(self.last().map_or(0, |last| last.leader_id.term)) + 1;
-        let id = ReplicaId { serial: index.max(self.id.serial + 1), ..self.id };
+        let id = self.id.rebuilt_at(index);
         let mut log = Self { id, vote: Vote::new(term, ReplicaId::NOBODY), ..self.clone() };
         let members = openraft::Membership::new_with_defaults(vec![[id].into()], []);
         let (log_id, payload) =
@@ -118,6 +127,7 @@ pub struct Replayed {
     pub destroyed: BTreeMap<GroupKey, u64>,
     /// Empty unless the log ends with a clean stop.
     pub complete: CompleteLogs,
+    pub floors: Floors,
 }
 
 impl Replayed {
@@ -137,7 +147,8 @@ impl Replayed {
                     self.groups.remove(&group);
                 }
             }
-            Record::Started => {}
+            Record::Started => self.floors.clear(),
+            Record::Floors(floors) => self.floors = floors,
             Record::Stopped(complete) => self.complete = complete,
         }
     }

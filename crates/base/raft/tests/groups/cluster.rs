@@ -1,6 +1,6 @@
 //! Nodes 1, 2, ... that can be crashed, stopped, rolled back and wiped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ use keyfall_disk::MemoryDisk;
 use keyfall_net::Role;
 use keyfall_net::memory::Network;
 use keyfall_raft::{Founding, Group, GroupKey, Host, HostConfig, OpenError, ReplicaId, VoteGate};
-use keyfall_types::{Incarnation, NodeId};
+use keyfall_types::{FormatVersion, Incarnation, NodeId};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::journal::Journals;
@@ -25,6 +26,7 @@ pub struct Cluster {
     pub network: Network,
     pub checkpoint_entries: u64,
     pub ages_are_checked: bool,
+    pub given_up: Arc<Mutex<BTreeSet<u32>>>,
     pub vote_gates: BTreeMap<u32, VoteGate>,
     pub entry_gates: BTreeMap<u32, VoteGate>,
     pub incarnations: BTreeMap<u32, Incarnation>,
@@ -44,6 +46,7 @@ impl Cluster {
             network,
             checkpoint_entries: 40,
             ages_are_checked: true,
+            given_up: Arc::default(),
             vote_gates: BTreeMap::new(),
             entry_gates: BTreeMap::new(),
             incarnations: BTreeMap::new(),
@@ -85,7 +88,10 @@ impl Cluster {
         let incarnation = self.incarnations.get(&node).copied().unwrap_or(Incarnation::FIRST);
         let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(DISK_BYTES));
         let disk = Arc::new(disk.clone());
+        let given_up = self.given_up.clone();
         let config = HostConfig {
+            is_given_up: Arc::new(move |node| given_up.lock().contains(&node.0)),
+            format: FormatVersion::NEWEST,
             clean_stop,
             age_is_checked: self.ages_are_checked,
             log_must_exist: self.disks[&node].files().contains_key("journal-1"),

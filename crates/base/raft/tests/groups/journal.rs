@@ -36,6 +36,7 @@ impl Journals {
             host.group(founding.group).and(self.opened.lock().get(&founding.group).cloned());
         let journal = running.unwrap_or_else(|| self.load(founding.group));
         if journal.applied().is_empty() {
+            *journal.parent.lock() = founding.parent;
             *journal.state.lock() = (Applied::founded(&founding.members), vec!["first".into()]);
         }
         if journal.make_durable().await.is_ok() {
@@ -53,6 +54,7 @@ impl Journals {
             name,
             state,
             owner: self.me.clone(),
+            parent: Mutex::default(),
             delay: Mutex::default(),
             applies: AtomicU64::new(0),
         });
@@ -73,6 +75,7 @@ pub struct Journal {
     name: String,
     state: Mutex<(Applied, Vec<Bytes>)>,
     owner: Weak<Journals>,
+    parent: Mutex<Option<(GroupKey, u64)>>,
     pub applies: AtomicU64,
     /// Each apply takes this long.
     pub delay: Mutex<Duration>,
@@ -131,6 +134,10 @@ impl Machine for Journal {
     async fn erase(&self) -> io::Result<()> {
         *self.state.lock() = Default::default();
         self.make_durable().await
+    }
+
+    fn parent(&self) -> Option<(GroupKey, u64)> {
+        *self.parent.lock()
     }
 
     fn has_uncommitted_child(&self) -> bool {

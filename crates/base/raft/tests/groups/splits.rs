@@ -189,6 +189,7 @@ async fn d5_a_child_that_has_had_a_leader_waits_for_no_other_group() {
     for node in 1..=3 {
         cluster.crash(node).await;
     }
+    cluster.given_up.lock().insert(1);
     for node in 2..=5 {
         cluster.vote_gates.insert(node, Arc::new(|group| group != GROUP));
         cluster.open(node, true).await.unwrap();
@@ -258,5 +259,62 @@ async fn d5_a_split_fills_a_child_that_was_made_empty_before_it() {
     assert!(cluster.commands(2, child).is_empty(), "not set up");
     has_room.store(true, Ordering::SeqCst);
     cluster.network.heal();
+    assert_child_serves(&cluster).await;
+}
+
+/// The child's calls make an empty replica on node 2, long before that applies the split.
+#[tokio::test(start_paused = true)]
+async fn a_founder_that_is_slow_to_split_needs_no_word_from_a_node_that_is_down() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.crash(3).await;
+    let stalled = cluster.journal(2, GROUP).unwrap();
+    *stalled.delay.lock() = Duration::from_secs(8);
+    cluster.commit("b").await;
+    seconds(2).await;
+    *stalled.delay.lock() = Duration::ZERO;
+    cluster.commit(SPLIT).await;
+    eventually("the empty child", || cluster.host(2).group(GroupKey(2)).is_some()).await;
+    assert!(!cluster.commands(2, GROUP).ends_with(&[SPLIT.into()]), "not set up");
+    seconds(10).await;
+    assert_child_serves(&cluster).await;
+}
+
+/// Node 3 gets the parent as a snapshot, and so never applies the split.
+async fn miss_a_split(clean_stop: bool) -> Cluster {
+    let mut cluster = Cluster::of(3).await;
+    cluster.stop(3).await;
+    cluster.commit(SPLIT).await;
+    cluster.leader(GroupKey(2)).await.propose("c".into()).await.unwrap();
+    cluster.commit_many(200).await;
+    seconds(2).await;
+    // The parent has all its voters, and the child has two.
+    cluster.host(2).destroy(GroupKey(2)).await.unwrap();
+    cluster.open(3, clean_stop).await.unwrap();
+    cluster.converge(GROUP).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_founder_that_slept_through_a_split_recovers_only_if_it_has_crashed() {
+    let cluster = miss_a_split(true).await;
+    cluster.leader(GroupKey(2)).await;
+    eventually("node 3 has the child", || cluster.commands(3, GroupKey(2)) == ["first", "c"]).await;
+
+    let cluster = miss_a_split(false).await;
+    seconds(10).await;
+    assert!(cluster.host(3).group(GroupKey(2)).unwrap().status().recovering);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_split_that_was_logged_before_a_clean_stop_is_still_new_after_it() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.crash(3).await;
+    let journals = cluster.journals(2);
+    // Node 2 logs the split, and cannot make the child's replica.
+    let host = journals.host.lock().take();
+    cluster.group(1).propose(SPLIT.into()).await.unwrap();
+    *journals.host.lock() = host;
+    cluster.stop(2).await;
+    cluster.open(2, true).await.unwrap();
     assert_child_serves(&cluster).await;
 }

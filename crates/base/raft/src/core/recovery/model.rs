@@ -15,8 +15,8 @@ use rand::{Rng, SeedableRng};
 
 use super::tests::id;
 use super::{Cleared, LogCondition, PeerState, Round, Standing, Ticket};
-use crate::ReplicaId;
 use crate::machine::{Members, Position};
+use crate::{GroupKey, ReplicaId};
 
 /// A part of the rule, taken out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +28,7 @@ enum Flaw {
     StartClearsEverybody,
     LeaderAnswersAtOnce,
     DoubtfulLogsCount,
+    NobodyIsAwaited,
     StopVouchesWhileBehind,
     StopVouchesForSplits,
     ChildIsAlwaysNew,
@@ -165,6 +166,8 @@ struct World {
     leaders_leave: bool,
     founds_promptly: bool,
     purges_logs: bool,
+    /// Every node that is silent is being evicted. Then at most one disk goes back with no trace.
+    evicts_at_once: bool,
     disks: Vec<Disk>,
     images: Vec<Disk>,
     unsplit: Vec<Disk>,
@@ -189,7 +192,8 @@ impl World {
         // Two spare nodes. Where nothing checks a disk's age, every disk is doubtful.
         let (nodes, unchecked) = (voters + 2, random.random_ratio(1, 4));
         let forgetful = (0..nodes - 1).choose_multiple(&mut random, voters as usize / 2);
-        let traces = [random.random(), true].map(|leaves: bool| leaves && !unchecked);
+        let evicts_at_once = seed.is_multiple_of(2);
+        let traces = [random.random(), evicts_at_once].map(|leaves: bool| leaves && !unchecked);
         let mut disks = vec![Disk { is_doubtful: unchecked, ..Disk::default() }; nodes as usize];
         for disk in &mut disks[..voters as usize] {
             disk.replicas[PARENT] = Some(founded((0..voters).map(id).collect()));
@@ -200,6 +204,7 @@ impl World {
             leaders_leave: flaw == Some(Flaw::LeadersRemoveThemselves) || random.random_ratio(1, 3),
             founds_promptly: random.random(),
             purges_logs: random.random_ratio(1, 4),
+            evicts_at_once,
             random,
             voters,
             images: disks.clone(),
@@ -345,6 +350,7 @@ the_model_finds! {
     d2_a_crash_must_withdraw_every_clearance: StartClearsEverybody,
     a_leader_must_commit_before_it_is_cleared: LeaderAnswersAtOnce,
     d4_doubtful_logs_must_not_count: DoubtfulLogsCount,
+    restarted_voters_must_wait_for_one_that_may_return: NobodyIsAwaited,
     a_stop_must_not_vouch_for_a_log_that_is_behind: StopVouchesWhileBehind,
     d3_a_stop_must_not_vouch_for_a_child: StopVouchesForSplits,
     a_split_that_is_applied_again_must_recover: ChildIsAlwaysNew,

@@ -13,7 +13,11 @@ impl World {
             if cleanly
                 && (old.standing.may_vote_for(last) || self.has(Flaw::StopVouchesWhileBehind))
             {
-                let floor = last.filter(|_| !self.has(Flaw::StopVouchesForSplits));
+                let floor = match old.standing {
+                    Standing::Recovered { floor } if old.standing.may_vote_for(last) => floor,
+                    _ => last,
+                };
+                let floor = floor.filter(|_| !self.has(Flaw::StopVouchesForSplits));
                 (new.standing, new.cleared) = (Standing::Recovered { floor }, old.cleared.clone());
             } else if self.has(Flaw::StartClearsEverybody) {
                 new.cleared.add(self.nodes().map(id), new.cleared.ticket());

@@ -29,7 +29,10 @@ impl World {
         let doubt = self.disks[node as usize].is_doubtful && !self.has(Flaw::DoubtfulLogsCount);
         let condition = self.memory(node, group).standing.condition(stored.last(), doubt);
         let (term, last, members) = (stored.term, stored.last(), (*stored.members()).clone());
-        PeerState { term, last, members, condition, ..PeerState::default() }
+        let split = self.committed[PARENT].iter().position(|entry| entry.splits);
+        let parent = split.filter(|_| group == CHILD && last.is_some());
+        let parent = parent.map(|at| (GroupKey(PARENT as u64), at as u64 + 1));
+        PeerState { term, last, members, condition, parent, ..PeerState::default() }
     }
 
     fn adopt_term(&mut self, node: Node, group: usize, term: u64) {
@@ -66,6 +69,9 @@ impl World {
             return self.end_round(node, group, &round);
         };
         asked.insert(peer);
+        if self.evicts_at_once || self.has(Flaw::NobodyIsAwaited) {
+            round.give_up(id(peer));
+        }
         if self.reaches(node, peer) {
             if self.deliver(node, peer, group, false) {
                 if let Some(kept) = kept.filter(|_| !self.has(Flaw::NoWithdrawal)) {
@@ -87,14 +93,15 @@ impl World {
     fn end_round(&mut self, node: Node, group: usize, round: &Round) {
         let goes_on = !round.is_complete() && round.has_enough_answers();
         self.replica(node, group).1.kept = goes_on.then(|| round.heard_voters());
-        if !round.is_complete() {
+        let is_new = round.is_newer_than_any_crash(|_| Some(self.memory(node, PARENT).standing));
+        if !round.is_complete() && !is_new {
             return;
         }
         if !self.has(Flaw::KeepsOldTerm) && self.replica(node, group).0.term < round.term() {
             self.adopt_term(node, group, round.term());
             self.replica(node, group).0.vote = Some(Node::MAX);
         }
-        let floor = round.floor().filter(|_| !self.has(Flaw::NoFloor));
+        let floor = round.floor().filter(|_| !is_new && !self.has(Flaw::NoFloor));
         self.replica(node, group).1.standing = Standing::Recovered { floor };
     }
 
