@@ -1,8 +1,8 @@
 //! Counts a node's calls for metadata at the reference load, in simulated time.
 //!
-//! `cargo run -p keyfall-catalog --example calls -- NODES RANGES_PER_NODE [pairs]`
+//! `cargo run -p keyfall-catalog --example calls -- NODES RANGES_PER_NODE`
 //!
-//! With `pairs`, reads are pair reads. Every write overwrites an object.
+//! Every write overwrites an object.
 
 #[path = "../tests/ranges/stand_ins.rs"]
 mod stand_ins;
@@ -43,7 +43,7 @@ fn key(number: u32) -> String {
     format!("{number:06}")
 }
 
-fn view_of(nodes: u32, ranges: u32, pairs: bool) -> ClusterView {
+fn view_of(nodes: u32, ranges: u32) -> ClusterView {
     let cut = |nth: u32| bucket().object(key(KEYS * nth / ranges)).position();
     let describe = |nth: u32| {
         let leader = nth % nodes;
@@ -62,8 +62,6 @@ fn view_of(nodes: u32, ranges: u32, pairs: bool) -> ClusterView {
     let mut view =
         ClusterView { format: FormatVersion::NEWEST, first_ranges, ..Default::default() };
     view.settings.delete_grace = Duration::from_secs(20);
-    let pair = |node| (NodeId(node), NodeId((node + nodes / 2) % nodes));
-    view.pairing.partners = Arc::new((0..nodes).filter(|_| pairs).map(pair).collect());
     for id in (0..nodes).map(NodeId) {
         let (name, address, zone) = Default::default();
         let (kind, membership) = (NodeKind::Storage, Membership::Member);
@@ -110,7 +108,7 @@ async fn offer_load(catalog: Catalog) {
 async fn main() {
     let args: Vec<_> = std::env::args().skip(1).collect();
     let (nodes, per_node): (u32, f64) = (args[0].parse().unwrap(), args[1].parse().unwrap());
-    let view = view_of(nodes, (f64::from(nodes) * per_node) as u32, args.len() > 2);
+    let view = view_of(nodes, (f64::from(nodes) * per_node) as u32);
     let (network, world) = (Network::new(1), Arc::default());
     network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
     let control = network.join(CONTROL, Role::Key);

@@ -20,7 +20,7 @@ mod server;
 mod store;
 pub mod wire;
 
-pub use client::{Catalog, CatalogError, Unconfirmed, WriteTicket};
+pub use client::{Catalog, CatalogError, WriteTicket};
 pub use leader::{find_lacking, higher_floors};
 pub use server::Ranges;
 pub use store::RowsIn;

@@ -32,21 +32,17 @@ pub struct Target {
     pub generation: u64,
 }
 
-/// Any replica answers, once a quorum has confirmed that it is current, or the leader alone.
+/// Any replica answers, once a quorum has confirmed that it is current.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub target: Target,
     pub queries: Vec<Bytes>,
     /// The caller is spreading its reads over all voters, so each sees only a share.
     pub spread: bool,
-    /// The caller and its partner vouch for the answer of a leader with a permit for this pairing.
+    /// Ignored. With it, a gateway of format 3 asks for the leader's word alone.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub pairing: Option<Revision>,
 }
-
-/// From a gateway to its partner. Answered with the pairing that the partner is in.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskPairing;
 
 /// From a new leader to the holder of the range's permit. True once that no longer leads in its term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,7 +141,7 @@ pub enum Warrant {
 impl Warrant {
     pub(crate) fn holds_in(&self, view: &ClusterView) -> bool {
         match self {
-            Self::AccessKey(id) => view.access_keys.contains_key(id),
+            Self::AccessKey(id) => view.usable_access_key(id).is_some(),
             Self::Deletion(id) => view.tenants.get(id).is_some_and(|it| it.deletion.is_some()),
         }
     }
@@ -293,7 +289,6 @@ impl LeaderLoad {
 
 requests! {
     Read => RangeReply<Vec<Outcome>>, "catalog.read", Foreground, [Storage];
-    AskPairing => Revision, "catalog.pairing", Consensus, [Storage];
     AwaitDeposed => bool, "catalog.deposed", Consensus, [Storage];
     Write => RangeReply<Vec<Outcome>>, "catalog.write", Foreground, [Storage];
     Judge => RangeReply<Vec<Option<bool>>>, "catalog.judge", Background, [Storage];

@@ -1,4 +1,5 @@
 //! Every order of events in a small model of rule 13, over the real rules for permits and pairs.
+//! Its leaders and gateways are those of format 3, whose permits the present rules must honour.
 //!
 //! Raft is taken as correct: `log` has the entries that can no longer be lost. A leader learns of that
 //! late or never, and leads in its own eyes until it is told. No step has a deadline, so a lost message

@@ -1,4 +1,5 @@
-//! Keeping the pairs current, and ending a pairing for a range whose leader is silent (rule 13).
+//! Dissolves the pairs that control of format 3 made, and waits them out for a range whose leader is
+//! silent (rule 13).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,14 +7,12 @@ use std::time::Duration;
 
 use keyfall_net::Peer;
 use keyfall_proto::control::{ControlError, ControlResult, EndPairing};
-use keyfall_types::{FormatVersion, NodeId, Revision, Start};
+use keyfall_types::{NodeId, Revision, Start};
 use tokio::time::{sleep, timeout};
 
 use super::service::Service;
-use crate::planner;
 use crate::state::{Command, EndedPairing, NextPairing, State, Step};
 
-/// Each change costs every range an entry, so the changes of a second are made together.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// Then the caller is told who is missing, and asks again.
 const LONGEST_WAIT: Duration = Duration::from_millis(700);
@@ -30,8 +29,7 @@ impl Service {
     pub async fn keep_pairs(&self) -> ControlResult<()> {
         sleep(CHECK_EVERY).await;
         let state = self.replica.state();
-        let is_current = planner::partners(&state) == *state.view.pairing.partners;
-        if is_current || state.format() < FormatVersion::V3 {
+        if state.view.pairing.partners.is_empty() {
             return Ok(());
         }
         self.pair_anew(&state).await
@@ -42,7 +40,7 @@ impl Service {
             |old: &&EndedPairing| holdout(old, None, &self.fences_stored.borrow()).is_none();
         let next = NextPairing {
             after: state.view.pairing.since,
-            partners: planner::partners(state),
+            partners: BTreeMap::new(),
             forget: state
                 .ended_pairings
                 .iter()

@@ -4,7 +4,6 @@ mod balance;
 mod finish_line;
 mod moves;
 mod new_groups;
-mod partners;
 mod ranges;
 mod zones;
 
@@ -17,7 +16,6 @@ use keyfall_types::{FormatVersion, GroupId, NodeId};
 pub use balance::shares;
 pub use finish_line::{finish_line_steps, nodes_ahead, nodes_behind};
 pub use new_groups::more_groups;
-pub use partners::partners;
 pub use ranges::place_range;
 pub use zones::crowds_zones_without;
 

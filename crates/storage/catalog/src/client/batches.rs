@@ -8,22 +8,21 @@ use bytes::Bytes;
 use keyfall_net::{Ask, Queue};
 
 use super::directory::Route;
-use super::partner::Pair;
 use super::reach::{COMMIT, LOOKUP, SCAN};
 use super::{CatalogError, Client};
 use crate::wire::{Commit, Outcome, Read, Submission, Write};
 
 #[derive(Clone)]
 pub enum Item {
-    Lookup(Bytes, Option<Pair>),
+    Lookup(Bytes),
     /// Travels alone, so that lookups never wait for it.
-    Listing(Bytes, Option<Pair>),
+    Listing(Bytes),
     Commit(Commit),
 }
 
 #[derive(Default)]
 pub struct Queues {
-    lookups: Queue<(Bytes, Option<Pair>), Outcome>,
+    lookups: Queue<Bytes, Outcome>,
     commits: Queue<Commit, Outcome>,
 }
 
@@ -43,15 +42,15 @@ impl Client {
         let spread = route.spread();
         let only = |mut outcomes: Vec<Outcome>| Ok(outcomes.pop().unwrap_or(Outcome::Again));
         let queued = match item {
-            Item::Listing(query, pair) => {
-                return only(self.read(route, vec![query], pair, &SCAN).await);
+            Item::Listing(query) => {
+                return only(self.read(route, vec![query], &SCAN).await);
             }
-            Item::Lookup(query, pair) => {
+            Item::Lookup(query) => {
                 let start = || _ = tokio::spawn(self.clone().send_lookups(route.clone()));
                 if let Some(_turn) = lookups.turn().filter(|_| !spread.reads) {
-                    return only(self.read(route, vec![query], pair, &LOOKUP).await);
+                    return only(self.read(route, vec![query], &LOOKUP).await);
                 }
-                lookups.push((query, pair), calls_under_way(spread.reads), start)
+                lookups.push(query, calls_under_way(spread.reads), start)
             }
             Item::Commit(commit) => {
                 let start = || _ = tokio::spawn(self.clone().send_commits(route.clone()));
@@ -66,20 +65,17 @@ impl Client {
     }
 
     async fn send_lookups(self: Arc<Self>, route: Arc<Route>) {
-        while let Some(batch) = route.queues.lookups.take(|(query, _)| query.len()) {
-            // A lone answer is good only if every reader will confirm it.
-            let pairs = batch.iter().map(|((_, pair), _)| *pair);
-            let pair = pairs.reduce(|one, other| one.filter(|_| one == other)).flatten();
+        while let Some(batch) = route.queues.lookups.take(Bytes::len) {
             let (mut queries, mut slots) = (Vec::new(), HashMap::new());
             let mut waiters = Vec::with_capacity(batch.len());
-            for ((query, _), waiter) in batch {
+            for (query, waiter) in batch {
                 let slot = *slots.entry(query).or_insert_with_key(|query: &Bytes| {
                     queries.push(query.clone());
                     queries.len() - 1
                 });
                 waiters.push((slot, waiter));
             }
-            let outcomes = self.read(&route, queries, pair, &LOOKUP).await;
+            let outcomes = self.read(&route, queries, &LOOKUP).await;
             for (slot, waiter) in waiters {
                 if let Some(outcome) = outcomes.get(slot) {
                     let _ = waiter.send(outcome.clone());
@@ -97,16 +93,10 @@ impl Client {
         }
     }
 
-    async fn read(
-        self: &Arc<Self>,
-        route: &Route,
-        queries: Vec<Bytes>,
-        pair: Option<Pair>,
-        ask: &Ask,
-    ) -> Vec<Outcome> {
+    async fn read(self: &Arc<Self>, route: &Route, queries: Vec<Bytes>, ask: &Ask) -> Vec<Outcome> {
         let request =
             Read { target: route.target(), queries, spread: route.spread().reads, pairing: None };
-        self.reach(route, request, pair, ask).await.unwrap_or_default()
+        self.reach(route, request, ask).await.unwrap_or_default()
     }
 
     async fn write(self: &Arc<Self>, route: &Route, commits: Vec<Commit>) -> Vec<Outcome> {
@@ -120,6 +110,6 @@ impl Client {
         route.note_write();
         let may_relay = route.spread().writes;
         let request = Write { target: route.target(), submissions, may_relay };
-        self.reach(route, request, None, &COMMIT).await.unwrap_or_default()
+        self.reach(route, request, &COMMIT).await.unwrap_or_default()
     }
 }

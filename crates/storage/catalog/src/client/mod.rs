@@ -1,12 +1,10 @@
 //! The catalog's client.
 //!
 //! A request looks up its range in the `directory`, joins that range's next shared call in
-//! `batches`, and `reach` takes the call to a replica that can answer it. A leader's lone answer
-//! counts once the gateway's `partner` has confirmed it.
+//! `batches`, and `reach` takes the call to a replica that can answer it.
 
 mod batches;
 mod directory;
-mod partner;
 mod reach;
 mod recheck;
 mod tickets;
@@ -26,14 +24,10 @@ use tokio::time::{sleep, timeout};
 
 use self::batches::Item;
 use self::directory::Directory;
-pub use self::partner::Unconfirmed;
-use self::partner::{Pair, Partner};
 use self::reach::JUDGEMENT;
 use self::tickets::Sequences;
 pub use self::tickets::WriteTicket;
-use crate::wire::{
-    AskPairing, AskProgress, Commit, Judge, Outcome, Progress, Warrant, decode, encode,
-};
+use crate::wire::{AskProgress, Commit, Judge, Outcome, Progress, Warrant, decode, encode};
 
 /// Long enough for any failover. Only a range without a majority takes longer.
 const DEADLINE: Duration = Duration::from_secs(10);
@@ -69,7 +63,6 @@ struct Client {
     member: Member,
     directory: Directory,
     sequences: Arc<Sequences>,
-    partner: Partner,
 }
 
 impl Catalog {
@@ -81,11 +74,8 @@ impl Catalog {
                 (views.borrow().format >= FormatVersion::V2).then(|| asked.open_writes());
             std::future::ready(Progress { above_floor, ..asked.progress() })
         });
-        let views = member.watch();
-        net.handle(move |_, AskPairing| std::future::ready(views.borrow().pairing.since));
         let directory = Directory::new(&member.view().first_ranges);
-        let client =
-            Arc::new(Client { net, member, directory, sequences, partner: Partner::default() });
+        let client = Arc::new(Client { net, member, directory, sequences });
         tokio::spawn(client.clone().learn_all_routes());
         let weak = Arc::downgrade(&client);
         client.net.handle(move |_, call: ListExposed| {
@@ -107,13 +97,8 @@ impl Catalog {
 
     /// Sees every write that finished before this call.
     pub async fn read(&self, query: Query) -> Result<Reply, CatalogError> {
-        let (early, unconfirmed) = self.read_early(query).await?;
-        Ok(unconfirmed.correction().await?.unwrap_or(early))
-    }
-
-    /// A reply that may be old, for work that can go on while it is confirmed.
-    pub async fn read_early(&self, query: Query) -> Result<(Reply, Unconfirmed), CatalogError> {
-        self.0.read_early(query).await
+        let item = if query.is_listing() { Item::Listing } else { Item::Lookup };
+        reply_in(self.0.submit(&query.position(), item(encode(&query))).await?)
     }
 
     /// Applies `command` at most once, however often it has to be sent (rule 9).
@@ -198,15 +183,6 @@ fn first<'a>(unjudged: &'a Unjudged<'_>) -> &'a Position {
 }
 
 impl Client {
-    async fn look(
-        self: &Arc<Self>,
-        query: &Query,
-        pair: Option<Pair>,
-    ) -> Result<Outcome, CatalogError> {
-        let item = if query.is_listing() { Item::Listing } else { Item::Lookup };
-        self.submit(&query.position(), item(encode(query), pair)).await
-    }
-
     async fn submit(
         self: &Arc<Self>,
         position: &Position,
@@ -248,7 +224,7 @@ impl Client {
                 .map(|(_, (key, chunk))| (key.clone(), (*chunk).clone()))
                 .unzip();
             let request = Judge { target: route.target(), chunks, may_relay: false };
-            let verdicts = self.reach(&route, request, None, &JUDGEMENT).await.unwrap_or_default();
+            let verdicts = self.reach(&route, request, &JUDGEMENT).await.unwrap_or_default();
             let has_moved = !verdicts.is_empty();
             let judged: Vec<_> =
                 keys.into_iter().zip(verdicts).filter_map(|(key, v)| Some((key, v?))).collect();

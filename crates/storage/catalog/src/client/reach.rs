@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_net::{Ask, Lane, Miss, Request};
-use keyfall_types::{NodeId, Revision};
+use keyfall_types::NodeId;
 use tokio::time::Instant;
 
 use super::Client;
 use super::directory::Route;
-use super::partner::Pair;
 use crate::wire::{Declined, Judge, Outcome, RangeReply, Read, Write};
 
 /// Another replica needs the leader too, so a hedge is only for finding a new one.
@@ -57,8 +56,6 @@ pub trait RangeCall: Request<Reply = RangeReply<Self::Answer>> + Clone + Sync {
 
     /// The leader does not answer this node, though it may answer its followers.
     fn go_around_leader(&mut self) {}
-
-    fn allow_lone_answer(&mut self, _pairing: Revision) {}
 }
 
 impl RangeCall for Read {
@@ -72,10 +69,6 @@ impl RangeCall for Read {
     /// replica must first be sent new entries.
     fn starts_here(&self, route: &Route) -> bool {
         route.is_quiet() && route.voters().len() <= 3
-    }
-
-    fn allow_lone_answer(&mut self, pairing: Revision) {
-        self.pairing = Some(pairing);
     }
 }
 
@@ -124,7 +117,6 @@ impl Client {
         self: &Arc<Self>,
         route: &Route,
         request: R,
-        pair: Option<Pair>,
         ask: &Ask,
     ) -> Option<R::Answer> {
         let (began, turn) = (Instant::now(), rand::random::<u16>().into());
@@ -138,9 +130,6 @@ impl Client {
             let mut request = request.clone();
             if route.likely_leader().is_some_and(|leader| self.net.is_silent(leader)) {
                 request.go_around_leader();
-            }
-            if let Some(pair) = pair.filter(|pair| pair.vouches_for(node)) {
-                request.allow_lone_answer(pair.pairing);
             }
             async move {
                 if route.is_retired() {

@@ -248,3 +248,23 @@ fn a_damaged_mark_that_was_forgotten_stays_gone_after_a_power_cut() {
         open_on(&disk.power_loss(seed));
     }
 }
+
+#[tokio::test]
+async fn rule_13_a_log_with_permits_replays_as_it_was_first_applied() {
+    let (home, replica) = found(&Arc::default());
+    let (incarnation, pairing) = (Incarnation::FIRST, Default::default());
+    let permit = crate::machine::Permit { leader: ME, incarnation, term: 2, pairing };
+    // The commits are all of term 1, so they apply only while no permit of term 2 stands.
+    for (epoch, (term, ordered_in, permit), shown) in
+        [(1, (2, 2, Some(permit)), None), (2, (3, 2, None), None), (3, (3, 3, None), Some(3))]
+    {
+        let command = RangeOrder::Permit((ordered_in, permit)).encode().into();
+        replica
+            .apply(vec![Entry { index: epoch, term, command }], replica.applied())
+            .await
+            .unwrap();
+        install(&replica, bucket(1), epoch).await;
+        assert_eq!(epoch_in(&replica.reader().unwrap(), bucket(1)).await, shown);
+    }
+    home.close().await;
+}

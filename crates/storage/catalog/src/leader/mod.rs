@@ -29,7 +29,7 @@ use tokio::sync::Semaphore;
 pub use self::balance::leader_load;
 pub use self::garbage::{higher_floors, judge};
 pub use self::merging::{absorb, may_merge};
-pub use self::permit::{DEPOSAL_TIMEOUT, HeldPermit};
+pub use self::permit::DEPOSAL_TIMEOUT;
 use self::reports::Reports;
 pub use self::witnesses::find_lacking;
 use crate::server::{Hosted, Server};
@@ -105,7 +105,7 @@ async fn report_waiting_replicas(server: &Server) {
 pub async fn lead(server: &Server, hosted: &Hosted) -> Infallible {
     hosted.meter.reset();
     let duties = [
-        permit::keep(server, hosted).boxed(),
+        permit::end_any(server, hosted).boxed(),
         shaping::keep_in_shape(server, hosted).boxed(),
         merging::merge_when_small(server, hosted).boxed(),
         exposed::forget_outdated(server, hosted).boxed(),

@@ -1,4 +1,5 @@
-//! A leader's permit to answer reads without asking its followers (rule 13).
+//! A leader's permit to answer reads without asking its followers (rule 13). This release takes none,
+//! but logs of format 3 have them, and so do the leaders that an upgrade has not reached.
 //!
 //! Its holder may go on answering after it has been replaced. So the range stands still in every later
 //! term, until that term's leader has made sure that nobody listens, and replaces the permit.
@@ -30,12 +31,5 @@ impl Shape {
             RangeOrder::Permit((ordered_in, _)) => *ordered_in == term,
             _ => self.foreign_permit(term).is_none(),
         }
-    }
-}
-
-impl RangeOrder {
-    /// Whether another range may take writes to these rows before this leader knows of the commit.
-    pub fn gives_rows_away(&self) -> bool {
-        matches!(self, Self::Split(_) | Self::Freeze(_))
     }
 }

@@ -165,7 +165,7 @@ async fn rebuild(server: &Server, order: RebuildReplica) -> Result<(), Declined>
 
 async fn read(server: &Server, hosted: &Hosted, call: Read) -> Result<Vec<Outcome>, Declined> {
     let queries: Vec<Option<Query>> = call.queries.iter().map(|query| decode(query).ok()).collect();
-    let reader = hosted.current_in(call.pairing).await?;
+    let reader = hosted.current().await?;
     if let Some(Some(first)) = queries.first() {
         let share = if call.spread { reader.shape().descriptor.voters.len() } else { 1 };
         hosted.meter.note_reads(queries.len() * share, || Some(first.position()));
@@ -251,6 +251,11 @@ async fn commit(
     let (spare, member) = (call.may_relay.then(|| call.submissions.clone()), &server.member);
     let (retention_now, steady) = (member.retention_clock(), member.steady_clock());
     let stamp = Stamp { now: Timestamp::now(), retention_now, steady };
+    // With no reading on either side, wall clocks alone would begin and end a retention.
+    let lacks_clock = steady.is_none() && call.submissions.iter().any(|one| one.steady.is_none());
+    if lacks_clock && member.view().format >= FormatVersion::V2 {
+        return Err(RaftError::Busy.into());
+    }
     let kept = keep_warranted(&member.view(), &mut call.submissions);
     // A follower tries too, which makes it check on its leader.
     match (hosted.commit(&RangeOrder::of(call.submissions, stamp)).await, spare) {

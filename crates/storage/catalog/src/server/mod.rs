@@ -22,10 +22,10 @@ use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_raft::{
     Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError, ReplicaId, Status,
 };
-use keyfall_types::{Incarnation, RangeId, Revision};
+use keyfall_types::{Incarnation, RangeId};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
@@ -33,14 +33,14 @@ use tokio_util::task::TaskTracker;
 use self::load::Meter;
 pub use self::space::can_take_entries;
 use crate::disk::{self, Database, LocalReplicas, Reader, Replica};
-use crate::leader::{self, HeldPermit, Leaders};
+use crate::leader::{self, Leaders};
 use crate::machine::RangeOrder;
 use crate::store::{Moving, RowsIn};
 use crate::wire::{Declined, Outcome, Submission, decode};
 
 /// In the data directory. It has a folder for each incarnation.
 const FOLDER: &str = "catalog";
-/// How long a call waits for a new leader to replace its predecessor's permit.
+/// How long a call waits for a new leader to end its predecessor's permit.
 const SUCCESSION_WAIT: Duration = Duration::from_secs(1);
 
 /// The server side of the catalog on one storage node.
@@ -69,7 +69,7 @@ pub struct Hosted {
     pub meter: Meter,
     /// Held from the choice of new voters until they have been proposed.
     pub changing_voters: tokio::sync::Mutex<()>,
-    pub permit: HeldPermit,
+    pub permit_ended: watch::Sender<()>,
     relayed: Queue<Submission, Vec<Outcome>>,
 }
 
@@ -171,6 +171,12 @@ impl Ranges {
         self.server.hosted.read().len()
     }
 
+    /// Lets a test log what only another release would.
+    #[cfg(feature = "memory-rows")]
+    pub async fn propose(&self, range: RangeId, order: &RangeOrder) -> Result<(), Declined> {
+        self.server.hosted(range).ok_or(Declined::NoReplica)?.propose(order).await.map(drop)
+    }
+
     /// Hands over this node's leaderships and syncs. Only then may a clean stop be recorded.
     pub async fn stop(&self) {
         self.server.stopping.cancel();
@@ -252,15 +258,7 @@ impl Hosted {
 
     /// The range's state, with everything that was committed before this call.
     pub async fn current(&self) -> Result<Reader, Declined> {
-        self.current_in(None).await
-    }
-
-    /// The same, provided that a gateway and its partner are still in `pairing` (rule 13).
-    async fn current_in(&self, pairing: Option<Revision>) -> Result<Reader, Declined> {
-        match self.permit.get().filter(|permit| Some(permit.pairing) == pairing) {
-            Some(permit) if self.group.unconfirmed_barrier().await.ok() == Some(permit.term) => {}
-            _ => self.group.read_barrier().await?,
-        }
+        self.group.read_barrier().await?;
         self.await_succession().await;
         let reader = self.replica.reader().filter(|reader| !reader.shape().is_frozen());
         let reader = reader.ok_or(Declined::NoReplica)?;
@@ -279,7 +277,8 @@ impl Hosted {
             foreign.is_none() || !self.group.is_leader()
         };
         if !is_due() {
-            _ = timeout(SUCCESSION_WAIT, self.permit.watch().wait_for(|_| is_due())).await;
+            _ = timeout(SUCCESSION_WAIT, self.permit_ended.subscribe().wait_for(|()| is_due()))
+                .await;
         }
     }
 
@@ -289,12 +288,10 @@ impl Hosted {
 
     pub async fn commit(&self, order: &RangeOrder) -> Result<Vec<Outcome>, Declined> {
         self.await_succession().await;
-        let _ordering =
-            if order.gives_rows_away() { Some(self.permit.suspend().await) } else { None };
         self.propose(order).await
     }
 
-    /// Only a permit goes to the log this way, and not through [`Self::commit`].
+    /// Only a permit's end goes to the log this way, and not through [`Self::commit`].
     pub async fn propose(&self, order: &RangeOrder) -> Result<Vec<Outcome>, Declined> {
         let reply = self.group.propose(order.encode().into()).await?;
         let outcomes: Option<_> = decode(&reply).map_err(io::Error::other)?;

@@ -53,8 +53,8 @@ fn tend_group(server: Arc<Server>, replica: Replica, group: Group) -> BoxFuture<
 }
 
 async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group) {
-    let (meter, changing_voters, permit, relayed) = Default::default();
-    let hosted = Arc::new(Hosted { replica, group, meter, changing_voters, permit, relayed });
+    let (meter, changing_voters, permit_ended, relayed) = Default::default();
+    let hosted = Arc::new(Hosted { replica, group, meter, changing_voters, permit_ended, relayed });
     server.hosted.write().insert(hosted.replica.id(), hosted.clone());
     let removed = tokio::select! {
         biased;

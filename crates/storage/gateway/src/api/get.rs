@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use http::{HeaderMap, HeaderValue};
-use keyfall_objects::{Found, Object, Part, Query, Refusal, Selected, Selection, Wanted};
+use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use parking_lot::Mutex;
 use s3s::dto::{
@@ -18,7 +18,7 @@ use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use super::amend::Amendment;
 use super::conditions::{self, ReadConditions, Verdict};
 use super::convert::{self, set, text_header, with_checksum, with_headers};
-use super::{Caller, Reply, attributes, lock, object_in};
+use super::{Caller, Reply, attributes, lock};
 use crate::config::MAX_OBJECT_BYTES;
 use crate::error::refused;
 use crate::{checksum, data};
@@ -48,20 +48,12 @@ impl Caller {
         request: S3Request<GetObjectInput>,
     ) -> Reply<GetObjectOutput> {
         let read = read_of!(self, request);
-        let version = convert::parse_version(read.version.as_deref())?;
-        let query = Query::Version {
-            name: read.name.clone(),
-            version,
-            bytes: Wanted::Chunks(read.selection),
-        };
-        let (this, read, asked) = (&self, &read, &request.headers);
-        let fetch = |answer| async move {
-            let found = object_in(answer, version.is_some())?;
-            let (headers, selected) = this.describe(read, found, asked, Wanted::Chunks).await?;
-            let memory = this.buffers(data::download_bytes(&selected)).await?;
-            Ok((headers, data::download(&this.backend, read.name.clone(), selected, memory).await?))
-        };
-        let (headers, bytes) = self.backend.read_then(query, fetch).await?;
+        let (name, version) = (read.name.clone(), read.version.as_deref());
+        let found = self.find(name, version, Wanted::Chunks(read.selection)).await?;
+        let (headers, selected) =
+            self.describe(&read, found, &request.headers, Wanted::Chunks).await?;
+        let memory = self.buffers(data::download_bytes(&selected)).await?;
+        let bytes = data::download(&self.backend, read.name, selected, memory).await?;
         let body = Some(StreamingBlob::wrap(ResponseBody(Mutex::new(bytes))));
         Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, headers))
     }

@@ -98,25 +98,6 @@ impl Backend {
         answer_of(uncontained(pin!(self.catalog.read(query))).await)
     }
 
-    /// Runs `act`, which must change nothing, on the answer while that is still being confirmed, and
-    /// again if it was old.
-    pub async fn read_then<T: TryFrom<Answer>, U, F: Future<Output = S3Result<U>>>(
-        &self,
-        query: Query,
-        act: impl Fn(Result<T, Failure>) -> F,
-    ) -> S3Result<U> {
-        let (early, unconfirmed) = match uncontained(pin!(self.catalog.read_early(query))).await {
-            Ok(read) => read,
-            Err(error) => return act(answer_of(Err(error))).await,
-        };
-        let outcome = act(answer_of(Ok(early))).await;
-        let Some(correction) = uncontained(pin!(unconfirmed.correction())).await.transpose() else {
-            return outcome;
-        };
-        drop(outcome);
-        act(answer_of(correction)).await
-    }
-
     async fn write<T: TryFrom<Answer>>(&self, command: Command) -> Result<T, Failure> {
         answer_of(uncontained(pin!(self.catalog.write(command))).await)
     }

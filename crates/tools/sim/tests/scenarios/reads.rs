@@ -1,4 +1,4 @@
-//! A leader that answers alone goes on doing so after it has been replaced (rule 13).
+//! Reads through a gateway that holds no replica, while the range loses its leader.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,22 +10,19 @@ use keyfall_sim::world::State;
 use keyfall_types::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::scene::{Scene, eventually, name};
+use crate::scene::{Scene, name};
 
 const FAILOVER: Duration = Duration::from_secs(2);
 
 struct Roles {
     scene: Scene,
     object: ObjectName,
+    voters: Vec<NodeId>,
     leader: Arc<Node>,
     /// It has no replica of the range, so it hears of no election.
     reader: Arc<Node>,
-    partner: Arc<Node>,
+    bystander: Arc<Node>,
     writer: Arc<Node>,
-}
-
-fn calls(node: &Node, method: &str) -> u64 {
-    node.process().unwrap().1.calls_sent().get(method).copied().unwrap_or(0)
 }
 
 impl Roles {
@@ -34,8 +31,6 @@ impl Roles {
         shape.settings.lease = Duration::from_secs(5);
         let scene = Scene::shaped(shape).await;
         scene.put_off_evictions().await;
-        let pairing = || scene.cluster.control.view().pairing.partners.clone();
-        eventually("the pairs", || pairing().len() == scene.nodes.len()).await;
         let object = name(PLAIN_BUCKET, "object");
         scene.put(&object).await;
         let led = |node: &Arc<Node>| {
@@ -45,12 +40,12 @@ impl Roles {
             Some((node.clone(), range.voters))
         };
         let (leader, voters) = scene.nodes.iter().find_map(led).unwrap();
-        let is_free =
-            |pair: &(NodeId, NodeId)| !voters.contains(&pair.0) && !voters.contains(&pair.1);
-        let (reader, partner) = (*pairing()).clone().into_iter().find(is_free).unwrap();
+        let mut free = scene.nodes.iter().map(|node| node.id).filter(|id| !voters.contains(id));
+        let (reader, bystander) = (free.next().unwrap(), free.next().unwrap());
         let writer = *voters.iter().find(|voter| **voter != leader.id).unwrap();
-        let [reader, partner, writer] = [reader, partner, writer].map(|id| scene.cluster.node(id));
-        let roles = Self { scene, object, leader, reader, partner, writer };
+        let [reader, bystander, writer] =
+            [reader, bystander, writer].map(|id| scene.cluster.node(id));
+        let roles = Self { scene, object, voters, leader, reader, bystander, writer };
         roles.read().await;
         roles
     }
@@ -86,62 +81,26 @@ impl Roles {
 }
 
 #[test]
-fn a_pair_read_asks_no_follower() {
+fn a_reader_that_hears_only_from_the_replaced_leader_and_not_from_control_gets_no_old_answer() {
     simulate(async {
         let roles = Roles::cast().await;
-        let counts =
-            || [calls(&roles.leader, "raft.batch.v1"), calls(&roles.reader, "catalog.pairing")];
-        let before = counts();
-        for _ in 0..50 {
-            roles.read().await;
-        }
-        let [raft, partner] = [0, 1].map(|kind| counts()[kind] - before[kind]);
-        assert!(raft < 25 && partner == 50, "{raft} calls of Raft, and {partner} to the partner");
-    });
-}
-
-#[test]
-fn rule_13_either_node_of_a_pair_knows_that_the_leader_was_replaced() {
-    simulate(async {
-        for reader_is_told in [false, true] {
-            let roles = Roles::cast().await;
-            let untold = if reader_is_told { &roles.partner } else { &roles.reader };
-            roles.cut(untold, &roles.scene.cluster.key_nodes());
-            roles.hide_leader();
-            assert!(timeout(FAILOVER, roles.write()).await.unwrap());
-            roles.read().await;
-        }
-    });
-}
-
-#[test]
-fn rule_13_a_range_stands_still_while_a_whole_pair_may_believe_its_last_leader() {
-    simulate(async {
-        let roles = Roles::cast().await;
-        for node in [&roles.reader, &roles.partner] {
-            roles.cut(node, &roles.scene.cluster.key_nodes());
-        }
+        roles.cut(&roles.reader, &roles.scene.cluster.key_nodes());
         roles.hide_leader();
-        let is_written = timeout(FAILOVER, roles.write()).await.is_ok();
-        roles.read().await;
-        assert!(!is_written);
-        roles.scene.cluster.network.heal();
-        assert!(roles.write().await);
+        assert!(timeout(FAILOVER, roles.write()).await.unwrap());
         roles.read().await;
     });
 }
 
 #[test]
-fn a_pair_that_is_lost_with_the_leader_holds_up_the_range_until_one_of_them_starts() {
+fn a_range_serves_though_its_leader_and_every_node_without_a_replica_are_lost() {
     simulate(async {
         let roles = Roles::cast().await;
         let cluster = &roles.scene.cluster;
-        for node in [&roles.leader, &roles.reader, &roles.partner] {
+        for node in roles.scene.nodes.iter().filter(|node| !roles.voters.contains(&node.id)) {
             node.crash(cluster, Crash::Kill);
         }
-        assert!(!roles.write().await);
-        roles.partner.start(cluster);
-        assert!(roles.write().await);
+        roles.leader.crash(cluster, Crash::Kill);
+        assert!(timeout(FAILOVER, roles.write()).await.unwrap());
     });
 }
 
@@ -150,13 +109,13 @@ fn a_leader_and_any_one_other_node_may_freeze() {
     simulate(async {
         let roles = Roles::cast().await;
         let began = Instant::now();
-        [&roles.leader, &roles.partner].iter().for_each(|node| node.freeze(State::Paused));
+        [&roles.leader, &roles.bystander].iter().for_each(|node| node.freeze(State::Paused));
         roles.read().await;
         assert!(roles.write().await);
         println!("served after {:?}", began.elapsed());
         assert!(began.elapsed() < FAILOVER);
         sleep(Duration::from_secs(10)).await;
-        [&roles.leader, &roles.partner].iter().for_each(|node| node.thaw());
+        [&roles.leader, &roles.bystander].iter().for_each(|node| node.thaw());
         roles.read().await;
     });
 }
