@@ -1,13 +1,15 @@
 //! Moves a snapshot from a leader's machine to a follower's, in bounded memory.
 //!
 //! The follower spools it to a nameless file, so its machine starts to install only what has
-//! arrived in full, and a crash leaves nothing behind.
+//! arrived in full, and a crash leaves nothing behind. The file's blocks outlast it, so it is sealed
+//! under a key that is only ever in memory.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::{Access, Disk, File, Queue};
@@ -17,7 +19,6 @@ use tokio::time::Instant;
 use super::Replica;
 use crate::core::liveness::PROBE_TIMEOUT_TICKS;
 use crate::engine::{Network, Snapshot, Vote};
-use crate::wal::crc;
 use crate::wire::{Answer, Message, Refusal, Reply};
 use crate::{Applied, GroupKey, ReplicaId, SnapshotStream};
 
@@ -81,6 +82,7 @@ pub struct Spool {
     pieces: u64,
     disk: Arc<dyn Disk>,
     file: Arc<dyn File>,
+    key: Arc<LessSafeKey>,
     parts: Vec<Part>,
     touched: Instant,
 }
@@ -89,7 +91,11 @@ pub struct Spool {
 struct Part {
     offset: u64,
     bytes: usize,
-    checksum: [u8; 4],
+}
+
+/// A write that fails ends the transfer, so no offset is used twice.
+fn nonce(offset: u64) -> Nonce {
+    Nonce::assume_unique_for_key(std::array::from_fn(|at| (u128::from(offset) >> (8 * at)) as u8))
 }
 
 impl Spool {
@@ -102,18 +108,22 @@ impl Spool {
             same_disk.remove(&name).map(|()| file)
         });
         let (file, touched) = (file.await?, Instant::now());
-        Ok(Self { transfer, pieces: 0, disk, file, parts: Vec::new(), touched })
+        let key = UnboundKey::new(&AES_256_GCM, &rand::random::<[u8; 32]>());
+        let key = Arc::new(LessSafeKey::new(key.map_err(io::Error::other)?));
+        Ok(Self { transfer, pieces: 0, disk, file, key, parts: Vec::new(), touched })
     }
 
     async fn append(&mut self, pieces: Vec<Bytes>) -> io::Result<()> {
         if pieces.iter().any(|piece| piece.len() > MAX_PIECE_BYTES) {
             return Err(io::Error::other("a snapshot piece is larger than 4 MiB"));
         }
-        let (file, count) = (self.file.clone(), pieces.len() as u64);
+        let (file, key, count) = (self.file.clone(), self.key.clone(), pieces.len() as u64);
         let offset = self.parts.last().map_or(0, |last| last.offset + last.bytes as u64);
         let part = self.disk.run(Queue::Writes, move || {
-            let bytes = postcard::to_stdvec(&pieces).map_err(io::Error::other)?;
-            let part = Part { offset, bytes: bytes.len(), checksum: crc(&bytes) };
+            let mut bytes = postcard::to_stdvec(&pieces).map_err(io::Error::other)?;
+            key.seal_in_place_append_tag(nonce(offset), Aad::empty(), &mut bytes)
+                .map_err(io::Error::other)?;
+            let part = Part { offset, bytes: bytes.len() };
             file.write_at(&bytes, offset).map(|()| part)
         });
         self.parts.push(part.await?);
@@ -123,16 +133,16 @@ impl Spool {
     }
 
     fn into_stream(self) -> SnapshotStream {
-        let Self { disk, file, parts, .. } = self;
+        let Self { disk, file, key, parts, .. } = self;
         let parts = stream::iter(parts).then(move |part| {
-            let file = file.clone();
+            let (file, key) = (file.clone(), key.clone());
             disk.run(Queue::Reads, move || {
                 let mut bytes = vec![0; part.bytes];
                 file.read_at(&mut bytes, part.offset)?;
-                if crc(&bytes) != part.checksum {
-                    return Err(io::Error::other("a spooled snapshot changed on the disk"));
-                }
-                postcard::from_bytes::<Vec<Bytes>>(&bytes).map_err(io::Error::other)
+                let opened = key.open_in_place(nonce(part.offset), Aad::empty(), &mut bytes);
+                let opened = opened
+                    .map_err(|_| io::Error::other("a spooled snapshot changed on the disk"))?;
+                postcard::from_bytes::<Vec<Bytes>>(opened).map_err(io::Error::other)
             })
         });
         parts.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten().boxed()
@@ -177,5 +187,39 @@ impl Replica {
         if let Ok(mut incoming) = self.incoming_snapshot.try_lock() {
             incoming.take_if(|spool| spool.touched.elapsed() > ABANDONED_AFTER);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_disk::MemoryDisk;
+
+    use super::*;
+
+    const NAME: &[u8] = b"the name of an object";
+
+    async fn spooled() -> Spool {
+        let disk = Arc::new(MemoryDisk::new(1 << 20));
+        let mut spool = Spool::create(disk, GroupKey(1), 7).await.unwrap();
+        for _ in 0..2 {
+            spool.append(vec![NAME.into()]).await.unwrap();
+        }
+        spool
+    }
+
+    #[tokio::test]
+    async fn a_spooled_snapshot_cannot_be_read_from_the_disk() {
+        let spool = spooled().await;
+        let mut stored = vec![0; spool.parts.iter().map(|part| part.bytes).sum()];
+        spool.file.read_at(&mut stored, 0).unwrap();
+        assert!(!stored.windows(NAME.len()).any(|bytes| bytes == NAME));
+        assert_eq!(spool.into_stream().try_collect::<Vec<_>>().await.unwrap(), [NAME, NAME]);
+    }
+
+    #[tokio::test]
+    async fn a_spooled_snapshot_that_has_changed_is_refused() {
+        let spool = spooled().await;
+        spool.file.write_at(&[0; 16], 2).unwrap();
+        assert!(spool.into_stream().try_collect::<Vec<_>>().await.is_err());
     }
 }

@@ -22,7 +22,6 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
 use self::files::Files;
-pub use self::files::crc;
 pub use self::record::{Change, GroupLog};
 use self::record::{CleanStop, CompleteLogs, Floors, Record};
 use crate::engine::{LogEntry, LogId};
