@@ -114,7 +114,9 @@ paths:
               properties:
                 versions: { $ref: "#/components/schemas/Versions", description: Empty for every revoked version }
                 when:
-                  description: A time schedules it, and `never` cancels an earlier order
+                  description: >-
+                    A time schedules it, and `never` cancels an earlier order. Send a `Date` header
+                    with a time, or the wait is longer by all the time for which control has been down
                   default: now
                   anyOf: [{ enum: [now, never] }, { $ref: "#/components/schemas/Time" }]
       responses: { "200": { $ref: "#/components/responses/Keys" }, default: { $ref: "#/components/responses/Error" } }

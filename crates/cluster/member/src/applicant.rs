@@ -15,7 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::known_keys::KeyMemory;
 use crate::leader::LeaderFinder;
-use crate::mark_file::{FirstNonce, MarkFile, read_disk_mark};
+use crate::mark_file::{FirstNonce, MarkFile, read_disk_mark, read_steady_clock};
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::voters::{Addresses, KnownVoters};
 
@@ -178,8 +178,22 @@ impl Applicant {
         let identity = self.finder.net().identity().map(|identity| identity.sign(REGISTERS));
         let host = self.finder.net().identity().and_then(|identity| identity.host());
         let token = TokenUse { join_by: None, host };
-        let mut request =
-            Register { nonce, name, kind, address, zone, disk, reads, follows, identity, token };
+        let folder = self.config.disk.clone();
+        let steady =
+            self.config.disk.run(Queue::Reads, move || read_steady_clock(&*folder)).await?;
+        let mut request = Register {
+            nonce,
+            name,
+            kind,
+            address,
+            zone,
+            disk,
+            reads,
+            follows,
+            identity,
+            token,
+            steady,
+        };
         loop {
             match self.finder.call(request.clone(), CALL_PATIENCE).await {
                 Ok(registered) => return Ok(registered),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use keyfall_disk::{Access, Disk, File, Format, FormatError, Queue};
 use keyfall_proto::lease::DiskMark;
-use keyfall_types::DiskCounter;
+use keyfall_types::{DiskCounter, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -16,27 +16,40 @@ const FILE_NAME: &str = "member";
 const SLOT_BYTES: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
-struct Slot(DiskMark);
+struct Slot(
+    DiskMark,
+    /// The steady clock at the last renewal.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    Option<Timestamp>,
+);
 
 impl Format for Slot {
     const MAGIC: [u8; 4] = *b"KFMB";
     const VERSION: u16 = 1;
 }
 
-fn encode_slot(mark: DiskMark) -> Vec<u8> {
-    let mut bytes = Slot(mark).encode();
+fn encode_slot(mark: DiskMark, steady: Option<Timestamp>) -> Vec<u8> {
+    let mut bytes = Slot(mark, steady).encode();
     bytes.insert(0, u8::try_from(bytes.len()).expect("a mark takes a few dozen bytes"));
     bytes.resize(SLOT_BYTES, 0);
     bytes
 }
 
-fn decode_slot(bytes: &[u8]) -> Result<DiskMark, FormatError> {
+fn decode_slot(bytes: &[u8]) -> Result<Slot, FormatError> {
     let body = bytes.split_first().and_then(|(length, rest)| rest.get(..usize::from(*length)));
-    Slot::decode(body.ok_or(FormatError::Damaged)?).map(|slot| slot.0)
+    Slot::decode(body.ok_or(FormatError::Damaged)?)
 }
 
 /// The newest sound mark in a data directory. A disk without one counts as empty.
 pub fn read_disk_mark(disk: &dyn Disk) -> io::Result<Option<DiskMark>> {
+    Ok(newest_slot(disk)?.map(|slot| slot.0))
+}
+
+pub(crate) fn read_steady_clock(disk: &dyn Disk) -> io::Result<Option<Timestamp>> {
+    Ok(newest_slot(disk)?.and_then(|slot| slot.1))
+}
+
+fn newest_slot(disk: &dyn Disk) -> io::Result<Option<Slot>> {
     let mut marks = Vec::new();
     for slot in disk.read_file(FILE_NAME)?.unwrap_or_default().chunks(SLOT_BYTES) {
         match decode_slot(slot) {
@@ -45,7 +58,7 @@ pub fn read_disk_mark(disk: &dyn Disk) -> io::Result<Option<DiskMark>> {
             Err(error) => return Err(error.into()),
         }
     }
-    Ok(marks.into_iter().max_by_key(|mark| mark.counter))
+    Ok(marks.into_iter().max_by_key(|slot| slot.0.counter))
 }
 
 /// The nonce under which an empty disk registers, kept until the disk has its mark. A start that
@@ -86,6 +99,7 @@ pub(crate) struct MarkFile {
 struct Slots {
     file: Arc<dyn File>,
     mark: DiskMark,
+    steady: Option<Timestamp>,
 }
 
 impl MarkFile {
@@ -101,19 +115,25 @@ impl MarkFile {
         mark.counter.0 += kept.map_or(0, |found| (found.counter.0 ^ mark.counter.0) % 2);
         let folder = disk.clone();
         let open = move || {
+            let steady = read_steady_clock(&*folder)?;
             if kept.is_none() {
-                folder.replace_file(FILE_NAME, &encode_slot(mark).repeat(2))?;
+                folder.replace_file(FILE_NAME, &encode_slot(mark, steady).repeat(2))?;
             }
-            folder.open(FILE_NAME, Access::Cached)
+            folder.open(FILE_NAME, Access::Cached).map(|file| Slots { file, mark, steady })
         };
-        let file = disk.run(Queue::Writes, open).await?;
-        Ok(Self { disk: disk.clone(), slots: Arc::new(Mutex::new(Slots { file, mark })) })
+        let slots = disk.run(Queue::Writes, open).await?;
+        Ok(Self { disk: disk.clone(), slots: Arc::new(Mutex::new(slots)) })
     }
 
-    /// Syncs the next counter, and returns it.
-    pub async fn advance(&self) -> io::Result<DiskCounter> {
+    /// Syncs the next counter, and returns it. With no `steady`, the last reading stays.
+    pub async fn advance(&self, steady: Option<Timestamp>) -> io::Result<DiskCounter> {
         let slots = self.slots.clone();
-        self.disk.run(Queue::Writes, move || slots.lock().advance()).await
+        let advance = move || {
+            let mut slots = slots.lock();
+            slots.steady = steady.or(slots.steady);
+            slots.advance()
+        };
+        self.disk.run(Queue::Writes, advance).await
     }
 
     /// Writes both slots, so that damage to one cannot bring the trust back.
@@ -127,7 +147,8 @@ impl MarkFile {
 impl Slots {
     fn advance(&mut self) -> io::Result<DiskCounter> {
         let mark = DiskMark { counter: self.mark.counter.next(), ..self.mark };
-        self.file.write_at(&encode_slot(mark), mark.counter.0 % 2 * SLOT_BYTES as u64)?;
+        self.file
+            .write_at(&encode_slot(mark, self.steady), mark.counter.0 % 2 * SLOT_BYTES as u64)?;
         self.file.sync()?;
         self.mark = mark;
         Ok(mark.counter)
@@ -160,7 +181,7 @@ mod tests {
     async fn a_counter_outlasts_a_power_cut_and_a_torn_write_leaves_the_one_before() {
         let (disk, file) = marked_disk().await;
         for _ in 0..3 {
-            file.advance().await.unwrap();
+            file.advance(None).await.unwrap();
         }
         let disk = disk.synced_image();
         assert_eq!(read_disk_mark(&disk).unwrap().unwrap().counter, DiskCounter(3));

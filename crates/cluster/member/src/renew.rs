@@ -140,7 +140,9 @@ impl Shared {
 
     pub async fn advance_counter(&self) -> io::Result<DiskCounter> {
         let mark = self.mark.as_ref().expect("only a fake member has no disk");
-        let counter = mark.advance().await;
+        let may_store = self.view.load().format >= FormatVersion::V4;
+        let steady = self.steady_clock.lock().last_reading().filter(|_| may_store);
+        let counter = mark.advance(steady).await;
         let cause = counter.as_ref().err().map(|e| format!("cannot sync the file `member`: {e}"));
         self.report_trouble(Work::Lease, cause);
         counter

@@ -12,6 +12,11 @@ impl SteadyClock {
         self.0.map(|(reading, at)| reading.plus(at.elapsed()))
     }
 
+    /// What it was last told, without the time since.
+    pub fn last_reading(&self) -> Option<Timestamp> {
+        self.0.map(|(reading, _)| reading)
+    }
+
     /// A reading is a little old when it arrives, so only one that is ahead is news.
     pub fn raise_to(&mut self, reading: Timestamp) {
         if Some(reading) > self.now() {

@@ -52,6 +52,9 @@ pub struct Register {
     pub identity: Option<Signature>,
     #[serde(default, with = "keyfall_types::since_v3")]
     pub token: TokenUse,
+    /// The last reading of the steady clock that the disk has, for a control that was restored.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub steady: Option<Timestamp>,
 }
 
 /// Which host starts with the identity from which join token.

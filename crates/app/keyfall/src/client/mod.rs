@@ -145,6 +145,7 @@ impl Api {
             .uri(format!("/v1{path}"))
             .header(header::AUTHORIZATION, &self.authorization)
             .header(header::CONTENT_TYPE, "application/json")
+            .header(header::DATE, httpdate::fmt_http_date(std::time::SystemTime::now()))
             .header(IDEMPOTENCY_HEADER, rand::random::<u64>())
             .body(body)?;
         self.send(&request, Instant::now() + RETRY_FOR).await

@@ -5,12 +5,14 @@ use std::time::Duration;
 use anyhow::Result;
 use keyfall_admin::bodies::{Destroy, Done, Revoke, Rotate, Schedule, When};
 use keyfall_proto::operator::{KeyChange, KeyInfo, Phase, quoted};
+use keyfall_proto::view::KeyState;
 use keyfall_types::{KeyVersion, Timestamp};
 
 use super::blockers::not_safe_yet;
 use super::progress::{self, ProgressDisplay};
 use super::{Session, TenantsArg, keys, patiently, tenant_name, versions};
 use crate::client::{Api, tenant_path};
+use crate::exit;
 use crate::output::{self, Output};
 
 #[derive(clap::Subcommand)]
@@ -141,35 +143,67 @@ async fn destroy(api: &Api, args: DestroyArgs, session: &Session) -> Result<()> 
     let DestroyArgs { tenant, wait, .. } = &args;
     let at = args.at.or(args.after.map(|delay| Timestamp::now().plus(delay)));
     let when = if args.cancel { When::Never } else { at.map_or(When::Now, When::At) };
-    let order = Destroy { versions: args.versions.iter().copied().map(KeyVersion).collect(), when };
-    if !args.cancel && !args.yes {
-        keys(api, tenant).await?;
+    let mut order =
+        Destroy { versions: args.versions.iter().copied().map(KeyVersion).collect(), when };
+    if !args.cancel {
+        // The order names its versions, so that it takes none that is revoked later.
+        let listed = keys(api, tenant).await?;
+        if order.versions.is_empty() {
+            let revoked = listed.iter().filter(|key| key.state == KeyState::Revoked);
+            order.versions = revoked.map(|key| key.version).collect();
+        }
         let what = if order.versions.is_empty() {
             "the revoked key versions".into()
         } else {
             versions(&order.versions)
         };
         output::confirm(
-            false,
+            args.yes,
             &format!("This destroys {what} of {tenant}, once no data needs them."),
         )?;
     }
     let path = tenant_path(tenant, "/destroy");
     let mut result = api.post::<Vec<KeyInfo>>(&path, &order).await;
-    let mut progress = ProgressDisplay::new();
-    // Each refusal is audited, so the wait is spent asking for the status instead.
-    while *wait && not_safe_yet(&result).is_some() {
-        progress.pause().await;
-        progress::follow(api, tenant, &mut progress, |status| status.phase >= Phase::Proven)
-            .await?;
+    if *wait && not_safe_yet(&result).is_some() {
+        destroy_on_proof(api, tenant, &order.versions).await?;
+        // They are destroyed, so this only waits for the certificate.
         result = patiently(async || api.post(&path, &order).await).await;
     }
-    drop(progress);
     report_keys(&session.naming_blockers("destruction", result)?, session.out)?;
     if matches!(when, When::Now) {
         eprintln!("For the evidence: keyfall certificate show {}", quoted(tenant));
     }
     Ok(())
+}
+
+/// Leaves the order with the cluster, where a later one can take it back, and then only follows it.
+async fn destroy_on_proof(api: &Api, tenant: &str, chosen: &[KeyVersion]) -> Result<()> {
+    let order = Destroy { versions: chosen.to_vec(), when: When::At(Timestamp(0)) };
+    let ordered: Vec<KeyInfo> = api.post(&tenant_path(tenant, "/destroy"), &order).await?;
+    eprintln!(
+        "The order stands if you interrupt this. To take it back: keyfall key destroy {} --cancel",
+        quoted(tenant)
+    );
+    let mut progress = ProgressDisplay::new();
+    loop {
+        progress::follow(api, tenant, &mut progress, |status| status.phase >= Phase::Proven)
+            .await?;
+        let mut left = patiently(async || keys(api, tenant).await).await?;
+        left.retain(|key| key.state == KeyState::Revoked && chosen.contains(&key.version));
+        if left.is_empty() {
+            return Ok(());
+        }
+        let stands =
+            |key: &KeyInfo| ordered.contains(key) || super::reprotect::is_soon(key.destroy_at);
+        if let Some(key) = left.iter().find(|key| !stands(key)) {
+            return Err(exit::not_safe_yet(format!(
+                "a later order has cancelled or put off the destruction of version {}; see `keyfall key list {}`",
+                key.version,
+                quoted(tenant)
+            )));
+        }
+        progress.pause().await;
+    }
 }
 
 fn report_keys(keys: &[KeyInfo], out: Output) -> Result<()> {

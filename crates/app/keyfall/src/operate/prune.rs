@@ -25,6 +25,15 @@ pub async fn run(api: &Api, tenants: &TenantsArg, yes: bool, out: Output) -> Res
         let whose = tenants.describe();
         output::confirm(yes, &format!("This destroys {count} unused key versions of {whose}."))?;
     }
+    if count > 0 && !yes {
+        // While the question was open, someone may have revoked one and put off its destruction.
+        let still: Vec<UnusedKeys> = api.get("/unused-keys").await?;
+        unused.retain(|keys| {
+            still.iter().any(|now| {
+                now.tenant == keys.tenant && keys.versions.iter().all(|v| now.versions.contains(v))
+            })
+        });
+    }
     let order = async |UnusedKeys { tenant, versions }: &UnusedKeys| {
         let tenants = Which::Named(vec![tenant.clone()]);
         let revoke = Revoke { tenants, versions: versions.clone() };
@@ -37,7 +46,7 @@ pub async fn run(api: &Api, tenants: &TenantsArg, yes: bool, out: Output) -> Res
         let line = |keys: &UnusedKeys| {
             format!("{}: revoked {}\n", output::plain(&keys.tenant), versions(&keys.versions))
         };
-        match count {
+        match unused.len() {
             0 => "No retired version is unused, among tenants with no open job.".into(),
             _ => format!(
                 "{}The cluster destroys them on proof; follow it with `keyfall status`.",

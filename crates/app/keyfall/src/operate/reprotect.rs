@@ -1,6 +1,6 @@
 //! `keyfall reprotect`: the whole answer to a leak. The job is the cluster's; this only follows it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -8,6 +8,7 @@ use keyfall_admin::bodies::{ApiError, Reprotect, Which};
 use keyfall_proto::operator::{KeyChange, Phase, TenantStatus, TenantSummary, quoted};
 use keyfall_types::Timestamp;
 
+use super::blockers::not_safe_yet;
 use super::progress::{self, ProgressDisplay};
 use super::{Session, TenantsArg, certificate, dry_run, key, patiently, status, versions};
 use crate::client::{Api, Refused};
@@ -76,10 +77,11 @@ async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
     if args.yes {
         return start(api, tenants.which(), args.again).await;
     }
+    let summaries = tenants.summaries(api).await?;
     let (busy, free): (Vec<_>, Vec<_>) =
-        tenants.summaries(api).await?.into_iter().partition(|t| !t.revoked_versions.is_empty());
+        summaries.iter().partition(|t| !t.revoked_versions.is_empty());
     let [busy, free] =
-        [busy, free].map(|all| all.into_iter().map(|t| t.tenant).collect::<Vec<_>>());
+        [busy, free].map(|all| all.into_iter().map(|t| t.tenant.clone()).collect::<Vec<_>>());
     let consequence = format!(
         "This revokes every key version of {}, rewrites the data under a new one, and destroys the \
          old ones, on proof or at a time already set for that. Clients carry on.",
@@ -96,12 +98,36 @@ async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
     );
     match &*output::ask(&question, "--yes with --again, or --attach")? {
         "again" => start(api, tenants.which(), true).await,
+        "attach" if matches!(tenants.which(), Which::All) => {
+            start_all_but_busy(api, &summaries).await
+        }
         "attach" => {
             let started = start(api, Which::Named(free), false).await?;
             Ok([started, attach(api, Which::Named(busy)).await?].concat())
         }
         _ => bail!("the answer was neither again nor attach, so nothing was changed"),
     }
+}
+
+/// The order must be for all tenants, since only that one replaces the credential key too.
+async fn start_all_but_busy(api: &Api, before: &[TenantSummary]) -> Result<Vec<KeyChange>> {
+    let started = start(api, Which::All, false).await;
+    if not_safe_yet(&started).is_none() {
+        return started;
+    }
+    let before: BTreeMap<_, _> = before.iter().map(|was| (&was.tenant, was)).collect();
+    let mut changes = attach(api, Which::All).await?;
+    for change in &mut changes {
+        let was = before.get(&change.tenant);
+        change.attached = was.is_some_and(|was| was.active_version == change.active_version);
+        // Its job is one that the operator was not asked about.
+        if change.attached
+            && was.is_some_and(|was| was.revoked_versions.is_empty() && was.deletion.is_none())
+        {
+            return started;
+        }
+    }
+    Ok(changes)
 }
 
 fn announce(changes: &[KeyChange]) {
@@ -148,8 +174,11 @@ pub(super) async fn finish_one(api: &Api, tenant: &str, out: Output) -> Result<(
 
 /// Someone cancelled the destruction, or scheduled it for later.
 fn is_put_off(status: &TenantStatus) -> bool {
-    status.phase == Phase::Proven
-        && status.destroy_at.is_none_or(|time| time.since(Timestamp::now()) > WORTH_WAITING)
+    status.phase == Phase::Proven && !is_soon(status.destroy_at)
+}
+
+pub(super) fn is_soon(destroy_at: Option<Timestamp>) -> bool {
+    destroy_at.is_some_and(|time| time.since(Timestamp::now()) <= WORTH_WAITING)
 }
 
 fn refuse_if_put_off(status: &TenantStatus) -> Result<()> {

@@ -143,10 +143,18 @@ async fn delete(api: &Api, tenant: &str, yes: bool, session: &Session) -> Result
     let is_over = |status: &TenantStatus| status.deletion != Some(Deletion::Emptying);
     if progress::follow(api, tenant, &mut ProgressDisplay::new(), is_over).await?.deletion.is_none()
     {
+        // Its access keys are revoked before its first object is deleted.
+        let keys: Vec<AccessKeyInfo> = api.get(&tenant_path(tenant, "/access-keys")).await?;
+        let effect = match keys.len() {
+            0 => format!(
+                "Other objects may be gone, and the tenant has no access key: \
+                 `keyfall access-key add {} --release-locks` makes one",
+                quoted(tenant)
+            ),
+            _ => "Nothing was deleted".into(),
+        };
         return Err(exit::not_safe_yet(format!(
-            "a version was locked just as the deletion began, so it has stopped. Other objects may be \
-             gone, and the access keys are revoked: `keyfall access-key add {} --release-locks` makes one",
-            quoted(tenant)
+            "a version was locked just as the deletion began, so it has stopped. {effect}"
         )));
     }
     reprotect::finish_one(api, tenant, session.out).await

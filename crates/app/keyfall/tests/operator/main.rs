@@ -12,6 +12,7 @@ mod exposure;
 mod figures;
 mod lost_disks;
 mod machines;
+mod orders;
 mod quotas;
 mod saved_files;
 mod troubles;

@@ -76,12 +76,21 @@ pub struct KeyChange {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Destruction {
-    /// Or else `ControlError::Blocked`. Repeat the call to wait for the proof.
+    /// Or else `ControlError::Blocked`.
     Now,
     /// On proof, but not before this time.
     At(Timestamp),
     /// Takes back `At`, or a reprotection's order.
     Cancel,
+    /// As `At(until)`, from a caller that has said what its own clock read.
+    #[serde(with = "keyfall_types::only_v4")]
+    After(Wait),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    pub from: Timestamp,
+    pub until: Timestamp,
 }
 
 /// Replies with all of the tenant's versions.

@@ -2,10 +2,11 @@
 
 use axum::Json;
 use axum::extract::Path;
+use axum::http::{HeaderMap, header};
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::operator::*;
 use keyfall_proto::view::KeyState;
-use keyfall_types::Timestamp;
+use keyfall_types::{FormatVersion, Timestamp};
 
 use super::bodies::{self, ApiError, Done, ErrorCode, SweepAction, When, Which};
 use super::caller::Caller;
@@ -90,12 +91,20 @@ async fn newest_job(caller: &Caller, tenant: String) -> Result<KeyChange, ApiErr
 pub async fn destroy(
     caller: Caller,
     Path(tenant): Path<String>,
+    headers: HeaderMap,
     Json(body): Json<bodies::Destroy>,
 ) -> Answer<Vec<KeyInfo>> {
+    // A key node's clock may be ahead, so only the caller's can say how long the wait is.
+    let date = headers.get(header::DATE).and_then(|date| date.to_str().ok());
+    let date = date.and_then(|date| httpdate::parse_http_date(date).ok());
+    let takes_waits = caller.member()?.view().format >= FormatVersion::V4;
+    let from = date.filter(|_| takes_waits).map(Timestamp::from);
     let when = match body.when {
         When::Now => Destruction::Now,
         When::Never => Destruction::Cancel,
-        When::At(time) => Destruction::At(time),
+        When::At(until) => {
+            from.map_or(Destruction::At(until), |from| Destruction::After(Wait { from, until }))
+        }
     };
     caller
         .control(DestroyKeys { order: caller.order(), tenant, versions: body.versions, when })

@@ -168,9 +168,9 @@ impl Service {
             }
         }
         let to_rotate = state.tenants.iter().filter(|(_, record)| {
-            record
-                .rotate_every_s
-                .is_some_and(|every| now.since(record.active().created_at).as_secs() >= every)
+            // A version that was made under a clock that was ahead would otherwise stay as long.
+            let age_s = now.0.abs_diff(record.active().created_at.0) / 1000;
+            record.rotate_every_s.is_some_and(|every| age_s >= every)
         });
         let to_rotate: Vec<_> = to_rotate.map(|(id, _)| *id).collect();
         self.commit_key_change(&Order::by(CLUSTER_ACTOR), &to_rotate, &KeyOrder::Rotate).await

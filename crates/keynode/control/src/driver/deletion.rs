@@ -45,8 +45,9 @@ impl Service {
                 let advice = "Part of the catalog did not say whether anything is held. See `keyfall status`.";
                 return Err(refusal("surveying", advice.into()));
             }
-            self.commit(Command::DeleteTenant(DeletionStep::Begin(request.order, tenant))).await?;
         }
+        // Also if it changes nothing, so that a repeat of this order means the same tenant.
+        self.commit(Command::DeleteTenant(DeletionStep::Begin(request.order, tenant))).await?;
         self.fence().await;
         Ok(())
     }
@@ -57,7 +58,8 @@ impl Service {
         IsBeingEmptied(tenant): IsBeingEmptied,
     ) -> ControlResult<bool> {
         let state = self.read().await?;
-        Ok(being_emptied(&state).any(|id| id == tenant))
+        Ok(being_emptied(&state).any(|id| id == tenant)
+            && state.uncleared_deletion(tenant).is_none())
     }
 
     /// Tenants take turns at random, so that one that cannot go on holds up no other.
@@ -81,6 +83,17 @@ impl Service {
             .ok_or_else(|| unavailable("no storage node is up".into()))?;
         // No gateway may still take the tenant's access keys when its buckets are found to be gone.
         self.fence().await;
+        // A client may have set a lock between the order's count and that fence.
+        if let Some(order) = state.uncleared_deletion(tenant) {
+            let step = match self.count(tenant, COUNT_WAIT).await? {
+                (data, _) if data.held_versions > 0 => DeletionStep::Abandon(tenant),
+                (_, true) => DeletionStep::Cleared((tenant, order)),
+                (_, false) => {
+                    return Err(unavailable("part of the catalog was not counted".into()));
+                }
+            };
+            return self.commit(Command::DeleteTenant(step)).await;
+        }
         let reply = self.net.call(node, EmptyTenant(tenant), EMPTY_TIMEOUT).await;
         match reply.map_err(|error| error.to_string()).flatten().map_err(unavailable)? {
             Emptiness::MoreToDo => Ok(()),

@@ -78,6 +78,8 @@ struct Inner {
     checkpoint: Checkpoint,
     renewals: Renewals,
     steady: SteadyClock,
+    /// The term of the last command, under whose leader `steady` runs.
+    term: Option<u64>,
     /// The nodes that have asked to register since their last renewal.
     starting: BTreeSet<NodeId>,
     /// Oldest first, ending with the present one.
@@ -97,23 +99,34 @@ impl Inner {
             checkpoint,
             renewals,
             steady,
+            term: None,
             starting: BTreeSet::new(),
             views,
             updates: VecDeque::new(),
         }
     }
 
-    fn apply(&mut self, Logged(time, command, format, steady): Logged) -> ControlResult<Outcome> {
+    fn apply(&mut self, term: u64, logged: Logged) -> ControlResult<Outcome> {
+        let Logged(time, command, format, steady) = logged;
         // It may have lost fields on its way into the log, so its sender must try again.
         if format < self.checkpoint.state.format() {
             return Err(ControlError::NotLeader(None));
         }
         if format >= FormatVersion::V2 {
             // The wall clock is read once in the cluster's life.
-            let reading = steady.max(self.checkpoint.steady).unwrap_or(time);
+            let state = &mut self.checkpoint.state;
+            state.run_until(steady.max(self.checkpoint.steady).unwrap_or(time));
+            if let Command::Register(node, request) = &command {
+                state.resume_clock(*node, request.steady);
+            }
+            let reading = state.steady_now();
             self.checkpoint.steady = Some(reading);
-            self.steady.raise_to(reading);
-            self.checkpoint.state.run_until(reading);
+            if self.term.replace(term) == Some(term) {
+                self.steady.raise_to(reading);
+            } else {
+                // What this replica counted with no leader would be a leap, if it came to lead.
+                self.steady = Some(reading).into();
+            }
         }
         let state = &self.checkpoint.state;
         let starts = matches!(&command, Command::Register(node, request) if state.would_start(*node, request));
@@ -198,6 +211,16 @@ impl Replica {
         self.inner.lock().steady.now()
     }
 
+    /// The reading for a command of `term`. A leader starts from the last that was committed, or
+    /// restored, so only the time under a leader counts.
+    pub fn steady_clock_in(&self, term: u64) -> Option<Timestamp> {
+        let inner = self.inner.lock();
+        if inner.term == Some(term) {
+            return inner.steady.now();
+        }
+        Some(inner.checkpoint.state.steady_now()).filter(|reading| *reading > Timestamp(0))
+    }
+
     pub fn state(&self) -> State {
         self.with(State::clone)
     }
@@ -273,7 +296,8 @@ impl Machine for Replica {
         let outcomes: Vec<_> = {
             let mut inner = self.inner.lock();
             inner.checkpoint.applied = applied;
-            commands.into_iter().map(|command| inner.apply(command)).collect()
+            let terms = entries.iter().map(|entry| entry.term);
+            terms.zip(commands).map(|(term, command)| inner.apply(term, command)).collect()
         };
         self.announce();
         Ok(outcomes.iter().map(|outcome| to_marked(outcome).into()).collect())

@@ -182,15 +182,16 @@ impl Service {
     }
 
     pub async fn propose(&self, command: Command) -> ControlResult<Outcome> {
-        let format = self.replica.with(State::format);
-        let logged = Logged(Timestamp::now(), command, format, self.replica.steady_clock())
+        let (group, format) = (self.group()?, self.replica.with(State::format));
+        let steady = self.replica.steady_clock_in(group.status().term);
+        let logged = Logged(Timestamp::now(), command, format, steady)
             .encode_as(format)
             .ok_or_else(|| {
                 ControlError::Unavailable(
                     "this needs every node on this release; upgrade the rest".into(),
                 )
             })?;
-        let reply = self.group()?.propose(logged.into()).await.map_err(redirect)?;
+        let reply = group.propose(logged.into()).await.map_err(redirect)?;
         keyfall_types::from_marked(&reply).expect("this process encoded the reply")
     }
 

@@ -3,7 +3,7 @@
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::Order;
 use keyfall_proto::view::{Deletion, Steering};
-use keyfall_types::{TenantId, Timestamp};
+use keyfall_types::{FormatVersion, TenantId};
 use serde::{Deserialize, Serialize};
 
 use super::{About, DestroyOrder, State, invalid};
@@ -13,24 +13,37 @@ pub enum DeletionStep {
     Begin(Order, TenantId),
     /// A storage node has found that the tenant has no bucket.
     Emptied(TenantId),
-    /// The catalog has refused to delete a version (rule 8).
+    /// A version is held or retained (rule 8).
     Abandon(TenantId),
+    /// A count that began after the fence of the order with this id has found none.
+    #[serde(with = "keyfall_types::only_v4")]
+    Cleared((TenantId, u64)),
 }
 
 impl State {
     pub(super) fn delete_tenant(&mut self, step: DeletionStep) -> ControlResult<()> {
-        let (DeletionStep::Begin(_, id) | DeletionStep::Emptied(id) | DeletionStep::Abandon(id)) =
-            step;
+        let (DeletionStep::Begin(_, id)
+        | DeletionStep::Emptied(id)
+        | DeletionStep::Abandon(id)
+        | DeletionStep::Cleared((id, _))) = step;
         let deletion = self.view.tenants.get(&id).and_then(|tenant| tenant.deletion);
         match (step, deletion, self.tenants.get(&id).and_then(|record| record.deleted_by.clone())) {
             (DeletionStep::Begin(order, _), None, _) => {
                 self.check_tenant(id)?;
                 self.audit(&order.actor, "delete-tenant", About::Tenant(id), "");
-                for (access_key, _) in self.tenants[&id].access_keys.clone() {
-                    self.revoke_access_key(&order, id, &access_key)?;
+                // From format 4 they are only out of use, until the deletion is sure to go on.
+                if self.format() < FormatVersion::V4 {
+                    self.revoke_access_keys(&order, id)?;
                 }
                 self.tenant_mut(id).deletion = Some(Deletion::Emptying);
-                self.record_mut(id).deleted_by = Some(order);
+                let record = self.record_mut(id);
+                (record.deleted_by, record.is_clear_of_locks) = (Some(order), false);
+            }
+            (DeletionStep::Cleared((_, counted_for)), Some(Deletion::Emptying), Some(order))
+                if order.id == counted_for =>
+            {
+                self.revoke_access_keys(&order, id)?;
+                self.record_mut(id).is_clear_of_locks = true;
             }
             (DeletionStep::Abandon(_), Some(Deletion::Emptying), Some(order)) => {
                 self.audit(
@@ -43,11 +56,24 @@ impl State {
                 self.record_mut(id).deleted_by = None;
             }
             (DeletionStep::Emptied(_), Some(Deletion::Emptying), Some(order)) => {
+                self.revoke_access_keys(&order, id)?;
                 self.give_up_keys(&order, id)
             }
             _ => {}
         }
         Ok(())
+    }
+
+    fn revoke_access_keys(&mut self, order: &Order, id: TenantId) -> ControlResult<()> {
+        let access_keys = self.tenants[&id].access_keys.clone();
+        access_keys.iter().try_for_each(|(key, _)| self.revoke_access_key(order, id, key))
+    }
+
+    /// The id of the order whose deletion may delete nothing until the tenant is counted again.
+    pub fn uncleared_deletion(&self, id: TenantId) -> Option<u64> {
+        let record = &self.tenants[&id];
+        let waits = self.format() >= FormatVersion::V4 && !record.is_clear_of_locks;
+        record.deleted_by.as_ref().filter(|_| waits).map(|order| order.id)
     }
 
     fn give_up_keys(&mut self, order: &Order, id: TenantId) {
@@ -63,7 +89,7 @@ impl State {
             }
             let record = &mut self.record_mut(id).versions[&version];
             record.revoked.get_or_insert_with(|| act.clone());
-            record.destroy = Some(DestroyOrder { ordered: act.clone(), not_before: Timestamp(0) });
+            record.destroy = Some(DestroyOrder::on_proof(act.clone()));
         }
         self.record_mut(id).rotate_every_s = None;
         let tenant = self.tenant_mut(id);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keyfall_proto::audit::ChainHead;
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{Destruction, Order};
+use keyfall_proto::operator::{Destruction, Order, Wait};
 use keyfall_proto::view::{KeyState, NodeKind};
 use keyfall_types::{FormatVersion, JobId, KeyVersion, NodeId, Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -78,10 +78,17 @@ impl State {
         if versions.is_empty() {
             return match when {
                 Destruction::Cancel => invalid("those versions are destroyed already, for good"),
-                Destruction::Now | Destruction::At(_) => Ok(()),
+                _ => Ok(()),
             };
         }
         let refused = when == Destruction::Now && self.complete_proof(id).is_none();
+        let steady_not_before = match when {
+            Destruction::Now if self.format() >= FormatVersion::V4 => Some(Timestamp(0)),
+            Destruction::After(Wait { from, until }) => {
+                Some(self.steady_now().plus(until.since(from)))
+            }
+            _ => None,
+        };
         for version in versions {
             let about = About::Key(id, version);
             let not_before = match when {
@@ -90,7 +97,7 @@ impl State {
                     continue;
                 }
                 Destruction::Now => Some(self.now),
-                Destruction::At(time) => {
+                Destruction::At(time) | Destruction::After(Wait { until: time, .. }) => {
                     self.audit(&order.actor, "schedule-destroy", about, time.to_string());
                     Some(time)
                 }
@@ -99,8 +106,11 @@ impl State {
                     None
                 }
             };
-            let destroy =
-                not_before.map(|not_before| DestroyOrder { ordered: self.act(order), not_before });
+            let destroy = not_before.map(|not_before| DestroyOrder {
+                ordered: self.act(order),
+                not_before,
+                steady_not_before,
+            });
             self.record_mut(id).versions[&version].destroy = destroy;
         }
         if refused {
@@ -143,16 +153,21 @@ impl State {
     ) {
         if self.tenants[&id].versions[&version].destroy.is_none() {
             self.audit(&order.actor, "reprotect", About::Key(id, version), "destroy on proof");
-            let destroy = DestroyOrder { ordered: self.act(order), not_before: Timestamp(0) };
+            let destroy = DestroyOrder::on_proof(self.act(order));
             self.record_mut(id).versions[&version].destroy = Some(destroy);
         }
     }
 
-    /// The revoked versions that are to be destroyed by `now`.
+    /// The revoked versions that are to be destroyed by `now`, if the steady clock agrees.
     pub fn due_versions(&self, id: TenantId, now: Timestamp) -> Vec<KeyVersion> {
         let order = |version: &KeyVersion| self.tenants[&id].versions[version].destroy.as_ref();
-        let is_due =
-            |version: &KeyVersion| order(version).is_some_and(|order| order.not_before <= now);
+        let has_waited = |order: &DestroyOrder| {
+            self.format() < FormatVersion::V4
+                || order.steady_not_before.unwrap_or(order.not_before) <= self.steady_now()
+        };
+        let is_due = |version: &KeyVersion| {
+            order(version).is_some_and(|order| order.not_before <= now && has_waited(order))
+        };
         self.view.tenants[&id].revoked_versions().filter(is_due).collect()
     }
 

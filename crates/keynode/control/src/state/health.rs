@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::Condition;
-use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, NodeId, Start, TenantId, Timestamp};
 
 use super::{Reason, State};
 
@@ -16,6 +16,26 @@ impl State {
     /// Tells the state, before a command, what control's steady clock read as that was proposed.
     pub fn run_until(&mut self, steady: Timestamp) {
         self.uptime = self.uptime.max(Duration::from_millis(steady.0));
+    }
+
+    /// The steady clock, as of the latest command.
+    pub fn steady_now(&self) -> Timestamp {
+        Timestamp(0).plus(self.uptime)
+    }
+
+    /// A backup's steady clock is as old as the backup. A node's first start after a restore brings
+    /// the last reading that its disk has.
+    pub fn resume_clock(&mut self, id: NodeId, recalled: Option<Timestamp>) {
+        let is_first = self.least_start > Start(0)
+            && self.view.nodes.get(&id).is_none_or(|node| node.start < self.least_start);
+        let Some(recalled) = recalled.filter(|_| is_first) else { return };
+        let missed = Duration::from_millis(recalled.0).saturating_sub(self.uptime);
+        self.uptime += missed;
+        // No node was seen to be unfit in that time.
+        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            let since = &mut self.nodes[&id].unfit_since;
+            *since = since.map(|since| since + missed);
+        }
     }
 
     /// For how long control has run while the node was down or sick.

@@ -3,8 +3,8 @@
 
 use imbl::Vector;
 use keyfall_proto::control::ControlResult;
-use keyfall_proto::operator::Administer;
 use keyfall_proto::operator::Administration::GiveUpDisks;
+use keyfall_proto::operator::{Administer, Destruction};
 use keyfall_types::{FormatVersion, to_marked};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,12 @@ impl OrderDigest {
                 to_marked(&(0_u8, order, every_s))
             }
             Command::Steer { order, steer, .. } if is_v3 => to_marked(&(1_u8, order, steer)),
+            // Each copy may have its own reading of the caller's clock.
+            Command::Destroy { order, tenant, versions, when: Destruction::After(wait) } => {
+                let (order, versions) = (order.clone(), versions.clone());
+                let when = Destruction::At(wait.until);
+                to_marked(&Command::Destroy { order, tenant: *tenant, versions, when })
+            }
             // Each copy has its own salt.
             Command::AddAccessKey { access_key, .. } => to_marked(access_key),
             Command::ScheduleRotation { .. }

@@ -27,6 +27,15 @@ pub struct Act {
 pub struct DestroyOrder {
     pub ordered: Act,
     pub not_before: Timestamp,
+    /// The same moment on the steady clock. If it is unknown, that clock must reach `not_before`.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub steady_not_before: Option<Timestamp>,
+}
+
+impl DestroyOrder {
+    pub(super) fn on_proof(ordered: Act) -> Self {
+        Self { ordered, ..Self::default() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +67,9 @@ pub struct TenantRecord {
     pub destructions: Vec<u64>,
     #[serde(default, with = "keyfall_types::since_v2")]
     pub(super) deleted_by: Option<Order>,
+    /// Since `deleted_by` shut its clients out, a count has found no version held or retained.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub(super) is_clear_of_locks: bool,
     /// The ids of the latest orders about it, oldest first.
     #[serde(default, with = "keyfall_types::since_v3")]
     orders: Vec<u64>,

@@ -117,6 +117,7 @@ impl World<'_> {
                 Destruction::Now => self.doomed.insert(*version, 0),
                 Destruction::At(time) => self.doomed.insert(*version, time.0),
                 Destruction::Cancel => self.doomed.remove(version),
+                Destruction::After(_) => unreachable!("the model has one clock"),
             };
         }
         let command = Command::Destroy { order: self.order(), tenant: T, versions, when };

@@ -48,6 +48,7 @@ impl World<'_> {
         let command = Command::Register(
             id,
             Register {
+                steady: None,
                 nonce,
                 name,
                 kind,

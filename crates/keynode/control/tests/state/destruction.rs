@@ -134,10 +134,14 @@ fn a_scheduled_destruction_waits_for_its_time_and_can_be_cancelled() {
     world.prove();
     world.destroy(Destruction::Cancel).unwrap();
     world.now = due;
+    world.state.run_until(world.now);
     world.apply(Command::Advance(vec![TENANT])).unwrap();
     assert_eq!(world.key_states(), [Revoked, Active]);
     world.destroy(Destruction::At(due.plus(Duration::from_secs(1)))).unwrap();
     world.now = due.plus(Duration::from_secs(1));
+    world.apply(Command::Advance(vec![TENANT])).unwrap();
+    assert_eq!(world.key_states(), [Revoked, Active], "the steady clock is not there yet");
+    world.state.run_until(world.now);
     world.apply(Command::Advance(vec![TENANT])).unwrap();
     assert_eq!(world.key_states(), [Destroyed, Active]);
     assert!(world.destroy(Destruction::Now).is_ok() && world.destroy(Destruction::Cancel).is_err());

@@ -107,6 +107,7 @@ impl World {
     pub fn registration(&self, id: u32) -> Register {
         let Founder { name, kind, address, zone, .. } = self.founder(id);
         Register {
+            steady: None,
             nonce: rand::random(),
             name,
             kind,

@@ -6,10 +6,8 @@ use anyhow::{Context as _, Result, ensure};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::cluster::{KeyState, Role};
+use crate::cluster::KeyState;
 use crate::context::{Context, SCHEDULED_TENANT as TENANT};
-use crate::history::now_us;
-use crate::nemesis::Kind;
 use crate::record::fresh_body;
 use crate::report::Problem;
 
@@ -23,7 +21,6 @@ const LINGER: Duration = Duration::from_secs(2);
 struct Revoked<'a> {
     context: &'a Context<'a>,
     version: u32,
-    since_us: u64,
     due: SystemTime,
 }
 
@@ -57,21 +54,18 @@ impl<'a> Revoked<'a> {
         let active = keys.iter().find(|key| key.state == KeyState::Active);
         let version = active.context("no version is active")?.version;
         context.order(&format!("key revoke {TENANT} --version {version} --yes")).await?;
-        Ok(Self { context, version, since_us: now_us(), due: SystemTime::now() + DELAY })
+        Ok(Self { context, version, due: SystemTime::now() + DELAY })
     }
 
     async fn await_schedule(&self) -> Result<()> {
-        let Self { context, version, since_us, due } = *self;
+        let Self { context, version, due } = *self;
         context.order(&self.schedule()).await?;
         let is_destroyed = async || {
             ensure!(self.is_destroyed().await?, "{TENANT} {version} is still there");
             Ok(())
         };
         context.eventually("a scheduled destruction", is_destroyed).await?;
-        let jumped = |node| context.was_hit(node, since_us, Kind::falsifies_clock);
-        if let Ok(early) = due.duration_since(SystemTime::now())
-            && !context.cluster.nodes_of(Role::Key).iter().any(jumped)
-        {
+        if let Ok(early) = due.duration_since(SystemTime::now()) {
             context.find(
                 Problem::DestroyedTooEarly,
                 format!("{TENANT} {version} went {early:.1?} early"),

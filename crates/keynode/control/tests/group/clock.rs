@@ -1,0 +1,71 @@
+//! The steady clock across outages and restores. Simulated time moves it, and no wall clock.
+
+use std::time::Duration;
+
+use keyfall_control::stage_restore;
+use keyfall_control::state::Backup;
+use keyfall_disk::{Format, MemoryDisk};
+use keyfall_proto::operator::ReadControlState;
+use keyfall_types::{NodeId, Timestamp};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::*;
+
+const LONG: Duration = Duration::from_mins(10);
+const SLACK: Duration = Duration::from_secs(1);
+
+async fn reading(cluster: &Cluster) -> (Timestamp, Instant) {
+    cluster.settle().await;
+    sleep(LEASE).await;
+    (cluster.member(11).await.steady_clock().unwrap(), Instant::now())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_ran_on_through_an_outage_does_not_leap_the_clock_when_it_leads() {
+    let mut cluster = Cluster::new().await;
+    for id in [2, 3] {
+        cluster.crash(id).await;
+    }
+    sleep(LONG).await;
+    for id in [2, 3] {
+        cluster.start(id);
+    }
+    let lead_by = async |cluster: &mut Cluster, is_wanted: fn(u32) -> bool| {
+        cluster.settle().await;
+        while let leader = cluster.leader().await
+            && !is_wanted(leader)
+        {
+            let others = KEY_NODES.into_iter().chain(STORAGE).filter(|id| *id != leader);
+            others.for_each(|id| cluster.network.cut(NodeId(leader), NodeId(id)));
+            sleep(LEASE).await;
+            cluster.network.heal();
+            cluster.settle().await;
+        }
+    };
+    lead_by(&mut cluster, |leader| leader != 1).await;
+    let (before, since) = reading(&cluster).await;
+    lead_by(&mut cluster, |leader| leader == 1).await;
+    let (after, until) = reading(&cluster).await;
+    assert!(after > before && after.since(before) < until - since + SLACK, "{before} to {after}");
+    // Nor has the outage itself counted, whoever led first.
+    assert!(after.since(Timestamp::now()) < LONG, "{after}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_control_resumes_the_clock_that_its_nodes_last_had() {
+    let mut cluster = Cluster::new().await;
+    let saved = cluster.call(ReadControlState { id: 1, offset: 0 }).await.unwrap();
+    let backup = Backup::decode(&saved.bytes).unwrap();
+    sleep(LONG).await;
+    let (before, since) = reading(&cluster).await;
+    for id in KEY_NODES.into_iter().chain(STORAGE) {
+        cluster.crash(id).await;
+    }
+    for id in KEY_NODES {
+        cluster.disks.insert(id, MemoryDisk::new(1 << 30));
+        stage_restore(&*cluster.disk(id), &backup).unwrap();
+    }
+    KEY_NODES.into_iter().chain(STORAGE).for_each(|id| cluster.start(id));
+    let (after, until) = reading(&cluster).await;
+    assert!(after > before && after.since(before) < until - since + SLACK, "{before} to {after}");
+}
