@@ -130,7 +130,8 @@ pub async fn lose_every_voter(context: &Context<'_>) -> bool {
         context.is_restoring.store(true, Ordering::Relaxed);
         try_first_backup(context, &newest).await?;
         newest.restore_every_voter().await?;
-        // The old control made a version that no backup has. Nothing was written under it.
+        // The old control made a version that no backup has. Nodes must settle all the same.
+        crate::nemesis::await_every_node(context).await?;
         let reprotect = async || context.cluster.cli.run(&reprotect_again()).await.map(drop);
         context.eventually("a job past the lost version", reprotect).await?;
         context.is_restoring.store(false, Ordering::Relaxed);

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::service::Service;
 use crate::report;
-use crate::state::{Backup, Command, KeyCommand, State, Without};
+use crate::state::{Backup, Command, KeyCommand, State};
 
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(90);
 const CATCH_UP_WAIT: Duration = Duration::from_secs(5);
@@ -154,7 +154,7 @@ impl Service {
             let entry =
                 super::orders::audit_entry(format!("key:{name}"), "keys-erased", None, name);
             self.commit(entry).await?;
-        } else if !state.is_safe(Without::Member(peer.node)) {
+        } else if !state.may_erase_keys(peer.node) {
             return Err(ControlError::Blocked(Vec::new()));
         }
         Ok(true)

@@ -198,7 +198,7 @@ impl Service {
         for learner in &status.learners {
             // Rule 5.
             if state.is_up(learner.node)
-                && state.nodes[&learner.node].keys.holds_all(state.newest_key_revision())
+                && state.holds_all_but_lost_keys(learner.node, state.newest_key_revision())
                 && group.wait_caught_up(*learner, CATCH_UP_WAIT).await.is_ok()
             {
                 tracing::info!(node = %learner.node, "a key node becomes a voter");

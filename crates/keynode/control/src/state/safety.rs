@@ -14,7 +14,9 @@ use std::collections::BTreeSet;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::view::{COPIES, MAJORITY, Membership, NodeKind};
-use keyfall_types::{FormatVersion, Incarnation, NodeId, Revision, SurveyId, TenantId};
+use keyfall_types::{
+    FormatVersion, Incarnation, KeyVersion, NodeId, Revision, Start, SurveyId, TenantId,
+};
 
 use super::{DepartureStage, Stage, State};
 use crate::planner;
@@ -189,9 +191,38 @@ impl State {
         let mut others = self.view.key_voters().filter(|other| *other != id && self.is_up(*other));
         let is_behind = self.asks_for_standing()
             && others.any(|other| !report.audit_level_with.contains(&other));
-        let keys = (!report.holds_all(newest_key)).then_some(Gap::KeyNotHeld(id));
+        let keys = (!self.holds_all_but_lost_keys(id, newest_key)).then_some(Gap::KeyNotHeld(id));
         let vote = self.cannot_vote(id).then_some(Gap::CannotVote(id));
         [keys, is_behind.then_some(Gap::AuditBehind(id)), vote].into_iter().flatten()
+    }
+
+    /// Whether the voter has every key but those that all others have looked for in vain too. To wait
+    /// for those would not bring them back, and would put every other tenant at risk (rule 5).
+    pub fn holds_all_but_lost_keys(&self, id: NodeId, newest_key: Revision) -> bool {
+        let report = &self.nodes[&id].keys;
+        let is_lost = |tenant: TenantId, version: KeyVersion| {
+            let mut voters = self.view.key_voters();
+            // One that has never started under this control has been given no key.
+            voters.all(|voter| {
+                self.view.nodes[&voter].start == Start(0)
+                    || self.nodes[&voter].keys.lacks(tenant, version)
+            })
+        };
+        let gaps = report.gaps.as_ref().filter(|gaps| gaps.revision >= newest_key);
+        report.holds_all(newest_key)
+            || gaps.filter(|_| self.format() >= FormatVersion::V4).is_some_and(|gaps| {
+                gaps.lacking
+                    .iter()
+                    .all(|(id, versions)| versions.iter().all(|it| is_lost(*id, *it)))
+            })
+    }
+
+    /// A key node that has left may have the last file of a key that the voters have lost.
+    pub fn may_erase_keys(&self, id: NodeId) -> bool {
+        let newest_key = self.newest_key_revision();
+        let (holding, lacking): (Vec<_>, Vec<_>) =
+            self.view.key_voters().partition(|id| self.nodes[id].keys.holds_all(newest_key));
+        holding.len() > lacking.len() && self.is_safe(Without::Member(id))
     }
 
     /// Most of the remaining voters must be up and lack nothing (rule 5).

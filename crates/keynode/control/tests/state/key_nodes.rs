@@ -3,7 +3,7 @@
 use keyfall_control::state::{Backup, BackupPiece, Command, FreshKey, KeyCommand, KeyOrder, State};
 use keyfall_disk::Format;
 use keyfall_proto::audit::ChainHead;
-use keyfall_proto::control::ControlError;
+use keyfall_proto::control::{ControlError, KeyGaps, KeyReport};
 use keyfall_proto::keys::KnownKeys;
 use keyfall_proto::operator::NodeChange;
 use keyfall_proto::view::KeyState::{Active, Revoked};
@@ -86,4 +86,36 @@ fn d19_certificates_that_are_issued_together_store_the_audits_heads_once() {
     assert!(after.len() - before.len() < 3 * 100 * 100, "{}", after.len() - before.len());
     let state = Backup::decode(&after).unwrap().0;
     assert_eq!(keyfall_control::report::certificate(&state, 50).unwrap().audit_heads, heads);
+}
+
+#[test]
+fn a_key_that_every_voter_lacks_unsettles_none_but_lets_no_key_be_destroyed_or_erased() {
+    let mut world = World::new(3);
+    world.reprotect();
+    let lack_the_new_key = |world: &mut World, id| {
+        let (revision, lacking) =
+            (world.state.view.revision, [(TENANT, [KeyVersion(2)].into())].into());
+        let gaps = Some(KeyGaps { revision, lacking, unerased: None });
+        let report = KeyReport {
+            gaps,
+            audit_level_with: KEY_NODES.map(NodeId).into(),
+            ..Default::default()
+        };
+        assert!(world.renew(id, Vec::new(), Some(report)));
+    };
+    world.report_keys(&[3]);
+    [1, 2].into_iter().for_each(|id| lack_the_new_key(&mut world, id));
+    world.kill(3);
+    assert!(!world.info(1).settled, "the voter that is down has the key");
+    world.start(3);
+    lack_the_new_key(&mut world, 3);
+    assert_eq!(KEY_NODES.map(|id| world.info(id).settled), [true; 3]);
+
+    world.report_clean(&world.live_storage());
+    world.pass_surveys();
+    assert_eq!(world.key_states(), [Revoked, Active]);
+    world.change_node(3, NodeChange::Evict).unwrap();
+    assert!(!world.state.may_erase_keys(NodeId(3)));
+    world.report_keys(&[1, 2]);
+    assert!(world.state.may_erase_keys(NodeId(3)));
 }
