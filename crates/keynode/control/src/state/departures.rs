@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{NodeChange, Order};
+use keyfall_proto::operator::{NodeChange, Order, quoted};
 use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, Revision, SurveyId};
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,9 @@ impl State {
         let Some(node) = self.view.nodes.get(&id).cloned() else {
             return Err(ControlError::NotFound(format!("there is no node {id}")));
         };
+        if self.format() >= FormatVersion::V4 {
+            self.check_change(id, change)?;
+        }
         let (action, reason) = match change {
             NodeChange::Resume => {
                 let gives_up_keys = self.awaits_known_keys(id) && self.may_have_stand_in(id);
@@ -87,6 +90,23 @@ impl State {
         Ok(())
     }
 
+    /// Refuses an order that would give a node rights that it must not have.
+    pub fn check_change(&self, id: NodeId, change: NodeChange) -> ControlResult<()> {
+        let (name, record) = (quoted(&self.view.nodes[&id].name), &self.nodes[&id]);
+        let reason = record.departure.as_ref().map(|leaving| leaving.reason);
+        match change {
+            NodeChange::Drain if reason == Some(Reason::Evict) => invalid(format!(
+                "{name} is being evicted, and a drain would give it keys again; if you mean that, \
+                 first run `keyfall node resume {name}`"
+            )),
+            NodeChange::Resume if record.is_outdated && self.is_up(id) => invalid(format!(
+                "{name} started before the cluster came to format {}; start it on this release first",
+                self.format()
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Whether a leaving node has shown that its disk holds no ciphertext.
     pub fn has_emptied_disk(&self, id: NodeId) -> bool {
         let record = &self.nodes[&id];
@@ -103,7 +123,7 @@ impl State {
         }
     }
 
-    fn begin_departure(&mut self, actor: &str, id: NodeId, reason: Reason) {
+    pub(super) fn begin_departure(&mut self, actor: &str, id: NodeId, reason: Reason) {
         let since =
             if self.format() < FormatVersion::V2 { Revision(0) } else { self.next_revision() };
         let (stage, actor, former_groups) = (DepartureStage::Moving, actor.into(), BTreeSet::new());
@@ -118,7 +138,7 @@ impl State {
         self.advance_departure(id);
     }
 
-    fn resume(&mut self, actor: &str, id: NodeId) -> ControlResult<()> {
+    pub(super) fn resume(&mut self, actor: &str, id: NodeId) -> ControlResult<()> {
         let node = &self.view.nodes[&id];
         if node.kind != NodeKind::Storage && node.membership == Membership::Evicted {
             return invalid("an evicted key node cannot come back; add a new one");
@@ -211,7 +231,7 @@ impl State {
         }
     }
 
-    fn evict(&mut self, actor: &str, id: NodeId) {
+    pub(super) fn evict(&mut self, actor: &str, id: NodeId) {
         let unerased_since = (!self.has_emptied_disk(id)).then(|| self.next_revision());
         let record = &mut self.nodes[&id];
         (record.departure, record.closed, record.unerased_since) = (None, true, unerased_since);

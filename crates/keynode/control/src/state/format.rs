@@ -47,6 +47,19 @@ impl State {
         if self.may_raise_format(raise) {
             self.view.format = raise.to;
             self.audit(CLUSTER_ACTOR, "format-raise", About::Cluster, format!("to {}", raise.to));
+            if raise.to >= FormatVersion::V4 {
+                self.close_starts_except(&raise.readers);
+            }
+        }
+    }
+
+    /// An evicted node does not hold the format back. It must start again, which checks its release.
+    fn close_starts_except(&mut self, readers: &BTreeMap<NodeId, Start>) {
+        for (id, node) in &self.view.nodes {
+            if node.membership == Membership::Evicted && readers.get(id) != Some(&node.start) {
+                let record = &mut self.nodes[id];
+                (record.closed, record.is_outdated) = (true, true);
+            }
         }
     }
 }

@@ -68,6 +68,9 @@ pub struct NodeRecord {
     pub slower_by_percent: u8,
     #[serde(default, with = "keyfall_types::since_v3")]
     pub(super) tokens: super::tokens::UsedTokens,
+    /// The format rose while it was evicted, and its present start is not known to read the new one.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub(super) is_outdated: bool,
 }
 
 impl State {
@@ -147,6 +150,7 @@ impl State {
             record.keys = KeyReport::default();
         }
         (record.registration, record.closed) = (Some((nonce, answer)), false);
+        record.is_outdated = false;
         Ok(answer)
     }
 

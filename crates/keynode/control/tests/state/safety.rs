@@ -1,12 +1,12 @@
 //! Whether everything is safe without a disk or a node.
 
-use keyfall_control::state::{Command, Gap, Without};
+use keyfall_control::state::{Command, Gap, RaiseFormat, Without};
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::control::{ControlError, GroupFilled, KeyReport};
 use keyfall_proto::operator::{NodeChange, NodeState};
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::Membership;
-use keyfall_types::{GroupId, Incarnation, NodeId, RangeId, TenantId};
+use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, RangeId, TenantId};
 
 use crate::world::{KEY_NODES, World};
 
@@ -187,6 +187,44 @@ fn b8_an_ordered_eviction_bars_the_node_at_once_and_nodes_must_acknowledge_that(
     world.change_node(11, NodeChange::Evict).unwrap();
     assert!(world.state.view.condition(NodeId(11)).barred);
     assert_eq!(world.state.fence_revision, world.state.view.revision);
-    world.change_node(11, NodeChange::Drain).unwrap();
+    world.change_node(11, NodeChange::Resume).unwrap();
     assert!(!world.state.view.condition(NodeId(11)).barred);
+}
+
+#[test]
+fn a_drain_does_not_take_back_an_eviction() {
+    let mut world = World::new(5);
+    world.change_node(11, NodeChange::Evict).unwrap();
+    assert!(matches!(world.change_node(11, NodeChange::Drain), Err(ControlError::Invalid(_))));
+    assert!(world.state.view.is_denied_keys(NodeId(11)));
+    world.finish_departures();
+    assert_eq!(world.membership(11), Membership::Evicted);
+}
+
+#[test]
+fn an_evicted_node_that_the_format_has_left_behind_must_start_again_to_rejoin() {
+    for is_ordered in [true, false] {
+        let (mut world, id) = (World::in_format(5, u32::MAX, FormatVersion::V3), NodeId(11));
+        world.change_node(11, NodeChange::Evict).unwrap();
+        world.finish_departures();
+        let erased = Command::DiskErased(id, world.start(11).disk.incarnation);
+        if is_ordered {
+            world.apply(erased.clone()).unwrap();
+        } else {
+            // As after an eviction for silence, only its erasure is awaited.
+            world.change_node(11, NodeChange::Resume).unwrap();
+        }
+        let others = world.state.view.nodes.iter().filter(|(other, _)| **other != id);
+        let readers = others.map(|(other, node)| (*other, node.start)).collect();
+        world.apply(Command::RaiseFormat(RaiseFormat { to: FormatVersion::V4, readers })).unwrap();
+        assert!(world.change_node(11, NodeChange::Resume).is_err());
+        assert!(world.apply(erased).is_err());
+        assert!(!world.renew(11, Vec::new(), None));
+        assert_eq!(world.membership(11), Membership::Evicted);
+
+        let incarnation = world.start(11).disk.incarnation;
+        world.apply(Command::DiskErased(id, incarnation)).unwrap();
+        world.change_node(11, NodeChange::Resume).unwrap();
+        assert_eq!(world.membership(11), Membership::Member);
+    }
 }
