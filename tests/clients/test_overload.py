@@ -25,6 +25,7 @@ LIMITS = f"""[s3.limits]
 connections = {CONNECTIONS}
 buffer_memory = "32 MiB"
 client_timeout = "10s"
+idle_timeout = "500000000000y"
 """
 
 
@@ -103,6 +104,21 @@ def test_more_copies_than_fit_in_memory_take_turns(tenant: Tenant, s3: S3Client)
         with ThreadPoolExecutor(len(copies)) as pool:
             answers = as_completed([pool.submit(code_of, copy) for copy in copies])
             assert next(answers).result() is None
+
+
+def test_listings_that_are_not_read_count_as_buffers(tenant: Tenant, s3: S3Client) -> None:
+    """Each answer has 5 MB, which is more than a socket takes, and the tenant has 25 MiB."""
+    keys = [f"{n:04}" + "&" * 1020 for n in range(1000)]
+    with ThreadPoolExecutor(8) as pool:
+        assert all(pool.map(lambda key: s3.put_object(Bucket="data", Key=key), keys))
+    with ExitStack() as stack:
+        statuses = set()
+        for _ in range(8):
+            connection = stack.enter_context(closing(raw.connect(tenant)))
+            connection.request("GET", "/data", headers=raw.sign(tenant, "GET", "/data"))
+            statuses.add(stack.enter_context(connection.getresponse()).status)
+        assert statuses == {200, 503}
+    assert s3.list_objects_v2(Bucket="data")["KeyCount"] == 1000
 
 
 @pytest.mark.usefixtures("s3")

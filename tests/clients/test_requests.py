@@ -194,7 +194,8 @@ def test_retention_may_last_until_the_end_of_the_calendar(s3: S3Client) -> None:
 
 def test_a_bucket_can_be_named_by_its_host(tenant: Tenant, s3: S3Client) -> None:
     s3.put_object(Bucket="data", Key="folder/a", Body=b"found")
-    assert raw.send_signed(tenant, "GET", "/folder/a", {"Host": "data.localhost"}).body == b"found"
+    for host in ("data.localhost", "data.localhost.", "data.localhost.:9000"):
+        assert raw.send_signed(tenant, "GET", "/folder/a", {"Host": host}).body == b"found", host
 
 
 @pytest.mark.parametrize(

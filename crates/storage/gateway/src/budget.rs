@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use keyfall_types::TenantId;
 use parking_lot::Mutex;
 use s3s::S3Result;
@@ -56,6 +57,11 @@ impl Budget {
     /// What is held beyond a smaller capacity stays held.
     pub fn resize(&self, capacity: u64) {
         self.settle(|accounts| std::mem::replace(&mut accounts.capacity, capacity) < capacity);
+    }
+
+    /// A share that is to [grow](Share::try_resize).
+    pub fn nothing(&self, tenant: TenantId) -> Share {
+        Share { budget: self.clone(), tenant, amount: 0 }
     }
 
     /// For what is not needed: only while most is free, and nobody is waiting for any.
@@ -121,7 +127,31 @@ impl Budget {
     }
 }
 
+/// Keeps `memory` until the last of `bytes` has gone to the client.
+pub(crate) fn counted(bytes: Bytes, memory: impl Send + 'static) -> Bytes {
+    struct Counted<M> {
+        bytes: Bytes,
+        _memory: M,
+    }
+    impl<M> AsRef<[u8]> for Counted<M> {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    Bytes::from_owner(Counted { bytes, _memory: memory })
+}
+
 impl Share {
+    /// False if it would have to wait for more.
+    pub fn try_resize(&mut self, amount: u64) -> bool {
+        if amount <= self.amount {
+            drop(self.split_off(self.amount - amount));
+        } else if self.budget.0.lock().try_take(self.tenant, amount - self.amount) {
+            self.amount = amount;
+        }
+        self.amount == amount
+    }
+
     pub fn split_off(&mut self, amount: u64) -> Self {
         self.amount = self.amount.checked_sub(amount).expect("a part is no more than the whole");
         Self { budget: self.budget.clone(), tenant: self.tenant, amount }

@@ -14,7 +14,7 @@ use crate::error::lacking;
 /// What S3 computes when the client asks for nothing.
 pub(crate) const DEFAULT: Algorithm = Algorithm::Crc64Nvme;
 
-const HEADER_PREFIX: &str = "x-amz-checksum-";
+pub(crate) const HEADER_PREFIX: &str = "x-amz-checksum-";
 
 /// Each algorithm's name and header, in the order of the enum.
 const NAMES: [(Algorithm, &str, &str); 5] = [
@@ -24,6 +24,10 @@ const NAMES: [(Algorithm, &str, &str); 5] = [
     (Algorithm::Sha1, "SHA1", "x-amz-checksum-sha1"),
     (Algorithm::Sha256, "SHA256", "x-amz-checksum-sha256"),
 ];
+
+pub(crate) fn algorithms() -> [Algorithm; 5] {
+    NAMES.map(|known| known.0)
+}
 
 pub(crate) fn name(algorithm: Algorithm) -> &'static str {
     NAMES[algorithm as usize].1
@@ -48,6 +52,11 @@ pub(crate) fn parse(name: &str) -> S3Result<Algorithm> {
 pub(crate) fn text(checksum: &Checksum, parts: u16) -> String {
     let value = BASE64_STANDARD.encode(&checksum.value);
     if checksum.kind.composite { format!("{value}-{parts}") } else { value }
+}
+
+/// The checksum of an empty body, as clients see it.
+pub(crate) fn of_nothing(algorithm: Algorithm) -> String {
+    BASE64_STANDARD.encode(Hasher::new(algorithm).finish())
 }
 
 enum Family {

@@ -16,6 +16,7 @@ pub(crate) const MAX_PARTS: u16 = 10_000;
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
 /// The request line and all headers.
 pub(crate) const MAX_HEAD_BYTES: usize = 32 << 10;
+pub(crate) const MAX_HEADERS: usize = 100;
 /// Names and values of the headers that are kept with an object.
 pub(crate) const MAX_METADATA_BYTES: usize = 8 << 10;
 pub(crate) const MAX_XML_BYTES: u64 = 4 << 20;
@@ -84,6 +85,13 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// As many as leave the node the files that it needs for segments, the catalog and its peers.
+    pub(crate) fn connections_within(&self, open_files: u64) -> usize {
+        const FOR_THE_REST: u64 = 4096;
+        let spare = open_files.saturating_sub(FOR_THE_REST).max(open_files / 4);
+        (self.connections as u64).min(spare) as usize
+    }
+
     pub(crate) fn check(&self) -> io::Result<()> {
         let complaint = if !(1..=1_000_000).contains(&self.connections) {
             "connections must be between 1 and 1000000"

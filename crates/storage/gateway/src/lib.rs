@@ -29,6 +29,7 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::operator::EmptyTenant;
 use keyfall_replicas::Replicas;
+use rustix::process::{Resource, getrlimit};
 use s3s::HttpResponse;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
@@ -75,7 +76,7 @@ impl Gateway {
             region: config.region.clone(),
             chunk_bytes: config.chunk_bytes,
         });
-        let front = front::Front::new(&config, member, keys, backend);
+        let front = front::Front::new(&config, member, keys, backend)?;
         Ok(Self { front: Arc::new(front) })
     }
 
@@ -104,8 +105,12 @@ impl Gateway {
             io::Error::new(error.kind(), text)
         })?;
         let (front, stopping) = (self.front.clone(), CancellationToken::new());
-        let server =
-            front::serve(listener, tls, self.front.limits.connections, front, stopping.clone());
+        let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let connections = front.limits.connections_within(open_files);
+        if connections < front.limits.connections {
+            tracing::warn!(open_files, connections, "fewer S3 connections fit; raise `ulimit -Hn`");
+        }
+        let server = front::serve(listener, tls, connections, front, stopping.clone());
         Ok(Listener {
             stop_timeout: self.front.limits.stop_timeout,
             stopping,

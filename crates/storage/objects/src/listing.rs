@@ -6,8 +6,8 @@ use keyfall_types::{TenantId, VersionId};
 
 use crate::rows::{decode, name_of, row_key, scan_span};
 use crate::{
-    BucketName, Entry, Item, Listed, Listing, Page, Refusal, Rows, Scan, Summary, Table, Upload,
-    Version, buckets, history, uploads,
+    BucketName, Entry, Home, Item, Listed, Listing, Page, Refusal, Rows, Scan, Summary, Table,
+    Upload, Version, buckets, history, uploads,
 };
 
 type Entries<'a> = Box<dyn Iterator<Item = Entry> + 'a>;
@@ -50,7 +50,11 @@ pub(crate) fn buckets(
     let rest = Span { start: from.clone(), end: bounds.end.clone() }.intersect(&homes);
     let entries: Vec<_> = (rest.iter().flat_map(|span| scan_span(rows, Table::Homes, span)))
         .take(limit as usize)
-        .map(|(key, value)| Entry { name: name_of(&key).0.key, item: Item::Bucket(decode(&value)) })
+        .map(|(key, value)| {
+            // No listing shows tags, and with them a page could outgrow a reply.
+            let home = Home { tags: Vec::new(), ..decode(&value) };
+            Entry { name: name_of(&key).0.key, item: Item::Bucket(home) }
+        })
         .collect();
     let next =
         bounds.end.clone().filter(|end| entries.len() < limit as usize && homes.contains(end));

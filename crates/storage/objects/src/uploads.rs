@@ -5,7 +5,10 @@ use keyfall_proto::chunk::WriteId;
 use keyfall_types::{Timestamp, UploadId};
 
 use crate::rows::{decode, load, name_of, row_key, scan_span, store};
-use crate::{Body, Clock, Part, Refusal, Rows, RowsMut, Table, Upload, UploadPage, extents};
+use crate::{
+    Assembly, Body, Clock, Part, PartContent, Refusal, Rows, RowsMut, Table, Upload, UploadPage,
+    extents,
+};
 
 /// A bucket's deletion starts on no further upload in one command once it has removed this many.
 const ROWS_PER_COMMAND: usize = 1000;
@@ -80,16 +83,18 @@ pub(crate) fn chosen_parts(
     rows: &dyn Rows,
     at: &Position,
     id: UploadId,
-    chosen: &[(u16, WriteId)],
+    assembly: &Assembly,
 ) -> Result<Vec<Part>, Refusal> {
+    let chosen = &assembly.parts;
     if chosen.is_empty() || !chosen.is_sorted_by(|a, b| a.0 < b.0) {
         return Err(Refusal::InvalidPart);
     }
-    let find = |&(number, write): &(u16, WriteId)| {
+    let find = |(index, &(number, write)): (usize, &(u16, WriteId))| {
         let part = load::<Part>(rows, Table::Parts, &part_key(at, id, number));
-        part.filter(|part| part.write == write).ok_or(Refusal::InvalidPart)
+        let is_alike = |part: &Part| assembly.contents.get(index) == Some(&PartContent::of(part));
+        part.filter(|part| part.write == write || is_alike(part)).ok_or(Refusal::InvalidPart)
     };
-    chosen.iter().map(find).collect()
+    chosen.iter().enumerate().map(find).collect()
 }
 
 /// Ends an upload. The parts in `kept` become its manifest, and the others are released.

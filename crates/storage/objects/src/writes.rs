@@ -76,7 +76,7 @@ impl<'a> Writer<'a> {
 
     fn complete(&mut self, id: UploadId, assembly: Assembly, commit: &Commit) -> Outcome {
         let upload = uploads::find(self.rows, &self.at, id)?;
-        let parts = uploads::chosen_parts(self.rows, &self.at, id, &assembly.parts)?;
+        let parts = uploads::chosen_parts(self.rows, &self.at, id, &assembly)?;
         let current = self.current_for_write(commit)?;
         uploads::close(self.rows, &self.at, id, &parts, self.clock.release_time());
         let is_known = parts.iter().all(|part| part.size == 0 || !part.key_versions.is_empty());
@@ -152,8 +152,17 @@ impl<'a> Writer<'a> {
     /// The current version, if the conditions let a write follow it.
     fn current_for_write(&self, commit: &Commit) -> Result<Option<Version>, Refusal> {
         let current = history::current(self.rows, &self.at);
-        let needs_object =
-            |test: &Condition| !matches!(test, Condition::Absent | Condition::NotEtag(_));
+        for condition in &commit.conditions {
+            if let Condition::NullUnchanged(read) = condition {
+                let null = history::find(self.rows, &self.at, Some(VersionId::NULL));
+                if null.ok().and_then(|null| null.object).as_ref() != Some(read) {
+                    return Err(Refusal::PreconditionFailed);
+                }
+            }
+        }
+        let needs_object = |test: &Condition| {
+            !matches!(test, Condition::Absent | Condition::NotEtag(_) | Condition::NullUnchanged(_))
+        };
         match &current {
             Some(version) => check_conditions(&commit.conditions, version)?,
             None if commit.conditions.iter().any(needs_object) => return Err(Refusal::NoSuchKey),
@@ -242,6 +251,8 @@ fn check_conditions(conditions: &[Condition], version: &Version) -> Result<(), R
         Condition::NotEtag(etag) => !has_etag(etag),
         Condition::Size(size) => object.map_or(0, |object| object.size) == *size,
         Condition::Unchanged(read) => object == Some(read),
+        // It is about another version, which `current_for_write` looks at.
+        Condition::NullUnchanged(_) => true,
         Condition::Modified(time) => seconds(version.modified) == seconds(*time),
     };
     conditions.iter().all(holds).then_some(()).ok_or(Refusal::PreconditionFailed)

@@ -9,7 +9,7 @@ use super::{Caller, lock, tags};
 use crate::config::MAX_METADATA_BYTES;
 use crate::error::lacking;
 
-pub(super) const DESCRIPTIVE: [&str; 6] = [
+pub(crate) const DESCRIPTIVE: [&str; 6] = [
     "cache-control",
     "content-disposition",
     "content-encoding",

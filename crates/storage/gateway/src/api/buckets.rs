@@ -61,9 +61,6 @@ impl Caller {
             return Err(s3_error!(InvalidBucketName, "A bucket's name has no dash beside a dot."));
         }
         let input = request.input;
-        if input.create_bucket_configuration.is_some_and(|asked| asked.bucket.is_some()) {
-            return Err(lacking("directory buckets"));
-        }
         let bucket = self.bucket(&input.bucket);
         let object_lock = input.object_lock_enabled_for_bucket == Some(true);
         match self
@@ -78,7 +75,7 @@ impl Caller {
                     return Err(refused(Refusal::BucketExists));
                 }
             }
-            outcome => drop(outcome?),
+            outcome => outcome?,
         }
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{}", input.bucket)) }))
     }
@@ -97,12 +94,10 @@ impl Caller {
         request: S3Request<DeleteBucketInput>,
     ) -> Reply<DeleteBucketOutput> {
         let bucket = self.bucket(&request.input.bucket);
-        match self.backend.change_bucket(self.warrant(), &bucket, HomeChange::Delete).await? {
-            None => Ok(S3Response::new(DeleteBucketOutput::default())),
-            Some(_) => {
-                Err(s3_error!(BucketNotEmpty, "Delete every version and delete marker first."))
-            }
+        if !self.backend.delete_bucket(self.warrant(), &bucket).await? {
+            return Err(s3_error!(BucketNotEmpty, "Delete every version and delete marker first."));
         }
+        Ok(S3Response::new(DeleteBucketOutput::default()))
     }
 
     pub(super) async fn get_bucket_location(

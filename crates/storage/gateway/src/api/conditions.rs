@@ -73,12 +73,10 @@ pub(super) fn must_match(etag: String) -> Condition {
     if etag == ANY { Condition::Exists } else { Condition::Etag(etag) }
 }
 
-/// Whether `If-Range`, if there is one, names this version.
-pub(super) fn range_applies(headers: &HeaderMap, etag: Etag, modified: Timestamp) -> bool {
-    text_header(headers, "if-range").is_none_or(|copy| {
-        copy.trim_matches('"') == etag.to_string()
-            || dates::parse_http(copy).is_some_and(|date| date.0 / 1000 == modified.0 / 1000)
-    })
+/// Whether `If-Range`, if there is one, names this version. A date names none, since another version
+/// may have been written in the same second (RFC 9110, 8.8.2.2).
+pub(super) fn range_applies(headers: &HeaderMap, etag: Etag) -> bool {
+    text_header(headers, "if-range").is_none_or(|copy| copy.trim_matches('"') == etag.to_string())
 }
 
 pub(super) struct ReadConditions {

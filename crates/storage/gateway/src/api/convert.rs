@@ -34,6 +34,17 @@ pub(super) fn date(time: Timestamp) -> Option<dto::Timestamp> {
     Some(SystemTime::from(time.min(LAST_TIME)).into())
 }
 
+/// In whole seconds, as in `Last-Modified`, with which clients compare it.
+pub(super) fn modified(time: Timestamp) -> Option<dto::Timestamp> {
+    date(Timestamp(time.0 / 1000 * 1000))
+}
+
+/// `None` if XML cannot hold the key, so that the rest of the answer can still be parsed.
+pub(super) fn echoed_key(key: String) -> Option<String> {
+    let fits = |c| matches!(c, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
+    key.chars().all(fits).then_some(key)
+}
+
 pub(super) fn http_date(time: Timestamp) -> String {
     httpdate::fmt_http_date(time.min(LAST_TIME).into())
 }

@@ -2,10 +2,10 @@
 
 use http::HeaderMap;
 use keyfall_objects::{
-    Algorithm, Condition, Object, ObjectChange, Refusal, Selected, Selection, Wanted,
+    Algorithm, Condition, Found, Object, ObjectChange, Query, Refusal, Selected, Selection, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::{FormatVersion, Timestamp, VersionId};
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
     UploadPartCopyInput, UploadPartCopyOutput,
@@ -22,7 +22,7 @@ use crate::error::{lacking, raced, refused};
 
 struct Source {
     name: ObjectName,
-    named_version: bool,
+    named_version: Option<VersionId>,
     shown_version: Option<String>,
     object: Object,
     modified: Timestamp,
@@ -51,10 +51,11 @@ impl Caller {
         let mut attributes = attributes::from_headers(headers, self)?;
         let replaces_metadata = replaces(headers, "x-amz-metadata-directive")?;
         let name = self.object(&input.bucket, &input.key);
-        let source =
-            self.source(input.copy_source, ReadConditions::of_copy_source(headers), None).await?;
+        let conditions = || ReadConditions::of_copy_source(headers);
+        let read_source = || self.source(input.copy_source.clone(), conditions(), None);
+        let source = read_source().await?;
         let changes_something = replaces_metadata
-            || source.named_version
+            || source.named_version.is_some()
             || input.storage_class.is_some()
             || input.server_side_encryption.is_some();
         if source.name == name && !changes_something {
@@ -78,15 +79,9 @@ impl Caller {
         let algorithm = asked.or(source.object.checksum.as_ref().map(|sum| sum.kind.algorithm));
         let copy_source_version_id = source.shown_version.clone();
         let mut commit = self.conditional_commit(headers)?;
-        let read = (source.object.clone(), source.modified);
         let has_own_conditions = !commit.conditions.is_empty();
-        let onto_itself = source.name == name && !source.named_version;
-        if onto_itself && self.backend.member.view().format >= FormatVersion::V3 {
-            commit.conditions.push(Condition::Unchanged(read.0.clone().into()));
-        } else if onto_itself {
-            let etag = Condition::Etag(read.0.etag.to_string());
-            commit.conditions.extend([etag, Condition::Modified(read.1)]);
-        }
+        let guard = self.guard(&source, &name).await?;
+        commit.conditions.extend(guard.iter().cloned());
         let staged = self.copy(source, name.clone(), algorithm).await?;
 
         let answer = attributes::encryption_headers(&attributes);
@@ -100,14 +95,13 @@ impl Caller {
             .commit(self.warrant(), |body| ObjectChange::Put { body, attributes, commit })
             .await
         {
-            Err(error) if onto_itself && *error.code() == S3ErrorCode::PreconditionFailed => {
-                let (object, found) = self.find(name, None, Wanted::Nothing).await?;
-                let is_unchanged = (object, found.version.modified) == read;
+            Err(error) if !guard.is_empty() && *error.code() == S3ErrorCode::PreconditionFailed => {
+                let is_unchanged = self.guard(&read_source().await?, &name).await? == guard;
                 return if is_unchanged && has_own_conditions { Err(error) } else { Ok(None) };
             }
             changed => changed?,
         };
-        result.last_modified = convert::date(changed.modified);
+        result.last_modified = convert::modified(changed.modified);
         let output = CopyObjectOutput {
             copy_object_result: Some(result),
             copy_source_version_id,
@@ -115,6 +109,32 @@ impl Caller {
             ..Default::default()
         };
         Ok(Some(S3Response::with_headers(output, answer)))
+    }
+
+    /// What keeps a copy onto itself from undoing a write that comes while it runs.
+    async fn guard(&self, source: &Source, to: &ObjectName) -> S3Result<Vec<Condition>> {
+        // Unlike any other id, `null` passes to whatever overwrites the version.
+        if source.name != *to || source.named_version.is_some_and(|id| id != VersionId::NULL) {
+            return Ok(Vec::new());
+        }
+        let format = self.backend.member.view().format;
+        let (mut object, mut modified) = (source.object.clone(), source.modified);
+        if source.named_version.is_some() {
+            if format >= FormatVersion::V4 {
+                return Ok(vec![Condition::NullUnchanged(object.into())]);
+            }
+            // Earlier formats can guard only the latest version, which an overwrite changes too.
+            let query = Query::Version { name: to.clone(), version: None, bytes: Wanted::Nothing };
+            let latest = self.backend.read::<Found>(query).await?.version;
+            if latest.id != VersionId::NULL {
+                let Some(newer) = latest.object else { return Ok(vec![Condition::Absent]) };
+                (object, modified) = (newer, latest.modified);
+            }
+        }
+        Ok(match format >= FormatVersion::V3 {
+            true => vec![Condition::Unchanged(object.into())],
+            false => vec![Condition::Etag(object.etag.to_string()), Condition::Modified(modified)],
+        })
     }
 
     pub(super) async fn upload_part_copy(
@@ -138,7 +158,7 @@ impl Caller {
         let changed = staged
             .commit(self.warrant(), |body| ObjectChange::PutPart { upload, number, body })
             .await?;
-        result.last_modified = convert::date(changed.modified);
+        result.last_modified = convert::modified(changed.modified);
         let output = UploadPartCopyOutput {
             copy_part_result: Some(result),
             copy_source_version_id,
@@ -171,7 +191,7 @@ impl Caller {
                 .ok_or_else(|| s3_error!(InvalidRange, "The range lies outside the source."))?;
         Ok(Source {
             name,
-            named_version: version_id.is_some(),
+            named_version: convert::parse_version(version_id.as_deref())?,
             shown_version,
             object,
             modified,

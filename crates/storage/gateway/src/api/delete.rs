@@ -62,7 +62,7 @@ impl Caller {
             match outcome {
                 Ok(_) if delete.quiet == Some(true) => {}
                 Ok(Changed { version, delete_marker, .. }) => deleted.push(DeletedObject {
-                    key: Some(key),
+                    key: convert::echoed_key(key),
                     version_id,
                     delete_marker: delete_marker.then_some(true),
                     delete_marker_version_id: version
@@ -70,7 +70,7 @@ impl Caller {
                         .map(convert::version_text),
                 }),
                 Err(error) => errors.push(dto::Error {
-                    key: Some(key),
+                    key: convert::echoed_key(key),
                     version_id,
                     code: Some(error.code().as_str().to_owned()),
                     message: error.message().map(str::to_owned),

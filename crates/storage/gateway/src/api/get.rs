@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, HeaderValue};
 use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
@@ -54,6 +54,11 @@ impl Caller {
             self.describe(&read, found, &request.headers, Wanted::Chunks).await?;
         let memory = self.buffers(data::download_bytes(&selected)).await?;
         let bytes = data::download(&self.backend, read.name, selected, memory).await?;
+        let bytes = Box::pin(stream::try_unfold((self, bytes), |(caller, mut bytes)| async move {
+            let Some(chunk) = bytes.try_next().await? else { return Ok(None) };
+            caller.confirm_access().await?;
+            S3Result::Ok(Some((chunk, (caller, bytes))))
+        }));
         let body = Some(StreamingBlob::wrap(ResponseBody(Mutex::new(bytes))));
         Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, headers))
     }
@@ -79,7 +84,7 @@ impl Caller {
     ) -> S3Result<(HeaderMap, Selected)> {
         let (version, mut selection) = (read.version.as_deref(), read.selection);
         if matches!(selection, Selection::Range { .. } | Selection::Suffix(_))
-            && !conditions::range_applies(request, object.etag, found.version.modified)
+            && !conditions::range_applies(request, object.etag)
         {
             // The client has part of another version, so it gets all of this one.
             selection = Selection::All;
@@ -218,23 +223,24 @@ fn describe_selection(
     }
 }
 
+/// A read counts the parts from 1, whatever numbers they were uploaded under, and so does this.
 fn parts_page(
     object: &Object,
     manifest: &[Part],
     marker: Option<i32>,
     page_size: u16,
 ) -> dto::GetObjectAttributesParts {
-    let rest = &manifest[manifest.partition_point(|part| Some(part.number.into()) <= marker)..];
-    let page = &rest[..rest.len().min(page_size.into())];
-    let describe = |part: &Part| {
-        let (part_number, size) = (Some(part.number.into()), Some(part.size as i64));
+    let skipped = (marker.unwrap_or(0).max(0) as usize).min(manifest.len());
+    let page: Vec<_> = (1..).zip(manifest).skip(skipped).take(page_size.into()).collect();
+    let describe = |&(number, part): &(i32, &Part)| {
+        let (part_number, size) = (Some(number), Some(part.size as i64));
         let sum = part.checksum.as_ref().filter(|_| object.checksum.is_some());
         with_checksum!(dto::ObjectPart { part_number, size, ..Default::default() }, sum, 0)
     };
     dto::GetObjectAttributesParts {
-        is_truncated: Some(page.len() < rest.len()),
+        is_truncated: Some(skipped + page.len() < manifest.len()),
         max_parts: Some(page_size.into()),
-        next_part_number_marker: page.last().map(|part| part.number.into()),
+        next_part_number_marker: page.last().map(|(number, _)| *number),
         part_number_marker: Some(marker.unwrap_or(0)),
         parts: Some(page.iter().map(describe).collect()),
         total_parts_count: Some(manifest.len() as i32),

@@ -1,5 +1,7 @@
 //! The listings of a bucket's objects, versions and uploads.
 
+use std::sync::Arc;
+
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use keyfall_objects::{Entry, Item, Listed, Listing};
@@ -13,6 +15,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::amend::{Amendment, Elements};
 use super::{Caller, Reply, convert};
+use crate::budget::Share;
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 /// About what one entry takes, in all its forms on the way to the client.
@@ -41,6 +44,7 @@ struct Page {
     size: i32,
     entries: Vec<Entry>,
     truncated: bool,
+    memory: Option<Share>,
 }
 
 impl Ask<'_> {
@@ -73,7 +77,7 @@ impl Ask<'_> {
                 key: self.encode(&entry.name),
                 size: Some(object.size as i64),
                 e_tag: convert::etag(object.etag),
-                last_modified: convert::date(modified),
+                last_modified: convert::modified(modified),
                 checksum_algorithm: object
                     .checksum
                     .map(|kind| vec![convert::checksum_algorithm(kind)]),
@@ -88,6 +92,15 @@ impl Ask<'_> {
 }
 
 impl Page {
+    /// Hands the page's memory on to the front, which holds it until the answer is sent.
+    fn respond<T>(self, output: T) -> S3Response<T> {
+        let mut response = S3Response::new(output);
+        if let Some(memory) = self.memory {
+            response.extensions.insert(Arc::new(memory));
+        }
+        response
+    }
+
     /// The entry after which the next page starts.
     fn marker(&self) -> Option<&Entry> {
         self.entries.last().filter(|_| self.truncated)
@@ -129,13 +142,18 @@ impl Caller {
         let marker = marker.filter(|key| !key.is_empty());
         if size == 0 || marker.is_some_and(|key| !listing.skip_past(key, id_marker)) {
             self.backend.home(&listing.bucket).await?;
-            return Ok(Page { size: size.into(), entries: Vec::new(), truncated: false });
+            return Ok(Page {
+                size: size.into(),
+                entries: Vec::new(),
+                truncated: false,
+                memory: None,
+            });
         }
-        let _buffers = self.buffers(u64::from(size) * ENTRY_BYTES).await?;
+        let memory = Some(self.buffers(u64::from(size) * ENTRY_BYTES).await?);
         let mut entries = self.backend.list(listing).await?;
         let truncated = entries.len() > size.into();
         entries.truncate(size.into());
-        Ok(Page { size: size.into(), entries, truncated })
+        Ok(Page { size: size.into(), entries, truncated, memory })
     }
 
     pub(super) async fn list_objects(
@@ -148,7 +166,7 @@ impl Caller {
         // Here boto3 does not decode the prefix and other clients do, so encode only if need be.
         let prefix = ask.prefix.unwrap_or_default();
         let is_unsafe = |c: char| matches!(c, '%' | '+') || (c.is_control() && c != '\n');
-        Ok(S3Response::new(ListObjectsOutput {
+        let output = ListObjectsOutput {
             name: Some(input.bucket.clone()),
             prefix: if prefix.contains(is_unsafe) {
                 ask.encode(prefix)
@@ -164,7 +182,8 @@ impl Caller {
             contents: ask.objects(&page, self.owner()),
             common_prefixes: ask.common_prefixes(&page),
             ..Default::default()
-        }))
+        };
+        Ok(page.respond(output))
     }
 
     pub(super) async fn list_objects_v2(
@@ -176,7 +195,7 @@ impl Caller {
         let token = parse_token(input.continuation_token.as_deref())?;
         let marker = token.as_deref().or(input.start_after.as_deref());
         let page = self.page(Listed::Objects, &ask, input.max_keys, marker, None).await?;
-        Ok(S3Response::new(ListObjectsV2Output {
+        let output = ListObjectsV2Output {
             name: Some(input.bucket.clone()),
             prefix: ask.echo(ask.prefix),
             delimiter: ask.echo_delimiter(),
@@ -190,7 +209,8 @@ impl Caller {
             contents: ask.objects(&page, self.owner().filter(|_| input.fetch_owner == Some(true))),
             common_prefixes: ask.common_prefixes(&page),
             ..Default::default()
-        }))
+        };
+        Ok(page.respond(output))
     }
 
     pub(super) async fn list_object_versions(
@@ -202,7 +222,7 @@ impl Caller {
         let id_marker = input.version_id_marker.as_deref().filter(|id| !id.is_empty());
         let id_marker = convert::parse_version(id_marker)?.map(|id| id.0);
         let page = self.page(Listed::Versions, &ask, input.max_keys, marker, id_marker).await?;
-        let mut response = S3Response::new(ListObjectVersionsOutput {
+        let output = ListObjectVersionsOutput {
             name: Some(input.bucket.clone()),
             prefix: ask.echo(ask.prefix),
             delimiter: ask.echo_delimiter(),
@@ -215,8 +235,10 @@ impl Caller {
             is_truncated: Some(page.truncated),
             common_prefixes: ask.common_prefixes(&page),
             ..Default::default()
-        });
-        response.extensions.insert(Amendment::Append(self.versions(&ask, &page)?));
+        };
+        let versions = self.versions(&ask, &page)?;
+        let mut response = page.respond(output);
+        response.extensions.insert(Amendment::Append(versions));
         Ok(response)
     }
 
@@ -227,7 +249,7 @@ impl Caller {
             let Item::Version { id, latest, modified, object, .. } = entry.item else { continue };
             let (key, version_id) = (ask.encode(&entry.name), Some(convert::version_text(id)));
             let (is_latest, last_modified, owner) =
-                (Some(latest), convert::date(modified), self.owner());
+                (Some(latest), convert::modified(modified), self.owner());
             let Some(object) = object else {
                 let marker =
                     dto::DeleteMarkerEntry { key, version_id, is_latest, last_modified, owner };
@@ -276,7 +298,7 @@ impl Caller {
                 owner: self.owner(),
             })
         };
-        Ok(S3Response::new(ListMultipartUploadsOutput {
+        let output = ListMultipartUploadsOutput {
             bucket: Some(input.bucket.clone()),
             prefix: ask.echo(ask.prefix),
             delimiter: ask.echo_delimiter(),
@@ -290,7 +312,8 @@ impl Caller {
             uploads: Some(page.entries.iter().filter_map(describe).collect()),
             common_prefixes: ask.common_prefixes(&page),
             ..Default::default()
-        }))
+        };
+        Ok(page.respond(output))
     }
 }
 

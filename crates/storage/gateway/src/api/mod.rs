@@ -29,6 +29,7 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 
 pub(crate) use self::amend::{amend_error, amend_response};
+pub(crate) use self::attributes::DESCRIPTIVE;
 pub(crate) use self::convert::number_header;
 
 use crate::budget::Share;

@@ -2,11 +2,11 @@
 
 use http::HeaderMap;
 use keyfall_objects::{
-    Algorithm, Assembly, Checksum, ChecksumKind, Etag, Layout, ObjectChange, Part, Refusal,
-    UploadPage, Wanted,
+    Algorithm, Assembly, Checksum, ChecksumKind, Etag, Layout, ObjectChange, Part, PartContent,
+    Refusal, UploadPage, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
-use keyfall_types::{Timestamp, UploadId};
+use keyfall_types::{FormatVersion, Timestamp, UploadId};
 use md5::{Digest, Md5};
 use s3s::dto::{
     self, AbortMultipartUploadInput, AbortMultipartUploadOutput, CompleteMultipartUploadInput,
@@ -20,7 +20,7 @@ use super::{Caller, Reply, attributes};
 use crate::checksum::{self, Claims};
 use crate::config::{MAX_OBJECT_BYTES, MAX_PARTS, MIN_PART_BYTES};
 use crate::data::{Failure, RACE_RETRIES};
-use crate::error::{lacking, raced, refused};
+use crate::error::{raced, refused};
 
 /// What the answer to a completion says.
 struct Completed {
@@ -46,7 +46,7 @@ impl Caller {
         self.backend.change(self.warrant(), self.object(&input.bucket, &input.key), change).await?;
         let output = CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
-            key: Some(input.key),
+            key: convert::echoed_key(input.key),
             upload_id: Some(upload.to_string()),
             checksum_algorithm: checksum.map(convert::checksum_algorithm),
             checksum_type: checksum.map(convert::checksum_type),
@@ -78,7 +78,7 @@ impl Caller {
         let output = CompleteMultipartUploadOutput {
             location: Some(request.uri.path().to_owned()),
             bucket: Some(input.bucket),
-            key: Some(input.key),
+            key: convert::echoed_key(input.key),
             e_tag: convert::etag(completed.etag),
             version_id: completed.version_id,
             checksum_type: completed.checksum.as_ref().map(|sum| convert::checksum_type(sum.kind)),
@@ -92,18 +92,22 @@ impl Caller {
         &self,
         name: &ObjectName,
         id: UploadId,
-        listed: Vec<CompletedPart>,
+        mut listed: Vec<CompletedPart>,
         headers: &HeaderMap,
     ) -> S3Result<Completed> {
         let mut retries = 0..RACE_RETRIES;
         loop {
             let UploadPage { upload, parts } = self.read_upload(name, id, 0, MAX_PARTS).await?;
-            let chosen = choose(&parts, listed.clone())?;
+            let chosen = choose(&parts, &mut listed)?;
             check_sizes(&chosen, number_header(headers, "x-amz-mp-object-size"))?;
             let etag = etag_of_parts(chosen.iter().map(|part| part.md5).collect());
             let checksum = object_checksum(upload.checksum, &chosen, headers)?;
+            check_checksums_are_listed(upload.checksum, &mut listed)?;
             let parts = chosen.iter().map(|part| (part.number, part.write)).collect();
-            let assembly = Assembly { parts, md5: etag.md5, checksum: checksum.clone() };
+            let can_tell = self.backend.member.view().format >= FormatVersion::V4;
+            let contents = chosen.iter().filter(|_| can_tell).map(|part| PartContent::of(part));
+            let contents = contents.collect();
+            let assembly = Assembly { parts, md5: etag.md5, checksum: checksum.clone(), contents };
             let commit = self.conditional_commit(headers)?;
             let change = ObjectChange::CompleteUpload { upload: id, assembly, commit };
             let version_id = match self.backend.change(self.warrant(), name.clone(), change).await {
@@ -142,9 +146,6 @@ impl Caller {
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Reply<AbortMultipartUploadOutput> {
         let input = request.input;
-        if input.if_match_initiated_time.is_some() {
-            return Err(lacking("conditional aborts"));
-        }
         let change = ObjectChange::AbortUpload(convert::parse_upload(&input.upload_id)?);
         self.backend.change(self.warrant(), self.object(&input.bucket, &input.key), change).await?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
@@ -168,14 +169,14 @@ impl Caller {
                 part_number: Some(part.number.into()),
                 size: Some(part.size as i64),
                 e_tag: convert::body_etag(part.md5),
-                last_modified: convert::date(part.modified),
+                last_modified: convert::modified(part.modified),
                 ..Default::default()
             };
             with_checksum!(described, upload.checksum.and(part.checksum.as_ref()), 0)
         };
         Ok(S3Response::new(ListPartsOutput {
             bucket: Some(input.bucket),
-            key: Some(input.key),
+            key: convert::echoed_key(input.key),
             upload_id: Some(input.upload_id),
             checksum_algorithm: upload.checksum.map(convert::checksum_algorithm),
             checksum_type: upload.checksum.map(convert::checksum_type),
@@ -219,26 +220,48 @@ fn etag_of_parts(md5s: Vec<[u8; 16]>) -> Etag {
 }
 
 /// The uploaded parts that the client lists.
-fn choose(uploaded: &[Part], listed: Vec<CompletedPart>) -> S3Result<Vec<&Part>> {
+fn choose<'a>(uploaded: &'a [Part], listed: &mut [CompletedPart]) -> S3Result<Vec<&'a Part>> {
     if listed.is_empty() {
         return Err(s3_error!(MalformedXML, "List at least one part."));
     }
     if !listed.is_sorted_by(|a, b| a.part_number < b.part_number) {
         return Err(s3_error!(InvalidPartOrder, "List the parts in ascending order."));
     }
-    let find = |mut listed: CompletedPart| {
+    let find = |listed: &mut CompletedPart| {
         let index = uploaded.binary_search_by_key(&listed.part_number?, |part| part.number.into());
         let part = &uploaded[index.ok()?];
-        let same_checksum = part.checksum.as_ref().is_none_or(|sum| {
-            let claimed = checksum_field!(listed, sum.kind.algorithm).take();
-            claimed.is_none_or(|claimed| claimed == checksum::text(sum, 0))
+        let same_checksum = checksum::algorithms().into_iter().all(|algorithm| {
+            let sum = part.checksum.as_ref().filter(|sum| sum.kind.algorithm == algorithm);
+            claimed_sum(listed, algorithm)
+                .is_none_or(|claimed| sum.is_some_and(|sum| claimed == checksum::text(sum, 0)))
         });
-        (same_checksum && md5_of(&listed)? == part.md5).then_some(part)
+        (same_checksum && md5_of(listed)? == part.md5).then_some(part)
     };
     listed
-        .into_iter()
+        .iter_mut()
         .map(|listed| find(listed).ok_or_else(|| refused(Refusal::InvalidPart)))
         .collect()
+}
+
+fn claimed_sum(listed: &mut CompletedPart, algorithm: Algorithm) -> Option<&str> {
+    checksum_field!(listed, algorithm).as_deref().filter(|sum| !sum.is_empty())
+}
+
+/// A composite checksum vouches for the parts that the client meant only if it lists theirs.
+fn check_checksums_are_listed(
+    kind: Option<ChecksumKind>,
+    listed: &mut [CompletedPart],
+) -> S3Result {
+    if let Some(ChecksumKind { algorithm, composite: true }) = kind
+        && listed.iter_mut().any(|part| claimed_sum(part, algorithm).is_none())
+    {
+        let name = checksum::name(algorithm);
+        return Err(s3_error!(
+            InvalidRequest,
+            "List each part's {name}, as the upload was begun with it."
+        ));
+    }
+    Ok(())
 }
 
 fn check_sizes(parts: &[&Part], announced: Option<u64>) -> S3Result {

@@ -2,14 +2,28 @@
 
 use keyfall_catalog::Warrant;
 use keyfall_objects::{
-    BucketName, Command, Entry, Home, HomeChange, Installed, Item, Phase, Query, Refusal,
+    BucketName, BucketState, Command, Entry, Home, HomeChange, Installed, Item, Phase, Query,
+    Refusal,
 };
 use keyfall_proto::catalog::Position;
 use keyfall_types::TenantId;
-use s3s::S3Result;
+use s3s::{S3Result, s3_error};
 
 use super::{BUCKET_RETRIES, Backend, Failure};
 use crate::error::refused;
+
+fn found(home: Result<Home, Failure>) -> Result<Option<Home>, Failure> {
+    match home {
+        Err(Failure::Refused(Refusal::NoSuchBucket)) => Ok(None),
+        home => home.map(Some),
+    }
+}
+
+/// Once a request's change has committed, no failure may look like a refusal.
+fn unfinished(_: Failure) -> Failure {
+    let message = "The change of the bucket has begun, and its outcome is not known. Try again.";
+    Failure::Unknown(s3_error!(ServiceUnavailable, "{message}"))
+}
 
 impl Backend {
     /// The home of a bucket that exists, with no change half made.
@@ -18,18 +32,48 @@ impl Backend {
         self.settle(bucket, home).await?.ok_or(Failure::Refused(Refusal::NoSuchBucket))
     }
 
-    /// Returns once every range has the change. `None` if the bucket is then gone.
+    /// Returns once every range has the change, which is not a deletion.
     pub async fn change_bucket(
         &self,
         warrant: Warrant,
         bucket: &BucketName,
         change: HomeChange,
-    ) -> Result<Option<Home>, Failure> {
-        let home: Home =
-            self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await?;
-        let created = home.created;
-        // By then another client may have made a new bucket of the same name.
-        Ok(self.settle(bucket, home).await?.filter(|settled| settled.created == created))
+    ) -> Result<(), Failure> {
+        let home = self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await?;
+        self.finish(bucket, home).await.map(drop).map_err(unfinished)
+    }
+
+    /// False if the bucket was not empty.
+    pub async fn delete_bucket(
+        &self,
+        warrant: Warrant,
+        bucket: &BucketName,
+    ) -> Result<bool, Failure> {
+        let command = Command::Home(bucket.clone(), HomeChange::Delete);
+        let closed = self.write_in(warrant, bucket, command).await?;
+        self.follow_deletion(bucket, closed).await.map_err(unfinished)
+    }
+
+    /// The epoch after `closed` decides a deletion. Others may have taken the home past it.
+    async fn follow_deletion(&self, bucket: &BucketName, closed: Home) -> Result<bool, Failure> {
+        let (created, epoch) = (closed.created, closed.state.epoch + 1);
+        let gone = BucketState { epoch, phase: Phase::Gone, ..closed.state };
+        let later = match self.finish(bucket, closed).await? {
+            Some(decided) if decided.state.epoch == epoch => {
+                let is_gone = decided.state.phase == Phase::Gone;
+                return self.finish(bucket, decided).await.map(|_| is_gone);
+            }
+            Some(later) => Some(later),
+            // Every range has some deletion's last state. If it is this one's, they take it again,
+            // and otherwise they have a later epoch.
+            None if self.install(bucket, gone).await?.is_some() => return Ok(true),
+            None => found(self.read(Query::Home(bucket.clone())).await)?,
+        };
+        match later {
+            Some(same) if same.created == created => Ok(false),
+            Some(successor) if successor.state.epoch == epoch + 1 => Ok(true),
+            _ => Err(Failure::Refused(Refusal::BucketChanging)),
+        }
     }
 
     /// The homes from `from` on. A bucket that was being deleted comes with no home.
@@ -56,14 +100,25 @@ impl Backend {
             if home.settled {
                 return Ok((home.state.phase != Phase::Gone).then_some(home));
             }
-            let next = match self.install(bucket, &home).await? {
+            let Some(next) = self.finish(bucket, home).await? else { return Ok(None) };
+            home = next;
+        }
+        Err(Failure::Unknown(refused(Refusal::BucketChanging)))
+    }
+
+    /// Installs the home's state, and returns the home once that is settled or has a later one.
+    async fn finish(&self, bucket: &BucketName, mut home: Home) -> Result<Option<Home>, Failure> {
+        let state = home.state;
+        for _ in 0..BUCKET_RETRIES {
+            if home.settled || home.state != state {
+                return Ok(Some(home));
+            }
+            let next = match self.install(bucket, state).await? {
                 Some(report) => self.write(Command::Home(bucket.clone(), report)).await,
                 None => self.read(Query::Home(bucket.clone())).await,
             };
-            home = match next {
-                Err(Failure::Refused(Refusal::NoSuchBucket)) => return Ok(None),
-                next => next?,
-            };
+            let Some(next) = found(next)? else { return Ok(None) };
+            home = next;
         }
         Err(Failure::Unknown(refused(Refusal::BucketChanging)))
     }
@@ -72,9 +127,9 @@ impl Backend {
     async fn install(
         &self,
         bucket: &BucketName,
-        home: &Home,
+        state: BucketState,
     ) -> Result<Option<HomeChange>, Failure> {
-        let (state, epoch) = (home.state, home.state.epoch);
+        let epoch = state.epoch;
         let mut at = bucket.span("").start;
         loop {
             match self.write(Command::Install { bucket: bucket.clone(), at, state }).await? {

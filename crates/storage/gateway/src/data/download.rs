@@ -20,7 +20,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Backend, CHUNKS_IN_FLIGHT};
-use crate::budget::Share;
+use crate::budget::{Share, counted};
 use crate::error::unavailable;
 use crate::panics::uncontained;
 
@@ -41,18 +41,6 @@ struct Download {
 enum Memory {
     Own { _held: OwnedMutexGuard<Share> },
     Spare { _held: Share },
-}
-
-/// Keeps its memory counted until the last byte has gone to the client.
-struct Counted {
-    bytes: Bytes,
-    _memory: Memory,
-}
-
-impl AsRef<[u8]> for Counted {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }
 
 /// The memory that a download must own. A slice keeps its whole chunk in memory.
@@ -146,10 +134,10 @@ async fn read(
     tenant: TenantId,
     (chunk, wanted): Slice,
     demand: Demand,
-    _memory: Memory,
+    memory: Memory,
 ) -> S3Result<Bytes> {
     let plain = uncontained(pin!(backend.replicas.read(tenant, &chunk, demand))).await;
     let plain = plain.map_err(|error| unavailable("store", error))?;
     let bytes = plain.slice(wanted.start as usize..wanted.end as usize);
-    Ok(Bytes::from_owner(Counted { bytes, _memory }))
+    Ok(counted(bytes, memory))
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_catalog::Warrant;
 use keyfall_objects::{
-    BucketName, Commit, Condition, Entry, HomeChange, Item, Listed, Listing, ObjectChange, Refusal,
+    BucketName, Commit, Condition, Entry, Item, Listed, Listing, ObjectChange, Refusal,
 };
 use keyfall_proto::operator::{Emptiness, IsBeingEmptied};
 use keyfall_types::{TenantId, Timestamp};
@@ -61,7 +61,7 @@ impl Backend {
         }
         let warrant = || Warrant::Deletion(bucket.tenant);
         if entries.is_empty() {
-            return self.change_bucket(warrant(), &bucket, HomeChange::Delete).await.map(drop);
+            return self.delete_bucket(warrant(), &bucket).await.map(drop);
         }
         let delete = |Entry { name, item }| {
             let name = bucket.object(name);

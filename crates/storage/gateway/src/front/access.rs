@@ -12,9 +12,11 @@ use keyfall_types::Timestamp;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::{S3Result, s3_error};
 
-use super::body::{DocumentCheck, Exchange};
+use super::body::Exchange;
+use super::documents::{self, Document};
 use super::guards::{self, Parameters};
 use super::signature::{Chain, Claim};
+use super::write_headers;
 use crate::api::{self, Caller};
 use crate::budget::Share;
 use crate::checksum::Claims;
@@ -25,8 +27,6 @@ use crate::panics::uncontained;
 
 /// How long an unknown access key is waited for. It may be newer than this node's view.
 const NEW_KEY_PATIENCE: Duration = Duration::from_secs(1);
-/// An XML body is held as it came, in one piece, and parsed.
-const COPIES_OF_A_DOCUMENT: u64 = 3;
 
 /// Whose signature a request has. Every name that it goes on to use is looked up under that tenant.
 pub(super) async fn authenticate(
@@ -92,6 +92,10 @@ fn check_operation(request: &S3AccessContext<'_>, caller: &Caller) -> S3Result {
             return Err(lacking(format_args!("the parameter {name:?} in this request")));
         }
     }
+    if writes {
+        let mut headers = request.headers().iter().chain(&caller.withheld);
+        headers.try_for_each(|(name, value)| write_headers::check(operation, name, value))?;
+    }
     for header in ["x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner"] {
         if request.headers().get(header).is_some_and(|owner| *owner != caller.owner_id()) {
             return Err(s3_error!(AccessDenied, "The bucket's owner is not the expected one."));
@@ -104,7 +108,7 @@ async fn admit_document(
     headers: &HeaderMap,
     operation: &str,
     caller: &Caller,
-) -> S3Result<Option<(DocumentCheck, Share)>> {
+) -> S3Result<Option<(Document, Share)>> {
     let bytes = match api::number_header(headers, "content-length") {
         None if headers.contains_key("transfer-encoding") => {
             return Err(s3_error!(MissingContentLength, "An XML body needs a Content-Length."));
@@ -118,6 +122,7 @@ async fn admit_document(
         // That checksum is the object's.
         claims.checksum = None;
     }
-    let memory = caller.backend.buffers.take(caller.tenant, bytes * COPIES_OF_A_DOCUMENT).await?;
-    Ok(Some((DocumentCheck::new(claims), memory)))
+    let memory = documents::memory_for(operation, bytes);
+    let memory = caller.backend.buffers.take(caller.tenant, memory).await?;
+    Ok(Some((Document::new(claims, bytes as usize), memory)))
 }

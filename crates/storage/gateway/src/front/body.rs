@@ -6,21 +6,23 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::HeaderMap;
-use http::header::CONTENT_LENGTH;
+use http::header::{CONTENT_ENCODING, CONTENT_LENGTH};
+use http::{HeaderMap, HeaderValue};
 use hyper::body::{Body, Frame};
 use keyfall_objects::Algorithm;
+use keyfall_types::TenantId;
 use parking_lot::{Mutex, MutexGuard};
 use s3s::{S3Error, S3Result, StdError, s3_error};
 
 use super::aws_chunked::Decoder;
+use super::documents::Document;
 use super::signature::{Chain, PAYLOAD_HEADER, UNSIGNED_PAYLOAD};
 use super::slow_clients::Allowance;
 use crate::admission::Pass;
 use crate::api::{Trailers, number_header};
 use crate::budget::Share;
-use crate::checksum::{self, Claims, Digests, Hasher};
-use crate::error::{lacking, sha256_mismatch};
+use crate::checksum::Hasher;
+use crate::error::sha256_mismatch;
 
 /// What the layers on either side of s3s tell each other about one request.
 #[derive(Clone)]
@@ -32,13 +34,14 @@ pub(super) struct ExchangeState {
     pub failure: Option<S3Error>,
     /// Once its signature holds.
     pub access_key: Option<String>,
+    pub tenant: Option<TenantId>,
     pub body_unread: bool,
     pub received_bytes: u64,
     pub waited_for_client: Duration,
     /// Whether the request's latency counts as the foreground's.
     pub is_timed: bool,
     /// Set if s3s will read the body itself.
-    pub document: Option<DocumentCheck>,
+    pub document: Option<Document>,
     pub document_memory: Option<Share>,
     pub pass: Option<Pass>,
 }
@@ -54,43 +57,6 @@ impl Exchange {
     }
 }
 
-/// Checks an XML body against its headers, which s3s does not.
-pub(super) struct DocumentCheck {
-    claims: Claims,
-    digests: Digests,
-    /// How much of `CDATA_START` the body ends with, or all of it once it has been seen.
-    cdata_bytes: usize,
-}
-
-/// s3s skips such a section, so `<Key>a<![CDATA[b]]></Key>` would delete the object `a`.
-const CDATA_START: &[u8] = b"<![";
-
-impl DocumentCheck {
-    pub fn new(claims: Claims) -> Self {
-        let digests = Digests::new(claims.algorithm().unwrap_or(checksum::DEFAULT));
-        Self { claims, digests, cdata_bytes: 0 }
-    }
-
-    fn update(&mut self, bytes: &[u8]) {
-        self.digests.update(bytes);
-        for byte in bytes {
-            self.cdata_bytes = match CDATA_START.get(self.cdata_bytes) {
-                None => break,
-                Some(next) if next == byte => self.cdata_bytes + 1,
-                Some(_) => usize::from(*byte == CDATA_START[0]),
-            };
-        }
-    }
-
-    fn finish(self, trailers: &HeaderMap) -> S3Result {
-        if self.cdata_bytes == CDATA_START.len() {
-            return Err(lacking("CDATA sections; escape the text instead"));
-        }
-        let (md5, checksum) = self.digests.finish();
-        self.claims.check(md5, &checksum, Some(trailers))
-    }
-}
-
 /// What the request's signature says of its body.
 pub(super) enum Payload {
     Unsigned,
@@ -100,9 +66,14 @@ pub(super) enum Payload {
 
 impl Payload {
     /// Leaves the headers as those of the decoded body.
-    pub fn of(headers: &mut HeaderMap, chain: Chain) -> S3Result<Self> {
+    pub fn of(headers: &mut HeaderMap, withheld: &HeaderMap, chain: Chain) -> S3Result<Self> {
         const DECODED_LENGTH: &str = "x-amz-decoded-content-length";
         let decoded = number_header(headers, DECODED_LENGTH);
+        let sent = number_header(headers, CONTENT_LENGTH.as_str());
+        let has_framing = match decoded {
+            Some(_) => decoded != sent,
+            None => sent > Some(0) && withheld.get(CONTENT_ENCODING).is_some_and(names_aws_chunked),
+        };
         let form = headers.get(PAYLOAD_HEADER).map(|form| form.to_str().unwrap_or_default());
         let chain = match form.unwrap_or(UNSIGNED_PAYLOAD) {
             "STREAMING-UNSIGNED-PAYLOAD-TRAILER" => None,
@@ -110,9 +81,7 @@ impl Payload {
                 Some(chain)
             }
             // The chunks' framing would be stored as part of the object.
-            _ if decoded.is_some()
-                && decoded != number_header(headers, CONTENT_LENGTH.as_str()) =>
-            {
+            _ if has_framing => {
                 return Err(s3_error!(
                     InvalidRequest,
                     "An aws-chunked body needs a STREAMING- value in {PAYLOAD_HEADER}."
@@ -154,6 +123,10 @@ impl Payload {
     }
 }
 
+fn names_aws_chunked(encodings: &HeaderValue) -> bool {
+    encodings.as_bytes().split(|byte| *byte == b',').any(|name| name.trim_ascii() == b"aws-chunked")
+}
+
 /// Ends without an error only if it is what was signed.
 pub(super) struct RequestBody {
     incoming: s3s::Body,
@@ -179,19 +152,20 @@ impl RequestBody {
     fn poll_bytes(&mut self, cx: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
         while let Some(payload) = &mut self.payload {
             if let Some(data) = payload.next(&mut self.undecoded)? {
-                self.exchange.lock().document.iter_mut().for_each(|check| check.update(&data));
-                return Poll::Ready(Ok(Some(data)));
+                match &mut self.exchange.lock().document {
+                    Some(document) => document.push(&data)?,
+                    None => return Poll::Ready(Ok(Some(data))),
+                }
+                continue;
             }
             if let Some(received) = ready!(self.poll_client(cx))? {
                 self.undecoded = received;
             } else if let Some(payload) = self.payload.take() {
                 let trailers = payload.finish()?;
-                self.exchange
-                    .lock()
-                    .document
-                    .take()
-                    .map_or(Ok(()), |check| check.finish(&trailers))?;
+                let document = self.exchange.lock().document.take();
+                let document = document.map(|document| document.finish(&trailers)).transpose()?;
                 self.trailers.get_or_init(|| trailers);
+                return Poll::Ready(Ok(document));
             }
         }
         Poll::Ready(Ok(None))

@@ -14,6 +14,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::io::Errno;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -24,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Front;
 use super::slow_clients::WriteTimeout;
-use crate::config::TlsSource;
+use crate::config::{MAX_HEADERS, TlsSource};
 use crate::panics::contain;
 
 /// hyper's buffer in each direction, for each connection.
@@ -33,6 +34,10 @@ const BUFFER_BYTES: usize = 192 << 10;
 const ROOM_PATIENCE: Duration = Duration::from_millis(5);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const LINGER: Duration = Duration::from_secs(1);
+/// As good as for ever. hyper adds it to the time unchecked.
+const LONGEST_IDLE: Duration = Duration::from_hours(10 * 365 * 24);
+/// Past this hyper refuses a request by itself, and its answer has no id.
+const PARSED_HEADERS: usize = 10 * MAX_HEADERS;
 
 struct Server {
     front: Arc<Front>,
@@ -58,6 +63,9 @@ pub(crate) async fn serve(
                 Ok((stream, _)) => stream,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an S3 connection; check `ulimit -n`");
+                    if let Some(Errno::MFILE | Errno::NFILE) = Errno::from_io_error(&error) {
+                        server.make_room.notify_one();
+                    }
                     tokio::time::sleep(ACCEPT_PAUSE).await;
                     continue;
                 }
@@ -101,7 +109,8 @@ impl Server {
             let mut connection = pin!(
                 http1::Builder::new()
                     .timer(TokioTimer::new())
-                    .header_read_timeout(self.front.limits.idle_timeout)
+                    .header_read_timeout(self.front.limits.idle_timeout.min(LONGEST_IDLE))
+                    .max_headers(PARSED_HEADERS)
                     .max_buf_size(BUFFER_BYTES)
                     .serve_connection(TokioIo::new(&mut stream), service_fn(respond))
             );

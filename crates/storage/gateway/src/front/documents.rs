@@ -1,14 +1,183 @@
-//! XML that S3 takes and s3s's parser does not.
+//! XML bodies. s3s checks no digest, skips what it does not know, builds any number of entries, and
+//! refuses some of what S3 takes.
+
+use std::ops::Range;
 
 use bytes::Bytes;
-use s3s::S3Result;
+use http::HeaderMap;
+use quick_xml::Reader;
+use quick_xml::events::Event;
+use s3s::{S3Error, S3Result, s3_error};
 
 use super::guards::Parameters;
+use crate::checksum::{self, Claims, Digests};
+use crate::config::{MAX_PAGE, MAX_PARTS};
 use crate::error::lacking;
 
 /// Far more than either kind of document needs.
 pub(super) const MAX_MENDED_BYTES: usize = 16 << 10;
+const MAX_DEPTH: usize = 8;
+/// A client that sent a part twice may list it twice.
+const MAX_LISTED_PARTS: usize = 2 * MAX_PARTS as usize;
+/// A document is held as it came, as s3s gets it, and parsed.
+const COPIES: u64 = 3;
+/// However short its text was, with the copies that a completion makes.
+const PARSED_PART_BYTES: u64 = 512;
 
+/// The memory that a document of this length can take.
+pub(super) fn memory_for(operation: &str, bytes: u64) -> u64 {
+    let parts = match operation {
+        "CompleteMultipartUpload" => (bytes / "<Part/>".len() as u64).min(MAX_LISTED_PARTS as u64),
+        _ => 0,
+    };
+    bytes * COPIES + parts * PARSED_PART_BYTES
+}
+
+/// Gathers a body, so that s3s gets it only once it is checked.
+pub(super) struct Document {
+    claims: Claims,
+    bytes: Vec<u8>,
+    most_bytes: usize,
+}
+
+impl Document {
+    pub fn new(claims: Claims, most_bytes: usize) -> Self {
+        Self { claims, bytes: Vec::with_capacity(most_bytes), most_bytes }
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) -> S3Result {
+        if self.bytes.len() + bytes.len() > self.most_bytes {
+            return Err(s3_error!(MaxMessageLengthExceeded, "This XML body is too long."));
+        }
+        self.bytes.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// The body as s3s can read it, and of the same length.
+    pub fn finish(mut self, trailers: &HeaderMap) -> S3Result<Bytes> {
+        let mut digests = Digests::new(self.claims.algorithm().unwrap_or(checksum::DEFAULT));
+        digests.update(&self.bytes);
+        let (md5, checksum) = digests.finish();
+        self.claims.check(md5, &checksum, Some(trailers))?;
+        let references = check(&self.bytes)?;
+        spell_out(&mut self.bytes, references);
+        Ok(self.bytes.into())
+    }
+}
+
+/// The children that Keyfall understands in an element.
+fn children_of(element: &[u8]) -> &'static str {
+    match element {
+        b"Delete" => "Object Quiet",
+        b"Object" => "Key VersionId ETag LastModifiedTime Size",
+        b"CompleteMultipartUpload" => "Part",
+        // Some clients send back the size and date that `ListParts` gave.
+        b"Part" => {
+            "PartNumber ETag ChecksumCRC32 ChecksumCRC32C ChecksumCRC64NVME ChecksumSHA1 \
+             ChecksumSHA256 Size LastModified"
+        }
+        // `Tags` passes only if it is empty.
+        b"CreateBucketConfiguration" => "LocationConstraint Tags",
+        b"VersioningConfiguration" => "Status MfaDelete",
+        b"ObjectLockConfiguration" => "ObjectLockEnabled Rule",
+        b"ServerSideEncryptionConfiguration" => "Rule",
+        b"Rule" => {
+            "DefaultRetention ApplyServerSideEncryptionByDefault BucketKeyEnabled \
+             BlockedEncryptionTypes"
+        }
+        b"DefaultRetention" => "Mode Days Years",
+        b"ApplyServerSideEncryptionByDefault" => "SSEAlgorithm KMSMasterKeyID",
+        b"BlockedEncryptionTypes" => "EncryptionType",
+        b"Retention" => "Mode RetainUntilDate",
+        b"LegalHold" => "Status",
+        b"Tagging" => "TagSet",
+        b"TagSet" => "Tag",
+        b"Tag" => "Key Value",
+        b"AccessControlPolicy" => "Owner AccessControlList",
+        b"Owner" => "ID DisplayName",
+        b"AccessControlList" => "Grant",
+        b"Grant" => "Grantee Permission",
+        b"Grantee" => "ID DisplayName EmailAddress URI",
+        _ => "",
+    }
+}
+
+/// An element whose end has yet to come.
+struct Open {
+    children: &'static str,
+    room: usize,
+}
+
+impl Open {
+    fn new(element: &[u8]) -> Self {
+        let room = match element {
+            b"CompleteMultipartUpload" => MAX_LISTED_PARTS,
+            // A delete's keys, and its `Quiet`.
+            _ => MAX_PAGE as usize + 1,
+        };
+        Self { children: children_of(element), room }
+    }
+}
+
+fn malformed(why: &str) -> S3Error {
+    s3_error!(MalformedXML, "The XML body {why}.")
+}
+
+/// Returns where the references to characters past U+FFFF are, which s3s would refuse.
+fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
+    let (mut reader, mut path) = (Reader::from_reader(xml), Vec::<Open>::new());
+    reader.config_mut().expand_empty_elements = true;
+    let (mut references, mut unknown) = (Vec::new(), None);
+    loop {
+        match reader.read_event().map_err(|_| malformed("is not well formed"))? {
+            Event::Start(_) if path.len() == MAX_DEPTH => return Err(malformed("is too deep")),
+            Event::Start(element) => {
+                let name = element.name().into_inner();
+                if let Some(parent) = path.last_mut() {
+                    let room = parent.room.checked_sub(1);
+                    parent.room = room.ok_or_else(|| malformed("has too many entries"))?;
+                    if !parent.children.split(' ').any(|known| known.as_bytes() == name) {
+                        unknown.get_or_insert_with(|| {
+                            format!("{:.64}", name.escape_ascii().to_string())
+                        });
+                    }
+                } else if children_of(name).is_empty() {
+                    return Err(malformed("is of no known kind"));
+                }
+                path.push(Open::new(name));
+            }
+            Event::End(_) => drop(path.pop()),
+            // s3s skips such a section, so `<Key>a<![CDATA[b]]></Key>` would delete the object `a`.
+            Event::CData(_) => return Err(lacking("CDATA sections; escape the text instead")),
+            Event::GeneralRef(name) => {
+                if let Ok(Some(character @ '\u{10000}'..)) = name.resolve_char_ref() {
+                    let end = reader.buffer_position() as usize;
+                    references.push((end - name.len() - "&;".len()..end, character));
+                }
+            }
+            Event::Eof if !path.is_empty() => return Err(malformed("is cut short")),
+            Event::Eof => break,
+            _ => {}
+        }
+    }
+    unknown.map_or(Ok(references), |name| Err(lacking(format_args!("the element {name} here"))))
+}
+
+/// Replaces each reference by its character, which is shorter, and fills the end with spaces.
+fn spell_out(xml: &mut [u8], references: Vec<(Range<usize>, char)>) {
+    let (mut read, mut written) = (0, 0);
+    for (place, character) in references {
+        xml.copy_within(read..place.start, written);
+        written += place.start - read;
+        written += character.encode_utf8(&mut xml[written..]).len();
+        read = place.end;
+    }
+    xml.copy_within(read.., written);
+    let end = xml.len() - (read - written);
+    xml[end..].fill(b' ');
+}
+
+/// Whether the body must be read before s3s learns its length, which [`mend`] changes.
 pub(super) fn may_need_mending(parameters: &Parameters) -> bool {
     parameters.iter().any(|(name, _)| name == "retention" || name == "encryption")
 }

@@ -2,28 +2,19 @@
 //! what it would wrongly refuse.
 
 use std::borrow::Cow;
+use std::io;
 
 use http::header::{AUTHORIZATION, CONTENT_TYPE, Entry};
 use http::request::Parts;
-use http::{HeaderMap, HeaderName, HeaderValue, Method};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
+use keyfall_objects::Algorithm;
 use s3s::host::{S3Host, VirtualHost};
 use s3s::{S3Result, s3_error};
 
 use super::signature::SIGNATURE_PARAMETER;
-use crate::api;
-use crate::config::MAX_HEAD_BYTES;
-use crate::error::lacking;
-
-/// Headers that ask for something that Keyfall lacks, by the start of their names.
-const LACKING: [(&str, &str); 7] = [
-    ("x-amz-server-side-encryption-customer-", "customer-provided keys (SSE-C)"),
-    ("x-amz-copy-source-server-side-encryption-customer-", "customer-provided keys (SSE-C)"),
-    ("x-amz-grant-", "ACL grants"),
-    ("x-amz-mfa", "MFA delete"),
-    ("x-amz-rename-source", "renaming"),
-    ("x-amz-website-redirect-location", "website redirects"),
-    ("x-amz-write-offset-bytes", "appending to an object"),
-];
+use crate::config::{MAX_HEAD_BYTES, MAX_HEADERS};
+use crate::error::{custom, lacking};
+use crate::{api, checksum};
 
 /// Query parameters that belong to a presigned URL's signature, and are no headers in disguise.
 const SIGNATURE_PARAMETERS: [&str; 8] = [
@@ -47,8 +38,9 @@ pub(super) fn check_before_signature(head: &Parts) -> S3Result {
 /// Makes of a signed request one that s3s takes. Returns the headers that operations read themselves.
 pub(super) fn prepare(head: &mut Parts, parameters: &Parameters) -> S3Result<HeaderMap> {
     adopt_query_headers(head, parameters)?;
-    refuse_lacking(head)?;
+    refuse_misplaced(head)?;
     head.headers.remove(AUTHORIZATION);
+    escape_spaces_in_copy_source(&mut head.headers);
     let mut withheld = HeaderMap::new();
     let names = head.headers.keys().filter(|name| api::parses_header(name.as_str()));
     for name in names.cloned().collect::<Vec<_>>() {
@@ -59,7 +51,9 @@ pub(super) fn prepare(head: &mut Parts, parameters: &Parameters) -> S3Result<Hea
             withheld.extend(HeaderValue::from_bytes(&list).map(|list| (name, list)));
         }
     }
-    let is_withheld = |name: &str| name == SIGNATURE_PARAMETER || name.starts_with("response-");
+    let is_withheld = |name: &str| {
+        name == SIGNATURE_PARAMETER || name.starts_with("response-") || is_content_header(name)
+    };
     if parameters.iter().any(|(name, _)| is_withheld(name)) {
         let mut query = form_urlencoded::Serializer::new(String::new());
         query.extend_pairs(parameters.iter().filter(|(name, _)| !is_withheld(name)));
@@ -79,6 +73,10 @@ fn check_size(head: &Parts) -> S3Result {
     if target_bytes + header_bytes.sum::<usize>() > MAX_HEAD_BYTES {
         return Err(s3_error!(RequestHeaderSectionTooLarge, "The URL and headers exceed 32 KiB."));
     }
+    if head.headers.len() > MAX_HEADERS {
+        let status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
+        return Err(custom(status, "RequestHeaderSectionTooLarge", "Send at most 100 headers."));
+    }
     Ok(())
 }
 
@@ -88,14 +86,32 @@ fn refuse_form_upload(head: &Parts) -> S3Result {
         let start = value.as_bytes().trim_ascii_start().get(..FORM.len());
         start.is_some_and(|start| start.eq_ignore_ascii_case(FORM))
     };
-    if head.method == Method::POST && head.headers.get_all(CONTENT_TYPE).iter().any(is_form) {
+    // In an upload in parts, the header describes the object.
+    if head.method == Method::POST
+        && head.headers.get_all(CONTENT_TYPE).iter().any(is_form)
+        && !parameters(&head.uri).any(|(name, _)| name == "uploads" || name == "uploadId")
+    {
         return Err(lacking("uploads from HTML forms; use a presigned PUT"));
     }
     Ok(())
 }
 
-/// Some SDKs move a presigned request's headers into its query, which the signature covers. The
-/// checksums that they add there are of no body in particular.
+fn is_content_header(name: &str) -> bool {
+    api::DESCRIPTIVE.iter().chain(&["content-md5"]).any(|known| known.eq_ignore_ascii_case(name))
+}
+
+/// An SDK that presigns an upload does not know the body, and adds the checksum of an empty one: a
+/// CRC32, or else one whose algorithm it names.
+fn is_placeholder(name: &str, value: &str, parameters: &Parameters) -> bool {
+    let is_by_sdk = |algorithm| {
+        algorithm == Algorithm::Crc32
+            || parameters.iter().any(|(name, _)| name == "x-amz-sdk-checksum-algorithm")
+    };
+    let algorithm = name.strip_prefix(checksum::HEADER_PREFIX).map(checksum::parse);
+    matches!(algorithm, Some(Ok(it)) if is_by_sdk(it) && value == checksum::of_nothing(it))
+}
+
+/// Some SDKs move a presigned request's headers into its query, which the signature covers.
 fn adopt_query_headers(head: &mut Parts, parameters: &Parameters) -> S3Result {
     let is_override = |name: &&HeaderName| name.as_str().starts_with("response-");
     while let Some(unsigned) = head.headers.keys().find(is_override).cloned() {
@@ -104,55 +120,74 @@ fn adopt_query_headers(head: &mut Parts, parameters: &Parameters) -> S3Result {
     for (name, value) in parameters {
         let name = name.to_ascii_lowercase();
         let is_header = name.starts_with("x-amz-") && !SIGNATURE_PARAMETERS.contains(&&*name);
-        let is_checksum = name.contains("checksum") && !name.starts_with("x-amz-meta-");
-        if is_header && !is_checksum || name.starts_with("response-") {
+        let is_content = is_content_header(&name);
+        if is_header && !is_placeholder(&name, value, parameters)
+            || is_content
+            || name.starts_with("response-")
+        {
             let header =
                 HeaderName::try_from(name).ok().zip(HeaderValue::from_bytes(value.as_bytes()).ok());
             let (name, value) = header.ok_or_else(|| {
-                s3_error!(InvalidArgument, "An x-amz- or response- parameter is no valid header.")
+                s3_error!(InvalidArgument, "A parameter that stands for a header is no valid one.")
             })?;
-            head.headers.entry(name).or_insert(value);
+            // Unlike the query, a content header need not be signed.
+            if is_content || !head.headers.contains_key(&name) {
+                head.headers.insert(name, value);
+            }
         }
     }
     Ok(())
 }
 
-fn refuse_lacking(head: &Parts) -> S3Result {
+/// S3 reads a plus there as a space, and some clients write one so. s3s would copy another object.
+fn escape_spaces_in_copy_source(headers: &mut HeaderMap) {
+    if let Some(source) = headers.get_mut("x-amz-copy-source") {
+        let pieces: Vec<_> = source.as_bytes().split(|byte| *byte == b'+').collect();
+        *source = HeaderValue::from_bytes(&pieces.join(&b"%20"[..])).expect("it was a header");
+    }
+}
+
+fn refuse_misplaced(head: &Parts) -> S3Result {
+    let reads = head.method.is_safe();
     for (name, value) in &head.headers {
-        if let Some((_, feature)) =
-            LACKING.iter().find(|(start, _)| name.as_str().starts_with(start))
-        {
-            return Err(lacking(feature));
-        }
-        if head.method.is_safe() && name.as_str().starts_with("x-amz-server-side-encryption") {
-            return Err(s3_error!(InvalidArgument, "{name} is only for a write."));
-        }
-        // The write must not go ahead whatever these say.
-        if (name == "if-unmodified-since" && !head.method.is_safe())
-            || (name == "if-none-match" && head.method == Method::DELETE)
-            || (name.as_str().starts_with("x-amz-if-match") && head.method == Method::PUT)
-        {
-            return Err(lacking(format_args!("{name} in this request")));
+        if reads && let Some(rest) = name.as_str().strip_prefix("x-amz-server-side-encryption") {
+            return Err(match rest.starts_with("-customer-") {
+                true => lacking("customer-provided keys (SSE-C)"),
+                false => s3_error!(InvalidArgument, "{name} is only for a write."),
+            });
         }
         // Elsewhere an empty header counts as absent, which would make this write unconditional.
-        if value.is_empty() && !head.method.is_safe() && name.as_str().contains("if-match") {
+        if !reads && value.is_empty() && name.as_str().contains("if-match") {
             return Err(s3_error!(InvalidArgument, "The {name} header is empty."));
-        }
-        if name == "x-amz-acl"
-            && !matches!(value.as_bytes(), b"" | b"private" | b"bucket-owner-full-control")
-        {
-            return Err(lacking("ACLs other than private"));
         }
     }
     Ok(())
 }
 
 /// Takes the bucket from a host under this domain. Any other host is addressed by path.
-pub(super) struct Domain(pub String);
+pub(super) struct Domain(String);
+
+/// A name means the same with its final dot.
+fn plain_name(name: &str) -> String {
+    name.strip_suffix('.').unwrap_or(name).to_ascii_lowercase()
+}
+
+impl Domain {
+    /// Under one that matches no host, the start of each key would be taken for a bucket.
+    pub fn new(name: &str) -> io::Result<Self> {
+        let is_allowed = |c: char| c.is_ascii_alphanumeric() || matches!(c, '-' | '_');
+        let plain = plain_name(name);
+        if plain.split('.').all(|label| !label.is_empty() && label.chars().all(is_allowed)) {
+            return Ok(Self(plain));
+        }
+        let text = format!("s3.domain must be a bare name such as s3.example.com, not {name:?}");
+        Err(io::Error::new(io::ErrorKind::InvalidInput, text))
+    }
+}
 
 impl S3Host for Domain {
     fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
-        let name = host.rsplit_once(':').map_or(host, |(name, _port)| name).to_ascii_lowercase();
+        let name = plain_name(host.rsplit_once(':').map_or(host, |(name, _port)| name));
         let addressed = VirtualHost::new(&self.0);
         Ok(match name.strip_suffix(&self.0).and_then(|labels| labels.strip_suffix('.')) {
             Some(bucket) => addressed.with_bucket(bucket.to_owned()),
@@ -186,10 +221,6 @@ mod tests {
         let withheld = prepared("PUT", "/b/k?x-amz-meta-a=b%20c", &headers).unwrap();
         assert_eq!([&withheld["x-amz-meta-a"], &withheld["x-amz-meta-d"]], ["b c", "1,2"]);
         assert_eq!(withheld.len(), 2);
-        assert_eq!(
-            prepared("PUT", "/b/k?x-amz-acl=public-read", &[]).unwrap_err(),
-            "NotImplemented"
-        );
     }
 
     #[test]
@@ -202,9 +233,17 @@ mod tests {
 
     #[test]
     fn only_hosts_under_the_domain_name_a_bucket() {
-        let domain = Domain("s3.test".into());
+        let domain = Domain::new("S3.test.").unwrap();
         let bucket = |host| domain.parse_host_header(host).unwrap().bucket().map(str::to_owned);
         assert_eq!(bucket("My.Photos.s3.test:9000").as_deref(), Some("my.photos"));
         assert_eq!(["s3.test", "node3", "xs3.test"].map(bucket), [None, None, None]);
+        assert_eq!(bucket("photos.s3.test.:9000").as_deref(), Some("photos"));
+    }
+
+    #[test]
+    fn a_domain_that_could_match_no_host_is_refused() {
+        for name in ["s3.test:9000", ".s3.test", "*.s3.test", "https://s3.test", ""] {
+            assert!(Domain::new(name).is_err(), "{name}");
+        }
     }
 }

@@ -8,7 +8,9 @@ mod documents;
 mod guards;
 mod signature;
 mod slow_clients;
+mod write_headers;
 
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +21,7 @@ use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
 use hyper::body::Body as _;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
-use keyfall_types::Timestamp;
+use keyfall_types::{TenantId, Timestamp};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use s3s::auth::SimpleAuth;
@@ -30,17 +32,22 @@ use tokio::time::Instant;
 
 pub(crate) use self::connections::serve;
 
-use self::body::{DocumentCheck, Exchange, Payload, RequestBody};
+use self::body::{Exchange, Payload, RequestBody};
+use self::documents::Document;
 use crate::admission::Gate;
 use crate::api::{self, Operations};
+use crate::budget::{Share, counted};
 use crate::checksum::Claims;
 use crate::config::{GatewayConfig, Limits, MAX_XML_BYTES};
 use crate::data::Backend;
+use crate::error::slow_down;
 use crate::panics::contain;
 
 const LEASE_PATIENCE: Duration = Duration::from_secs(3);
 /// Requests up to this size are the foreground whose latency paces the sweep (rule 12).
 const SMALL_BYTES: u64 = 1 << 20;
+/// Little beside what any connection takes.
+const UNCOUNTED_ANSWER_BYTES: usize = 16 << 10;
 
 pub(crate) struct Front {
     s3: S3Service,
@@ -58,7 +65,7 @@ impl Front {
         member: Member,
         keys: KeyClient,
         backend: Arc<Backend>,
-    ) -> Self {
+    ) -> io::Result<Self> {
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_XML_BYTES as usize;
         let gate = Gate::new(config.limits.requests);
@@ -68,10 +75,11 @@ impl Front {
         s3.set_auth(SimpleAuth::new());
         s3.set_access(access::Rights);
         if let Some(domain) = &config.domain {
-            s3.set_host(guards::Domain(domain.to_ascii_lowercase()));
+            s3.set_host(guards::Domain::new(domain)?);
         }
         let metrics = Metrics::register(&member);
-        Self { s3: s3.build(), member, keys, backend, gate, limits: config.limits.clone(), metrics }
+        let limits = config.limits.clone();
+        Ok(Self { s3: s3.build(), member, keys, backend, gate, limits, metrics })
     }
 
     pub async fn handle(&self, request: Request<Body>) -> HttpResponse {
@@ -88,6 +96,12 @@ impl Front {
         let mut state = exchange.lock();
         state.pass = None;
         let mut response = state.failure.take().map_or(outcome, Err).unwrap_or_else(render);
+        api::amend_response(&mut response);
+        if let Some(tenant) = state.tenant {
+            let for_request = state.document_memory.take();
+            let counted = self.count_answer(&mut response, &method, tenant, for_request);
+            response = counted.map_or_else(render, |()| response);
+        }
         let (status, headers) = (response.status(), response.headers_mut());
         if status.as_u16() >= 400 {
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
@@ -97,7 +111,6 @@ impl Front {
         }
         let sent_bytes =
             api::number_header(headers, CONTENT_LENGTH.as_str()).filter(|_| method != Method::HEAD);
-        api::amend_response(&mut response);
         let message = identify(&mut response, &method, state.access_key.as_deref());
         if status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED {
             self.metrics.failures.inc();
@@ -131,6 +144,7 @@ impl Front {
         let (mut caller, chain) =
             access::authenticate(&self.backend, &self.keys, &head, &parameters).await?;
         exchange.lock().access_key = Some(caller.access_key.0.clone());
+        exchange.lock().tenant = Some(caller.tenant);
         match self.gate.admit(caller.tenant).await {
             Ok(pass) => exchange.lock().pass = Some(pass),
             Err(refusal) => {
@@ -139,13 +153,13 @@ impl Front {
             }
         }
         caller.withheld = guards::prepare(&mut head, &parameters)?;
-        let payload = Payload::of(&mut head.headers, chain)?;
+        let payload = Payload::of(&mut head.headers, &caller.withheld, chain)?;
         let body = RequestBody::new(body, payload, exchange.clone(), self.limits.client_timeout);
         caller.trailers = body.trailers.clone();
         let mut body = Body::http_body(body);
         if head.method == Method::PUT && documents::may_need_mending(&parameters) {
-            exchange.lock().document =
-                Some(DocumentCheck::new(Claims::from_headers(&head.headers)?));
+            let claims = Claims::from_headers(&head.headers)?;
+            exchange.lock().document = Some(Document::new(claims, documents::MAX_MENDED_BYTES));
             let document = body.store_all_limited(documents::MAX_MENDED_BYTES).await;
             let too_long = |_| s3_error!(MaxMessageLengthExceeded, "This XML body is too long.");
             let document = documents::mend(document.map_err(too_long)?)?;
@@ -159,6 +173,30 @@ impl Front {
             tracing::error!(?error, "an S3 response could not be encoded");
             s3_error!(InternalError, "The response could not be encoded.")
         })
+    }
+
+    /// Keeps a long XML answer in the tenant's buffers until it is sent. It cannot wait for room, since
+    /// it takes its memory meanwhile, so operations set aside what they expect to need.
+    fn count_answer(
+        &self,
+        response: &mut HttpResponse,
+        method: &Method,
+        tenant: TenantId,
+        for_request: Option<Share>,
+    ) -> S3Result {
+        let for_listing = response.extensions_mut().remove().and_then(Arc::<Share>::into_inner);
+        let Some(xml) = response.body().bytes().filter(|xml| xml.len() > UNCOUNTED_ANSWER_BYTES)
+        else {
+            return Ok(());
+        };
+        let mut memory =
+            for_listing.or(for_request).unwrap_or_else(|| self.backend.buffers.nothing(tenant));
+        // A write has happened, so its answer goes out whether or not it fits.
+        if !memory.try_resize(xml.len() as u64) && method.is_safe() {
+            return Err(slow_down());
+        }
+        *response.body_mut() = counted(xml, memory).into();
+        Ok(())
     }
 
     /// Skips, behind the answer, a body that is on its way. That costs less than a new connection.

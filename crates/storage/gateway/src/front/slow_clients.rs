@@ -1,15 +1,19 @@
 //! Gives up on clients that send or read too slowly, so that they cannot hold buffers for ever.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use rustix::io::Errno;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
 /// A client must move this much within each timeout, so a trickle counts as silence.
 const STEP_BYTES: usize = 64 << 10;
+/// How often within one timeout a full socket is tried again.
+const TRIES_PER_TIMEOUT: u32 = 16;
 
 /// Counts only the time spent waiting for the client.
 pub(super) struct Allowance {
@@ -47,11 +51,12 @@ impl Allowance {
 pub(super) struct WriteTimeout<S> {
     stream: S,
     allowance: Allowance,
+    next_try: Option<Pin<Box<Sleep>>>,
 }
 
 impl<S> WriteTimeout<S> {
     pub fn new(stream: S, timeout: Duration) -> Self {
-        Self { stream, allowance: Allowance::new(timeout) }
+        Self { stream, allowance: Allowance::new(timeout), next_try: None }
     }
 }
 
@@ -65,7 +70,30 @@ impl<S: AsyncRead + Unpin> AsyncRead for WriteTimeout<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for WriteTimeout<S> {
+impl<S: AsFd> WriteTimeout<S> {
+    /// Linux calls a socket writable only once much of its buffer is free, which may be over a
+    /// megabyte. It takes bytes as soon as any have left, and so shows a slow reader's progress.
+    fn poll_write_unasked(
+        &mut self,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            match rustix::io::writev(&self.stream, slices) {
+                Err(Errno::AGAIN) => {}
+                outcome => return Poll::Ready(outcome.map_err(Into::into)),
+            }
+            if self.allowance.poll_exhausted(cx).is_ready() {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
+            let pause = || Box::pin(tokio::time::sleep(self.allowance.timeout / TRIES_PER_TIMEOUT));
+            ready!(self.next_try.get_or_insert_with(pause).as_mut().poll(cx));
+            self.next_try = None;
+        }
+    }
+}
+
+impl<S: AsyncWrite + AsFd + Unpin> AsyncWrite for WriteTimeout<S> {
     fn poll_write(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -79,10 +107,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for WriteTimeout<S> {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, slices)?
-        else {
-            ready!(self.allowance.poll_exhausted(cx));
-            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+        let written = match Pin::new(&mut self.stream).poll_write_vectored(cx, slices)? {
+            Poll::Ready(written) => written,
+            Poll::Pending => ready!(self.poll_write_unasked(cx, slices))?,
         };
         self.allowance.progress(written);
         Poll::Ready(Ok(written))
@@ -108,7 +135,7 @@ mod tests {
     use super::*;
 
     async fn send_to_reader_of(bytes_per_s: usize) -> io::Result<()> {
-        let (near, mut far) = tokio::io::duplex(bytes_per_s);
+        let (near, mut far) = tokio::net::UnixStream::pair()?;
         tokio::spawn(async move {
             while far.read_exact(&mut vec![0; bytes_per_s]).await.is_ok() {
                 tokio::time::sleep(Duration::from_secs(1)).await;

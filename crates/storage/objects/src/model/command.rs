@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attributes, BucketName, BucketState, Checksum, ChecksumKind, DefaultRetention, Object, Pairs,
-    Retention,
+    Part, Retention,
 };
 
 /// The time that a range's leader wrote in the log beside a command.
@@ -108,10 +108,27 @@ pub struct Body {
 /// The parts that make up an object, with what the gateway computed from them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assembly {
-    /// Ascending. Refused if one of them has since been uploaded again.
+    /// Ascending. Refused if one of them has since been uploaded again, other than with its `contents`.
     pub parts: Vec<(u16, WriteId)>,
     pub md5: [u8; 16],
     pub checksum: Option<Checksum>,
+    /// One for each of `parts`, or none.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub contents: Vec<PartContent>,
+}
+
+/// All that a completion takes from a part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartContent {
+    size: u64,
+    md5: [u8; 16],
+    checksum: Option<Checksum>,
+}
+
+impl PartContent {
+    pub fn of(part: &Part) -> Self {
+        Self { size: part.size, md5: part.md5, checksum: part.checksum.clone() }
+    }
 }
 
 /// What every command that may make a version carries.
@@ -140,6 +157,9 @@ pub enum Condition {
     /// The same write, with the same tags and lock.
     #[serde(with = "keyfall_types::only_v3")]
     Unchanged(Box<Object>),
+    /// The same of the null version, which need not be the latest.
+    #[serde(with = "keyfall_types::only_v4")]
+    NullUnchanged(Box<Object>),
 }
 
 impl Command {

@@ -97,3 +97,12 @@ fn a_tenant_lists_only_its_own_buckets() {
         answer(ranges.read(Query::Buckets { tenant: bucket().tenant, from, limit: 9 })).unwrap();
     assert_eq!(page.entries.iter().map(|entry| &entry.name).collect::<Vec<_>>(), ["photos"]);
 }
+
+#[test]
+fn a_listing_of_buckets_does_not_grow_with_their_tags() {
+    let mut ranges = Ranges::with_bucket(false);
+    let query = Query::Buckets { tenant: bucket().tenant, from: bucket().home(), limit: 9 };
+    let untagged: Page = answer(ranges.read(query.clone())).unwrap();
+    ranges.change_bucket(HomeChange::SetTags(vec![("key".into(), "value".into())])).unwrap();
+    assert_eq!((untagged.entries.len(), answer(ranges.read(query))), (1, Ok(untagged)));
+}

@@ -41,7 +41,8 @@ fn put_part(ranges: &mut Ranges, number: u16, lengths: &[u32]) -> Written {
 
 fn complete(ranges: &mut Ranges, parts: &[Written]) -> Result<Changed, Refusal> {
     let parts = (1..).zip(parts.iter().map(|part| part.write)).collect();
-    let (assembly, commit) = (Assembly { parts, md5: [0; 16], checksum: None }, ranges.commit());
+    let (assembly, commit) =
+        (Assembly { parts, md5: [0; 16], checksum: None, contents: vec![] }, ranges.commit());
     ranges.change("a", ObjectChange::CompleteUpload { upload: UPLOAD, assembly, commit })
 }
 
@@ -85,6 +86,25 @@ fn completion_refuses_a_part_that_was_replaced_and_releases_those_left_out() {
     complete(&mut ranges, &parts[..2]).unwrap();
     assert_eq!((select(&ranges, Selection::All).unwrap().bytes, ranges.live_writes()), (0..13, 2));
     assert_eq!(complete(&mut ranges, &parts[..2]), Err(Refusal::NoSuchUpload));
+}
+
+#[test]
+fn completion_takes_a_part_that_was_replaced_only_by_the_same_content() {
+    let mut ranges = Ranges::with_bucket(false);
+    upload_parts(&mut ranges, &[vec![5]]);
+    let query = Query::Upload { name: name("a"), upload: UPLOAD, after_part: 0, limit: 1 };
+    let read = answer::<UploadPage>(ranges.read(query)).unwrap().parts.remove(0);
+    let (parts, contents) = (vec![(1, read.write)], vec![PartContent::of(&read)]);
+    let assembly = Assembly { parts, md5: [0; 16], checksum: None, contents };
+    for (md5, outcome) in [([7; 16], Err(Refusal::InvalidPart)), (read.md5, Ok(()))] {
+        let body = Body { md5, ..ranges.body(&[5]) };
+        ranges.change("a", ObjectChange::PutPart { upload: UPLOAD, number: 1, body }).unwrap();
+        let (assembly, commit) = (assembly.clone(), ranges.commit());
+        let change = ObjectChange::CompleteUpload { upload: UPLOAD, assembly, commit };
+        assert_eq!(ranges.change("a", change).map(drop), outcome);
+    }
+    let selected = select(&ranges, Selection::All).unwrap();
+    assert_eq!((download(&ranges, selected).unwrap().len(), ranges.live_writes()), (5, 1));
 }
 
 #[test]

@@ -159,6 +159,71 @@ fn d21_a_copy_onto_itself_undoes_no_change_of_tags_that_leaves_the_etag_alone() 
 }
 
 #[test]
+fn a_copy_of_the_null_version_onto_itself_undoes_no_write() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let set_versioning = async |status| {
+            let body = format!(
+                "<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>"
+            );
+            let request = Request::new(Method::PUT, PLAIN_BUCKET, "").query("versioning", "");
+            send(&scene, request.digested_body(body)).await.unwrap();
+        };
+        for round in 0..120 {
+            let (is_latest, wait_ms, key) = (round < 60, round % 60 / 2, round.to_string());
+            let object = name(PLAIN_BUCKET, &key);
+            let put = |body| request(Method::PUT, &object).digested_body(body);
+            send(&scene, put("old")).await.unwrap();
+            if !is_latest {
+                set_versioning("Enabled").await;
+                send(&scene, put("between")).await.unwrap();
+                set_versioning("Suspended").await;
+            }
+            let null = |method| request(method, &object).version(Some("null"));
+            let copy = request(Method::PUT, &object)
+                .header("x-amz-copy-source", format!("{PLAIN_BUCKET}/{key}?versionId=null"));
+            let (change, expected) = match round % 2 {
+                0 => (put("new"), Some("new".into())),
+                _ => (null(Method::DELETE), None),
+            };
+            let changing = async {
+                sleep(Duration::from_millis(wait_ms)).await;
+                send(&scene, change).await.unwrap()
+            };
+            let (copied, _) = tokio::join!(send(&scene, copy), changing);
+            assert!(copied.is_ok() || expected.is_none(), "{:?}", copied.err());
+            let found = send(&scene, null(Method::GET)).await.ok().map(|answer| answer.body);
+            assert_eq!(found, expected, "round {round}");
+        }
+    });
+}
+
+#[test]
+fn an_upload_completes_though_a_part_is_sent_again_without_pause() {
+    simulate(async {
+        let (scene, object) = (Scene::of(3).await, name(PLAIN_BUCKET, "0"));
+        let started = send(&scene, request(Method::POST, &object).query("uploads", "")).await;
+        let id = elements(&started.unwrap().body, "UploadId").remove(0);
+        let to_upload = |method| request(method, &object).query("uploadId", &id);
+        let part = || to_upload(Method::PUT).query("partNumber", "1").digested_body("part");
+        let etag = send(&scene, part()).await.unwrap().meta.etag;
+        let again = async |first_ms| {
+            sleep(Duration::from_millis(first_ms)).await;
+            while send(&scene, part()).await.is_ok() {}
+        };
+        let completing = async {
+            let list = format!(
+                "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part></CompleteMultipartUpload>"
+            );
+            sleep(Duration::from_millis(100)).await;
+            send(&scene, to_upload(Method::POST).digested_body(list)).await.unwrap();
+        };
+        tokio::join!(futures::future::join_all((0..16).map(again)), completing);
+        assert_eq!(send(&scene, request(Method::GET, &object)).await.unwrap().body, "part");
+    });
+}
+
+#[test]
 fn d23_an_upload_completes_though_a_part_is_sent_again_meanwhile() {
     simulate(async {
         let scene = Scene::of(3).await;

@@ -1,0 +1,111 @@
+//! A request to change a bucket whose node stalls, while other clients go on changing that bucket.
+
+use std::time::Duration;
+
+use keyfall_objects::{BucketName, Command, DefaultRetention, HomeChange, Period, RetentionMode};
+use keyfall_s3_client::{Method, Request};
+use keyfall_sim::clients::{Answer, Failure, elements, request};
+use keyfall_sim::cluster::LOCKED_BUCKET;
+use keyfall_sim::simulate;
+use keyfall_sim::world::{State, TICK};
+use tokio::time::{sleep, timeout};
+
+use crate::scene::{Scene, name, tenant};
+
+const SLOW: usize = 2;
+/// Longer than a deletion takes, so that its node stalls after each of its steps in turn.
+const STALLS_AFTER_TICKS: std::ops::Range<u32> = 0..60;
+
+async fn send(scene: &Scene, node: usize, request: Request) -> Result<Answer, Failure> {
+    scene.clients.send(&scene.nodes[node].storage().unwrap(), tenant(), request).await
+}
+
+async fn to_bucket(scene: &Scene, node: usize, method: Method, bucket: &str) -> bool {
+    send(scene, node, Request::new(method, bucket, "")).await.is_ok()
+}
+
+/// Whether a deletion succeeds whose node stalls while `meanwhile` runs, and what that gave.
+async fn stalled_deletion<T>(
+    scene: &Scene,
+    bucket: &str,
+    ticks: u32,
+    meanwhile: impl Future<Output = T>,
+) -> (bool, T) {
+    let others = async {
+        sleep(TICK * ticks).await;
+        scene.nodes[SLOW].freeze(State::Paused);
+        let outcome = meanwhile.await;
+        scene.nodes[SLOW].thaw();
+        outcome
+    };
+    let outcomes = tokio::join!(to_bucket(scene, SLOW, Method::DELETE, bucket), others);
+    sleep(Duration::from_secs(1)).await;
+    outcomes
+}
+
+#[test]
+fn a_deletion_that_found_an_object_does_not_claim_a_later_one() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        for ticks in STALLS_AFTER_TICKS {
+            let bucket = format!("bucket-{ticks}");
+            let object = name(&bucket, "key");
+            assert!(to_bucket(&scene, 0, Method::PUT, &bucket).await);
+            send(&scene, 0, request(Method::PUT, &object).digested_body("")).await.unwrap();
+            let empty_and_delete = async {
+                to_bucket(&scene, 0, Method::HEAD, &bucket).await;
+                send(&scene, 0, request(Method::DELETE, &object)).await.unwrap();
+                to_bucket(&scene, 0, Method::DELETE, &bucket).await
+            };
+            let (first, second) = stalled_deletion(&scene, &bucket, ticks, empty_and_delete).await;
+            assert_ne!(first, second, "stalled after {ticks} ticks");
+        }
+    });
+}
+
+#[test]
+fn a_deletion_that_another_request_finishes_succeeds() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        for (ticks, method) in STALLS_AFTER_TICKS.zip([Method::HEAD, Method::PUT].iter().cycle()) {
+            let bucket = format!("bucket-{ticks}");
+            assert!(to_bucket(&scene, 0, Method::PUT, &bucket).await);
+            let other = to_bucket(&scene, 0, method.clone(), &bucket);
+            let (deleted, _) = stalled_deletion(&scene, &bucket, ticks, other).await;
+            assert!(deleted, "stalled after {ticks} ticks");
+        }
+    });
+}
+
+#[test]
+fn a_change_that_took_effect_is_not_refused_because_others_follow() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let lock = |method| Request::new(method, LOCKED_BUCKET, "").query("object-lock", "");
+        let rule = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
+            <DefaultRetention><Mode>COMPLIANCE</Mode><Days>9999</Days></DefaultRetention></Rule>\
+            </ObjectLockConfiguration>";
+        let mut change = Box::pin(send(&scene, SLOW, lock(Method::PUT).digested_body(rule)));
+        let mut has_applied = false;
+        for days in 1.. {
+            scene.nodes[SLOW].thaw();
+            if let Ok(answer) = timeout(TICK * 2, &mut change).await {
+                assert!(has_applied, "it ended before any other change began");
+                return drop(answer.unwrap());
+            }
+            scene.nodes[SLOW].freeze(State::Paused);
+            let found = send(&scene, 0, lock(Method::GET)).await.unwrap();
+            has_applied |= elements(&found.body, "Days") == ["9999"];
+            if has_applied {
+                // Only begun, so that the slow node never finds the bucket settled.
+                let period = Period::Days(days);
+                let default = DefaultRetention { mode: RetentionMode::Governance, period };
+                let bucket = BucketName { tenant: tenant(), name: LOCKED_BUCKET.into() };
+                let next = Command::Home(bucket, HomeChange::SetObjectLock(Some(default)));
+                let node = scene.nodes[0].storage().unwrap();
+                let begun = node.process.run(async move { node.catalog.write(next).await }).await;
+                begun.unwrap().unwrap().unwrap();
+            }
+        }
+    });
+}

@@ -1,0 +1,227 @@
+"""A request is done as the client meant it, or else refused with no effect."""
+
+from __future__ import annotations
+
+import base64
+import hashlib
+import http.client
+import os
+from contextlib import closing
+from typing import TYPE_CHECKING, Any
+from urllib.parse import quote
+
+import pytest
+
+import raw
+from cluster import MIB, Tenant, refused
+
+if TYPE_CHECKING:
+    from mypy_boto3_s3 import S3Client
+
+KEY = "/data/key"
+EVENT_HOLD = {"x-amz-object-lock-event-hold": "ON"}
+WRONG_ETAG = {"If-Match": '"wrong"'}
+DELETE = b"<Delete><Object><Key>key</Key></Object></Delete>"
+TAGS = b"<Tag><Key>a</Key><Value>b</Value></Tag>"
+
+
+def encoded(algorithm: str, body: bytes) -> str:
+    return base64.b64encode(hashlib.new(algorithm, body).digest()).decode()
+
+
+def upload_in_parts(s3: S3Client, key: str, bodies: dict[int, bytes], **asked: Any) -> None:
+    upload: dict[str, Any] = {"Bucket": "data", "Key": key}
+    upload["UploadId"] = s3.create_multipart_upload(**upload, **asked)["UploadId"]
+    parts: Any = [
+        {"PartNumber": n, "ETag": s3.upload_part(**upload, PartNumber=n, Body=body)["ETag"]}
+        for n, body in bodies.items()
+    ]
+    assert len(s3.list_parts(**upload)["Parts"]) == len(bodies)
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+
+
+@pytest.mark.parametrize(
+    ("line", "headers", "body"),
+    [
+        (f"PUT {KEY}", EVENT_HOLD, b"new"),
+        (f"PUT {KEY}?x-amz-object-lock-event-hold=ON", {}, b"new"),
+        (f"PUT {KEY}?x-amz-acl=public-read", {}, b"new"),
+        (f"PUT {KEY}", {"x-amz-of-next-year": "1"}, b"new"),
+        ("PUT /data/copy", EVENT_HOLD | {"x-amz-copy-source": KEY}, b""),
+        (f"POST {KEY}?uploads=", EVENT_HOLD, b""),
+        (f"POST {KEY}?uploads=", {"If-None-Match": "*"}, b""),
+        (f"POST {KEY}?uploads=", WRONG_ETAG, b""),
+        ("POST /data?delete=", WRONG_ETAG, DELETE),
+        ("POST /data?delete=", {"x-amz-if-match-size": "99"}, DELETE),
+        ("POST /data?delete=", {}, DELETE.replace(b"</Delete>", b"<DryRun/></Delete>")),
+        (f"PUT {KEY}?tagging=", WRONG_ETAG, b"<Tagging><TagSet>%s</TagSet></Tagging>" % TAGS),
+        (
+            f"PUT {KEY}?retention=",
+            {"x-amz-bypass-governance-retention": "true"},
+            b"<Retention><EventHold>ON</EventHold></Retention>",
+        ),
+        ("PUT /other", {"x-amz-object-ownership": "ObjectWriter"}, b""),
+        (
+            "PUT /other",
+            {},
+            b"<CreateBucketConfiguration><Tags>%s</Tags></CreateBucketConfiguration>" % TAGS,
+        ),
+    ],
+)
+def test_a_write_that_asks_for_what_is_not_understood_is_refused(
+    tenant: Tenant, s3: S3Client, line: str, headers: raw.Headers, body: bytes
+) -> None:
+    until = "2099-01-01T00:00:00Z"
+    lock = {"x-amz-object-lock-mode": "GOVERNANCE", "x-amz-object-lock-retain-until-date": until}
+    assert raw.send_signed(tenant, "PUT", KEY, lock, b"kept").status == 200
+    views = ["/", "/data?versions=", "/data?uploads=", f"{KEY}?tagging=", f"{KEY}?retention="]
+    before = [raw.send_signed(tenant, "GET", view).body for view in views]
+    method, target = line.split()
+    assert raw.send_signed(tenant, method, target, headers, body).code == "NotImplemented"
+    assert [raw.send_signed(tenant, "GET", view).body for view in views] == before
+
+
+def test_headers_that_ask_for_nothing_pass(tenant: Tenant, s3: S3Client) -> None:
+    upload_in_parts(s3, "key", {1: b"body"}, Tagging="a=b")
+    head = raw.send_signed(tenant, "HEAD", f"{KEY}?partNumber=1").headers
+    echoed = {name: value for name, value in head.items() if name.startswith("x-amz-")}
+    of_sdks = {"x-amz-api-version": "2006-03-01", "x-amz-user-agent": "any", "x-amz-acl": ""}
+    copy = echoed | of_sdks | {"x-amz-copy-source": KEY}
+    assert raw.send_signed(tenant, "PUT", "/data/copy", copy).status == 200
+    s3.create_bucket(
+        Bucket="other",
+        ObjectOwnership="BucketOwnerEnforced",
+        CreateBucketConfiguration={"Tags": []},
+    )
+
+
+def test_a_plus_in_a_copys_source_is_a_space(tenant: Tenant, s3: S3Client) -> None:
+    for key in ("a b", "a+b"):
+        s3.put_object(Bucket="data", Key=key, Body=key.encode())
+    for source, body in [("a+b", b"a b"), ("a%20b", b"a b"), ("a%2Bb", b"a+b")]:
+        raw.send_signed(tenant, "PUT", KEY, {"x-amz-copy-source": f"data/{source}"})
+        assert raw.send_signed(tenant, "GET", KEY).body == body
+
+
+@pytest.mark.usefixtures("s3")
+def test_a_checksum_in_the_query_is_checked(tenant: Tenant) -> None:
+    def put(meant: bytes, more: str = "") -> str | None:
+        query = f"x-amz-checksum-sha256={quote(encoded('sha256', meant), safe='')}{more}"
+        return raw.send_signed(tenant, "PUT", f"{KEY}?{query}", body=b"body").code
+
+    assert [put(b"other"), put(b""), put(b"body")] == ["BadDigest", "BadDigest", None]
+    assert put(b"", "&x-amz-sdk-checksum-algorithm=SHA256") is None
+
+
+@pytest.mark.usefixtures("s3")
+def test_content_headers_may_come_in_the_query(tenant: Tenant) -> None:
+    md5 = quote(encoded("md5", b"body"), safe="")
+    target = f"{KEY}?Cache-Control=no-cache&Content-MD5={md5}&Content-Type=image%2Fpng"
+    assert raw.send_signed(tenant, "PUT", target, body=b"other").code == "BadDigest"
+    assert raw.send_signed(tenant, "PUT", target, {"Content-Type": "a/b"}, b"body").status == 200
+    kept = raw.send_signed(tenant, "HEAD", KEY).headers
+    assert (kept["cache-control"], kept["content-type"]) == ("no-cache", "image/png")
+
+
+@pytest.mark.usefixtures("s3")
+def test_framing_with_no_decoded_length_is_not_stored(tenant: Tenant) -> None:
+    framed, headers = b"4\r\nbody\r\n0\r\n\r\n", {"Content-Encoding": "gzip, aws-chunked"}
+    assert raw.send_signed(tenant, "PUT", KEY, headers, framed).code == "InvalidRequest"
+    assert raw.send_signed(tenant, "GET", KEY).code == "NoSuchKey"
+
+
+def test_xml_may_refer_to_any_character(tenant: Tenant, s3: S3Client) -> None:
+    for key in ("\U0001f511 & \U00020bb7", "plain"):
+        s3.put_object(Bucket="data", Key=key)
+    keys = (b"&#x1F511; &amp; &#134071;", b"plain")
+    body = b"<Delete>%s</Delete>" % b"".join(b"<Object><Key>%s</Key></Object>" % k for k in keys)
+    md5 = {"Content-MD5": encoded("md5", body)}
+    assert raw.send_signed(tenant, "POST", "/data?delete=", md5, body).status == 200
+    assert s3.list_objects_v2(Bucket="data")["KeyCount"] == 0
+
+
+def test_a_list_of_more_parts_than_can_exist_is_not_parsed(tenant: Tenant, s3: S3Client) -> None:
+    upload = s3.create_multipart_upload(Bucket="data", Key="key")["UploadId"]
+    body = b"<CompleteMultipartUpload>%s</CompleteMultipartUpload>" % (b"<Part/>" * 20_001)
+    answer = raw.send_signed(tenant, "POST", f"{KEY}?uploadId={upload}", body=body)
+    assert answer.code == "MalformedXML"
+
+
+def test_an_object_of_a_forms_type_can_be_uploaded_in_parts(s3: S3Client) -> None:
+    upload_in_parts(s3, "key", {1: b"body"}, ContentType="multipart/form-data")
+    assert s3.head_object(Bucket="data", Key="key")["ContentType"] == "multipart/form-data"
+
+
+def test_a_key_that_xml_cannot_hold_can_be_uploaded_in_parts(s3: S3Client) -> None:
+    upload_in_parts(s3, "a\x1bb", {1: b"body"})
+    assert s3.get_object(Bucket="data", Key="a\x1bb")["Body"].read() == b"body"
+    assert s3.delete_objects(Bucket="data", Delete={"Objects": [{"Key": "a\x1bb"}]})["Deleted"]
+
+
+def test_a_completion_lists_the_checksums_that_its_upload_began_with(s3: S3Client) -> None:
+    upload: dict[str, Any] = {"Bucket": "data", "Key": "key"}
+    started = s3.create_multipart_upload(**upload, ChecksumAlgorithm="SHA256")
+    upload["UploadId"] = started["UploadId"]
+    sent = s3.upload_part(**upload, PartNumber=1, Body=b"body", ChecksumAlgorithm="SHA256")
+
+    def complete(**checksums: str) -> None:
+        part: Any = {"PartNumber": 1, "ETag": sent["ETag"]} | checksums
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+
+    with refused("InvalidRequest"):
+        complete()
+    with refused("InvalidPart"):
+        complete(ChecksumSHA256=sent["ChecksumSHA256"], ChecksumSHA1=encoded("sha1", b"other"))
+    complete(ChecksumSHA256=sent["ChecksumSHA256"])
+
+
+def test_a_part_is_read_by_the_number_that_the_attributes_give(s3: S3Client) -> None:
+    bodies = {2: os.urandom(5 * MIB), 7: b"the end"}
+    upload_in_parts(s3, "key", bodies)
+    marker = 0
+    for body in bodies.values():
+        page = s3.get_object_attributes(
+            Bucket="data",
+            Key="key",
+            ObjectAttributes=["ObjectParts"],
+            MaxParts=1,
+            PartNumberMarker=marker,
+        )["ObjectParts"]
+        number, marker = page["Parts"][0]["PartNumber"], page["NextPartNumberMarker"]
+        assert s3.get_object(Bucket="data", Key="key", PartNumber=number)["Body"].read() == body
+
+
+def test_a_download_is_not_resumed_by_a_date(tenant: Tenant, s3: S3Client) -> None:
+    """The version that the client has begun may be an earlier one of the same second."""
+    s3.put_object(Bucket="data", Key="key", Body=b"whole")
+    date = raw.send_signed(tenant, "HEAD", KEY).headers["last-modified"]
+    rest = raw.send_signed(tenant, "GET", KEY, {"Range": "bytes=2-", "If-Range": date})
+    assert (rest.status, rest.body) == (200, b"whole")
+
+
+def test_listings_give_the_date_that_a_read_gives(s3: S3Client) -> None:
+    s3.put_object(Bucket="data", Key="a")
+    copied = s3.copy_object(Bucket="data", Key="b", CopySource="data/a")["CopyObjectResult"]
+    dates = [s3.head_object(Bucket="data", Key=key)["LastModified"] for key in "ab"]
+    assert copied["LastModified"] == dates[1]
+    assert [it["LastModified"] for it in s3.list_objects_v2(Bucket="data")["Contents"]] == dates
+    versions = s3.list_object_versions(Bucket="data")["Versions"]
+    assert [it["LastModified"] for it in versions] == dates
+
+
+def test_a_download_ends_with_its_access_key(tenant: Tenant, s3: S3Client) -> None:
+    s3.put_object(Bucket="data", Key="key", Body=bytes(48 * MIB))
+    doomed = tenant.with_new_key("--read-only")
+    with closing(raw.connect(doomed)) as connection:
+        connection.request("GET", KEY, headers=raw.sign(doomed, "GET", KEY))
+        response = connection.getresponse()
+        assert response.status == 200
+        tenant.cluster.admin("access-key", "revoke", tenant.name, doomed.access_key, "--yes")
+        with pytest.raises(http.client.IncompleteRead):
+            response.read()
+
+
+def test_too_many_headers_are_refused_under_a_request_id(tenant: Tenant) -> None:
+    answer = raw.send_signed(tenant, "GET", "/", {f"x-{n}": "v" for n in range(101)})
+    assert (answer.status, answer.code) == (431, "RequestHeaderSectionTooLarge")
+    assert answer.headers["x-amz-request-id"]
