@@ -48,9 +48,10 @@ impl StorageParts {
         }
         let member = applicant.join().await?;
         let (store, ranges) = tokio::try_join!(
-            Store::open(segments, member.clone()),
-            Ranges::start(net.clone(), member.clone(), host.data, host.rows),
+            Store::open(segments.clone(), member.clone()),
+            Ranges::start(net.clone(), member.clone(), host.data.clone(), host.rows),
         )?;
+        member.stamp_folder(host.data, "segments", segments).await?;
         let keys = KeyClient::new(net.clone(), member.clone());
         member.start_renewing();
 

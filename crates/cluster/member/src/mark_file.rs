@@ -136,6 +136,14 @@ impl MarkFile {
         self.disk.run(Queue::Writes, advance).await
     }
 
+    /// Also takes the counter back, so that control sees only an old copy of the disk that it knew.
+    pub fn disown(&self) -> io::Result<DiskMark> {
+        let mut slots = self.slots.lock();
+        slots.mark = DiskMark { counter: DiskCounter(0), trusted: false, ..slots.mark };
+        drop(slots);
+        self.distrust()
+    }
+
     /// Writes both slots, so that damage to one cannot bring the trust back.
     pub fn distrust(&self) -> io::Result<DiskMark> {
         let mut slots = self.slots.lock();

@@ -9,7 +9,7 @@ use arc_swap::ArcSwap;
 use keyfall_crypto::SealingKey;
 use keyfall_net::{Net, Request};
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
-use keyfall_proto::lease::{CleanReport, ClusterId, StopCleanly};
+use keyfall_proto::lease::{CleanReport, ClusterId, DiskMark, StopCleanly};
 use keyfall_proto::view::ClusterView;
 use keyfall_sched::Scheduler;
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
@@ -24,6 +24,7 @@ use crate::leader::LeaderFinder;
 use crate::lease::Lease;
 use crate::mark_file::MarkFile;
 use crate::renew::Outbox;
+use crate::stamps::StampedFolder;
 use crate::standing::Reports;
 use crate::{Applicant, FenceKeeper, ForegroundLatency, JoinError, MemberConfig};
 
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub stopped_cleanly: bool,
     pub finder: Option<Arc<LeaderFinder>>,
     pub mark: Option<MarkFile>,
+    pub stamped: Mutex<Vec<Arc<StampedFolder>>>,
     /// The same as `views` holds, for readers on the data path.
     pub view: ArcSwap<ClusterView>,
     pub views: watch::Sender<Arc<ClusterView>>,
@@ -73,6 +75,7 @@ impl Shared {
             stopped_cleanly: false,
             finder: None,
             mark: None,
+            stamped: Mutex::default(),
             view: ArcSwap::new(view.clone()),
             views: watch::Sender::new(view),
             wanted: watch::Sender::default(),
@@ -171,6 +174,10 @@ impl Member {
     /// Other nodes then refuse it nearly every call, so it must not take clients.
     pub fn is_evicted(&self) -> bool {
         self.shared.view.load().is_evicted(self.shared.me)
+    }
+
+    pub fn is_key_voter(&self) -> bool {
+        self.shared.view.load().key_voters().any(|id| id == self.shared.me)
     }
 
     pub fn is_denied_keys(&self) -> bool {
@@ -280,7 +287,17 @@ impl Member {
 
     /// Makes the next start a new incarnation. Blocks for two small syncs, so call it from a job.
     pub fn distrust_disk(&self) {
-        if let Some(Err(error)) = self.shared.mark.as_ref().map(MarkFile::distrust) {
+        self.spoil_mark(MarkFile::distrust);
+    }
+
+    /// The same, where some of its files may be on a device that is not here. Control then keeps
+    /// the disk on record as one that has not come back.
+    pub fn disown_disk(&self) {
+        self.spoil_mark(MarkFile::disown);
+    }
+
+    fn spoil_mark(&self, spoil: fn(&MarkFile) -> io::Result<DiskMark>) {
+        if let Some(Err(error)) = self.shared.mark.as_ref().map(spoil) {
             tracing::error!(%error, "cannot mark the disk as damaged; empty it before a restart");
         }
     }
@@ -306,6 +323,7 @@ impl Member {
             return;
         }
         let record = async {
+            self.shared.stamp_all().await;
             let counter = self.shared.advance_counter().await?;
             let call = self.call_control(StopCleanly { start: self.start(), counter });
             timeout(STOP_LIMIT, call).await?.map_err(io::Error::other)

@@ -9,6 +9,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
+use keyfall_member::Member;
 use keyfall_net::pki::Trust;
 use keyfall_proto::operator::{NoVote, WhyNoVote, quoted};
 use keyfall_types::{FormatVersion, Timestamp};
@@ -55,7 +56,11 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
 
 impl Node {
     pub(crate) async fn trouble(&self) -> Option<String> {
-        let reason = self.readiness().err()?;
+        let reason = self.readiness().err();
+        // A voter may get its lease before its vote, and a rolling restart must wait for both.
+        if reason.is_none() && !self.member.get().is_some_and(Member::is_key_voter) {
+            return None;
+        }
         let wait = self.net.call(self.net.me(), WhyNoVote, OWN_CALL_TIMEOUT).await;
         let skip = format!("`keyfall node skip-recovery {}`", quoted(&self.name));
         Some(match wait {
@@ -74,7 +79,7 @@ impl Node {
                  have left the cluster since, or are lost with their disks, run {skip}",
                 awaited.join(", ")
             ),
-            Ok(None) | Err(_) => reason,
+            Ok(None) | Err(_) => reason?,
         })
     }
 

@@ -37,6 +37,37 @@ pub fn ranges_without_majority(
     })
 }
 
+/// What is left of a lost range's entry once a part has been rebuilt. It names no disks, like the
+/// other half of a split, but no living range has its rows.
+fn remnants<'a>(
+    state: &'a State,
+    replicas: &BTreeMap<NodeId, Vec<ReplicaReport>>,
+    living: &[&RangeDescriptor],
+) -> impl Iterator<Item = (&'a RangeDescriptor, BTreeSet<NodeId>)> {
+    let is_gone = |node: &NodeId| state.view.is_evicted(*node);
+    let has_changed = move |node: &NodeId| {
+        is_gone(node)
+            || state.view.nodes.get(node).is_some_and(|it| it.incarnation > Incarnation::FIRST)
+    };
+    let remnants = state.directory.onward_from(&Position::default()).filter(move |range| {
+        range.incarnations.is_empty()
+            && range.voters.iter().all(|node| is_gone(node) || replicas.contains_key(node))
+            && !living.iter().any(|at| at.span.contains(&range.span.start))
+    });
+    remnants.map(move |range| (range, range.voters.iter().copied().filter(has_changed).collect()))
+}
+
+/// The parts of `span` that lie in none of `covered`.
+fn uncovered<'a>(span: &Span, covered: impl Iterator<Item = &'a Span>) -> Vec<Span> {
+    covered.fold(vec![span.clone()], |parts, covered| {
+        let before = Span { start: Position::default(), end: Some(covered.start.clone()) };
+        let after = covered.end.clone().map(|start| Span { start, end: None });
+        let sides = [Some(before), after];
+        let outside = |part| sides.iter().flatten().filter_map(move |side| side.intersect(part));
+        parts.iter().flat_map(outside).collect()
+    })
+}
+
 /// `replicas` has the list of every node that answered. Fails with a node whose answer is needed.
 pub fn plan(
     state: &State,
@@ -56,26 +87,26 @@ pub fn plan(
             voters.iter().find(|node| !lost.contains(node) && !replicas.contains_key(node));
         silent.map_or(Ok(()), |node| Err(*node))
     };
+    let hosted = || best.values().map(|(_, report)| &report.range);
+    let living = best.values().filter(|(_, report)| lost_majority(state, &report.voters).is_none());
+    let living: Vec<_> = living.map(|(_, report)| &report.range).collect();
+    let lost_ranges: Vec<_> =
+        ranges_without_majority(state).chain(remnants(state, replicas, &living)).collect();
+    let is_alive = |at: &&RangeDescriptor| lost_ranges.iter().all(|(lost, _)| lost != at);
     let mut rebuilds = Vec::new();
     for (node, ReplicaReport { range, voters, .. }) in best.values() {
         let Some(lost) = lost_majority(state, voters) else { continue };
         let overlaps = |other: &&RangeDescriptor| other.span.intersect(&range.span).is_some();
         let listed: Vec<_> =
             state.directory.onward_from(&range.span.start).take_while(overlaps).collect();
-        // A replica that a merge or a move has left behind is no range's last.
-        let later = listed.first().filter(|at| at.generation > range.generation);
-        if later.is_some_and(|at| {
-            at.id != range.id || !ranges_without_majority(state).any(|(lost, _)| lost == *at)
-        }) {
+        // A replica that a merge or a move has left behind counts only if nothing later has its rows.
+        let mut later = hosted().chain(listed.iter().copied().filter(is_alive));
+        if later.any(|at| at.generation > range.generation && at.span.contains(&range.span.start)) {
             continue;
         }
         ensure_heard(&voters.iter().map(|(node, _)| *node).collect::<Vec<_>>(), &lost)?;
-        let hosted = best.values().map(|(_, other)| &other.range).filter(overlaps);
-        let alive = listed
-            .iter()
-            .copied()
-            .filter(|at| !ranges_without_majority(state).any(|(lost, _)| lost == *at));
-        let children = hosted.chain(alive).filter(|other| {
+        let alive = listed.iter().copied().filter(is_alive);
+        let children = hosted().filter(overlaps).chain(alive).filter(|other| {
             other.span.start > range.span.start && other.generation > range.generation
         });
         let cut_at = children.map(|child| child.span.start.clone()).min();
@@ -87,12 +118,13 @@ pub fn plan(
         let order = RebuildReplica { range: range.id, cut_at, generation };
         rebuilds.push(Rebuild { span, lost, survivor: Some((*node, order)) });
     }
-    for (range, lost) in ranges_without_majority(state) {
-        ensure_heard(&range.voters, &lost)?;
-        if !best.contains_key(&range.id)
-            && !rebuilds.iter().any(|one| one.span.contains(&range.span.start))
-        {
-            rebuilds.push(Rebuild { span: range.span.clone(), lost, survivor: None });
+    for (range, lost) in &lost_ranges {
+        ensure_heard(&range.voters, lost)?;
+        let newer =
+            living.iter().filter(|at| at.id == range.id || at.generation > range.generation);
+        let covered = rebuilds.iter().map(|one| &one.span).chain(newer.map(|at| &at.span));
+        for span in uncovered(&range.span, covered) {
+            rebuilds.push(Rebuild { span, lost: lost.clone(), survivor: None });
         }
     }
     rebuilds.sort_by(|a, b| a.span.start.cmp(&b.span.start));

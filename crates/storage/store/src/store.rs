@@ -75,7 +75,7 @@ fn check_folder_is_kept(disk: &dyn Disk, member: &Member) -> io::Result<()> {
     {
         return Ok(());
     }
-    member.distrust_disk();
+    member.disown_disk();
     // Or the next start might come to the same end.
     disk.create(fence_file::RESERVE, Access::Cached)?;
     let cause = format!("{} has lost all its files", disk.path().display());

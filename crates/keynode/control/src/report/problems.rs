@@ -60,7 +60,8 @@ impl Reporter {
         let advice = |node| {
             format!(
                 "It was restarted, and cannot vote in its ranges until it hears from the nodes that are down, so \
-                 requests fail. Start them. If one is lost, and this node's disk is not an old copy, run \
+                 requests fail. Start them, even on an empty disk, or evict one that is lost. If it still waits, and \
+                 this node's disk is not an old copy, run \
                  `keyfall node skip-recovery {}`.",
                 quoted(self.name(node))
             )

@@ -1,6 +1,8 @@
+use keyfall_control::rebuilds;
 use keyfall_control::state::Command;
 use keyfall_proto::catalog::{RangeDescriptor, Span};
-use keyfall_types::{NodeId, RangeId, TenantId};
+use keyfall_proto::operator::ReplicaReport;
+use keyfall_types::{Incarnation, NodeId, RangeId, TenantId};
 
 use crate::world::World;
 
@@ -34,5 +36,62 @@ fn the_directory_follows_a_split_in_any_order_and_never_has_a_gap() {
             }
         }
         assert_eq!(world.ranges()[..2], reports[..2]);
+    }
+}
+
+/// Two ranges merged while node 13 was away, and then the other two lost their disks.
+fn lose_a_merged_range() -> (World, [RangeDescriptor; 3]) {
+    let mut world = World::new(3);
+    let (cut, voters) = (Span::of_tenant(TenantId(99)).start, Vec::from([11, 12, 13].map(NodeId)));
+    let range = |id, span, generation| RangeDescriptor {
+        id: RangeId(id),
+        span,
+        generation,
+        voters: voters.clone(),
+        incarnations: vec![Incarnation::FIRST; 3],
+    };
+    let left = range(70, Span { end: Some(cut.clone()), ..Span::everything() }, 10);
+    let right = range(71, Span { start: cut, end: None }, 11);
+    let merged = range(70, Span::everything(), 20);
+    world.apply(Command::Ranges(vec![merged.clone()])).unwrap();
+    [11, 12].into_iter().for_each(|id| _ = world.wipe(id));
+    (world, [left, right, merged])
+}
+
+/// Each span, and the range that it is rebuilt from, if node 13 has these replicas.
+fn plan_with(world: &World, hosted: &[&RangeDescriptor]) -> Vec<(Span, Option<RangeId>)> {
+    let report = |range: &&RangeDescriptor| ReplicaReport {
+        range: (*range).clone(),
+        voters: range.voters.iter().map(|node| (*node, Incarnation::FIRST)).collect(),
+        log_end: (1, 1),
+    };
+    let replicas = [(11, Vec::new()), (12, Vec::new()), (13, hosted.iter().map(report).collect())];
+    let plan = rebuilds::plan(&world.state, &replicas.map(|(id, all)| (NodeId(id), all)).into());
+    let plan = plan.unwrap().into_iter();
+    plan.map(|one| (one.span, one.survivor.map(|(_, order)| order.range))).collect()
+}
+
+#[test]
+fn a_rebuild_from_a_node_that_missed_a_merge_covers_or_names_every_span_once() {
+    let (world, [left, right, merged]) = lose_a_merged_range();
+    let from = |range: &RangeDescriptor| (range.span.clone(), Some(range.id));
+    assert_eq!(plan_with(&world, &[&left, &right]), [from(&left), from(&right)]);
+    assert_eq!(plan_with(&world, &[&left]), [from(&left), (right.span.clone(), None)]);
+    assert_eq!(plan_with(&world, &[&merged, &right]), [from(&merged)]);
+}
+
+#[test]
+fn a_rebuild_that_was_cut_short_between_the_halves_of_a_merged_range_goes_on() {
+    for done in 0..2 {
+        let (mut world, mut ranges) = lose_a_merged_range();
+        let rebuilt = &mut ranges[done];
+        (rebuilt.voters, rebuilt.generation) = (vec![NodeId(13)], 21);
+        rebuilt.incarnations.truncate(1);
+        world.apply(Command::Ranges(vec![rebuilt.clone()])).unwrap();
+        let rest = &ranges[1 - done];
+        assert_eq!(
+            plan_with(&world, &[&ranges[0], &ranges[1]]),
+            [(rest.span.clone(), Some(rest.id))]
+        );
     }
 }

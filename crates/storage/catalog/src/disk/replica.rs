@@ -42,7 +42,8 @@ pub struct Header {
     pub shape: Shape,
     pub applied: Applied,
     pub shelf: Shelf,
-    /// Kept until the first entry is applied, in case a crash comes before the group is created.
+    /// Its founders are kept until the first entry is applied, in case a crash comes before the
+    /// group is created. Its parent is kept until a snapshot comes.
     pub birth: Option<Birth>,
 }
 
@@ -227,12 +228,12 @@ impl Replica {
 
     /// Present if the replica's Raft group may not have been created yet.
     pub fn founding(&self) -> Option<Founding> {
-        let Birth { founders, parent } = self.header()?.birth.clone()?;
+        let founders = self.header()?.birth.clone()?.founders;
         Some(Founding {
             group: GroupKey(self.0.id.0),
             first_leader: founders.first()?.node,
             members: founders,
-            parent: parent.map(|(parent, index)| (GroupKey(parent.0), index)),
+            parent: self.parent(),
         })
     }
 
@@ -337,7 +338,8 @@ impl Replica {
             reshaped.children.extend(child.map(|child| (child, rows.shelf())));
         }
         let has_frozen = range.shape.is_frozen() && !header.shape.is_frozen();
-        let header = Header { shape: range.shape, applied, shelf: rows.shelf(), birth: None };
+        let birth = header.birth.as_ref().map(|it| Birth { founders: Vec::new(), ..*it });
+        let header = Header { shape: range.shape, applied, shelf: rows.shelf(), birth };
         let overlay = rows.into_overlay()?;
         *self.0.published.lock() =
             Published { header: Some(Arc::new(header)), overlay, before_replace: None };
@@ -498,6 +500,11 @@ impl Machine for Replica {
         self.0.home.blocking(move || replica.replace(None)).await?;
         self.0.erased.cancel();
         Ok(())
+    }
+
+    fn parent(&self) -> Option<(GroupKey, u64)> {
+        let (parent, index) = self.header()?.birth.as_ref()?.parent?;
+        Some((GroupKey(parent.0), index))
     }
 
     /// A range splits again only once this is false, so such a child is its neighbour.

@@ -96,7 +96,7 @@ pub async fn run_shared_duties(server: Arc<Server>) {
 /// A node is not settled while one of its replicas cannot vote (rule 11).
 async fn report_waiting_replicas(server: &Server) {
     loop {
-        server.member.report_replicas_waiting(!server.host.is_complete());
+        server.member.report_replicas_waiting(server.has_waiting_replica());
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
 }

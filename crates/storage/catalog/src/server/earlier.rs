@@ -55,7 +55,7 @@ async fn try_to_remove(server: &Server) -> io::Result<()> {
 }
 
 /// The range that holds `position`, if a majority of its voters has all that it ever committed.
-async fn confirmed_range(server: &Server, position: &Position) -> Option<RangeDescriptor> {
+pub async fn confirmed_range(server: &Server, position: &Position) -> Option<RangeDescriptor> {
     let find = FindRanges { from: position.clone(), limit: 1 };
     let listed = server.member.call_control(find).await.ok()?.into_iter().next()?;
     let target = Target { range: listed.id, generation: 0 };

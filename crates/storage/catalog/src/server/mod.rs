@@ -12,6 +12,7 @@ mod tending;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -19,6 +20,7 @@ use keyfall_disk::{Disk, Format, Queue as DiskQueue};
 use keyfall_member::Member;
 use keyfall_net::{Net, Queue, Role};
 use keyfall_proto::catalog::RangeDescriptor;
+use keyfall_proto::view::Membership;
 use keyfall_raft::{
     Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError, ReplicaId, Status,
 };
@@ -70,6 +72,8 @@ pub struct Hosted {
     /// Held from the choice of new voters until they have been proposed.
     pub changing_voters: tokio::sync::Mutex<()>,
     pub permit_ended: watch::Sender<()>,
+    /// It is empty, and the last search of control's directory did not find its range.
+    is_unlisted: AtomicBool,
     relayed: Queue<Submission, Vec<Outcome>>,
 }
 
@@ -104,7 +108,14 @@ impl Ranges {
         let (founder, disk, runtime) = (member.clone(), data_dir.clone(), Handle::current());
         let open = move || open_replicas(&founder, disk, rows_in, runtime);
         let (log, rows, replicas, arrivals) = data_dir.run(DiskQueue::Writes, open).await?;
-        let mut config = HostConfig::new(log, member.incarnation(), Role::Storage);
+        let mut config = HostConfig::new(log.clone(), member.incarnation(), Role::Storage);
+        config.format = member.view().format;
+        let views = member.watch();
+        config.is_given_up = Arc::new(move |id| {
+            let view = views.borrow();
+            let leaves = view.nodes.get(&id).is_some_and(|it| it.membership != Membership::Member);
+            leaves && !view.is_fit(id)
+        });
         config.clean_stop = member.stopped_cleanly();
         config.log_must_exist = !replicas.is_empty();
         config.log_key = member.sealing_key().cloned().map(sealing::log_key);
@@ -113,6 +124,7 @@ impl Ranges {
         config.entry_gate = Some(Arc::new(move |group| !paused.lock().contains(&RangeId(group.0))));
         let factory = Arc::new(Opener(replicas.clone()));
         let opening = async {
+            member.stamp_folder(data_dir.clone(), FOLDER, log).await?;
             let host = Host::open(net.clone(), config, factory).await?;
             let (member, replicas) = (member.clone(), replicas.clone());
             data_dir.run(DiskQueue::Writes, move || found_ranges(&member, &replicas)).await?;
@@ -169,6 +181,11 @@ impl Ranges {
     /// Counts those too that still wait for their first snapshot.
     pub fn replica_count(&self) -> usize {
         self.server.hosted.read().len()
+    }
+
+    /// Whether the node is kept from settling by a replica that cannot vote yet.
+    pub fn has_waiting_replica(&self) -> bool {
+        self.server.has_waiting_replica()
     }
 
     /// Lets a test log what only another release would.
@@ -246,6 +263,12 @@ impl Server {
         self.hosted.read().get(&range).cloned()
     }
 
+    pub fn has_waiting_replica(&self) -> bool {
+        let is_stray =
+            |group: &Group| self.hosted(RangeId(group.key().0)).is_some_and(|it| it.is_stray());
+        self.host.groups().iter().any(|group| !group.is_complete() && !is_stray(group))
+    }
+
     pub fn all_hosted(&self) -> Vec<Arc<Hosted>> {
         self.hosted.read().values().cloned().collect()
     }
@@ -254,6 +277,16 @@ impl Server {
 impl Hosted {
     pub fn descriptor(&self) -> Option<RangeDescriptor> {
         self.replica.header().map(|header| header.shape.descriptor.clone())
+    }
+
+    /// It is empty, and neither control nor a peer knows its range, which has most likely merged away.
+    /// It stays, since erasing it would bar this node from a range that is only late to report.
+    fn is_stray(&self) -> bool {
+        let status = self.group.status();
+        self.is_unlisted.load(Ordering::Relaxed)
+            && self.replica.header().is_none()
+            && status.recovering
+            && status.waiting_for.is_empty()
     }
 
     /// The range's state, with everything that was committed before this call.

@@ -2,6 +2,7 @@
 //! leads, and destroys it once the range has moved on.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -12,6 +13,7 @@ use keyfall_types::Backoff;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use super::earlier::confirmed_range;
 use super::{Hosted, Server};
 use crate::disk::Replica;
 use crate::wire::AskMembership;
@@ -53,8 +55,16 @@ fn tend_group(server: Arc<Server>, replica: Replica, group: Group) -> BoxFuture<
 }
 
 async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group) {
-    let (meter, changing_voters, permit_ended, relayed) = Default::default();
-    let hosted = Arc::new(Hosted { replica, group, meter, changing_voters, permit_ended, relayed });
+    let (meter, changing_voters, permit_ended, is_unlisted, relayed) = Default::default();
+    let hosted = Arc::new(Hosted {
+        replica,
+        group,
+        meter,
+        changing_voters,
+        permit_ended,
+        is_unlisted,
+        relayed,
+    });
     server.hosted.write().insert(hosted.replica.id(), hosted.clone());
     let removed = tokio::select! {
         biased;
@@ -153,12 +163,15 @@ async fn is_member(server: &Server, hosted: &Hosted) -> Option<bool> {
     }
     let listing = listing_of(server, hosted).await?;
     // Only a range that has absorbed this one holds its start at a later generation.
-    if hosted.descriptor().is_some_and(|own| {
-        listing.id != own.id
-            && listing.span.contains(&own.span.start)
-            && listing.generation > own.generation
-    }) {
-        return Some(false);
+    let has_absorbed = |range: &RangeDescriptor, own: &RangeDescriptor| {
+        range.id != own.id
+            && range.span.contains(&own.span.start)
+            && range.generation > own.generation
+    };
+    if let Some(own) = hosted.descriptor().filter(|own| has_absorbed(&listing, own)) {
+        // If that range has lost its majority, these may be the last rows.
+        let confirmed = confirmed_range(server, &own.span.start).await?;
+        return has_absorbed(&confirmed, &own).then_some(false);
     }
     for node in listing.voters {
         if let Ok(Some(answer)) = ask(node).await {
@@ -179,9 +192,13 @@ async fn listing_of(server: &Server, hosted: &Hosted) -> Option<RangeDescriptor>
     let mut from = Position::default();
     loop {
         let page = find(from.clone(), RANGES_PER_PAGE).await?;
-        if let Some(range) = page.iter().find(|range| range.id == hosted.replica.id()) {
-            return Some(range.clone());
+        let listed = page.iter().find(|range| range.id == hosted.replica.id());
+        match &page.last()?.span.end {
+            Some(end) if listed.is_none() => from = Some(end.clone()).filter(|end| *end > from)?,
+            _ => {
+                hosted.is_unlisted.store(listed.is_none(), Ordering::Relaxed);
+                return listed.cloned();
+            }
         }
-        from = page.last()?.span.end.clone().filter(|end| *end > from)?;
     }
 }

@@ -6,7 +6,7 @@ use keyfall_proto::view::Membership;
 use keyfall_types::NodeId;
 
 use crate::cluster::{Cluster, eventually, nodes};
-use crate::traffic::{Traffic, all_versions, delete, newest, put_many};
+use crate::traffic::{Stored, Traffic, all_versions, delete, newest, put_many};
 
 fn drain(cluster: &mut Cluster, leaving: &[NodeId], placement: Vec<NodeId>) {
     cluster.world.lock().placement = placement;
@@ -175,5 +175,61 @@ async fn d9_every_replica_takes_part_in_a_merge_after_the_voters_have_grown() {
     assert!(merged.iter().all(is_whole), "{merged:?}");
     assert!(grown.iter().all(|ranges| *ranges == grown[0]), "{grown:?}");
     assert_eq!(all_versions(&cluster.catalog).await.len(), 1);
+    cluster.stop().await;
+}
+
+/// Splits the one range, and returns what to delete so that it merges again.
+async fn split_for_a_while(nodes: u32) -> (Cluster, Vec<Stored>) {
+    let delete_grace = Duration::from_secs(2);
+    let settings = Settings { range_split_bytes: 30_000, delete_grace, ..Settings::default() };
+    let cluster = Cluster::in_memory(nodes, 3, settings).await;
+    let stored = put_many(&cluster.catalog, 200).await;
+    eventually("a split", || cluster.leaders().len() >= 2).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    (cluster, stored)
+}
+
+async fn merge_again(cluster: &Cluster, stored: &[Stored]) {
+    for one in stored {
+        delete(&cluster.catalog, one).await;
+    }
+    tokio::time::sleep(Duration::from_mins(15)).await;
+    assert_eq!(cluster.leaders().len(), 1, "they did not merge");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_replica_of_a_range_that_has_merged_away_keeps_no_node_from_settling() {
+    let ((mut cluster, stored), newcomer) = (split_for_a_while(4).await, NodeId(4));
+    // It hears that it is wanted, but cannot ask for the state.
+    nodes(1..=3).into_iter().for_each(|voter| cluster.network.cut_one_way(newcomer, voter));
+    drain(&mut cluster, &[NodeId(3)], nodes([1, 2, 4]));
+    eventually("empty replicas", || cluster.replicas_on(newcomer) >= 2).await;
+    cluster.kill(newcomer).await;
+    cluster.network.heal();
+    cluster.world.lock().placement = nodes(1..=3);
+    merge_again(&cluster, &stored).await;
+    cluster.start_node(newcomer).await.unwrap();
+    assert!(cluster.has_waiting_replica(newcomer), "not set up");
+    eventually("no replica waits", || !cluster.has_waiting_replica(newcomer)).await;
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_missed_a_merge_stays_while_the_merged_range_has_no_majority() {
+    let ((mut cluster, stored), away) = (split_for_a_while(3).await, NodeId(3));
+    let before = cluster.ranges_on(away);
+    cluster.kill(away).await;
+    merge_again(&cluster, &stored).await;
+    for node in nodes(1..=2) {
+        cluster.kill(node).await;
+    }
+    cluster.start_node(away).await.unwrap();
+    tokio::time::sleep(Duration::from_mins(5)).await;
+    assert_eq!(cluster.ranges_on(away), before);
+    for node in nodes(1..=2) {
+        cluster.start_node(node).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_mins(5)).await;
+    assert_eq!(cluster.replicas_on(away), 1);
     cluster.stop().await;
 }

@@ -1,0 +1,133 @@
+//! Notices a folder that is older than the rest of the data directory, as on a volume of its own
+//! that was reverted (rule 11). The counter in `member` speaks only for that file.
+//!
+//! A count is synced in the folder first, and then noted beside `member`. So the folder's is never lower.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_disk::{Access, Disk, Format, Queue};
+use keyfall_types::{FormatVersion, Incarnation};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::member::{Member, Shared};
+
+/// In each folder that is stamped.
+pub const STAMP_FILE: &str = "stamp";
+/// Besides at each start and each clean stop.
+const STAMP_EVERY: Duration = Duration::from_mins(1);
+
+/// Of a fixed length, so that it is written in place, on a full disk too.
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    incarnation: [u8; 8],
+    count: [u8; 8],
+}
+
+impl Format for Stamp {
+    const MAGIC: [u8; 4] = *b"KFSP";
+    const VERSION: u16 = 1;
+}
+
+impl Stamp {
+    fn new(incarnation: Incarnation, count: u64) -> Self {
+        Self { incarnation: u64::from(incarnation.0).to_le_bytes(), count: count.to_le_bytes() }
+    }
+
+    fn count(&self) -> u64 {
+        u64::from_le_bytes(self.count)
+    }
+
+    fn write(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
+        match disk.open(name, Access::Cached) {
+            Ok(file) => file.write_at(&self.encode(), 0).and_then(|()| file.sync()),
+            Err(_) => disk.save(name, self),
+        }
+    }
+}
+
+pub(crate) struct StampedFolder {
+    data_dir: Arc<dyn Disk>,
+    note: String,
+    folder: Arc<dyn Disk>,
+    count: Mutex<u64>,
+}
+
+impl StampedFolder {
+    /// Whether the folder has gone back. A stamp that does not read shows nothing.
+    fn recall(&self, incarnation: Incarnation) -> bool {
+        let noted = self.data_dir.load::<Stamp>(&self.note).ok().flatten();
+        let found = self.folder.load::<Stamp>(STAMP_FILE).ok();
+        let found = found.map(|stamp| stamp.map_or(0, |stamp| stamp.count()));
+        *self.count.lock() = found.max(noted.as_ref().map(Stamp::count)).unwrap_or(0);
+        // A new incarnation relies on nothing that the folder should have.
+        let noted = noted.filter(|it| it.incarnation == Stamp::new(incarnation, 0).incarnation);
+        noted.zip(found).is_some_and(|(noted, found)| found < noted.count())
+    }
+
+    fn advance(&self, incarnation: Incarnation) -> io::Result<()> {
+        let mut count = self.count.lock();
+        *count += 1;
+        let stamp = Stamp::new(incarnation, *count);
+        stamp.write(&*self.folder, STAMP_FILE)?;
+        stamp.write(&*self.data_dir, &self.note)
+    }
+}
+
+impl Member {
+    /// Keeps `folder` stamped from now on. If it has gone back, this fails with
+    /// [`io::ErrorKind::Interrupted`], and the next start is a new incarnation.
+    pub async fn stamp_folder(
+        &self,
+        data_dir: Arc<dyn Disk>,
+        name: &str,
+        folder: Arc<dyn Disk>,
+    ) -> io::Result<()> {
+        let (note, count) = (format!("{name}.{STAMP_FILE}"), Mutex::default());
+        let stamped = Arc::new(StampedFolder { data_dir, note, folder, count });
+        let (member, checked) = (self.clone(), stamped.clone());
+        let check = move || {
+            if !checked.recall(member.incarnation()) {
+                return Ok(());
+            }
+            member.disown_disk();
+            let path = checked.folder.path().display();
+            let cause = format!("{path} is older than the rest of the data directory");
+            Err(io::Error::new(io::ErrorKind::Interrupted, cause))
+        };
+        stamped.data_dir.run(Queue::Writes, check).await?;
+        self.shared.stamp(&stamped).await;
+        self.shared.stamped.lock().push(stamped.clone());
+        self.spawn(|shared| async move {
+            loop {
+                sleep(STAMP_EVERY).await;
+                shared.stamp(&stamped).await;
+            }
+        });
+        Ok(())
+    }
+}
+
+impl Shared {
+    async fn stamp(&self, stamped: &Arc<StampedFolder>) {
+        if self.view.load().format < FormatVersion::V4 {
+            return;
+        }
+        let (incarnation, job) = (self.incarnation, stamped.clone());
+        if let Err(error) =
+            stamped.folder.run(Queue::Writes, move || job.advance(incarnation)).await
+        {
+            tracing::warn!(%error, folder = %stamped.folder.path().display(), "cannot stamp");
+        }
+    }
+
+    pub(crate) async fn stamp_all(&self) {
+        let all = std::mem::take(&mut *self.stamped.lock());
+        for stamped in &all {
+            self.stamp(stamped).await;
+        }
+    }
+}
