@@ -9,18 +9,37 @@ use serde::{Deserialize, Serialize};
 
 /// A copy keeps its key version until a job rewrites it. So the version that an object was written
 /// under tells whether its copies were under a revoked key when the job began.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exposure {
     pub job: JobId,
     /// What was written under this version or an earlier one is exposed,
     pub through: KeyVersion,
     /// unless it was one of these.
     pub except: BTreeSet<KeyVersion>,
+    /// Included versions whose copies an earlier job spread over several, not all of which are exposed.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub doubtful: BTreeSet<KeyVersion>,
 }
 
 impl Exposure {
     pub fn includes(&self, written_under: KeyVersion) -> bool {
         written_under <= self.through && !self.except.contains(&written_under)
+    }
+
+    pub fn surely_includes(&self, written_under: KeyVersion) -> bool {
+        self.includes(written_under) && !self.doubtful.contains(&written_under)
+    }
+
+    /// A later job's is greater, and so is that of the same job after a further revocation.
+    pub fn recency(&self) -> impl Ord + use<> {
+        (self.job, self.through, std::cmp::Reverse(self.except.len()))
+    }
+}
+
+impl crate::view::ClusterView {
+    /// What a commit that removes a version must name. A tenant that is being deleted leaves no names.
+    pub fn exposure_to_note(&self, tenant: TenantId) -> Option<&Exposure> {
+        self.tenants.get(&tenant).filter(|it| it.deletion.is_none())?.exposure.as_ref()
     }
 }
 
@@ -35,7 +54,7 @@ pub struct ExposedVersion {
     pub modified: Timestamp,
     /// Deleted or overwritten since the fence.
     pub deleted: bool,
-    /// False if release 0.1.0 wrote it, which noted no key version, and the job spared some versions.
+    /// False if the job spared some versions, and its copies may all have been under those.
     pub certain: bool,
     /// Its chunks' ids, as the audit names them for reads. `None` if they have been collected, or
     /// are too many for a page.

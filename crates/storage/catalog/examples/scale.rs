@@ -79,7 +79,7 @@ async fn run() {
 
     let span = Span::of_tenant(TENANT);
     let survey = Survey { span, groups: None, copies_needed: 1, accepts_revoked: false };
-    let everything = Exposure { job: JobId(1), through: KeyVersion(1), except: Default::default() };
+    let everything = Exposure { job: JobId(1), through: KeyVersion(1), ..Exposure::default() };
     view.tenants = FakeKeyService::view(&[], TENANT, 2).tenants;
     let kinds =
         [("chunk surveyed", None), ("chunk surveyed and counted as exposed", Some(everything))];

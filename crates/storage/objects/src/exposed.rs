@@ -11,7 +11,8 @@ use keyfall_types::{Digest, JobId, TenantId, VersionId, to_marked};
 use crate::history::history_key;
 use crate::rows::{decode, name_of, scan_span, store};
 use crate::{
-    Attributes, Clock, Layout, Object, Rows, RowsMut, Table, Version, extents, split_point, uploads,
+    Attributes, Clock, Layout, Object, ObjectChange, Rows, RowsMut, Table, Version, extents,
+    split_point, uploads,
 };
 
 const ROWS_PER_PAGE: usize = 2048;
@@ -26,6 +27,25 @@ fn exposed_object<'a>(exposure: &Exposure, version: &'a Version) -> Option<&'a O
         *size > 0
             && (key_versions.is_empty() || key_versions.iter().any(|one| exposure.includes(*one)))
     })
+}
+
+impl ObjectChange {
+    /// Has a change that may remove a version name `exposure`, unless it names one as recent. Returns
+    /// whether that altered it.
+    pub fn note_exposure(&mut self, exposure: Option<&Exposure>) -> bool {
+        let (Self::Put { commit, .. }
+        | Self::Delete { commit, .. }
+        | Self::CompleteUpload { commit, .. }) = self
+        else {
+            return false;
+        };
+        let is_newer =
+            exposure.map(Exposure::recency) > commit.exposure.as_ref().map(Exposure::recency);
+        if is_newer {
+            commit.exposure = exposure.cloned();
+        }
+        is_newer
+    }
 }
 
 pub(crate) fn remember(
@@ -129,7 +149,10 @@ pub(crate) fn page(
             held: object.attributes.lock.protects(clock, false),
             modified: one.version.modified,
             deleted: one.removed.is_some(),
-            certain: !object.key_versions.is_empty() || exposure.except.is_empty(),
+            certain: object.key_versions.iter().any(|one| exposure.surely_includes(*one))
+                || object.key_versions.is_empty()
+                    && exposure.except.is_empty()
+                    && exposure.doubtful.is_empty(),
             chunks: chunk_ids(rows, &split_point(&one.place)?, object.layout),
         })
     };

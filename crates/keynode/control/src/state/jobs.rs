@@ -86,30 +86,65 @@ impl State {
         if others || self.view.tenants[&tenant].steering != Steering::default() {
             self.note_held_back(tenant);
         }
+        self.note_heir(tenant);
         if self.format() >= FormatVersion::V2 {
             self.tenant_mut(tenant).exposure = Some(self.exposure(tenant, id));
         }
+    }
+
+    /// Copies under the revoked versions may have been rewritten until now.
+    fn note_heir(&mut self, id: TenantId) {
+        let (tenant, now) = (self.view.tenants[&id].clone(), self.now);
+        for version in tenant
+            .revoked_versions()
+            .filter(|_| self.format() >= FormatVersion::V4)
+            .collect::<Vec<_>>()
+        {
+            let record = &mut self.record_mut(id).versions[&version];
+            let is_new = record.revoked.as_ref().is_some_and(|act| act.time == now);
+            let first = record.heirs.as_ref().map(|heirs| *heirs.start());
+            record.heirs = first.or(is_new.then_some(tenant.active)).map(|it| it..=tenant.active);
+        }
+    }
+
+    /// The versions that a destroyed one's copies may have gone to.
+    fn heirs(&self, id: TenantId, version: KeyVersion) -> Vec<KeyVersion> {
+        let versions = &self.tenants[&id].versions;
+        let record = &versions[&version];
+        let (Some(revoked), Some(destroyed_at)) = (&record.revoked, record.destroyed_at) else {
+            return Vec::new();
+        };
+        let was_active_meanwhile = |heir: &KeyVersion| {
+            let retired_at = versions.get(&heir.next()).map(|next| next.created_at);
+            versions[heir].created_at <= destroyed_at.max(revoked.time)
+                && retired_at.is_none_or(|at| at > revoked.time || at < versions[heir].created_at)
+        };
+        let took_copies = |heir: &KeyVersion| match &record.heirs {
+            Some(heirs) => heirs.contains(heir),
+            None => was_active_meanwhile(heir),
+        };
+        versions.range(version.next()..).map(|(later, _)| *later).filter(took_copies).collect()
     }
 
     fn exposure(&self, id: TenantId, job: JobId) -> Exposure {
         let (tenant, versions) = (&self.view.tenants[&id], &self.tenants[&id].versions);
         let earlier = tenant.exposure.as_ref().filter(|earlier| earlier.job == job);
         let mut exposed: BTreeSet<_> = tenant.revoked_versions().collect();
-        for (version, record) in versions.iter().rev() {
-            // Its copies went to the versions that were active from its revocation to its destruction.
-            let (Some(revoked), Some(destroyed_at)) = (&record.revoked, record.destroyed_at) else {
-                continue;
-            };
-            let took_copies = |heir: &KeyVersion| {
-                let retired_at = versions.get(&heir.next()).map(|next| next.created_at);
-                versions[heir].created_at <= destroyed_at.max(revoked.time)
-                    && retired_at
-                        .is_none_or(|at| at > revoked.time || at < versions[heir].created_at)
-            };
-            if exposed.range(version.next()..).any(took_copies)
+        let mut doubtful = BTreeSet::new();
+        let destroyed =
+            versions.iter().filter(|(_, it)| it.revoked.is_some() && it.destroyed_at.is_some());
+        for (version, _) in destroyed.rev() {
+            let heirs = self.heirs(id, *version);
+            let is_certain = |heir| exposed.contains(heir) && !doubtful.contains(heir);
+            let is_certain = !heirs.is_empty() && heirs.iter().all(is_certain)
+                || earlier.is_some_and(|it| it.surely_includes(*version));
+            if heirs.iter().any(|heir| exposed.contains(heir))
                 || earlier.is_some_and(|it| it.includes(*version))
             {
                 exposed.insert(*version);
+                if !is_certain && self.format() >= FormatVersion::V4 {
+                    doubtful.insert(*version);
+                }
             }
         }
         let through = exposed.last().copied().unwrap_or_default();
@@ -117,7 +152,7 @@ impl State {
             .range(..through)
             .map(|(version, _)| *version)
             .filter(|version| !exposed.contains(version));
-        Exposure { job, through, except: except.collect() }
+        Exposure { job, through, except: except.collect(), doubtful }
     }
 
     pub(super) fn note_held_back(&mut self, tenant: TenantId) {
@@ -140,13 +175,14 @@ impl State {
     pub(super) fn accept_disk_report(&mut self, node: NodeId, report: &CleanReport) -> bool {
         let Some(job) = self.jobs.get_mut(&report.tenant) else { return false };
         let incarnation = self.view.nodes[&node].incarnation;
-        let mut revoked = self.view.tenants[&report.tenant].revoked_versions();
+        let tenant = &self.view.tenants[&report.tenant];
         let counts = report.fenced >= job.revoked_revision
-            && revoked.all(|version| report.versions.contains(&version))
+            && tenant.revoked_versions().all(|version| report.versions.contains(&version))
             && !job.has_report(node, incarnation);
         if counts {
             job.reports
                 .insert(node, DiskReport { incarnation, time: self.now, totals: report.totals });
+            self.note_heir(report.tenant);
         }
         counts
     }
@@ -176,6 +212,7 @@ impl State {
             let (counts, ranges) = (survey.counts(), survey.range_count());
             self.jobs[&tenant].stage =
                 Stage::Proven(Proof { verified_at: self.now, counts, ranges });
+            self.note_heir(tenant);
         }
     }
 

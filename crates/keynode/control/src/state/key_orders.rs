@@ -100,6 +100,7 @@ impl State {
             revoked: None,
             destroy: None,
             destroyed_at: None,
+            heirs: None,
         };
         self.record_mut(id).versions.insert(version, record);
         let tenant = self.tenant_mut(id);

@@ -48,6 +48,10 @@ pub struct VersionRecord {
     pub revoked: Option<Act>,
     pub destroy: Option<DestroyOrder>,
     pub destroyed_at: Option<Timestamp>,
+    /// The versions that its copies may have been rewritten under: those that were active from its
+    /// revocation to its last proof. `None` if it was revoked before format 4.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub heirs: Option<std::ops::RangeInclusive<KeyVersion>>,
 }
 
 /// What control knows of a tenant beyond the view.

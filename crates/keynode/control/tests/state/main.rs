@@ -4,6 +4,7 @@ mod catalog;
 mod destruction;
 mod disks;
 mod health;
+mod heirs;
 mod key_nodes;
 mod keys;
 mod nodes;

@@ -128,16 +128,8 @@ impl Backend {
         name: ObjectName,
         mut change: ObjectChange,
     ) -> Result<Changed, Failure> {
-        // As late as can be, so that no commit after a revocation goes without it.
-        if let ObjectChange::Put { commit, .. }
-        | ObjectChange::Delete { commit, .. }
-        | ObjectChange::CompleteUpload { commit, .. } = &mut change
-        {
-            let tenant = self.member.view().tenants.get(&name.tenant).cloned();
-            // A tenant that is being deleted leaves no names behind.
-            commit.exposure =
-                tenant.filter(|it| it.deletion.is_none()).and_then(|it| it.exposure.clone());
-        }
+        // The range's leader does this too, unless it is of an earlier release.
+        change.note_exposure(self.member.view().exposure_to_note(name.tenant));
         let (tenant, activity) = (name.tenant, activity_of(&change));
         let changed =
             self.write_in(warrant, &BucketName::of(&name), Command::Object(name, change)).await;

@@ -1,7 +1,5 @@
 //! The list of what a job exposed.
 
-use std::collections::BTreeSet;
-
 use keyfall_objects::*;
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::control::SurveyCounts;
@@ -11,7 +9,7 @@ use keyfall_types::{JobId, KeyVersion, VersionId};
 use crate::ranges::{Ranges, answer, bucket};
 
 fn job(id: u64) -> Exposure {
-    Exposure { job: JobId(id), through: KeyVersion(1), except: BTreeSet::new() }
+    Exposure { job: JobId(id), through: KeyVersion(1), ..Exposure::default() }
 }
 
 fn put(ranges: &mut Ranges, key: &str, key_version: u32) -> VersionId {
@@ -85,4 +83,16 @@ fn each_version_is_listed_once_though_versions_go_between_the_pages() {
         }
     }
     assert_eq!(counts(&ranges, &job(1)).exposed_versions, Some(live.len() as u64));
+}
+
+#[test]
+fn a_version_that_is_exposed_only_through_a_doubtful_key_is_not_certain() {
+    let mut ranges = Ranges::with_bucket(true);
+    put(&mut ranges, "a", 1);
+    put(&mut ranges, "b", 2);
+    let exposure = Exposure { through: KeyVersion(2), doubtful: [KeyVersion(1)].into(), ..job(1) };
+    let ((span, rows), tenant) = (&ranges.all[0], bucket().tenant);
+    let list = Query::Exposed((tenant, exposure, Span::of_tenant(tenant).start, Clock::default()));
+    let page: ExposedPage = answer(query(rows, span, list)).unwrap();
+    assert_eq!(Vec::from_iter(page.versions.iter().map(|one| one.certain)), [false, true]);
 }
