@@ -50,3 +50,14 @@ impl Failure {
         cause.ok().and_then(|cause| cause.clone()).unwrap_or_default()
     }
 }
+
+/// Inside an [`io::Error`] from a [`crate::Machine`]: this machine cannot go on, though others can.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Stalled(pub String);
+
+impl Stalled {
+    pub fn is_cause_of(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}

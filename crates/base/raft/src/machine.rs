@@ -27,7 +27,9 @@ pub type SnapshotStream = BoxStream<'static, io::Result<Bytes>>;
 /// A replica's state.
 ///
 /// `apply`, `snapshot`, `install` and `erase` never overlap. `make_durable`, and the reading of a
-/// snapshot, may overlap `apply`. An error from any of these calls stops the host.
+/// snapshot, may overlap `apply`. An error from any of these calls stops the host. But after
+/// [`crate::Stalled`] from `apply` or `make_durable`, the replica only applies no more. It keeps its log
+/// and its vote until it is removed.
 #[async_trait]
 pub trait Machine: Send + Sync + 'static {
     fn applied(&self) -> Applied;

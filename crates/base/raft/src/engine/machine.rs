@@ -16,7 +16,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{LogId, Snapshot, StoredMembership, Types};
 use crate::machine::Members;
-use crate::{Applied, Entry, Machine, SnapshotStream};
+use crate::{Applied, Entry, Machine, SnapshotStream, Stalled};
 
 type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
@@ -30,6 +30,8 @@ pub struct MachineIndexes {
     pub started: AtomicBool,
     /// Cancelled once openraft has let go of the machine.
     pub released: CancellationToken,
+    /// The replica's own. An error after it does not stop the host.
+    pub stopped: CancellationToken,
 }
 
 /// What a leader's reads go by. It is raised before a commit can show anywhere, which openraft's
@@ -70,6 +72,15 @@ struct Shared {
     _release: DropGuard,
 }
 
+impl Shared {
+    async fn unless_stalled<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        if result.as_ref().is_err_and(Stalled::is_cause_of) {
+            self.indexes.stopped.cancelled().await;
+        }
+        result
+    }
+}
+
 pub struct MachineAdapter {
     shared: Arc<Shared>,
     meta: SnapshotMeta,
@@ -108,7 +119,8 @@ impl MachineAdapter {
                 published.members = Arc::new(super::members(&self.meta.last_membership));
             }
         });
-        let replies = self.shared.machine.apply(batch.entries, applied).await?;
+        let replies = self.shared.machine.apply(batch.entries, applied).await;
+        let replies = self.shared.unless_stalled(replies).await?;
         if replies.len() != batch.responders.len() {
             return Err(io::Error::other("the machine did not give one reply for each entry"));
         }
@@ -196,7 +208,7 @@ impl RaftSnapshotBuilder<Types> for MachineAdapter {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let Shared { machine, indexes, replacing, .. } = &*self.shared;
         let _replacing = replacing.lock().await;
-        machine.make_durable().await?;
+        self.shared.unless_stalled(machine.make_durable().await).await?;
         indexes.durable_index.fetch_max(self.applied().index(), Ordering::SeqCst);
         Ok(Snapshot { meta: self.meta.clone(), snapshot: stream::empty().boxed() })
     }

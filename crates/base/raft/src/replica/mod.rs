@@ -102,7 +102,8 @@ impl Replica {
         let members = engine::members(&applied.membership());
         let followers = Followers::new(id, context.net.clone(), Arc::new(members.clone()));
         let snapshot_senders = watch::Sender::default();
-        let (indexes, host_started) = (Arc::new(MachineIndexes::default()), context.started);
+        let (stopped, host_started) = (context.stopped.child_token(), context.started);
+        let indexes = Arc::new(MachineIndexes { stopped: stopped.clone(), ..Default::default() });
         let network = Network {
             link,
             timing,
@@ -141,7 +142,7 @@ impl Replica {
             raft,
             network,
             indexes,
-            stopped: context.stopped.child_token(),
+            stopped,
             standing: Mutex::new(standing),
             is_doubtful,
             term_at_start: term,
