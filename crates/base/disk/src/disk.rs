@@ -165,7 +165,11 @@ impl dyn Disk {
             other => other?,
         }
         self.sync_dir()?;
-        // A crash may have cut other removals short.
+        self.finish_removals()
+    }
+
+    /// Of the folders whose removal a crash has cut short.
+    pub fn finish_removals(&self) -> io::Result<()> {
         let names = self.list_folders()?;
         names
             .iter()

@@ -42,6 +42,7 @@ impl Directories {
     pub async fn keep_only(&self, incarnation: Incarnation) -> io::Result<()> {
         self.in_root(move |root| {
             root.folder(&incarnation.to_string())?;
+            root.finish_removals()?;
             let mut others = existing(root)?.into_iter().filter(|other| *other != incarnation);
             others.try_for_each(|other| root.remove_folder(&other.to_string()))
         })
