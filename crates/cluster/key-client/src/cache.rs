@@ -46,7 +46,9 @@ impl KeyCache {
     ) -> Result<(), KeyError> {
         let _no_purge = self.purged_for.read();
         check_routine(&member.view(), &envelope)?;
-        self.keys.insert(envelope, key);
+        if !member.is_denied_keys() {
+            self.keys.insert(envelope, key);
+        }
         Ok(())
     }
 
@@ -59,6 +61,11 @@ impl KeyCache {
             self.keys.retain(|envelope, _| check_routine(view, envelope).is_ok());
         }
         *purged_for = view.tenants.clone();
+    }
+
+    pub fn clear(&self) {
+        let _no_insert = self.purged_for.write();
+        self.keys.clear();
     }
 
     pub fn len(&self) -> usize {

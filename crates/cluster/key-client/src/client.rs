@@ -146,6 +146,9 @@ impl KeyClient {
         let mut pools = self.0.pools.lock();
         let pool = pools.entry(tenant).or_default();
         pool.refill = None;
+        if self.member().is_denied_keys() {
+            return Err(KeyError::unavailable("this node is being evicted"));
+        }
         pool.add(minted?);
         pool.drop_stale(&self.member().view(), tenant);
         Ok(())
@@ -204,6 +207,11 @@ struct Keeper(Weak<Inner>);
 impl FenceKeeper for Keeper {
     async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
         if let Some(client) = self.0.upgrade().map(KeyClient) {
+            if view.is_denied_keys(client.member().me()) {
+                client.0.cache.clear();
+                client.0.pools.lock().clear();
+                client.0.secrets.clear();
+            }
             client.0.cache.purge(view);
             for (tenant, pool) in client.0.pools.lock().iter_mut() {
                 pool.drop_stale(view, *tenant);

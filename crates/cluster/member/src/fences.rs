@@ -9,6 +9,7 @@ use futures::future::join_all;
 use keyfall_proto::lease::Acknowledge;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, changes};
+use keyfall_types::NodeId;
 
 use crate::member::Shared;
 
@@ -17,13 +18,15 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 /// A part of the node that holds keys or admits records.
 #[async_trait]
 pub trait FenceKeeper: Send + Sync + 'static {
-    /// Called once at first, then after each published view in which a tenant's keys changed.
+    /// Called once at first, then after each published view in which a tenant's keys changed,
+    /// or whether this node may hold any.
     /// The node acknowledges that revision, and uses leases granted at it, only after `Ok`.
     async fn store_fences(&self, view: &ClusterView) -> io::Result<()>;
 }
 
-fn keys_changed(old: &ClusterView, new: &ClusterView) -> bool {
+fn keys_changed(old: &ClusterView, new: &ClusterView, me: NodeId) -> bool {
     old.cluster_keys != new.cluster_keys
+        || old.is_denied_keys(me) != new.is_denied_keys(me)
         || changes(&old.tenants, &new.tenants).any(|(id, tenant)| {
             old.tenants.get(id).map(|old| &old.live_keys) != tenant.map(|new| &new.live_keys)
         })
@@ -35,7 +38,7 @@ impl Shared {
         let mut stored: Option<Arc<ClusterView>> = None;
         loop {
             let view = views.borrow_and_update().clone();
-            if stored.as_ref().is_none_or(|old| keys_changed(old, &view))
+            if stored.as_ref().is_none_or(|old| keys_changed(old, &view, self.me))
                 && let Err(error) = self.call_keepers(&view).await
             {
                 self.report_trouble(

@@ -54,6 +54,10 @@ pub struct ReadChunk {
     pub chunk: ChunkRef,
 }
 
+/// The copy as it is stored, from a node that is being evicted and so has no key to open it with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSealed(pub ChunkRef);
+
 /// Reads a chunk through this node's cache, from whichever node holds it. Since format 3.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayChunk(pub ReadChunk);
@@ -101,6 +105,7 @@ requests! {
             reply.as_mut()
         }
     };
+    ReadSealed => Result<Record, StoreError>, "store.read-sealed", Foreground, [Storage];
     ConfirmCopies => Result<Vec<bool>, StoreError>, "store.confirm", Background, [Storage];
     DropCopies => Result<(), StoreError>, "store.drop", Background, [Storage];
     MendCopies => Result<(), StoreError>, "repair.mend", Background, [Storage];

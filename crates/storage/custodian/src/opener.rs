@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use keyfall_crypto::digest;
 use keyfall_disk::Queue;
@@ -13,15 +15,16 @@ use keyfall_net::Net;
 use keyfall_proto::chunk::{ChunkRef, Record, RecordHeader};
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose};
 use keyfall_proto::operator::GetHoldings;
-use keyfall_proto::store::{ReadChunk, StoreError};
+use keyfall_proto::store::{ReadChunk, ReadSealed, StoreError};
 use keyfall_proto::view::KeyState;
 use keyfall_store::{Place, Reader, SegmentKey, Store};
-use keyfall_types::{ChunkId, GroupId, TenantId};
+use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 
 use crate::prefetch::Misses;
 use crate::rekey::{Flaw, Rekey, fetch_keys};
 
 const EXPORT_READS_AT_ONCE: usize = 4;
+const SEALED_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A copy on its way between nodes, or why it is not.
 type Fetched = Result<Record, StoreError>;
@@ -64,16 +67,72 @@ impl Opener {
             member.update_load(|load| free_bytes = load.free_bytes);
             std::future::ready(crate::sweep::holdings(&store, tenant, free_bytes))
         });
-        let opener = self.clone();
+        let (opener, own_net) = (self.clone(), net.clone());
         net.handle(move |caller, ReadChunk { tenant, chunk }| {
-            let opener = opener.clone();
+            let (opener, net) = (opener.clone(), own_net.clone());
             async move {
-                if opener.member.view().is_denied_keys(caller.node) {
-                    return Err(StoreError::Key("the calling node is being evicted".into()));
+                opener.check_caller(caller.node)?;
+                match opener.read(tenant, &chunk).await {
+                    Err(lack @ (StoreError::NotHere | StoreError::Damaged))
+                        if caller.node == net.me() =>
+                    {
+                        Box::pin(opener.read_from_barred(&net, tenant, &chunk)).await?.ok_or(lack)
+                    }
+                    read => read,
                 }
-                opener.read(tenant, &chunk).await
             }
         });
+        let opener = self.clone();
+        net.handle(move |caller, ReadSealed(chunk)| {
+            let opener = opener.clone();
+            async move {
+                opener.check_caller(caller.node)?;
+                Ok(opener.store.read_placed(chunk.group, chunk.id, Reader::Client).await?.0)
+            }
+        });
+    }
+
+    /// A node that is being evicted is only a source to copy from.
+    pub fn check_caller(&self, caller: NodeId) -> Result<(), StoreError> {
+        match self.member.view().is_denied_keys(caller) {
+            true => Err(StoreError::Key("the calling node is being evicted".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// Opens the copy of a holder that is being evicted. `None` if no such holder gives a sound one.
+    async fn read_from_barred(
+        &self,
+        net: &Net,
+        tenant: TenantId,
+        chunk: &ChunkRef,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let view = self.member.view();
+        let holders = view.groups.get(&chunk.group).into_iter().flat_map(|group| group.nodes());
+        let barred = holders.filter(|node| view.is_up(*node) && view.is_denied_keys(*node));
+        let mut records: FuturesUnordered<_> =
+            barred.map(|node| net.call(node, ReadSealed(*chunk), SEALED_READ_TIMEOUT)).collect();
+        while let Some(reply) = records.next().await {
+            let Ok(Ok(record)) = reply else { continue };
+            let envelope = envelope_of(&record.header);
+            if envelope.tenant != tenant || record.header.chunk != *chunk {
+                continue;
+            }
+            let key = match self.keys.unwrap(envelope).await {
+                Err(KeyError::Revoked) => self.custodian_keys.unwrap_for_read(envelope).await,
+                other => other,
+            };
+            match key.map(|key| open(&key, record)) {
+                Ok(Some(plaintext)) if digest(&plaintext) == chunk.digest => {
+                    return Ok(Some(plaintext));
+                }
+                Err(error @ KeyError::Unavailable(_)) => {
+                    return Err(StoreError::Key(error.to_string()));
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     /// The chunk's plaintext. The caller checks it against the digest.

@@ -31,10 +31,18 @@ impl Repair {
             stream::iter(chunks).then(|chunk| this.condition(group, chunk)).collect().await
         });
         self.answer(|this, _, DropCondemned { chunks }| async move { this.discard(&chunks).await });
-        self.answer(|this, _, DescribeCopies { group, chunks }| async move {
+        self.answer(|this, peer, DescribeCopies { group, chunks }| async move {
+            if this.opener.check_caller(peer.node).is_err() {
+                return Vec::new();
+            }
             this.store.headers(group, &chunks).await
         });
-        self.answer(|this, _, request: FetchCopies| async move { this.export(request).await });
+        self.answer(|this, peer, request: FetchCopies| async move {
+            match this.opener.check_caller(peer.node) {
+                Ok(()) => this.export(request).await,
+                Err(refusal) => vec![Err(refusal)],
+            }
+        });
         self.answer(|this, peer, OfferCopies { group, epoch }| async move {
             this.take_offer(peer.node, group, epoch).await
         });

@@ -1,12 +1,16 @@
 //! Hot chunks, in plaintext. A chunk never changes, so nothing here goes stale.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
+use keyfall_member::FenceKeeper;
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_types::ChunkId;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{ChunkId, NodeId};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::watch;
@@ -59,6 +63,10 @@ impl ChunkCache {
         Self { content, last_download: Cache::new(REMEMBERED_DOWNLOADS) }
     }
 
+    pub fn keeper(&self, me: NodeId) -> Arc<dyn FenceKeeper> {
+        Arc::new(Keeper(me, Arc::downgrade(&self.content)))
+    }
+
     pub fn note_download(&self, subject: impl Hash) -> Demand {
         let subject = BuildHasherDefault::<DefaultHasher>::new().hash_one(subject);
         let last = self.last_download.get(&subject);
@@ -84,6 +92,19 @@ impl ChunkCache {
             return fetch.await;
         }
         self.content.get_or_insert_async(&chunk.id, async { fetch.await.map(detach) }).await
+    }
+}
+
+/// Empties the cache of a node that is being evicted.
+struct Keeper(NodeId, Weak<Cache<ChunkId, Bytes, ByLength>>);
+
+#[async_trait]
+impl FenceKeeper for Keeper {
+    async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
+        if let Some(content) = self.1.upgrade().filter(|_| view.is_denied_keys(self.0)) {
+            content.clear();
+        }
+        Ok(())
     }
 }
 

@@ -66,6 +66,7 @@ impl Replicas {
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
         });
         relay::serve(&inner);
+        inner.member.add_fence_keeper(inner.cache.keeper(inner.member.me()));
         Self(inner)
     }
 
@@ -82,7 +83,8 @@ impl Replicas {
 
 impl Inner {
     fn score(&self, view: &ClusterView, node: NodeId) -> Score {
-        if view.is_up(node) { self.net.score(node) } else { Score::Silent }
+        let serves = view.is_up(node) && !view.is_denied_keys(node);
+        if serves { self.net.score(node) } else { Score::Silent }
     }
 }
 

@@ -27,11 +27,12 @@ pub fn choose_group<'a>(
     let everything = std::iter::once_with(|| view.groups.iter()).flatten();
     let mut best = None;
     for (looked_at, (id, group)) in drawn.chain(everything).enumerate() {
-        if group.moving.is_some() || group.witnesses().count() < MAJORITY {
+        let counts = |one: &GroupMember| one.filled && !view.is_denied_keys(one.node);
+        if group.moving.is_some() || group.members.into_iter().filter(counts).count() < MAJORITY {
             continue;
         }
         let mut scores =
-            group.members.map(|one| if one.filled { score(one.node) } else { Score::Silent });
+            group.members.map(|one| if counts(&one) { score(one.node) } else { Score::Silent });
         scores.sort();
         // First the member that completes the majority, then the last.
         let rank = (scores[MAJORITY - 1], scores[COPIES - 1]);

@@ -64,7 +64,13 @@ impl Inner {
             {
                 return Vec::new();
             }
-            read_order(group, chunk, self.net.me(), |node| self.score(&view, node)).into()
+            let me = self.net.me();
+            let mut holders = read_order(group, chunk, me, |node| self.score(&view, node)).to_vec();
+            // A holder that is being evicted cannot open its copy, so this node fetches and opens it.
+            if !group.has_member(me) && group.nodes().any(|node| view.is_denied_keys(node)) {
+                holders.push(me);
+            }
+            holders
         };
         let ask = async |node, left: Duration| {
             lacking.lock().retain(|other| *other != node);

@@ -30,10 +30,10 @@ const RELAY: Ask = Ask {
 
 pub fn serve(inner: &Arc<Inner>) {
     let weak = Arc::downgrade(inner);
-    inner.net.handle(move |_, RelayChunk(ReadChunk { tenant, chunk })| {
+    inner.net.handle(move |caller, RelayChunk(ReadChunk { tenant, chunk })| {
         let inner = weak.upgrade();
         async move {
-            let inner = inner?;
+            let inner = inner.filter(|inner| !inner.member.view().is_denied_keys(caller.node))?;
             let fetch = inner.fetch(tenant, &chunk);
             inner.cache.get_or_fetch(&chunk, Demand::Repeated, fetch).await.ok()
         }
@@ -58,7 +58,7 @@ impl Inner {
         let in_turn = team.iter().cycle().skip(usize::from(chunk.id.0[2])).take(team.len());
         in_turn
             .copied()
-            .find(|node| self.net.score(*node) <= Score::Slow)
+            .find(|node| self.score(&view, *node) <= Score::Slow)
             .filter(|node| *node != me)
     }
 

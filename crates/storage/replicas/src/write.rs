@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::store::{PutCopy, StoreError};
-use keyfall_proto::view::{Group, MAJORITY};
+use keyfall_proto::view::{ClusterView, Group, MAJORITY};
 use keyfall_types::{KeyVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -78,19 +78,25 @@ impl Inner {
         let stored = (record.header.chunk, record.header.key_version);
         let data_key = Some(key.key);
         let put = PutCopy { record, epoch: group.epoch, revision: view.revision, data_key };
-        self.replicate(group, &put).await.map(|()| stored)
+        self.replicate(&view, group, &put).await.map(|()| stored)
     }
 
-    async fn replicate(&self, group: &Group, put: &PutCopy) -> Result<(), ReplicaError> {
-        let mut calls: FuturesUnordered<_> = group
-            .members
-            .iter()
-            .map(|&member| {
+    async fn replicate(
+        &self,
+        view: &ClusterView,
+        group: &Group,
+        put: &PutCopy,
+    ) -> Result<(), ReplicaError> {
+        // A node that is being evicted gets neither the record nor its key.
+        let takers = group.members.into_iter().filter(|one| !view.is_denied_keys(one.node));
+        let witnesses = takers.clone().filter(|one| one.filled).count();
+        let mut calls: FuturesUnordered<_> = takers
+            .map(|member| {
                 let (net, put) = (self.net.clone(), put.clone());
                 async move { (member, net.call(member.node, put, CALL_TIMEOUT).await) }
             })
             .collect();
-        let (mut synced, mut spare) = (0, group.witnesses().count() - MAJORITY);
+        let (mut synced, mut spare) = (0, witnesses - MAJORITY);
         while synced < MAJORITY {
             let (member, outcome) = calls.next().await.expect("enough witnesses are left");
             let error = match outcome {

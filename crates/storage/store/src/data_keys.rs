@@ -89,7 +89,8 @@ impl Store {
         // Under this lock, so that a fence or an unlink either is seen here or finds the keys.
         let mut by_segment = self.0.data_keys.by_segment.lock();
         let key = self.0.inventory.lock().segment(segment).map(|info| info.name.key);
-        let Some(key) = key.filter(|key| !self.fenced()(*key)) else { return };
+        let may_keep = |key: &SegmentKey| !self.fenced()(*key) && !self.0.member.is_denied_keys();
+        let Some(key) = key.filter(may_keep) else { return };
         let (_, keys) = by_segment.entry(segment).or_insert((key, Vec::new()));
         if keys.len() + new.len() > keys.capacity() && self.has_room_for_data_keys() {
             // A vector that grew by itself would leave its keys behind in freed memory.

@@ -50,7 +50,8 @@ impl Shared {
     }
 
     fn save_fences(&self, fences: &Fences, tenants: usize) -> io::Result<()> {
-        self.data_keys.forget_where(self.door.fenced());
+        let (is_fenced, is_denied) = (self.door.fenced(), self.member.is_denied_keys());
+        self.data_keys.forget_where(|key| is_denied || is_fenced(key));
         let mut file = self.fence_file.lock();
         match file.store(&*self.disk, fences, tenants) {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
