@@ -1,9 +1,21 @@
-//! When a granted lease may be used. No clock: times come from the caller.
+//! When a granted lease may be used. Times come from the caller, who reads them with [`now`].
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use keyfall_types::Revision;
+use nix::time::ClockId;
 use tokio::time::Instant;
+
+/// The clock that leases run on. It also counts the time for which the machine was suspended, as
+/// control goes on counting then. So it is of no use for a timer.
+pub(crate) fn now() -> Instant {
+    // Through the C library, like `Instant`, so that simulated time holds for both.
+    let read = |clock: ClockId| Duration::from(clock.now().expect("Linux has this clock"));
+    let since_boot = read(ClockId::CLOCK_BOOTTIME);
+    let suspended = since_boot.saturating_sub(read(ClockId::CLOCK_MONOTONIC));
+    Instant::now() + suspended
+}
 
 /// A grant waits here until the node has stored the fences of the revision that made it. So a
 /// revocation need only outwait the grants before it, and never has to refuse a renewal.
@@ -45,8 +57,6 @@ impl Lease {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

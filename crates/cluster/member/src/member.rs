@@ -21,7 +21,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::SteadyClock;
 use crate::leader::LeaderFinder;
-use crate::lease::Lease;
+use crate::lease::{self, Lease};
 use crate::mark_file::MarkFile;
 use crate::renew::Outbox;
 use crate::stamps::StampedFolder;
@@ -168,7 +168,7 @@ impl Member {
     }
 
     pub fn has_lease(&self) -> bool {
-        self.shared.lease.borrow().is_held(Instant::now())
+        self.shared.lease.borrow().is_held(lease::now())
     }
 
     /// Other nodes then refuse it nearly every call, so it must not take clients.
@@ -185,7 +185,7 @@ impl Member {
     }
 
     pub async fn wait_for_lease(&self) {
-        _ = self.shared.lease.subscribe().wait_for(|lease| lease.is_held(Instant::now())).await;
+        _ = self.shared.lease.subscribe().wait_for(|lease| lease.is_held(lease::now())).await;
     }
 
     /// Call this before [`Self::start_renewing`].

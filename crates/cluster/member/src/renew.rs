@@ -10,6 +10,7 @@ use keyfall_proto::standing::Work;
 use keyfall_types::{DiskCounter, FormatVersion, NodeId, Revision, TenantId, Timestamp};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::lease;
 use crate::member::Shared;
 
 const RENEWALS_PER_LEASE: u32 = 5;
@@ -91,6 +92,7 @@ impl Shared {
         let (load, reads) = (self.current_load(), FormatVersion::NEWEST);
         let request = Renew { renewal: renewal.clone(), fenced, load, reads };
         let (asked, length) = (Instant::now(), self.view.load().settings.lease);
+        let until = lease::now() + length;
         let call = async {
             tokio::select! {
                 biased;
@@ -104,8 +106,7 @@ impl Shared {
                 self.want(revision);
                 *self.control_clock.lock() = Some((time, Instant::now()));
                 self.note_attendance();
-                self.lease
-                    .send_modify(|lease| lease.grant(revision, asked + length, Instant::now()));
+                self.lease.send_modify(|lease| lease.grant(revision, until, lease::now()));
                 self.note_attendance();
                 let mut outbox = self.outbox.lock();
                 outbox.forget(&renewal);

@@ -10,6 +10,7 @@ use keyfall_types::{GroupId, NodeId, Revision};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::lease;
 use crate::member::{Member, Shared};
 
 /// Every renewal repeats each cause, and control commits them all.
@@ -19,6 +20,10 @@ const MAX_PEERS_NAMED: usize = 5;
 const STALL: Duration = Duration::from_secs(30);
 /// Control gives up the move, and should try other targets before this one again.
 const FAILURE_REMEMBERED: Duration = Duration::from_mins(1);
+/// A comparison counts for so many times `compare_every` after its end. The next one may hang.
+const PERIODS_COMPARED: u32 = 3;
+/// However short that setting is, the next comparison needs time too.
+const LEAST_TIME_COMPARED: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Reports {
@@ -40,6 +45,8 @@ struct FillFailure {
 
 struct Comparison {
     began: Instant,
+    /// `None` once a later one has failed.
+    ended: Option<Instant>,
     copies_missing: u64,
 }
 
@@ -65,7 +72,13 @@ impl Member {
 
     /// Of all that was acknowledged in `group` before `began`, the node lacks this many sound copies.
     pub fn report_comparison(&self, group: GroupId, began: Instant, copies_missing: u64) {
-        self.shared.reports.lock().comparisons.insert(group, Comparison { began, copies_missing });
+        let comparison = Comparison { began, ended: Some(Instant::now()), copies_missing };
+        self.shared.reports.lock().comparisons.insert(group, comparison);
+    }
+
+    /// Too few members answered to tell what the node lacks of `group`.
+    pub fn report_failed_comparison(&self, group: GroupId) {
+        self.shared.reports.lock().comparisons.entry(group).and_modify(|last| last.ended = None);
     }
 
     /// With `None` once the fill has succeeded, or got further.
@@ -111,7 +124,7 @@ impl Shared {
     pub fn note_attendance(&self) {
         let misses_writes = |work: &Work| matches!(work, Work::Store | Work::Space | Work::Peers);
         let attends = !self.reports.lock().troubles.keys().any(misses_writes)
-            && self.lease.borrow().is_held(Instant::now());
+            && self.lease.borrow().is_held(lease::now());
         self.attends_since.send_if_modified(|since| {
             let changes = since.is_some() != attends;
             if changes {
@@ -139,9 +152,13 @@ impl Shared {
             fill_failure: failure.map(|(id, failure)| format!("group {id}: {}", failure.cause)),
             ..Standing::default()
         };
+        let lapse =
+            view.settings.compare_every.saturating_mul(PERIODS_COMPARED).max(LEAST_TIME_COMPARED);
         for (id, _) in view.groups.iter().filter(|(_, group)| group.has_member(self.me)) {
             let last = reports.comparisons.get(id);
-            let is_fresh = last.zip(attends_since).is_some_and(|(last, since)| last.began >= since);
+            let is_fresh = last.zip(attends_since).is_some_and(|(last, since)| {
+                last.began >= since && last.ended.is_some_and(|ended| ended.elapsed() < lapse)
+            });
             standing.groups_uncompared += u32::from(!is_fresh);
             let missing = last.map(|last| last.copies_missing).filter(|missing| *missing > 0);
             standing.copies_missing.extend(missing.map(|missing| (*id, missing)));
@@ -154,7 +171,7 @@ impl Shared {
         let is_unsteered =
             |id| view.tenants.get(id).is_some_and(|tenant| tenant.steering == Steering::default());
         let sweeps = || load.sweeps.iter().map(|(_, sweep)| sweep);
-        let should_move = self.lease.borrow().is_held(Instant::now())
+        let should_move = self.lease.borrow().is_held(lease::now())
             && !view.is_denied_keys(self.me)
             && load.sweeps.iter().any(|(id, sweep)| is_unsteered(id) && sweep.stuck.is_empty());
         let figures = (sweeps().map(|s| s.bytes_done).sum(), sweeps().map(|s| s.bytes_left).sum());
@@ -183,5 +200,31 @@ impl Shared {
             let (silent, all, names) = (silent.len(), partners.len(), names.join(", "));
             format!("{silent} of its {all} partners are up, but do not answer it: {names}")
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_proto::view::{Group, GroupMember};
+    use keyfall_types::GroupEpoch;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_comparison_lapses_when_no_later_one_ends() {
+        let members = [1, 2, 3].map(|id| GroupMember { node: NodeId(id), filled: true });
+        let mut view = ClusterView::default();
+        view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
+        let period = view.settings.compare_every;
+        let (member, _control) = Member::fake(NodeId(1), view);
+        member.shared.note_attendance();
+        let began = Instant::now();
+        sleep(period * 5).await;
+        member.report_comparison(GroupId(1), began, 0);
+        sleep(period * 2).await;
+        assert_eq!(member.shared.standing().groups_uncompared, 0);
+        sleep(period * 2).await;
+        assert_eq!(member.shared.standing().groups_uncompared, 1);
     }
 }

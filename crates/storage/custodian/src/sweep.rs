@@ -43,6 +43,8 @@ const BACKOFF: Backoff = Backoff::between(Duration::from_millis(2), LONGEST_PAUS
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// Listing a full node's segments takes the store's lock for a millisecond or two.
 const ORDER_HOLDS_FOR: Duration = Duration::from_secs(2);
+/// Under a limit the next run may take hours. One that fails too does so sooner than this, or stalls.
+const FAILURE_LAPSES: Duration = Duration::from_secs(15);
 const MAX_STUCK_SHOWN: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,7 +98,17 @@ struct State {
     /// Since when passes have ended with damaged copies.
     damaged_since: Option<Instant>,
     stuck: Vec<LackingChunk>,
+    /// What the last pass or walk found.
     trouble: Option<String>,
+    /// The last run that failed, and when.
+    failed_run: Option<(String, Instant)>,
+}
+
+impl State {
+    fn trouble(&self) -> Option<String> {
+        let failed_run = self.failed_run.as_ref().filter(|(_, at)| at.elapsed() < FAILURE_LAPSES);
+        self.trouble.clone().or_else(|| failed_run.map(|(cause, _)| cause.clone()))
+    }
 }
 
 /// Runs until it is dropped, as a further revocation may bring more work.
@@ -124,6 +136,10 @@ impl Task for SweepTask {
         if revoked == self.reported {
             return Ok(Next::Wait);
         } else if !sweep.segments_left().is_empty() {
+            if is_paused {
+                // Nothing is tried now, so nothing would show that a trouble has passed.
+                sweep.forget_trouble();
+            }
             sweep.all.reports.show(sweep);
             if is_paused {
                 return Ok(Next::Wait);
@@ -135,7 +151,7 @@ impl Task for SweepTask {
             self.reported = revoked;
             return Ok(Next::Wait);
         }
-        Err(sweep.state.lock().trouble.clone().unwrap_or_else(|| "segments are left".into()))
+        Err(sweep.state.lock().trouble().unwrap_or_else(|| "segments are left".into()))
     }
 
     async fn wait(&mut self) {
@@ -226,7 +242,7 @@ impl Sweep {
             copies_done: totals.copies + pending.copies,
             key_calls: totals.key_calls,
             stuck: state.stuck.clone(),
-            trouble: state.trouble.clone(),
+            trouble: state.trouble(),
         }
     }
 
@@ -235,6 +251,31 @@ impl Sweep {
         if self.state.lock().trouble.replace(trouble.clone()).as_ref() != Some(&trouble) {
             tracing::warn!(tenant = %self.tenant, trouble, "the sweep is held up; trying again");
         }
+    }
+
+    /// A further order may overtake a run, and a node that was cut off meanwhile could get no keys.
+    fn is_at_fault(&self, error: &RewriteError, began: Instant) -> bool {
+        match error {
+            RewriteError::Rotated
+            | RewriteError::Store(StoreError::Fenced(_) | StoreError::NoLease) => false,
+            RewriteError::Keys(_) => {
+                self.opener().member.watch_attendance().borrow().is_some_and(|since| since <= began)
+            }
+            _ => true,
+        }
+    }
+
+    fn note_failed_run(&self, error: &RewriteError) {
+        let cause = error.to_string();
+        let earlier = self.state.lock().failed_run.replace((cause.clone(), Instant::now()));
+        if earlier.is_none_or(|(earlier, _)| earlier != cause) {
+            tracing::warn!(tenant = %self.tenant, trouble = cause, "the sweep is held up; trying again");
+        }
+    }
+
+    fn forget_trouble(&self) {
+        let mut state = self.state.lock();
+        (state.trouble, state.failed_run) = (None, None);
     }
 
     /// The disk proof (rule 4). Returns whether it could be given.
@@ -311,13 +352,19 @@ impl Sweep {
                 return;
             }
             let turn = runs.acquire().await;
+            let began = Instant::now();
             let outcome = self.rewrite_run(steps, is_small).await;
             drop(turn);
             match outcome {
-                Ok(()) => (self.state.lock().trouble, retry) = (None, BACKOFF),
+                Ok(()) => {
+                    self.forget_trouble();
+                    retry = BACKOFF;
+                }
                 Err(RewriteError::Paused) => return,
                 Err(error) => {
-                    self.note_trouble(error);
+                    if self.is_at_fault(&error, began) {
+                        self.note_failed_run(&error);
+                    }
                     sleep(retry.next_pause()).await;
                 }
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_proto::control::{DiskErased, GroupFilled};
-use keyfall_proto::view::{Group, Membership};
+use keyfall_proto::view::{ClusterView, Group, Membership};
 use keyfall_sched::{Class, Next, Task};
 use keyfall_store::format::footer::Entry;
 use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId};
@@ -24,6 +24,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_secs(3);
 /// A node that has just started, or had no lease or a failing disk, may have missed writes, so its first comparison comes soon.
 const FIRST_COMPARISON_WITHIN: Duration = Duration::from_secs(3);
+const SLOWEST_LOOK: Duration = Duration::from_hours(1);
 const ERASE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Most differences are writes that have not arrived yet.
 const TIME_TO_ARRIVE: Duration = Duration::from_millis(300);
@@ -56,6 +57,10 @@ impl Task for GroupTask {
         let Some(group) = &self.seen else { return Ok(Next::Wait) };
         match duty(repair.net.me(), group) {
             Duty::HandOver => return repair.hand_over(id, group).await.map(|()| Next::Done),
+            // Its peers would give it nothing.
+            _ if view.is_denied_keys(repair.net.me()) => {
+                (self.until_comparison, self.is_due) = (FIRST_COMPARISON_WITHIN, false);
+            }
             Duty::Fill => {
                 // Its first comparison comes soon, or else the next fill, if control missed this one.
                 (self.until_comparison, self.is_due) = (FIRST_COMPARISON_WITHIN, false);
@@ -79,11 +84,15 @@ impl Task for GroupTask {
 
     async fn wait(&mut self) {
         let (member, id, seen) = (&self.repair.member, self.id, self.seen.as_ref());
-        let pause = self.until_comparison.min(member.view().settings.compare_every);
+        let period = member.view().settings.compare_every;
+        let pause = self.until_comparison.min(period);
+        let has_changed = |view: &ClusterView| {
+            view.groups.get(&id) != seen || view.settings.compare_every != period
+        };
         let mut views = member.watch();
         tokio::select! {
             biased;
-            _ = views.wait_for(|view| view.groups.get(&id) != seen) => {}
+            _ = views.wait_for(|view| has_changed(view)) => {}
             Ok(()) = self.attendance.changed() => self.until_comparison = FIRST_COMPARISON_WITHIN,
             () = sleep(pause.mul_f64(phase_of(id))) => self.is_due = true,
         }
@@ -95,7 +104,8 @@ impl Repair {
         let mut views = self.member.watch();
         let mut tasks = JoinSet::new();
         let mut tended = BTreeSet::new();
-        let mut look_again = interval(self.member.view().settings.compare_every.max(FIRST_RETRY));
+        let period = self.member.view().settings.compare_every;
+        let mut look_again = interval(period.clamp(FIRST_RETRY, SLOWEST_LOOK));
         let (mut seen, mut has_rejoined) = (None, false);
         loop {
             let view = views.borrow_and_update().clone();
@@ -196,8 +206,12 @@ impl Repair {
         let (began, mut outcome) = (Instant::now(), Ok(()));
         let (mut heard, mut missing) = (BTreeSet::from([self.net.me()]), BTreeSet::new());
         for peer in self.peers_among(group.nodes()) {
+            // A peer is no witness of what its unread segments hold.
+            let mut is_whole = false;
             let compared = async {
-                let first = self.compare_with(peer, id, group.epoch).await?.slices;
+                let first = self.compare_with(peer, id, group.epoch).await?;
+                is_whole = !first.has_unread_segments;
+                let first = first.slices;
                 if first.is_empty() {
                     return Ok(Vec::new());
                 }
@@ -215,7 +229,7 @@ impl Repair {
             };
             match compared.await {
                 Ok(chunks) => {
-                    heard.insert(peer);
+                    heard.extend(is_whole.then_some(peer));
                     missing.extend(chunks);
                 }
                 Err(error) => outcome = outcome.and(Err(error)),
@@ -226,6 +240,8 @@ impl Repair {
         let is_known = covers_every_write(group, &heard);
         if is_known {
             self.member.report_comparison(id, began, missing.len() as u64);
+        } else {
+            self.member.report_failed_comparison(id);
         }
         outcome.map(|()| is_known && missing.is_empty())
     }

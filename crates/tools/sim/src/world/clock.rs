@@ -19,6 +19,8 @@ thread_local! {
     pub(super) static ELAPSED: Cell<Option<Duration>> = const { Cell::new(None) };
     /// How far ahead the wall clock is on the machine whose process is running.
     pub(super) static WALL_AHEAD_MS: Cell<i64> = const { Cell::new(0) };
+    /// For how long all machines have been suspended, which only the boot clock counts.
+    pub(super) static SUSPENDED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 fn read(clock: c_int) -> Timespec {
@@ -27,6 +29,9 @@ fn read(clock: c_int) -> Timespec {
         Some(elapsed) if is_wall => {
             let millis = FIRST_DAY.plus(elapsed).0.saturating_add_signed(WALL_AHEAD_MS.get());
             Duration::from_millis(millis)
+        }
+        Some(elapsed) if clock == ClockId::Boottime as c_int => {
+            UPTIME_AT_FIRST + elapsed + SUSPENDED.get()
         }
         Some(elapsed) => UPTIME_AT_FIRST + elapsed,
         None => {

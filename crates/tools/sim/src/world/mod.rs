@@ -18,7 +18,7 @@ use tokio::time::{advance, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Span;
 
-use self::clock::{ELAPSED, WALL_AHEAD_MS};
+use self::clock::{ELAPSED, SUSPENDED, WALL_AHEAD_MS};
 pub use self::entropy::seed_this_thread;
 
 /// A message takes at least this long, and no two running clocks differ by more.
@@ -74,6 +74,11 @@ pub fn run_story<T>(story: impl Future<Output = T>) -> T {
         }
         ELAPSED.set(Some(elapsed() + TICK));
     }
+}
+
+/// As if every machine had been suspended for `time`, and had just woken.
+pub fn suspend_all(time: Duration) {
+    SUSPENDED.set(SUSPENDED.get() + time);
 }
 
 pub fn kill_all() {

@@ -1,12 +1,17 @@
 //! Nodes that are up, but cannot do their work.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::keys::Mint;
-use keyfall_proto::operator::{GetClusterStatus, GetTenantStatus, ListNodes, NodeChange, NodeInfo};
+use keyfall_proto::operator::{
+    GetClusterStatus, GetTenantStatus, ListNodes, NodeChange, NodeInfo, Steer,
+};
+use keyfall_proto::store::{ReadChunk, RelayChunk};
 use keyfall_proto::view::Membership;
 use keyfall_sim::cluster::{CAPACITY_BYTES, Node, PLAIN_BUCKET};
 use keyfall_sim::{operator, simulate};
+use keyfall_store::Reader;
 use keyfall_types::{ChunkId, KeyVersion, Revision};
 use tokio::time::{Instant, sleep};
 
@@ -159,5 +164,148 @@ fn b8_a_node_gets_no_key_once_the_order_to_evict_it_has_returned() {
             cluster.control.view().nodes[&scene.nodes[3].id].membership,
             Membership::Leaving
         );
+    });
+}
+
+/// With no room on the `others`, the groups that have all of `evicted` stay where they are.
+async fn begin_evictions(scene: &Scene, evicted: &[Arc<Node>], others: &[Arc<Node>]) {
+    for other in others {
+        other.drive.lock().files.set_capacity(0);
+        listed(scene, other, "full", |info| !info.troubles.is_empty()).await;
+    }
+    for node in evicted {
+        operator::change_node(&scene.cluster, node.id, NodeChange::Evict).await.unwrap();
+    }
+}
+
+#[test]
+fn a_node_that_is_being_evicted_forgets_its_keys_and_gets_no_new_data() {
+    simulate(async {
+        let scene = Scene::of(4).await;
+        let old = scene.put(&name(PLAIN_BUCKET, "old")).await;
+        let (members, others) = scene.placement(old.group);
+        let (barred, gateway) = (&members[0], members[1].serving().unwrap());
+        let store = barred.storage().unwrap().store;
+        let place = store.read_placed(old.group, old.id, Reader::Client).await.unwrap().1;
+        assert!(store.data_key(place).is_some());
+        begin_evictions(&scene, &members[..1], &others).await;
+        assert!(store.data_key(place).is_none());
+        // So that its groups are no worse for a write than the rest.
+        scene.cluster.network.isolate(others[0].id);
+        listed(&scene, &others[0], "down", |info| !info.up).await;
+
+        let names: Vec<_> = (0..20).map(|key| name(PLAIN_BUCKET, &key.to_string())).collect();
+        let mut chunks = Vec::new();
+        for name in &names {
+            let id = scene.clients.put(&gateway, name, 1, false).await.unwrap();
+            let piece = scene.cluster.history.lock().change(&id).pieces[0];
+            chunks.push(scene.chunk_with(piece).await);
+        }
+        sleep(LONG).await;
+        let view = scene.cluster.control.view();
+        assert!(chunks.iter().any(|chunk| view.groups[&chunk.group].has_member(barred.id)));
+        assert!(!chunks.iter().any(|chunk| has(barred, chunk)));
+
+        let (started, relay) = (barred.started().unwrap(), members[1].id);
+        let (net, read) = (started.net.clone(), ReadChunk { tenant: tenant(), chunk: old });
+        let relayed = async move { net.call(relay, RelayChunk(read), LONG).await };
+        assert_eq!(started.process.run(relayed).await, Some(Ok(None)));
+    });
+}
+
+#[test]
+fn an_object_is_read_while_all_its_holders_are_being_evicted() {
+    simulate(async {
+        let (scene, object) = (Scene::of(6).await, name(PLAIN_BUCKET, "0"));
+        let chunk = scene.put(&object).await;
+        let (members, others) = scene.placement(chunk.group);
+        begin_evictions(&scene, &members, &others).await;
+        assert!(scene.clients.get(&others[0].serving().unwrap(), &object).await.unwrap());
+        scene.reprotect().await;
+        assert!(scene.clients.get(&others[1].serving().unwrap(), &object).await.unwrap());
+        assert!(!others.iter().any(|other| has(other, &chunk)));
+    });
+}
+
+#[test]
+fn a_node_that_can_no_longer_compare_a_group_is_not_settled() {
+    simulate(async {
+        let scene = Scene::of(5).await;
+        scene.put_off_evictions().await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        let (members, _) = scene.placement(chunk.group);
+        listed(&scene, &members[0], "settled", |info| info.settled).await;
+        members[1..].iter().for_each(|other| scene.cluster.network.cut(members[0].id, other.id));
+        sleep(LONG).await;
+        let is_only_behind = |info: &NodeInfo| info.up && info.troubles.is_empty() && !info.settled;
+        listed(&scene, &members[0], "unsettled", is_only_behind).await;
+        scene.cluster.network.heal();
+        listed(&scene, &members[0], "settled again", |info| info.settled).await;
+    });
+}
+
+/// Every node then has minutes of sweeping before it.
+async fn begin_slow_job() -> Scene {
+    let scene = Scene::of(3).await;
+    for key in 0..4 {
+        let name = name(PLAIN_BUCKET, &key.to_string());
+        scene.clients.put(&scene.gateway(), &name, 50, false).await.unwrap();
+    }
+    operator::steer(&scene.cluster, Steer::Limit(Some(1000))).await.unwrap();
+    scene.reprotect().await;
+    sleep(Duration::from_secs(3)).await;
+    scene
+}
+
+async fn assert_none_falls_sick(scene: &Scene) {
+    for _ in 0..LONG.as_secs() {
+        let nodes = operator::ask(&scene.cluster, ListNodes).await.unwrap();
+        assert_eq!(nodes.iter().flat_map(|info| &info.troubles).next(), None);
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert!(!scene.is_destroyed());
+}
+
+#[test]
+fn a_second_revocation_makes_no_sweeping_node_sick() {
+    simulate(async {
+        let scene = begin_slow_job().await;
+        scene.reprotect().await;
+        assert_none_falls_sick(&scene).await;
+    });
+}
+
+#[test]
+fn a_node_that_was_cut_off_is_not_sick_for_that_though_its_sweep_is_slow_or_paused() {
+    for steer in [Steer::Pause, Steer::Resume] {
+        simulate(async {
+            let scene = begin_slow_job().await;
+            let away = &scene.nodes[2];
+            scene.cluster.network.isolate(away.id);
+            sleep(LONG).await;
+            operator::steer(&scene.cluster, steer).await.unwrap();
+            scene.cluster.network.heal();
+            listed(&scene, away, "well", |info| info.up && info.troubles.is_empty()).await;
+            assert_none_falls_sick(&scene).await;
+        });
+    }
+}
+
+#[test]
+fn a_machine_that_was_suspended_for_longer_than_its_lease_wakes_without_it() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let member = scene.gateway().member;
+        let has_lease = async || {
+            let (node, member) = (scene.nodes[0].storage().unwrap(), member.clone());
+            node.process.run(async move { member.has_lease() }).await.unwrap()
+        };
+        scene.cluster.network.isolate(member.me());
+        assert!(has_lease().await);
+        keyfall_sim::world::suspend_all(member.view().settings.lease);
+        assert!(!has_lease().await);
+        scene.cluster.network.heal();
+        sleep(LONG).await;
+        assert!(has_lease().await);
     });
 }
