@@ -1,5 +1,7 @@
 //! A node's certificates: loaded at the start, and again on SIGHUP.
 
+use std::fs::OpenOptions;
+use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -14,9 +16,12 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::NodeConfig;
-use crate::key::KeyThreads;
+use crate::key::{HasLeft, KeyThreads};
 
 pub const TRUST_FILE: &str = "ca.pem";
+
+/// Stands where a key node that has left had its identity.
+pub const LEFT_FILE: &str = "has-left";
 
 pub const fn identity_file(role: Role) -> &'static str {
     match role {
@@ -46,6 +51,9 @@ impl Identities {
     pub async fn listen(config: &NodeConfig) -> Result<Self> {
         let mut hangups = signal(SignalKind::hangup())?;
         let (dir, stores) = (config.identity_dir.clone(), config.kind == NodeKind::Storage);
+        if dir.join(LEFT_FILE).exists() {
+            return erase(&dir).and(Err(HasLeft.into()));
+        }
         let identity = load(&dir, if stores { Role::Storage } else { Role::Key })?;
         let custodian = stores.then(|| load(&dir, Role::Custodian)).transpose()?;
         let listener = TcpListener::bind(config.listen).await.with_context(|| {
@@ -84,6 +92,21 @@ impl Identities {
             _key_threads: key_threads,
         })
     }
+}
+
+/// A former voter's identity could still sign certificates of destruction.
+pub(crate) fn erase(dir: &Path) -> Result<()> {
+    let path = dir.join(identity_file(Role::Key));
+    let erase = || {
+        keyfall_disk::replace(&dir.join(LEFT_FILE), b"")?;
+        if path.exists() {
+            let mut file = OpenOptions::new().write(true).open(&path)?;
+            file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+            file.sync_data()?;
+        }
+        keyfall_disk::remove(&path)
+    };
+    erase().with_context(|| format!("{HasLeft}, but cannot erase {}", path.display()))
 }
 
 fn load_for_s3(path: &Path) -> Result<HttpsCertificate> {

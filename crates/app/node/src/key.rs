@@ -14,6 +14,11 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::Host;
 
+/// Why a former key node does not start.
+#[derive(Debug, thiserror::Error)]
+#[error("this key node has left the cluster, and has erased its keys and its root key")]
+pub(crate) struct HasLeft;
+
 pub struct KeyParts {
     /// Voters only.
     pub(crate) control: Option<Control>,
@@ -30,9 +35,7 @@ impl KeyParts {
         let voters: Vec<_> = config.key_nodes.iter().map(|(id, _)| *id).collect();
         let (control, member) = match join(&net, config, host.genesis, &ring).await {
             Err(error) if is_refusal(&error) && ring.erase_if_it_has_left(&voters).await? => {
-                bail!(
-                    "this key node has left the cluster, and has erased its keys and its root key"
-                )
+                bail!(HasLeft)
             }
             joined => joined?,
         };

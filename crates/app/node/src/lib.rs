@@ -10,7 +10,7 @@ mod storage;
 
 pub use config::{KeyNode, NodeConfig, S3Config, read_toml};
 use identities::Identities;
-pub use identities::{TRUST_FILE, identity_file};
+pub use identities::{LEFT_FILE, TRUST_FILE, identity_file};
 pub use keyfall_gateway::abort_on_panics_outside_requests;
 pub use node::{Host, Node};
 pub use run::{Exit, run};

@@ -11,7 +11,8 @@ use keyfall_keys::RootKeyFile;
 use keyfall_store::segments_dir;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Host, Identities, Node, NodeConfig, data_dir};
+use crate::key::HasLeft;
+use crate::{Host, Identities, Node, NodeConfig, data_dir, identities};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -38,6 +39,9 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
         Some(Err(error)) if error.downcast_ref().is_some_and(is_interrupted) => {
             tracing::warn!(%error, "restarting as a new incarnation");
             return Ok(Exit::Restart);
+        }
+        Some(Err(error)) if error.is::<HasLeft>() => {
+            return identities::erase(&config.identity_dir).and(Err(error));
         }
         Some(node) => node?,
     };

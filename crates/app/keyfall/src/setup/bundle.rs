@@ -31,7 +31,7 @@ const TOKEN_PREFIX: &str = "kfj1_";
 pub struct Bundle {
     pub config: NodeConfig,
     pub trust: String,
-    /// Certificates with their private keys.
+    /// Certificates with their private keys. A token may have none, and the host then keeps its own.
     pub identities: Vec<String>,
     pub admins: Option<Admins>,
     pub genesis: Option<Genesis>,
@@ -72,8 +72,16 @@ impl Bundle {
     /// another that has the same token.
     pub fn bind_to_host(&mut self, dir: &Path) -> Result<()> {
         let (dir, trust) = (dir.join(IDENTITY_DIR), Trust::from_pem(&self.trust)?);
-        let role =
-            Identity::from_pem(self.identities.first().context("no identity")?, trust)?.peer().role;
+        let Some(identity) = self.identities.first() else {
+            let own = keyfall_disk::read_text(&dir.join(identity_file(Role::Key)));
+            ensure!(
+                own.is_ok_and(|own| Identity::from_pem(&own, trust).is_ok()),
+                "this host has no identity that the cluster trusts, and a token brings none while \
+                 the CA is being replaced; run `keyfall pki renew`, and then print a new token"
+            );
+            return Ok(());
+        };
+        let role = Identity::from_pem(identity, trust)?.peer().role;
         let earlier = match keyfall_disk::read_text(&dir.join(identity_file(role))) {
             // A token also mends a damaged file.
             Err(error) if [ErrorKind::NotFound, ErrorKind::InvalidData].contains(&error.kind()) => {

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use keyfall_net::Role;
 use keyfall_net::pki::{Authority, Identity, Quorum, Terms, Trust};
-use keyfall_node::{TRUST_FILE, identity_file, read_toml};
+use keyfall_node::{LEFT_FILE, TRUST_FILE, identity_file, read_toml};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
@@ -108,6 +108,25 @@ impl ClusterDir {
 
     pub fn authority_path(&self) -> PathBuf {
         self.path.join("ca.key")
+    }
+
+    /// The CA that issues. It is the newest that is trusted, unless `pki new-ca` was cut short.
+    pub fn newest_authority(&self) -> Result<Authority> {
+        let authority = Authority::load(&self.authority_path())?;
+        ensure!(
+            Trust::load(&self.trust_path())?.to_pem().ends_with(&authority.trust().to_pem()),
+            "ca.key is not the key of the newest CA in {TRUST_FILE}; run `keyfall pki new-ca` again"
+        );
+        Ok(authority)
+    }
+
+    /// The command that brings a running node its files.
+    pub fn delivery(&self) -> String {
+        format!(
+            "keyfall node token NAME --dir {} | ssh root@HOST \
+             'runuser -u keyfall -- keyfall join --dir /etc/keyfall && systemctl reload keyfall'",
+            output::quoted_path(&self.path)
+        )
     }
 
     pub fn trust_path(&self) -> PathBuf {
@@ -204,7 +223,13 @@ impl ClusterDir {
         self.bundle(node, identities, genesis.as_deref().map(read_toml).transpose()?)
     }
 
+    /// Whether it ran from this folder, and has erased its identity here.
+    pub fn has_left(&self, node: &NodeEntry) -> bool {
+        self.node_dir(&node.name).join(IDENTITY_DIR).join(LEFT_FILE).exists()
+    }
+
     fn identity(&self, node: &NodeEntry, role: Role) -> Result<String> {
+        ensure!(!self.has_left(node), "{} has left the cluster; add a new node", node.name);
         let path = self.node_dir(&node.name).join(IDENTITY_DIR).join(identity_file(role));
         keyfall_disk::read_text(&path).with_context(|| format!("cannot read {}", path.display()))
     }
@@ -221,15 +246,20 @@ impl ClusterDir {
     pub fn bundle_to_join_by(&self, node: &NodeEntry, deadline: Timestamp) -> Result<Bundle> {
         let (mut bundle, authority) =
             (self.current_bundle(node)?, Authority::load(&self.authority_path())?);
-        // Between `pki new-ca` and `pki renew` the nodes do not yet trust the only CA that can issue.
-        if self.is_issued_by(&authority, node)? {
-            bundle.identities = self.issue(&authority, node, Some(deadline))?;
-        }
+        // Between `pki new-ca` and `pki renew` the nodes do not yet trust the only CA that can issue,
+        // and the folder's own identities would admit any host for good.
+        bundle.identities = match self.is_issued_by(&authority, node)? {
+            true => self.issue(&authority, node, Some(deadline))?,
+            false => Vec::new(),
+        };
         Ok(bundle)
     }
 
     /// Brings a node's folder up to date, with new certificates if `authority` is given.
     pub fn refresh(&self, node: &NodeEntry, authority: Option<&Authority>) -> Result<()> {
+        if self.has_left(node) {
+            return Ok(());
+        }
         let mut bundle = self.current_bundle(node)?;
         if let Some(authority) = authority {
             bundle.identities = self.issue(authority, node, None)?;

@@ -1,12 +1,14 @@
 //! `keyfall init`, `node add`, `node token` and `join`: from a list of hosts to running nodes.
 
 use std::io::{self, Read};
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
+use rustix::process::{Uid, geteuid};
 use serde_json::json;
 
 use super::bundle::Bundle;
@@ -176,8 +178,9 @@ fn report(cluster: &ClusterDir, nodes: &[NodeEntry], out: Output) -> Result<()> 
         output::table(["NAME", "KIND", "HOST", "ZONE", "PORTS"], nodes.iter().map(row))
     })?;
     eprintln!(
-        "\nFor each node:\n  keyfall node token NAME --dir {} | ssh HOST keyfall join --dir /etc/keyfall\n  \
-         ssh HOST keyfall server --config /etc/keyfall/{CONFIG_FILE}",
+        "\nFor each node, once its host has the user keyfall and the systemd unit:\n  \
+         keyfall node token NAME --dir {} | ssh root@HOST 'install -d -o keyfall -m 700 /etc/keyfall && \
+         runuser -u keyfall -- keyfall join --dir /etc/keyfall && systemctl enable --now keyfall'",
         output::quoted_path(cluster.path())
     );
     Ok(())
@@ -217,9 +220,22 @@ fn read_token() -> io::Result<String> {
     keyfall_disk::decode_text(&bytes).map(String::from)
 }
 
+/// Only their maker can read the new files, and only root could make them in another user's folder.
+fn check_owner(dir: &Path, user: Uid) -> Result<()> {
+    let owner = dir.metadata().map_or(user.as_raw(), |folder| folder.uid());
+    ensure!(
+        !user.is_root() || owner == user.as_raw(),
+        "{} belongs to the user with id {owner}, who could not read files that root writes; run this \
+         as that user, such as with `runuser -u keyfall -- keyfall join`",
+        dir.display()
+    );
+    Ok(())
+}
+
 pub fn join(args: Join, out: Output) -> Result<()> {
     let token = args.token.map_or_else(read_token, Ok).context("cannot read the token")?;
     let mut bundle = Bundle::from_token(&token)?;
+    check_owner(&args.dir, geteuid())?;
     bundle.bind_to_host(&args.dir)?;
     let (config, name) = (args.dir.join(CONFIG_FILE), &bundle.config.name);
     let joined_before = config.exists();
@@ -238,4 +254,21 @@ pub fn join(args: Join, out: Output) -> Result<()> {
             )
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn root_does_not_join_in_the_folder_of_another_user() {
+        let dir = tempfile::tempdir().unwrap();
+        if geteuid().is_root() {
+            std::os::unix::fs::chown(&dir, Some(65534), None).unwrap();
+        }
+        let owner = Uid::from_raw(dir.path().metadata().unwrap().uid());
+        assert!(check_owner(dir.path(), Uid::ROOT).is_err());
+        check_owner(dir.path(), owner).unwrap();
+        check_owner(&dir.path().join("new"), Uid::ROOT).unwrap();
+    }
 }

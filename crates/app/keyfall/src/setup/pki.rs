@@ -83,9 +83,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     out.report(&serde_json::json!({ "nodes": nodes, "ca_expires": ca_expires }), || done)?;
     let dir = output::quoted_path(cluster.path());
     eprintln!(
-        "Now bring each node its files:\n  keyfall node token NAME --dir {dir} | \
-         ssh HOST 'keyfall join --dir /etc/keyfall && systemctl reload keyfall'\n\
-         For a dev cluster: keyfall dev reload --dir {dir}"
+        "Now bring each node its files:\n  {}\nFor a dev cluster: keyfall dev reload --dir {dir}",
+        cluster.delivery()
     );
     Ok(())
 }
@@ -113,7 +112,7 @@ fn new_ca(at: &DirArg) -> Result<ClusterDir> {
 
 async fn renew(step: &Step) -> Result<ClusterDir> {
     let mut cluster = ClusterDir::open_to_change(&step.at.dir)?;
-    let authority = Authority::load(&cluster.authority_path())?;
+    let authority = cluster.newest_authority()?;
     let replacing = Trust::load(&cluster.trust_path())?.to_pem() != authority.trust().to_pem();
     if replacing {
         require(&cluster, step, |node| node.trust_is_current, "do not trust the new CA yet")
@@ -134,10 +133,10 @@ async fn renew(step: &Step) -> Result<ClusterDir> {
 
 async fn drop_old_ca(step: &Step) -> Result<ClusterDir> {
     let cluster = ClusterDir::open_to_change(&step.at.dir)?;
-    let authority = Authority::load(&cluster.authority_path())?;
+    let authority = cluster.newest_authority()?;
     let lacking = "still use the old CA's certificate (see `keyfall pki renew`)";
     require(&cluster, step, |node| node.issued_by_newest_ca, lacking).await?;
-    for node in &cluster.inventory.nodes {
+    for node in cluster.inventory.nodes.iter().filter(|node| !cluster.has_left(node)) {
         ensure!(cluster.is_issued_by(&authority, node)?, "run `keyfall pki renew` first");
     }
     // Certificates of destruction that were saved earlier verify only against the old CA.

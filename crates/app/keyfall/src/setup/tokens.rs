@@ -46,7 +46,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 eprintln!(
                     "The cluster was not told: {why}\nA key node accepts the token once it has its new \
                      files, unless a token of this name was removed before:\n  {}",
-                    delivery(&cluster)
+                    cluster.delivery()
                 );
             }
             let path = cluster.path().join(format!("admin-{name}.toml"));
@@ -71,7 +71,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 bail!(
                     "the token of {name} is gone from the folder, but key nodes MAY STILL ACCEPT IT: {why}\n\
                      Run this again once that has passed. Meanwhile, for each key node:\n  {}",
-                    delivery(&cluster)
+                    cluster.delivery()
                 );
             }
             out.report(&json!({ "name": name }), || {
@@ -97,11 +97,6 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
 fn save(cluster: &ClusterDir) -> Result<()> {
     cluster.inventory.key_nodes().try_for_each(|node| cluster.refresh(node, None))?;
     cluster.save()
-}
-
-fn delivery(cluster: &ClusterDir) -> String {
-    let dir = output::quoted_path(cluster.path());
-    format!("keyfall node token NAME --dir {dir} | ssh HOST keyfall join --dir /etc/keyfall")
 }
 
 impl ClusterDir {

@@ -38,15 +38,36 @@ impl Http {
     }
 
     pub fn send(&self, method: &str, path: &str, body: &str) -> (u16, String) {
+        self.send_late(method, path, body, None::<fn()>)
+    }
+
+    /// Runs `meanwhile` once the node has taken the request's head, and asks for its body.
+    pub fn send_late(
+        &self,
+        method: &str,
+        path: &str,
+        body: &str,
+        meanwhile: Option<impl FnOnce()>,
+    ) -> (u16, String) {
         let session =
             rustls::ClientConnection::new(self.tls.clone(), "127.0.0.1".try_into().unwrap());
         let mut stream =
             rustls::StreamOwned::new(session.unwrap(), TcpStream::connect(&self.address).unwrap());
         let (headers, length) = (&self.headers, body.len());
         let head = format!("{method} {path} HTTP/1.1\r\nhost: x\r\nconnection: close\r\n{headers}");
-        stream
-            .write_all(format!("{head}content-length: {length}\r\n\r\n{body}").as_bytes())
-            .unwrap();
+        let head = format!("{head}content-length: {length}\r\n");
+        let rest = match meanwhile {
+            None => format!("{head}\r\n{body}"),
+            Some(meanwhile) => {
+                stream.write_all(format!("{head}expect: 100-continue\r\n\r\n").as_bytes()).unwrap();
+                let mut go_on = [0; 25];
+                stream.read_exact(&mut go_on).unwrap();
+                assert_eq!(&go_on, b"HTTP/1.1 100 Continue\r\n\r\n");
+                meanwhile();
+                body.into()
+            }
+        };
+        stream.write_all(rest.as_bytes()).unwrap();
         let mut answer = Vec::new();
         // A refusal may close the connection abruptly, after the whole answer.
         let _ = stream.read_to_end(&mut answer);

@@ -128,3 +128,56 @@ fn e10_a_ca_that_is_about_to_expire_is_told_of() {
     assert_says(cluster.try_run("status"), 0, &["ca-expiring", "pki new-ca"]);
     assert!(Http::to(&cluster, "storage-1", false).metric("ca_seconds_left") <= 72.0 * 3600.0);
 }
+
+#[test]
+fn a_token_that_is_removed_finishes_no_request_that_it_had_begun() {
+    let cluster = Cluster::up(3);
+    cluster.run("admin-token add dana --dir .");
+    let spare = format!(r#"{{"name": "spare", "sha256": "{}"}}"#, "0".repeat(64));
+    let remove = || drop(cluster.run("admin-token remove admin --dir ."));
+    let http = Http::to(&cluster, "key-1", true);
+    assert_eq!(http.send_late("POST", "/v1/admin-tokens", &spare, Some(remove)).0, 401);
+    assert_eq!(cluster.run("admin-token list --dir .").trim(), "dana");
+}
+
+#[test]
+fn a_key_node_without_a_lease_calls_no_token_unknown() {
+    let cluster = Cluster::up(3);
+    let stranger = Http::to(&cluster, "key-1", false);
+    cluster.dev("down");
+    cluster.dev("start key-1 --no-wait");
+    eventually("key-1", || cluster.run("pki status --dir .").contains("current").then_some(()));
+    assert_eq!(stranger.send("GET", "/v1/status", "").0, 503);
+}
+
+#[test]
+fn a_token_from_the_midst_of_a_change_of_ca_updates_a_host_but_admits_no_other() {
+    let cluster = Cluster::up(3);
+    let join = |host: &str| {
+        let token = cluster.run("node token storage-1 --dir .");
+        cluster.try_run(&format!("join {token} --dir {host}"))
+    };
+    let read = |file: &str| fs::read_to_string(cluster.dir().join(file)).unwrap();
+    assert_says(join("host"), 0, &["Installed"]);
+    let identity = read("host/identity/node.pem");
+    let advice = cluster.try_run("pki new-ca --dir .");
+    assert_says(join("other"), 1, &["pki renew"]);
+    assert_says(advice, 0, &["runuser -u keyfall -- keyfall join"]);
+    assert!(!cluster.dir().join("other").exists());
+    assert_says(join("host"), 0, &["Updated"]);
+    assert_eq!(read("host/identity/ca.pem"), read("ca.pem"));
+    assert_eq!(read("host/identity/node.pem"), identity);
+}
+
+#[test]
+fn a_change_of_ca_that_was_cut_short_cannot_keep_the_old_one() {
+    let cluster = Cluster::up(3);
+    let key = cluster.dir().join("ca.key");
+    let old = fs::read(&key).unwrap();
+    cluster.run("pki new-ca --dir .");
+    fs::write(&key, old).unwrap();
+    reload_until(&cluster, "trust_is_current");
+    for step in ["renew", "drop-old-ca"] {
+        assert_says(cluster.try_run(&format!("pki {step} --dir .")), 1, &["pki new-ca"]);
+    }
+}

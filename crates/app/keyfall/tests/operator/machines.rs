@@ -184,3 +184,31 @@ fn b4_control_refuses_a_token_that_was_used_or_whose_date_was_edited() {
     assert_says(cluster.try_run("server --config thief/keyfall.toml"), 1, &["already used"]);
     assert_eq!(keyfall_testing::files_under(&cluster.dir().join("thief/data/keys")).len(), 0);
 }
+
+#[test]
+fn a_voter_that_has_left_keeps_no_identity_to_sign_with_and_is_given_none() {
+    let cluster = Cluster::up(3);
+    let identity = cluster.dir().join("nodes/key-3/identity/node.pem");
+    cluster.wait_until_settled();
+    cluster.run("node drain key-3 --wait --yes");
+    let has_ended = |node: &Node| node.name == "key-3" && node.pid.is_none();
+    eventually("its end", || cluster.nodes().into_iter().find(has_ended));
+    assert!(!identity.exists());
+    cluster.run("pki renew --dir .");
+    cluster.run("admin-token add dana --dir .");
+    assert!(!identity.exists());
+    assert_says(cluster.try_run("node token key-3 --dir ."), 1, &["has left"]);
+    assert_says(cluster.try_run("server --config nodes/key-3/keyfall.toml"), 1, &["has left"]);
+}
+
+#[test]
+fn a_learner_cannot_make_itself_a_voter() {
+    let cluster = Cluster::up(3);
+    cluster.run("node add late=127.0.0.1 --role key-learner --data-dir data --dir .");
+    let config = cluster.dir().join("nodes/late/keyfall.toml");
+    let promoted = fs::read_to_string(&config).unwrap().replace("key-learner", "key-voter");
+    fs::write(&config, promoted).unwrap();
+    let (_, said) = cluster.try_run("dev start late --dir .");
+    assert!(!cluster.run("node list").contains("late"));
+    assert!(said.contains("--role key"), "{said}");
+}

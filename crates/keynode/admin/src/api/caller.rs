@@ -16,6 +16,7 @@ use keyfall_proto::control::ControlResult;
 use keyfall_proto::keys::KeyError;
 use keyfall_proto::operator::{Administer, Administration, Order};
 use keyfall_types::FormatVersion;
+use tokio::time::timeout;
 
 use super::bodies::{ApiError, ErrorCode, IDEMPOTENCY_HEADER};
 use super::error::Answer;
@@ -34,55 +35,68 @@ pub(super) struct Caller {
 const LONGEST_ORDER: Duration = Duration::from_mins(2);
 /// Outlasts an election.
 const LEASE_PATIENCE: Duration = Duration::from_secs(10);
+const BODY_PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) async fn authenticate(
     State((node, tokens)): State<(Arc<Node>, Arc<PathBuf>)>,
-    mut request: extract::Request,
+    request: extract::Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let token = bearer_token(request.headers()).ok_or_else(|| {
+    let (mut head, body) = request.into_parts();
+    let token = bearer_token(&head.headers).ok_or_else(|| {
         let why = "send an admin token as `Authorization: Bearer TOKEN`";
         ApiError::new(ErrorCode::Unauthorized, why)
     })?;
-    let admins = tokio::task::spawn_blocking(move || Admins::load(&tokens)).await;
-    let admins = admins.map_err(std::io::Error::from).flatten().map_err(|cause| {
-        tracing::error!(%cause, "cannot read the admins' tokens");
-        ApiError::new(ErrorCode::Unavailable, "this key node cannot read its admins; see its log")
-    })?;
-    let path = request.uri().path().to_owned();
+    let path = head.uri.path();
     // Only under a lease does a node know of every withdrawal. This one order is for getting one.
     let is_way_out = path.starts_with("/nodes/") && path.ends_with("/skip-recovery");
-    let admins =
-        if is_way_out { node.overruling(admins) } else { leased(&node, admins, token).await? };
-    let actor = admins.holder(token).ok_or_else(unknown_token)?.to_owned();
+    let check = async || {
+        let admins = load_admins(tokens.clone()).await?;
+        let admins =
+            if is_way_out { node.overruling(admins) } else { leased(&node, admins, token).await? };
+        let actor = admins.holder(token).ok_or_else(unknown_token)?.to_owned();
+        Ok::<_, ApiError>((actor, admins))
+    };
+    // No stranger's body is read, and no token that was withdrawn while its body came counts.
+    check().await?;
+    let body = Bytes::from_request(extract::Request::from_parts(head.clone(), body), &());
+    let body = match timeout(BODY_PATIENCE, body).await {
+        Ok(Ok(body)) => body,
+        Ok(Err(rejection)) => return Ok(rejection.into_response()),
+        Err(_) => return Err(ApiError::new(ErrorCode::Invalid, "the body did not come in time")),
+    };
+    let (actor, admins) = check().await?;
     let mut caller = Caller { order: Order::by(&actor), admins: Arc::new(admins), node };
     if !is_way_out {
         caller.have_token_adopted().await?;
     }
-    if let Some(key) = request.headers().get(IDEMPOTENCY_HEADER).cloned() {
-        let (head, body) = request.into_parts();
-        let body = Bytes::from_request(extract::Request::from_parts(head.clone(), body), &()).await;
-        let body = match body {
-            Ok(body) => body,
-            Err(rejection) => return Ok(rejection.into_response()),
-        };
+    if let Some(key) = head.headers.get(IDEMPOTENCY_HEADER) {
         // The same JSON may be spaced and ordered in another way.
         let mut json = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
         json.sort_all_objects();
         let key = digest(&[actor.as_bytes(), path.as_bytes(), key.as_bytes()]);
         caller.order.id = digest(&[&key.to_le_bytes(), json.to_string().as_bytes()]);
         caller.order.key = Some(key);
-        request = extract::Request::from_parts(head, body.into());
     }
-    request.extensions_mut().insert(caller);
-    Ok(next.run(request).await)
+    head.extensions.insert(caller);
+    Ok(next.run(extract::Request::from_parts(head, body.into())).await)
 }
 
+async fn load_admins(path: Arc<PathBuf>) -> Result<Admins, ApiError> {
+    let admins = tokio::task::spawn_blocking(move || Admins::load(&path)).await;
+    admins.map_err(std::io::Error::from).flatten().map_err(|cause| {
+        tracing::error!(%cause, "cannot read the admins' tokens");
+        ApiError::new(ErrorCode::Unavailable, "this key node cannot read its admins; see its log")
+    })
+}
+
+/// Without a lease a node may have missed a new token too, so it calls none unknown. But it holds
+/// no stranger's connection while it waits for one.
 async fn leased(node: &Node, admins: Admins, token: &str) -> Result<Admins, ApiError> {
-    let admins = node.overruling(admins);
-    admins.holder(token).ok_or_else(unknown_token)?;
+    let is_known = node.overruling(admins.clone()).holder(token).is_some();
+    let patience = if is_known { LEASE_PATIENCE } else { Duration::ZERO };
     if let Some(member) = node.member.get().filter(|member| !member.is_evicted())
-        && tokio::time::timeout(LEASE_PATIENCE, member.wait_for_lease()).await.is_ok()
+        && (member.has_lease() || timeout(patience, member.wait_for_lease()).await.is_ok())
     {
         return Ok(node.overruling(admins));
     }

@@ -1,8 +1,9 @@
-//! Refusing a new node whose join token has expired.
+//! Refusing a new node whose join token has expired, or is for another kind of node.
 
 use keyfall_net::Peer;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::{REGISTERS, Register};
+use keyfall_proto::view::NodeKind;
 use keyfall_types::{FormatVersion, Start, Timestamp};
 
 use super::service::Service;
@@ -30,7 +31,18 @@ impl Service {
         if proof.is_none() && needs_proof {
             return Err(ControlError::Invalid("the node did not show its identity".into()));
         }
-        request.token.join_by = proof.and_then(|proof| proof.terms().join_by);
+        let terms = proof.map(|proof| proof.terms()).unwrap_or_default();
+        // A node that has joined cannot change its kind.
+        if !state.view.nodes.contains_key(&peer.node)
+            && terms.quorum.is_some_and(|it| it.votes != (request.kind == NodeKind::KeyVoter))
+        {
+            return Err(ControlError::Invalid(
+                "`kind` in its config is not what its identity was issued for; correct that, or add \
+                 another node with `keyfall node add --role key` or `--role key-learner`"
+                    .into(),
+            ));
+        }
+        request.token.join_by = terms.join_by;
         match request.token.join_by.filter(|deadline| is_new && *deadline < Timestamp::now()) {
             Some(deadline) => {
                 Err(refuse_token(format!("expired at {deadline}, before its first start")))

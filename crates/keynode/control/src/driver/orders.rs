@@ -10,7 +10,7 @@ use keyfall_proto::audit::OperatorAction;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::operator::*;
-use keyfall_types::{KeyVersion, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, KeyVersion, TenantId, Timestamp};
 use tokio::time::timeout;
 
 use super::service::Service;
@@ -117,10 +117,11 @@ impl Service {
     }
 
     async fn administer(self: Arc<Self>, _: Peer, request: Administer) -> ControlResult<()> {
-        let withdraws = matches!(request.change, Administration::SetAdmin { token_hash: None, .. });
+        // A key node that has a lease and has not heard of a new token would call it unknown.
+        let changes_tokens = matches!(request.change, Administration::SetAdmin { .. });
         let only_records = matches!(request.change, Administration::AdoptAdmin { .. });
         self.commit(Command::Administer(request)).await?;
-        if withdraws {
+        if changes_tokens {
             tokio::join!(self.fence(), self.await_audit());
         } else if !only_records {
             self.await_spread().await;
@@ -321,8 +322,13 @@ impl Service {
 
     async fn change_node(self: Arc<Self>, _: Peer, request: ChangeNode) -> ControlResult<NodeInfo> {
         let ChangeNode { order, node, change } = request;
-        let node = self.read().await?.node_named(&node)?;
         let turn = self.changing_voters.lock().await;
+        let state = self.read().await?;
+        let node = state.node_named(&node)?;
+        // From format 4 on, the state machine asks this itself.
+        if state.format() < FormatVersion::V4 {
+            state.check_change(node, change)?;
+        }
         let outcome = if change == NodeChange::Resume || self.take_vote(node).await? {
             self.commit(Command::ChangeNode { order, node, change }).await
         } else {

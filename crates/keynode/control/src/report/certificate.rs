@@ -17,6 +17,8 @@ const CLEAR_NAMES: &str =
     "Object names, sizes, digests and user metadata, which are not encrypted.";
 const SEALED_NAMES: &str =
     "Object names, digests and user metadata, which storage nodes seal under keys of their own.";
+const MOSTLY_SEALED_NAMES: &str = "Object names, digests and user metadata. Storage nodes seal them \
+    under keys of their own, but a file from before format 3 shows them until it is rewritten.";
 
 pub(super) fn sum_totals<'a>(reports: impl Iterator<Item = &'a DiskReport>) -> SweepTotals {
     reports.fold(SweepTotals::default(), |sum, DiskReport { totals, .. }| SweepTotals {
@@ -30,7 +32,11 @@ pub(super) fn sum_totals<'a>(reports: impl Iterator<Item = &'a DiskReport>) -> S
 pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     let facts = state.destructions.get(&serial)?;
     let issued = facts.issued.as_ref()?;
-    let names = if issued.with_sealing { SEALED_NAMES } else { CLEAR_NAMES };
+    let names = match (issued.with_sealing, issued.excepts_older_files) {
+        (false, _) => CLEAR_NAMES,
+        (true, false) => SEALED_NAMES,
+        (true, true) => MOSTLY_SEALED_NAMES,
+    };
     let name = |node: &NodeId| state.view.nodes[node].name.clone();
     let reports = || facts.reports.iter().map(|(_, report)| report);
     let nodes = facts.reports.iter().map(|(node, report)| NodeReport {

@@ -57,6 +57,9 @@ pub struct Issued {
     /// Whether storage nodes had begun to seal names, which changes what the certificate says of them.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub with_sealing: bool,
+    /// Whether it also says that older files show names. What is issued is never worded anew.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub excepts_older_files: bool,
 }
 
 impl State {
@@ -303,6 +306,7 @@ impl State {
             heads,
             shared_heads,
             with_sealing,
+            excepts_older_files: self.view.format >= FormatVersion::V4,
         });
     }
 }

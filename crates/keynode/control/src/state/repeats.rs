@@ -8,7 +8,7 @@ use keyfall_proto::operator::{Administer, Destruction};
 use keyfall_types::{FormatVersion, to_marked};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Outcome, State, invalid};
+use super::{CLUSTER_ACTOR, Command, Outcome, State, invalid};
 
 /// Far more than operators give while a connection can stay stuck.
 const REMEMBERED: usize = 4096;
@@ -71,6 +71,13 @@ impl State {
         digest.is_some_and(|digest| self.obeyed.0.contains(&digest))
     }
 
+    /// An order may wait for minutes after the key node that took it has checked its token.
+    fn is_withdrawn(&self, actor: &str) -> bool {
+        self.format() >= FormatVersion::V4
+            && actor != CLUSTER_ACTOR
+            && self.view.admins.get(actor) == Some(&None)
+    }
+
     pub(super) fn dispatch_once(&mut self, command: Command) -> ControlResult<Outcome> {
         let key = command.order().and_then(|order| Some((order.key?, order.id)));
         let earlier = key.and_then(|(key, _)| self.keys_used.0.iter().find(|used| used.0 == key));
@@ -81,6 +88,10 @@ impl State {
         }
         if self.has_obeyed(&command) {
             return Ok(Outcome::Done);
+        }
+        if let Some(order) = command.order().filter(|order| self.is_withdrawn(&order.actor)) {
+            let actor = &order.actor;
+            return invalid(format!("the token of {actor} was removed before this took effect"));
         }
         let (format, new_key) = (self.format(), key.filter(|_| earlier.is_none()));
         let (digest, tenants) = (OrderDigest::of(&command, format), command.tenants());

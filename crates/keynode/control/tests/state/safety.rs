@@ -3,7 +3,7 @@
 use keyfall_control::state::{Command, Gap, RaiseFormat, Without};
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::control::{ControlError, GroupFilled, KeyReport};
-use keyfall_proto::operator::{NodeChange, NodeState};
+use keyfall_proto::operator::{Administer, Administration, NodeChange, NodeState, Order};
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::Membership;
 use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, RangeId, TenantId};
@@ -227,4 +227,29 @@ fn an_evicted_node_that_the_format_has_left_behind_must_start_again_to_rejoin() 
         world.change_node(11, NodeChange::Resume).unwrap();
         assert_eq!(world.membership(11), Membership::Member);
     }
+}
+
+#[test]
+fn an_order_that_arrives_after_the_removal_of_its_token_is_refused() {
+    let mut world = World::new(5);
+    let set = |by: &str, name: &str, token_hash| {
+        let change = Administration::SetAdmin { name: name.into(), token_hash };
+        Command::Administer(Administer { order: Order::by(by), change })
+    };
+    let removal = set("dana", "dana", None);
+    world.apply(removal.clone()).unwrap();
+    assert!(world.apply(set("dana", "spare", Some("hash".into()))).is_err());
+    assert!(!world.state.view.admins.contains_key("spare"));
+    world.apply(removal).unwrap();
+    world.apply(set("olga", "spare", Some("hash".into()))).unwrap();
+}
+
+#[test]
+fn a_certificate_does_not_say_that_every_file_has_its_names_sealed() {
+    let mut world = World::new(3);
+    world.reprotect();
+    world.prove();
+    world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+    let not_scanned = keyfall_control::report::certificate(&world.state, 1).unwrap().not_scanned;
+    assert!(not_scanned.last().unwrap().contains("a file from before format 3 shows them"));
 }
