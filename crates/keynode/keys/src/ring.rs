@@ -72,6 +72,8 @@ pub(crate) struct State {
     pub has_synced_files: bool,
     /// Until then too, the files that a slow start has only listed. One is read when it is needed.
     pub unread: BTreeMap<KeyName, RootId>,
+    /// Why a start would not find the root key. Meanwhile no key counts as filed.
+    pub root_trouble: Option<String>,
     /// Live keys that every other voter has said it lacks too.
     lost: BTreeSet<KeyName>,
 }
@@ -161,9 +163,10 @@ impl KeyRing {
         self.0.may_vote.load(Ordering::Acquire)
     }
 
-    /// Why the last try to erase or store a key failed.
+    /// Why the root key is lost, or else why the last try to erase or store a key failed.
     pub fn trouble(&self) -> Option<String> {
-        self.0.trouble.borrow().clone()
+        let root_trouble = self.0.state.read().root_trouble.clone();
+        root_trouble.or_else(|| self.0.trouble.borrow().clone())
     }
 
     pub fn stop(&self) {
@@ -256,7 +259,9 @@ impl KeyRing {
             for (key, material) in keys {
                 if !failed.has(FileName { key, root }) {
                     state.hold(key, material);
-                    state.filed.insert(key, root);
+                    if state.root_trouble.is_none() {
+                        state.filed.insert(key, root);
+                    }
                 }
             }
             failures.0.extend(failed.0);

@@ -146,6 +146,19 @@ impl RootKeys {
         &self.keys
     }
 
+    /// Fails unless the next start would find the current key. The file is never written back
+    /// unasked: its volume may be unmounted, or the operator may have put a new key there.
+    pub(crate) fn check_saved(&self) -> io::Result<()> {
+        let file = &self.file;
+        let uncached = file.reader.open(&file.name, Access::Cached).and_then(|it| it.drop_cache());
+        uncached.map_err(|error| file.explain("read", error))?;
+        let current = self.current().fingerprint();
+        if file.load()?.all().iter().any(|key| key.fingerprint() == current) {
+            return Ok(());
+        }
+        Err(file.explain("use", io::Error::other("it lacks the key that seals the key files")))
+    }
+
     /// Saves a new current key, and keeps the others for the files that are still under them.
     pub(crate) fn with_new_key(&self) -> io::Result<Self> {
         self.replaced_by([&[random_material()], &self.materials[..]].concat())

@@ -72,6 +72,8 @@ impl KeyRing {
     /// or the operator may only have configured the wrong root key.
     async fn mend_files(&self) -> io::Result<()> {
         let (files, roots) = (self.0.files.in_background(), self.0.roots.read().await.clone());
+        let in_memory = roots.clone();
+        self.note_root(files.run(move |_| in_memory.check_saved()).await)?;
         let (current, filed) = (RootId::of(roots.current()), self.0.state.read().filed.clone());
         let found = files.read_all(roots.clone(), Reading::FromDisk).await?;
         let is_key = |(file, contents): &(FileName, Contents)| {
@@ -112,6 +114,21 @@ impl KeyRing {
             *self.0.roots.write().await = Arc::new(fewer);
         }
         Ok(())
+    }
+
+    /// A file is of use only with its root key, so the node vouches for none while that is gone.
+    fn note_root(&self, saved: io::Result<()>) -> io::Result<()> {
+        let advice = "put it back, or run `keyfall root-key rotate` while the node still runs";
+        let trouble = saved.as_ref().err().map(|error| format!("{error}; {advice}"));
+        if trouble != self.0.state.read().root_trouble {
+            self.change(|state| {
+                state.filed.clear();
+                state.root_trouble = trouble;
+            });
+            self.0.trouble.send_modify(|_| {});
+            self.0.changed.notify_one();
+        }
+        saved
     }
 
     /// Fails if one of these files, which did not open, may be all that this node has of a key.

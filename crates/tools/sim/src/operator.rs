@@ -278,7 +278,9 @@ pub(crate) async fn wind_down(cluster: Arc<Cluster>) {
                 _ = steer(&cluster, Steer::Limit(None)).await;
             }
             if tenant.job.is_some() {
-                _ = destroy(&cluster, *id, Destruction::At(Timestamp::now())).await;
+                // As the command line sends it, with the caller's own clock.
+                let (from, until) = (Timestamp::now(), Timestamp::now());
+                _ = destroy(&cluster, *id, Destruction::After(Wait { from, until })).await;
             }
         }
         for (id, node) in &view.nodes {

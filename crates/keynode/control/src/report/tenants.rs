@@ -25,7 +25,7 @@ pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
         fingerprint: record.fingerprint.to_string(),
         created_at: record.created_at,
         revoked_at: record.revoked.as_ref().map(|act| act.time),
-        destroy_at: record.destroy.as_ref().map(|order| order.not_before.max(order.ordered.time)),
+        destroy_at: record.destroy.as_ref().map(|order| state.earliest_destruction(order)),
         destroyed_at: record.destroyed_at,
         revoked_by: record.revoked.as_ref().map(|act| act.actor.clone()),
     });

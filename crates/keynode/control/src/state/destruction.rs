@@ -1,6 +1,7 @@
 //! Destroying key versions on proof (rules 4 and 5), and keeping the facts for a certificate.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyfall_proto::audit::ChainHead;
 use keyfall_proto::control::{ControlError, ControlResult};
@@ -164,14 +165,28 @@ impl State {
     /// The revoked versions that are to be destroyed by `now`, if the steady clock agrees.
     pub fn due_versions(&self, id: TenantId, now: Timestamp) -> Vec<KeyVersion> {
         let order = |version: &KeyVersion| self.tenants[&id].versions[version].destroy.as_ref();
-        let has_waited = |order: &DestroyOrder| {
-            self.format() < FormatVersion::V4
-                || order.steady_not_before.unwrap_or(order.not_before) <= self.steady_now()
-        };
         let is_due = |version: &KeyVersion| {
-            order(version).is_some_and(|order| order.not_before <= now && has_waited(order))
+            order(version)
+                .is_some_and(|order| order.not_before <= now && self.steady_wait(order).is_zero())
         };
         self.view.tenants[&id].revoked_versions().filter(is_due).collect()
+    }
+
+    /// When the order comes due, as far as the two clocks can tell.
+    pub fn earliest_destruction(&self, order: &DestroyOrder) -> Timestamp {
+        // The clocks never agree exactly, and the date that was ordered is the one to show.
+        const NOTEWORTHY: Duration = Duration::from_mins(1);
+        let date = order.not_before.max(order.ordered.time);
+        let left = self.steady_wait(order);
+        let is_later = !left.is_zero() && self.now.plus(left).since(date) > NOTEWORTHY;
+        if is_later { self.now.plus(left) } else { date }
+    }
+
+    fn steady_wait(&self, order: &DestroyOrder) -> Duration {
+        if self.format() < FormatVersion::V4 {
+            return Duration::ZERO;
+        }
+        order.steady_not_before.unwrap_or(order.not_before).since(self.steady_now())
     }
 
     /// The only place where a key version is destroyed.
