@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use keyfall_proto::catalog::Position;
-use keyfall_proto::control::KeyReport;
+use keyfall_proto::control::{ControlResult, KeyReport};
 use keyfall_proto::lease::DiskMark;
-use keyfall_proto::view::{Membership, NodeKind};
+use keyfall_proto::view::{MAJORITY, Membership, NodeKind};
 use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
-use super::{About, CLUSTER_ACTOR, State};
+use super::{About, CLUSTER_ACTOR, State, invalid};
 
 const FORMER_DISKS_KEPT: usize = 64;
 /// More renewals than any start makes.
@@ -54,6 +54,11 @@ impl FormerDisks {
         self.disks.values_mut().for_each(|disk| disk.may_resume = false);
     }
 
+    fn would_resume(&self, mark: DiskMark) -> bool {
+        let disk = self.disks.get(&mark.incarnation);
+        mark.trusted && disk.is_some_and(|disk| disk.may_resume && mark.counter >= disk.counter)
+    }
+
     /// Notes that `found` is in the place of `present`. Returns the incarnation that it resumes.
     fn swap(
         &mut self,
@@ -67,10 +72,10 @@ impl FormerDisks {
             self.disks.retain(|id, _| Some(*id) != oldest);
         }
         let mark = found?;
-        let back =
-            *self.disks.get(&mark.incarnation).filter(|disk| mark.counter >= disk.counter)?;
+        let resumes = self.would_resume(mark);
+        self.disks.get(&mark.incarnation).filter(|disk| mark.counter >= disk.counter)?;
         self.disks.remove(&mark.incarnation);
-        (mark.trusted && back.may_resume).then_some(mark.incarnation)
+        resumes.then_some(mark.incarnation)
     }
 }
 
@@ -89,6 +94,35 @@ impl State {
                 && mark.counter >= record.counter
                 && record.unerased_since.is_none()
         })
+    }
+
+    /// An earlier disk lacks what the present one took meanwhile. So it may displace a witness only
+    /// beside two others, of which one has every write. A stand-in, like an empty disk, is a
+    /// fault and no choice, so it is always taken.
+    pub(super) fn check_returning_disk(
+        &self,
+        id: NodeId,
+        disk: Option<DiskMark>,
+    ) -> ControlResult<()> {
+        let returns = (self.nodes.get(&id).zip(disk)).is_some_and(|(record, mark)| {
+            record.former_disks.would_resume(mark)
+                && mark.incarnation < self.view.nodes[&id].incarnation
+        });
+        if !returns || self.format() < FormatVersion::V4 {
+            return Ok(());
+        }
+        let mut groups = self.groups_kept_on(id).map(|(_, group)| group);
+        let short = groups.find(|group| {
+            group.witnesses().any(|node| node == id) && group.witnesses().count() <= MAJORITY
+        });
+        let unfilled = short.and_then(|group| group.members.iter().find(|member| !member.filled));
+        let Some(awaited) = unfilled else { return Ok(()) };
+        invalid(format!(
+            "the disk that this node last ran on may have the only copy of some writes. Start it on \
+             that one, and put this disk back once {} has settled. If that one is gone, start it \
+             once on an empty directory first",
+            self.view.nodes[&awaited.node].name
+        ))
     }
 
     /// Each start counts on from above all earlier ones. Otherwise an image of a start that counted

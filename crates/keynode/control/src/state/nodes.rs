@@ -182,7 +182,12 @@ impl State {
             _ if request.follows.is_some_and(|start| start != latest) => {
                 Err(ControlError::StartedSince(latest))
             }
-            _ => self.nodes.get(&id).map_or(Ok(()), |it| it.tokens.check(request.token, self.now)),
+            _ => {
+                self.nodes
+                    .get(&id)
+                    .map_or(Ok(()), |it| it.tokens.check(request.token, self.now))?;
+                self.check_returning_disk(id, request.disk)
+            }
         }
     }
 

@@ -138,3 +138,24 @@ fn a_disk_that_is_ahead_of_a_restored_control_is_no_stand_in() {
     }
     (11..14).for_each(|id| world.refill(id));
 }
+
+#[test]
+fn of_two_stand_ins_in_a_group_the_second_stays_until_the_first_ones_disk_is_filled() {
+    let mut world = World::new(3);
+    let own = world.disks.clone();
+    for id in [11, 12] {
+        world.wipe(id);
+        world.refill(id);
+    }
+    world.disks.insert(11, own[&11]);
+    world.start(11);
+    let stand_in = world.disks.insert(12, own[&12]).unwrap();
+    let refusal = world.apply(Command::Register(NodeId(12), world.registration(12))).unwrap_err();
+    assert!(refusal.to_string().contains("once node-11 has settled"), "{refusal}");
+    world.disks.insert(12, stand_in);
+    assert_eq!(world.start(12).disk.incarnation, Incarnation(2));
+
+    world.refill(11);
+    world.disks.insert(12, own[&12]);
+    assert_eq!(world.start(12).disk.incarnation, Incarnation(1));
+}

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_proto::operator::ListNodes;
+use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_proto::view::NodeKind;
 use keyfall_sim::cluster::{Crash, Drive, Node, PLAIN_BUCKET};
-use keyfall_sim::{operator, simulate};
-use keyfall_types::{Incarnation, Start};
+use keyfall_sim::simulate;
+use keyfall_types::{Incarnation, Revision, Start};
 use tokio::time::sleep;
 
 use crate::scene::{LONG, Scene, eventually, has, lose, name};
@@ -52,7 +52,7 @@ fn d6_a_power_cut_before_the_first_answer_is_no_lost_disk() {
 }
 
 #[test]
-fn a4_a_write_that_only_two_stand_ins_have_is_missed_and_comes_back_with_either() {
+fn a4_a_stand_in_that_has_the_last_copy_of_a_write_is_not_displaced() {
     simulate(async {
         let scene = Scene::of(5).await;
         let (cluster, pair) = (&scene.cluster, &scene.nodes[3..]);
@@ -79,17 +79,77 @@ fn a4_a_write_that_only_two_stand_ins_have_is_missed_and_comes_back_with_either(
         lose(&third, &chunk).await;
         // The oracle must expect that it has no majority.
         cluster.rotted.lock().insert(chunk.id);
-        let stand_ins: Vec<_> = pair.iter().zip(mounts).map(|(node, it)| swap(node, it)).collect();
+        let incarnation = |node: &Node| cluster.control.view().nodes[&node.id].incarnation;
+        let stand_in = pair[1].swap_drive(cluster, mounts[1].repaired());
+        swap(&pair[0], mounts[0].clone());
+        eventually("its own disk", || incarnation(&pair[0]) == Incarnation::FIRST).await;
+        pair[1].start(cluster);
         sleep(LONG).await;
-        let nodes = operator::ask(cluster, ListNodes).await.unwrap();
-        let listed = nodes.iter().find(|node| node.id == third.id).unwrap();
-        assert!(!listed.settled, "nobody misses the chunk");
-        assert_eq!(listed.blockers[0].kind, "no-good-copy");
+        assert!(!pair[1].has_lease(), "the chunk's last copy was given up");
 
-        let mount = swap(&pair[0], stand_ins[0].clone());
+        let mount = swap(&pair[1], stand_in);
         eventually("its copy", || has(&third, &chunk)).await;
         scene.come_to_rest().await;
-        swap(&pair[0], mount);
+        swap(&pair[1], mount);
         scene.come_to_rest().await;
+        assert_eq!(incarnation(&pair[1]), Incarnation::FIRST);
+    });
+}
+
+/// Puts one folder of a node back to what it held before a restart, or to nothing.
+fn replace_folder(path: &'static str, is_emptied: bool) {
+    simulate(async move {
+        let scene = Scene::of(3).await;
+        let (cluster, node) = (&scene.cluster, &scene.nodes[0]);
+        let listed = || cluster.control.view().nodes[&node.id].clone();
+        let (before, start) = (node.drive.lock().image().whole().at(path), listed().start);
+        node.stop_cleanly();
+        eventually("its next start", || listed().start > start && node.has_lease()).await;
+        scene.put(&name(PLAIN_BUCKET, "later")).await;
+        assert_eq!(listed().incarnation, Incarnation::FIRST);
+
+        node.crash(cluster, Crash::Kill);
+        let drive = node.drive.lock().image();
+        let folder: MemoryDisk = drive.whole().at(path);
+        let folder: &dyn Disk = &folder;
+        folder.list().unwrap().iter().for_each(|file| folder.remove(file).unwrap());
+        for (file, bytes) in before.files().iter().filter(|_| !is_emptied) {
+            folder.replace_file(file, bytes).unwrap();
+        }
+        node.swap_drive(cluster, drive);
+        node.start(cluster);
+        eventually("a new incarnation", || listed().incarnation > Incarnation::FIRST).await;
+        let former_disks = cluster.state().nodes[&node.id].former_disks.clone();
+        assert!(former_disks.any_since(Revision(0)), "certificates would omit the other device");
+        scene.come_to_rest().await;
+    });
+}
+
+#[test]
+fn an_old_raft_log_beside_a_current_mark_makes_a_new_incarnation() {
+    replace_folder("catalog/1/raft", false);
+}
+
+#[test]
+fn old_segments_beside_a_current_mark_make_a_new_incarnation() {
+    replace_folder("segments", false);
+}
+
+#[test]
+fn the_device_that_an_emptied_folder_of_segments_replaced_stays_on_record() {
+    replace_folder("segments", true);
+}
+
+#[test]
+fn the_ranges_serve_unaided_after_a_power_cut_that_one_node_does_not_survive() {
+    simulate(async {
+        let scene = Scene::of(5).await;
+        let (cluster, object) = (&scene.cluster, name(PLAIN_BUCKET, "before"));
+        let chunk = scene.put(&object).await;
+        scene.come_to_rest().await;
+        scene.nodes.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
+        scene.nodes[1..].iter().for_each(|node| node.start(cluster));
+        eventually("its eviction", || cluster.control.view().is_evicted(scene.nodes[0].id)).await;
+        assert_eq!(scene.chunks_of(&object).await, [chunk]);
     });
 }
