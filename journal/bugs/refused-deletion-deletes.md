@@ -1,0 +1,13 @@
+# `tenant delete` exited 3 after it had deleted objects
+
+Script: `repro/cases/known-refused_deletion_deletes.py`. Found by a model-run test of the stated limits.
+
+**How it showed.** A hold was set between the count and the order. The deletion stopped at that version, with the others gone and the access keys revoked.
+
+**Cause.** The only count came before the clients were shut out.
+
+**Fix.** From format 4 the order only puts the access keys out of use. After its fence the leader counts again, and only a clean count revokes them and lets anything be deleted. Two scenarios about a deletion's end now give that step themselves, so that they still reach the deletes.
+
+**Cost.** A second count of the tenant.
+
+**Test.** `a_lock_that_the_orders_count_missed_ends_the_deletion_with_nothing_lost`. It fails without the fix and passes with it, and the script holds.
