@@ -65,8 +65,7 @@ async fn a2_an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup
     let real = cluster.json("key list acme")[1]["fingerprint"].as_str().unwrap().to_owned();
 
     restore_every_key_node(&cluster, "old", &nodes);
-    let is_recalled = || cluster.key_states("acme") == ["revoked", "active"];
-    eventually("the leaked key to be out of use", || is_recalled().then_some(()));
+    assert_eq!(cluster.key_states("acme"), ["revoked", "active"]);
     let names_it = |advice: &String| advice.contains(&real);
     eventually("the advice", || problems(&cluster, "key-lost").into_iter().find(names_it));
     eventually("the revocation", || {

@@ -1,5 +1,7 @@
 //! The parts of a storage node, in the order in which they start.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use keyfall_catalog::{Catalog, Ranges};
 use keyfall_custodian::{Custodian, Opener};
@@ -9,7 +11,7 @@ use keyfall_member::{Applicant, Member, MemberConfig};
 use keyfall_net::Net;
 use keyfall_repair::Repair;
 use keyfall_replicas::Replicas;
-use keyfall_store::{Store, release_ballast_if_full};
+use keyfall_store::{Store, find_traces, release_ballast_if_full};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Host, NodeConfig};
@@ -46,6 +48,8 @@ impl StorageParts {
         if applicant.mark().is_none() {
             Store::begin_folder(&segments).await?;
         }
+        let folder = segments.clone();
+        applicant.offer_memory(Arc::new(move || find_traces(&*folder)));
         let member = applicant.join().await?;
         let (store, ranges) = tokio::try_join!(
             Store::open(segments.clone(), member.clone()),

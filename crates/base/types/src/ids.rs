@@ -105,6 +105,11 @@ impl KeyVersion {
     pub const FIRST: Self = Self(1);
 }
 
+impl Fingerprint {
+    /// Of a key that a restored control knows only by its number.
+    pub const UNKNOWN: Self = Self([0xff; 16]);
+}
+
 impl Incarnation {
     pub const FIRST: Self = Self(1);
 }

@@ -17,6 +17,7 @@ use crate::known_keys::KeyMemory;
 use crate::leader::LeaderFinder;
 use crate::mark_file::{FirstNonce, MarkFile, read_disk_mark, read_steady_clock};
 use crate::member::{CALL_PATIENCE, Member, Shared};
+use crate::memory::{FindTraces, ViewKeeper, serve_memory};
 use crate::voters::{Addresses, KnownVoters};
 
 #[derive(Clone)]
@@ -94,6 +95,11 @@ impl Applicant {
         })
     }
 
+    /// Lets a restored control read what a storage node's disk remembers. Call it before [`Self::join`].
+    pub fn offer_memory(&self, find_traces: FindTraces) {
+        serve_memory(self.finder.net(), self.config.disk.clone(), find_traces);
+    }
+
     /// The voters that the config and the disk name.
     pub fn voters(&self) -> Vec<NodeId> {
         self.finder.voters()
@@ -153,6 +159,8 @@ impl Applicant {
             let memory =
                 Arc::new(KeyMemory::recall(self.config.disk.clone(), &member.view()).await?);
             member.add_fence_keeper(memory.clone());
+            *member.shared.view_keeper.lock() =
+                Some(ViewKeeper::new(self.config.disk.clone(), member.me()));
             member.spawn(|shared| memory.tell_control(shared));
             member.get_sealing_key(self.config.disk.clone()).await?;
         }

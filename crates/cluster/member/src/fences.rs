@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use keyfall_proto::lease::Acknowledge;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, changes};
@@ -36,11 +36,15 @@ impl Shared {
     pub async fn keep_fences(&self) {
         let mut views = self.views.subscribe();
         let mut stored: Option<Arc<ClusterView>> = None;
+        let mut view_keeper = self.view_keeper.lock().take();
         loop {
             let view = views.borrow_and_update().clone();
-            if stored.as_ref().is_none_or(|old| keys_changed(old, &view, self.me))
-                && let Err(error) = self.call_keepers(&view).await
-            {
+            let has_new_keys = stored.as_ref().is_none_or(|old| keys_changed(old, &view, self.me));
+            let (fences, remembered) = tokio::join!(
+                OptionFuture::from(has_new_keys.then(|| self.call_keepers(&view))),
+                OptionFuture::from(view_keeper.as_mut().map(|keeper| keeper.store(&view))),
+            );
+            if let Err(error) = fences.transpose().and(remembered.transpose()) {
                 self.report_trouble(
                     Work::Fences,
                     Some(format!("cannot store the fences: {error}")),

@@ -1,4 +1,4 @@
-//! What a storage node's disk remembers of every tenant's keys.
+//! What a storage node's disk remembers of every tenant's keys, before format 4 has it store its view.
 //!
 //! A control that was restored from a backup may have forgotten versions and revocations. Each start
 //! tells it whatever the disk knows beyond the view.
@@ -38,14 +38,18 @@ pub(crate) struct KeyMemory {
     ahead: Mutex<Known>,
 }
 
+/// Every other storage node remembers the same, so a damaged file counts as none.
+pub(crate) fn load(disk: &dyn Disk) -> io::Result<BTreeMap<TenantId, KnownKeys>> {
+    match disk.load::<Known>(FILE_NAME) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(BTreeMap::new()),
+        loaded => Ok(loaded?.unwrap_or_default().0),
+    }
+}
+
 impl KeyMemory {
-    /// Every other storage node remembers the same, so a damaged file counts as none.
     pub async fn recall(disk: Arc<dyn Disk>, view: &ClusterView) -> io::Result<Self> {
         let folder = disk.clone();
-        let mut known: Known = match disk.run(Queue::Reads, move || folder.load(FILE_NAME)).await {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => Known::default(),
-            loaded => loaded?.unwrap_or_default(),
-        };
+        let mut known = Known(disk.run(Queue::Reads, move || load(&*folder)).await?);
         known.0.retain(|id, keys| view.tenants.get(id).is_none_or(|now| keys.is_ahead_of(now)));
         known.0.remove(&UNUSED_KEY.0);
         if view.credential_key.is_some() {
@@ -73,6 +77,9 @@ impl KeyMemory {
 #[async_trait]
 impl FenceKeeper for KeyMemory {
     async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
+        if view.format >= FormatVersion::V4 {
+            return Ok(());
+        }
         let mut known = self.ahead.lock().clone();
         // `ahead` may have been dropped for a later view than this one, which then comes next.
         let tenants = view.tenants.iter().map(|(id, tenant)| (*id, KnownKeys::of(tenant)));

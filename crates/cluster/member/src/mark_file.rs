@@ -109,8 +109,9 @@ impl MarkFile {
         found: Option<DiskMark>,
         mut mark: DiskMark,
     ) -> io::Result<Self> {
-        // A new counter alone waits for the first advance, which works on a full disk too.
-        let kept = found.filter(|found| mark == DiskMark { counter: mark.counter, ..*found });
+        // A new counter or era alone waits for the first advance, which works on a full disk too.
+        let kept = found
+            .filter(|found| mark == DiskMark { counter: mark.counter, era: mark.era, ..*found });
         // That advance must spare the slot with the counter that was found.
         mark.counter.0 += kept.map_or(0, |found| (found.counter.0 ^ mark.counter.0) % 2);
         let folder = disk.clone();
@@ -176,6 +177,7 @@ mod tests {
         incarnation: Incarnation::FIRST,
         counter: DiskCounter(0),
         trusted: true,
+        era: keyfall_types::Start(0),
     };
 
     async fn marked_disk() -> (MemoryDisk, MarkFile) {

@@ -23,6 +23,7 @@ use crate::SteadyClock;
 use crate::leader::LeaderFinder;
 use crate::lease::{self, Lease};
 use crate::mark_file::MarkFile;
+use crate::memory::ViewKeeper;
 use crate::renew::Outbox;
 use crate::stamps::StampedFolder;
 use crate::standing::Reports;
@@ -49,6 +50,8 @@ pub(crate) struct Shared {
     pub lease: watch::Sender<Lease>,
     pub sealing_key: SetOnce<Arc<SealingKey>>,
     pub keepers: Mutex<Vec<Arc<dyn FenceKeeper>>>,
+    /// Of a storage node, until the task that stores the fences takes it.
+    pub view_keeper: Mutex<Option<ViewKeeper>>,
     pub outbox: Mutex<Outbox>,
     pub reports: Mutex<Reports>,
     pub attends_since: watch::Sender<Option<Instant>>,
@@ -82,6 +85,7 @@ impl Shared {
             lease: watch::Sender::default(),
             sealing_key: SetOnce::new(),
             keepers: Mutex::default(),
+            view_keeper: Mutex::default(),
             outbox: Mutex::default(),
             reports: Mutex::default(),
             attends_since: watch::Sender::default(),
@@ -111,9 +115,11 @@ pub struct Member {
 }
 
 impl Member {
-    /// See [`Applicant::join`].
+    /// For a node that has no store. See [`Applicant::join`].
     pub async fn join(net: Net, config: MemberConfig) -> Result<Self, JoinError> {
-        Applicant::new(net, config).await?.join().await
+        let applicant = Applicant::new(net, config).await?;
+        applicant.offer_memory(Arc::new(|| Ok(Default::default())));
+        applicant.join().await
     }
 
     pub(crate) fn spawn<F>(&self, task: impl FnOnce(Arc<Shared>) -> F)

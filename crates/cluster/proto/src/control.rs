@@ -219,6 +219,9 @@ pub struct KeyGaps {
     pub lacking: BTreeMap<TenantId, BTreeSet<KeyVersion>>,
     /// The tenants of whom a destroyed key's file is left. `None` if that is not known.
     pub unerased: Option<BTreeSet<TenantId>>,
+    /// The node's key files with the number of a version whose fingerprint control does not know.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub unidentified: Vec<(TenantId, KeyVersion, keyfall_types::Fingerprint)>,
 }
 
 impl KeyReport {

@@ -27,6 +27,9 @@ pub struct DiskMark {
     pub counter: DiskCounter,
     /// False once the node has found damage that may hide lost writes.
     pub trusted: bool,
+    /// Grows with each restore of control, and is zero before the first (rule 14).
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub era: Start,
 }
 
 /// The first call of every start.

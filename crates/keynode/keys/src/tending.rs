@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::control::{KeyGaps, KeyReport};
-use keyfall_types::{Backoff, Revision, TenantId};
+use keyfall_types::{Backoff, Fingerprint, Revision, TenantId};
 use tokio::time::timeout;
 
 use crate::files::Failures;
 use crate::ring::KeyRing;
-use crate::roster::Roster;
+use crate::roster::{KeyName, Roster};
 
 const RETRY: Backoff = Backoff::between(Duration::from_millis(200), Duration::from_secs(2));
 const STALL: Duration = Duration::from_secs(30);
@@ -100,7 +100,17 @@ impl KeyRing {
         let at = |is_so: bool| if is_so { roster.revision } else { Revision::default() };
         let (holds, has_erased) =
             (lacking.is_empty(), unerased.as_ref().is_some_and(BTreeSet::is_empty));
-        let gaps = KeyGaps { revision: roster.revision, lacking, unerased: unerased.clone() };
+        let is_unidentified = |name: &&KeyName| {
+            roster.is_live(&KeyName { fingerprint: Fingerprint::UNKNOWN, ..**name })
+        };
+        let unidentified = state.filed.keys().filter(is_unidentified);
+        let unidentified = unidentified.map(|it| (it.tenant, it.version, it.fingerprint)).collect();
+        let gaps = KeyGaps {
+            revision: roster.revision,
+            lacking,
+            unerased: unerased.clone(),
+            unidentified,
+        };
         let report = KeyReport {
             held: at(holds),
             erased: at(has_erased),

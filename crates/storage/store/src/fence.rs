@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_disk::Format;
+use keyfall_member::KeyTraces;
 use keyfall_proto::view::{ClusterView, Tenant};
 use keyfall_types::{KeyVersion, TenantId};
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,15 @@ impl Fence {
 impl Fences {
     pub fn covers(&self, key: SegmentKey) -> bool {
         self.0.get(&key.tenant).is_some_and(|fence| fence.covers(key.version))
+    }
+
+    pub fn traces(&self) -> impl Iterator<Item = (TenantId, KeyTraces)> {
+        self.0.iter().map(|(id, Fence { below, spared })| {
+            (
+                *id,
+                KeyTraces { fenced_below: *below, spared: spared.clone(), ..KeyTraces::default() },
+            )
+        })
     }
 
     /// Adds what `view` fences and `earlier`, which was added before, did not.

@@ -33,6 +33,7 @@ mod reload;
 mod serve;
 mod space;
 mod store;
+mod traces;
 
 pub use bulk::{Block, Listing, MAX_BLOCK_BYTES};
 pub use claim::Claim;
@@ -46,3 +47,4 @@ pub use output::{Output, Rewritten};
 pub use read::Reader;
 pub use space::{MAX_SEGMENT_COPIES, release_ballast_if_full};
 pub use store::Store;
+pub use traces::find_traces;

@@ -169,6 +169,7 @@ impl Shared {
         let view = self.member.view();
         let live = view.tenants.get(&key.tenant).and_then(|t| t.live_keys.get(&key.version));
         let fingerprint = live.filter(|_| view.format >= FormatVersion::V2).map(|k| k.fingerprint);
+        let fingerprint = fingerprint.filter(|it| *it != keyfall_types::Fingerprint::UNKNOWN);
         let hidden_by = self.member.sealing_key().map(|key| key.id());
         let mut inventory = self.inventory.lock();
         let name = SegmentName { id: inventory.next_id(), key, fingerprint, hidden_by };

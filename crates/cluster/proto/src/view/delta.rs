@@ -44,6 +44,8 @@ pub struct ViewDelta {
     conditions: Changes<NodeId, Condition>,
     #[serde(default, with = "keyfall_types::since_v3")]
     pairing: Option<Pairing>,
+    #[serde(default, with = "keyfall_types::since_v4")]
+    restoration: Option<super::Restoration>,
 }
 
 /// The entries of `new` that differ from `old`. Quick if one map was made from the other.
@@ -94,6 +96,7 @@ impl ClusterView {
             format: self.format,
             conditions: collect_changes(&old.conditions, &self.conditions),
             pairing: (self.pairing.since != old.pairing.since).then(|| self.pairing.clone()),
+            restoration: (self.restoration != old.restoration).then(|| self.restoration.clone()),
         }
     }
 
@@ -115,6 +118,7 @@ impl ClusterView {
                 apply_changes(&mut view.admins, &delta.admins);
                 view.settings = delta.settings.clone().unwrap_or(view.settings);
                 view.pairing = delta.pairing.clone().unwrap_or(view.pairing);
+                view.restoration = delta.restoration.clone().unwrap_or(view.restoration);
                 view
             }),
         }

@@ -55,6 +55,17 @@ pub struct ClusterView {
     pub conditions: OrdMap<NodeId, Condition>,
     #[serde(default, with = "keyfall_types::since_v3")]
     pub pairing: Pairing,
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub restoration: Restoration,
+}
+
+/// What follows from a restore of control (rule 14).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Restoration {
+    /// A disk that has not been heard may know of a revocation, so gateways serve nobody.
+    pub awaits_disks: bool,
+    /// They were never revoked, but the backup lacks their salts. A newer backup brings them back.
+    pub lost_access_keys: OrdMap<String, TenantId>,
 }
 
 impl ClusterView {

@@ -106,15 +106,21 @@ impl Service {
             repeat("leases", || self.expire_leases()),
             repeat("audit", || self.record_actions()),
             repeat("certificates", || self.issue_certificates()),
-            repeat("cluster keys", || self.make_cluster_keys()),
-            repeat("deletions", || self.empty_tenants()),
-            repeat("schedules", || self.keep_schedules()),
-            repeat("placement", || self.plan(&planning)),
+            repeat("cluster keys", || self.once_current(self.make_cluster_keys())),
+            repeat("deletions", || self.once_current(self.empty_tenants())),
+            repeat("schedules", || self.once_current(self.keep_schedules())),
+            repeat("placement", || self.once_current(self.plan(&planning))),
             repeat("finish line", || self.mark_positions()),
             repeat("pairs", || self.keep_pairs()),
-            repeat("quotas", || self.enforce_quotas(&counts)),
+            repeat("quotas", || self.once_current(self.enforce_quotas(&counts))),
             repeat("voters", || self.adjust_voters()),
         );
+    }
+
+    /// A restored state may be outdated until every disk has been heard (rule 14).
+    async fn once_current<T>(&self, chore: impl Future<Output = T>) -> T {
+        self.replica.wait_until(|state| !state.awaits_disks()).await;
+        chore.await
     }
 
     async fn ask_audit<R, T>(&self, request: R) -> ControlResult<T>

@@ -84,6 +84,9 @@ impl Service {
         if versions.is_empty() {
             return Ok(Prepared { fingerprints: Vec::new(), holders });
         }
+        if state.awaits_disks() {
+            return Err(ControlError::Blocked(state.awaited_disks()));
+        }
         let unheard = state.nodes_with_unheard_keys();
         let follows_others = |(tenant, _): &(TenantId, _)| state.tenants.contains_key(tenant);
         if self.has_format_2() && !unheard.is_empty() && versions.iter().any(follows_others) {
@@ -134,7 +137,8 @@ impl Service {
     ) -> ControlResult<Revision> {
         let state = self.read().await?;
         // An earlier start may have reported for a directory that stood in for this disk.
-        if state.awaits_known_keys(peer.node) || state.was_restored() && !ahead.is_empty() {
+        if state.awaits_known_keys(peer.node) || state.takes_reports_of_keys() && !ahead.is_empty()
+        {
             self.commit_keys(KeyCommand::KnownKeys(peer.node, start, ahead)).await?;
         }
         Ok(self.replica.with(|state| state.view.revision))

@@ -85,6 +85,7 @@ impl Service {
         }
         let request = self.check_join_token(peer, request).await?;
         self.refuse_twin(peer.node, &request).await?;
+        self.hear(peer.node, &request).await?;
         match self.propose(Command::Register(peer.node, request)).await? {
             Outcome::Registered(registered) => {
                 self.note_release(peer.node, registered.start, reads);

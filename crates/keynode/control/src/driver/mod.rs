@@ -8,6 +8,7 @@ mod chores;
 mod cluster_check;
 mod deletion;
 mod directories;
+mod eras;
 mod format;
 #[cfg(feature = "inspect")]
 mod inspect;
@@ -21,6 +22,7 @@ mod placements;
 mod questions;
 mod quotas;
 mod rebuild;
+mod recall;
 mod relay;
 mod replica;
 mod restore;
@@ -113,11 +115,12 @@ impl Control {
             // If the node has run before, its replica is lost, and must not come back under its old id.
             applicant.distrust_disk().await?;
         }
+        let first = staged.as_ref().map_or(Incarnation::FIRST, |_| Staged::draw_incarnation());
         let has_peers = config.member.key_nodes.iter().any(|(id, _)| *id != net.me());
         let (views, failure, stopped) = Default::default();
         let mut shared =
             Shared { net, config, applicant, directories, staged, views, failure, stopped };
-        let opened = match Service::open(&shared, found.unwrap_or(Incarnation::FIRST)).await {
+        let opened = match Service::open(&shared, found.unwrap_or(first)).await {
             Err(OpenError::Corrupt(why)) if has_peers => {
                 tracing::error!(
                     why,
@@ -133,6 +136,8 @@ impl Control {
         let learning = shared.clone().learn_addresses();
         tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(learning));
         let service = watch::Sender::new(opened?);
+        let yielding = shared.clone().yield_to_later_control(service.subscribe());
+        tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(yielding));
         Ok(Self { _stop_on_drop: shared.stopped.clone().drop_guard(), shared, service })
     }
 

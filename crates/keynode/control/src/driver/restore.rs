@@ -10,7 +10,7 @@ use keyfall_proto::control::ControlResult;
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::view::Node;
 use keyfall_raft::{Entry, HostConfig, Machine};
-use keyfall_types::FormatVersion;
+use keyfall_types::{FormatVersion, Incarnation};
 
 use super::directories::Directories;
 use super::replica::Replica;
@@ -57,6 +57,11 @@ impl Staged {
         Ok(disk.run(Queue::Reads, move || folder.load(STAGED)).await?.map(Self))
     }
 
+    /// One that this node has had under no earlier control, whose voters may yet come back and call its replica.
+    pub fn draw_incarnation() -> Incarnation {
+        Incarnation(rand::random_range(1 << 20..1 << 30))
+    }
+
     /// Once the node has registered, control runs.
     pub async fn discard(disk: &Arc<dyn Disk>) -> io::Result<()> {
         let folder = disk.clone();
@@ -76,19 +81,28 @@ impl Staged {
 }
 
 impl Service {
-    pub async fn restore(&self, Staged(backup): &Staged) -> ControlResult<()> {
-        let bytes = backup.encode();
-        let count = bytes.len().div_ceil(PIECE_BYTES);
-        for (index, bytes) in bytes.chunks(PIECE_BYTES).enumerate() {
-            let piece = BackupPiece {
-                is_first: index == 0,
-                is_last: index + 1 == count,
-                bytes: bytes.into(),
-            };
+    pub async fn restore(&self, Staged(Backup(state)): &Staged) -> ControlResult<()> {
+        let (mut state, founders) = (state.clone(), self.group()?.status().voters);
+        for id in state.view.key_voters().collect::<Vec<_>>() {
+            let founder = founders.iter().find(|founder| founder.node == id);
+            state.view.nodes[&id].incarnation =
+                founder.map_or(self.incarnation, |it| it.incarnation);
+        }
+        for piece in pieces_of(&Backup(state).encode()) {
             self.commit(Command::Restore(piece)).await?;
         }
         Ok(())
     }
+}
+
+pub(super) fn pieces_of(bytes: &[u8]) -> Vec<BackupPiece> {
+    let count = bytes.len().div_ceil(PIECE_BYTES);
+    let piece = |(index, bytes): (usize, &[u8])| BackupPiece {
+        is_first: index == 0,
+        is_last: index + 1 == count,
+        bytes: bytes.into(),
+    };
+    bytes.chunks(PIECE_BYTES).enumerate().map(piece).collect()
 }
 
 #[cfg(test)]

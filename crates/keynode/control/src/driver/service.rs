@@ -55,6 +55,8 @@ pub(super) struct Service {
     pub making_keys: tokio::sync::Mutex<()>,
     /// Held from taking a vote to committing that eviction, so that it is not given back meanwhile.
     pub changing_voters: tokio::sync::Mutex<()>,
+    /// Held while a disk's memory is read and committed, in pieces that must not mix.
+    pub recalling: tokio::sync::Mutex<()>,
     /// The encoded state that each running backup reads.
     pub state_copies: Mutex<BTreeMap<u64, bytes::Bytes>>,
 }
@@ -123,6 +125,7 @@ impl Service {
             placements,
             making_keys,
             changing_voters: Default::default(),
+            recalling: Default::default(),
             state_copies: Mutex::default(),
         });
         service.serve_leases();

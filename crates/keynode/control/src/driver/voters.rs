@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keyfall_net::requests;
+use keyfall_net::{RpcError, requests};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{NoVote, Order, SkipRecovery, WhyNoVote};
 use keyfall_proto::settings::Genesis;
@@ -16,6 +16,7 @@ use keyfall_types::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::eras::{WhichEra, era_of};
 use super::orders::override_action;
 use super::service::{GROUP, Service, redirect};
 use crate::state::{Command, Without};
@@ -31,6 +32,10 @@ const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 struct IsFounded;
 
+/// The incarnation with which the node that is asked founds control.
+#[derive(Serialize, Deserialize)]
+struct FoundsAs;
+
 /// Does the caller's replica of this incarnation still have a vote?
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct IsVoter(pub Incarnation);
@@ -42,6 +47,7 @@ struct RecordOverride(Order);
 requests! {
     // A voter that joined after a restored backup is not in the view.
     IsFounded => bool, "control.is-founded", Consensus, [Key], OPEN_TO_EVICTED;
+    FoundsAs => Incarnation, "control.founds-as", Consensus, [Key], OPEN_TO_EVICTED;
     IsVoter => ControlResult<bool>, "control.is-voter", Consensus, [Key];
     RecordOverride => ControlResult<()>, "control.record-override", Consensus, [Key];
 }
@@ -58,6 +64,8 @@ impl Service {
                 || service.founds_alone.is_cancelled() && service.group().is_ok()
                 || service.replica.with(|state| state.cluster.is_some())
         });
+        self.handle(|service, _, FoundsAs| async move { service.incarnation });
+        self.handle(|service, _, WhichEra| async move { service.replica.with(era_of) });
         self.handle(|service, peer, IsVoter(incarnation)| async move {
             // Once this is committed, so is the membership that was read before it.
             let voters = service.group()?.status().voters;
@@ -131,7 +139,7 @@ impl Service {
         }
         let later = configured.iter().map(|(id, _)| id).filter(|id| !voters.contains_key(id));
         let asked: Vec<_> = voters.keys().chain(later).collect();
-        let founders = loop {
+        let members = loop {
             let is_alone = self.founds_alone.is_cancelled();
             let answers =
                 join_all(asked.iter().map(|id| self.net.call(**id, IsFounded, ASK_TIMEOUT))).await;
@@ -140,22 +148,38 @@ impl Service {
             if answers.contains(&Ok(true)) || awaited.is_empty() && !voters.contains_key(&me) {
                 break Vec::new();
             } else if awaited.is_empty() {
-                break voters.keys().copied().collect();
+                if let Some(founders) = self.founding_replicas(voters.keys()).await {
+                    break founders;
+                }
             } else if is_alone {
-                break vec![me];
+                break vec![ReplicaId::founder(me, self.incarnation)];
             }
             self.founding_wait.send_replace(Some(NoVote::Unfounded { awaited, is_restored }));
             sleep(ASK_EVERY).await;
         };
-        if let Some(&first_leader) = founders.first() {
-            let members: Vec<_> =
-                founders.iter().map(|id| ReplicaId::founder(*id, Incarnation::FIRST)).collect();
+        if let Some(first_leader) = members.first().map(|founder| founder.node) {
             self.replica.begin(Applied::founded(&members)).await?;
             let founding = Founding { group: GROUP, first_leader, members, parent: None };
             self.host.create(founding, self.replica.clone()).await.map_err(io::Error::other)?;
         }
         self.founding_wait.send_replace(None);
         Ok(())
+    }
+
+    /// `None` if one of them does not answer.
+    async fn founding_replicas(
+        &self,
+        founders: impl Iterator<Item = &NodeId>,
+    ) -> Option<Vec<ReplicaId>> {
+        let replicas = founders.map(|&id| async move {
+            let incarnation = match self.net.call(id, FoundsAs, ASK_TIMEOUT).await {
+                // It has just served `IsFounded`, so it runs an earlier release.
+                Err(RpcError::NotServed) => Incarnation::FIRST,
+                answer => answer.ok()?,
+            };
+            Some(ReplicaId::founder(id, incarnation))
+        });
+        join_all(replicas).await.into_iter().collect()
     }
 
     /// An evicted voter stops at once, so Raft must have dropped it before. If its eviction is then

@@ -35,8 +35,16 @@ impl Reporter {
     pub(super) fn key_problems(&self) -> Vec<Blocker> {
         let (state, view) = (&self.state, &self.state.view);
         let lost = view.tenants.keys().filter_map(|tenant| self.lost_key(*tenant));
-        let mut problems: Vec<_> =
-            lost.take(MAX_LOST).map(|advice| Blocker::new("key-lost", advice)).collect();
+        let mut problems = state.awaited_disks();
+        problems.extend(lost.take(MAX_LOST).map(|advice| Blocker::new("key-lost", advice)));
+        problems.extend(state.undecided_destructions().iter().take(MAX_LOST).map(|id| {
+            let name = quoted(&view.tenants[id].name);
+            Blocker::new("destruction-undecided", format!(
+                "Control was restored, and cannot know whether the revoked keys of {name} were to be \
+                 destroyed. Run `keyfall key destroy {name} --wait`, or to keep them for now, \
+                 `keyfall key destroy {name} --cancel`."
+            ))
+        }));
         for backup in state.backup_infos() {
             let fault = match (backup.holds_destroyed_keys, backup.lacks_keys) {
                 (true, _) => "holds a destroyed key",
@@ -93,11 +101,18 @@ impl Reporter {
         let facts = &state.view.tenants[&tenant];
         let version = facts.live_keys.keys().rfind(is_lost)?;
         let (name, fingerprint) = (quoted(&facts.name), facts.live_keys[version].fingerprint);
+        let file = match fingerprint {
+            Fingerprint::UNKNOWN => {
+                "a later backup than the one that control was restored from".into()
+            }
+            _ => format!(
+                "the backup that has {fingerprint} in the name of a file in its `keys` folder"
+            ),
+        };
         Some(format!(
             "No key node that is up has version {version} of the key of {name}, so data under it \
-             cannot be read. Start any key node that is down. Otherwise find the backup that has \
-             {fingerprint} in the name of a file in its `keys` folder, stop one voter, and run \
-             `keyfall backup restore` there, without --control."
+             cannot be read. Start any key node that is down. Otherwise find {file}, stop one \
+             voter, and run `keyfall backup restore` there, without --control."
         ))
     }
 }

@@ -107,6 +107,8 @@ pub enum Command {
     Keys(super::KeyCommand),
     #[serde(with = "keyfall_types::only_v2")]
     DeleteTenant(super::DeletionStep),
+    #[serde(with = "keyfall_types::only_v4")]
+    Recall(super::MemoryPiece),
 }
 
 impl Command {

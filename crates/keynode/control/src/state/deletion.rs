@@ -76,7 +76,7 @@ impl State {
         record.deleted_by.as_ref().filter(|_| waits).map(|order| order.id)
     }
 
-    fn give_up_keys(&mut self, order: &Order, id: TenantId) {
+    pub(super) fn give_up_keys(&mut self, order: &Order, id: TenantId) {
         let act = self.act(order);
         for (version, key) in self.view.tenants[&id].live_keys.clone() {
             if !key.revoked {

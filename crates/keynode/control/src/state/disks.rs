@@ -59,6 +59,13 @@ impl FormerDisks {
         mark.trusted && disk.is_some_and(|disk| disk.may_resume && mark.counter >= disk.counter)
     }
 
+    /// A control that is lost had put `later` in the place of `present`.
+    pub(super) fn take_up(&mut self, present: Incarnation, later: Incarnation) {
+        self.highest = self.highest.max(present);
+        self.disks.remove(&later);
+        self.forbid_resuming();
+    }
+
     /// Notes that `found` is in the place of `present`. Returns the incarnation that it resumes.
     fn swap(
         &mut self,

@@ -56,7 +56,12 @@ impl State {
     pub fn due_cluster_key(&self) -> Option<(TenantId, KeyVersion)> {
         // A key node that has left may have kept the credential key.
         let has_left = self.view.former_key_nodes().count() > self.cluster_keys.former_key_nodes;
-        self.next_credential_key().filter(|_| has_left)
+        // The one that had replaced it after a restored backup is lost.
+        let is_outdated = self
+            .recall
+            .as_ref()
+            .is_some_and(|it| it.credential_version > self.view.credential_version());
+        self.next_credential_key().filter(|_| has_left || is_outdated)
     }
 
     pub(super) fn add_cluster_key(

@@ -2,7 +2,7 @@
 //!
 //! Each reports at every start. Control takes over the versions and revocations that it had
 //! forgotten, so a leaked key stays out of use, and no version's number goes to a second key. The
-//! keys themselves come back only from a newer backup.
+//! keys themselves come back only from a newer backup. From format 4, `recall` asks for the reports.
 
 use std::collections::BTreeMap;
 
@@ -17,9 +17,13 @@ impl State {
         self.least_start > Start(0)
     }
 
+    pub fn takes_reports_of_keys(&self) -> bool {
+        self.was_restored() && self.recall.is_none()
+    }
+
     /// Whether control was restored, and the node has not yet said which keys it knows.
     pub fn awaits_known_keys(&self, node: NodeId) -> bool {
-        let is_news = |told: Start| self.was_restored() && told <= self.least_start;
+        let is_news = |told: Start| self.takes_reports_of_keys() && told <= self.least_start;
         self.nodes.get(&node).is_some_and(|record| is_news(record.told_known_keys))
     }
 
@@ -46,7 +50,7 @@ impl State {
         start: Start,
         known: BTreeMap<TenantId, KnownKeys>,
     ) {
-        if !self.was_restored() || !self.is_present_start(node, start) {
+        if !self.takes_reports_of_keys() || !self.is_present_start(node, start) {
             return;
         }
         if !self.may_have_stand_in(node) {
@@ -68,7 +72,7 @@ impl State {
         }
     }
 
-    fn learn_tenants_keys(&mut self, id: TenantId, known: &KnownKeys, source: &str) {
+    pub(super) fn learn_tenants_keys(&mut self, id: TenantId, known: &KnownKeys, source: &str) {
         let order = Order { actor: CLUSTER_ACTOR.into(), id: 0, key: None };
         let forgotten_from = match self.view.tenants.get(&id) {
             Some(tenant) => tenant.active.next(),

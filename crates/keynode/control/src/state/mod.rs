@@ -20,8 +20,11 @@ mod jobs;
 mod key_nodes;
 mod key_orders;
 mod known_keys;
+mod later_keys;
+mod later_view;
 mod nodes;
 mod pairings;
+mod recall;
 mod repeats;
 mod restore;
 mod safety;
@@ -52,6 +55,7 @@ pub use jobs::{DiskReport, JobRecord, Proof, Stage};
 pub use key_nodes::KeyCommand;
 pub use nodes::NodeRecord;
 pub use pairings::{EndedPairing, NextPairing};
+pub use recall::{Era, MemoryPiece};
 pub use restore::{Backup, BackupPiece};
 pub use safety::{Gap, Without};
 pub use surveys::{SurveyPurpose, SurveyRecord};
@@ -103,7 +107,7 @@ pub struct State {
     last_job: u64,
     last_survey: u64,
     last_serial: u64,
-    /// The pieces of a backup that have arrived so far.
+    /// The pieces of a backup, or of a disk's memory, that have arrived so far.
     restoring: Vec<u8>,
     /// After a restore, every start is above this.
     least_start: Start,
@@ -117,6 +121,9 @@ pub struct State {
     doubt: Option<SurveyId>,
     #[serde(default, with = "keyfall_types::since_v3")]
     pub ended_pairings: Vector<EndedPairing>,
+    /// Present once control has been restored in format 4.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    recall: Option<recall::Recall>,
 }
 
 impl State {
@@ -132,6 +139,7 @@ impl State {
             || !view.tenants.ptr_eq(&before.tenants);
         if fences_changed
             || view.format != before.format
+            || view.restoration != before.restoration
             || !view.nodes.ptr_eq(&before.nodes)
             || !view.groups.ptr_eq(&before.groups)
             || !view.cluster_keys.ptr_eq(&before.cluster_keys)
@@ -154,6 +162,9 @@ impl State {
         if command.order().is_some() && self.unrecorded.len() > MAX_UNRECORDED_ACTIONS {
             let why = "the audit is not being written; check the key nodes' disks and logs";
             return Err(ControlError::Unavailable(why.into()));
+        }
+        if self.screen_after_restore(&command)? {
+            return Ok(Outcome::Done);
         }
         match command {
             Command::Nothing => {}
@@ -203,6 +214,7 @@ impl State {
             Command::Audit(action) => self.unrecorded.push_back(action),
             Command::Recorded(count) => self.forget_recorded(count),
             Command::Keys(command) => return self.key_command(command),
+            Command::Recall(piece) => self.recall_from(piece)?,
             Command::RaiseFormat(raise) => self.raise_format(&raise),
         }
         Ok(Outcome::Done)

@@ -140,6 +140,11 @@ impl State {
                 incarnation: node.incarnation,
                 counter,
                 trusted: true,
+                era: if self.view.format >= FormatVersion::V4 {
+                    self.least_start
+                } else {
+                    Start(0)
+                },
             },
             start: node.start,
             stopped_cleanly: std::mem::take(&mut record.stopped_cleanly),
@@ -163,6 +168,7 @@ impl State {
                  nodes have lost their disks, restore them from a backup",
             );
         }
+        self.check_era(request)?;
         let latest = self.view.nodes.get(&id).map(|node| node.start).unwrap_or_default();
         match self.view.nodes.get(&id) {
             None if self.node_named(&request.name).is_ok() => {
@@ -183,9 +189,11 @@ impl State {
                 Err(ControlError::StartedSince(latest))
             }
             _ => {
-                self.nodes
-                    .get(&id)
-                    .map_or(Ok(()), |it| it.tokens.check(request.token, self.now))?;
+                // It may have moved to this host after the backup that control was restored from.
+                let may_have_moved =
+                    self.recall.is_some() && request.disk.is_some() && latest < self.least_start;
+                let record = self.nodes.get(&id).filter(|_| !may_have_moved);
+                record.map_or(Ok(()), |it| it.tokens.check(request.token, self.now))?;
                 self.check_returning_disk(id, request.disk)
             }
         }
@@ -208,6 +216,9 @@ impl State {
         let granted =
             renewals.into_iter().map(|(id, renewal)| self.renew_one(id, renewal, &mut reported));
         let granted = granted.collect();
+        if keys_reported {
+            self.identify_restored_keys();
+        }
         // A voter that has fallen sick need not hold the new key (rule 5).
         if keys_reported || !self.view.conditions.ptr_eq(&conditions) {
             reported.extend(self.proven_jobs());

@@ -7,10 +7,13 @@
 use keyfall_disk::Format;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::view::{Deletion, NodeKind};
-use keyfall_types::{GroupEpoch, Incarnation, Revision, Start};
+use keyfall_types::{FormatVersion, GroupEpoch, Incarnation, Revision, Start};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, NodeRecord, State, invalid};
+
+/// Far more than go by, as nodes stop and start, without one that a disk stores.
+const UNSTORED_REVISIONS: u64 = 1 << 20;
 
 /// Control's whole state. It has fingerprints, but no keys and no secrets.
 #[derive(Serialize, Deserialize)]
@@ -21,7 +24,7 @@ impl Format for Backup {
     const VERSION: u16 = 1;
 }
 
-/// Part of an encoded [`Backup`], which may be too large for one command.
+/// Part of an encoded [`Backup`] or of a disk's memory, which may be too large for one command.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BackupPiece {
     pub is_first: bool,
@@ -39,25 +42,41 @@ impl State {
         if self.cluster.is_some() {
             return Ok(());
         }
+        let Some(bytes) = self.assemble(piece) else { return Ok(()) };
+        let Ok(Backup(state)) = Backup::decode(&bytes) else {
+            return invalid("the backup is damaged; restore another");
+        };
+        let (taken_at, revision) = (state.now, state.view.revision);
+        *self = Self { now: self.now, ..state };
+        self.jump_ahead();
+        self.audit(CLUSTER_ACTOR, "restore", About::Cluster, format!("to the state of {taken_at}"));
+        if self.format() >= FormatVersion::V4 {
+            self.begin_recall(revision);
+        }
+        Ok(())
+    }
+
+    /// All of the pieces, once this is the last.
+    pub(super) fn assemble(&mut self, piece: BackupPiece) -> Option<Vec<u8>> {
         if piece.is_first {
             self.restoring.clear();
         }
         self.restoring.extend(piece.bytes);
-        if piece.is_last {
-            let Ok(Backup(state)) = Backup::decode(&std::mem::take(&mut self.restoring)) else {
-                return invalid("the backup is damaged; restore another");
-            };
-            let taken_at = state.now;
-            *self = Self { now: self.now, ..state };
-            self.jump_ahead();
-            self.audit(
-                CLUSTER_ACTOR,
-                "restore",
-                About::Cluster,
-                format!("to the state of {taken_at}"),
-            );
+        piece.is_last.then(|| std::mem::take(&mut self.restoring))
+    }
+
+    /// The date may be wrong. No counter outruns the revision, so that of the newest view bounds them all.
+    pub(super) fn jump_past(&mut self, newest: Revision) {
+        let floor = self.view.revision.0.max(newest.0 + UNSTORED_REVISIONS) + 1;
+        (self.view.revision, self.least_start) = (Revision(floor), Start(floor));
+        for counter in [&mut self.last_survey, &mut self.last_job, &mut self.last_serial] {
+            *counter = floor.max(*counter);
         }
-        Ok(())
+        for id in self.view.groups.keys().copied().collect::<Vec<_>>() {
+            let epoch = &mut self.view.groups[&id].epoch;
+            *epoch = GroupEpoch(floor.max(epoch.0 + 1));
+        }
+        self.void_surveys();
     }
 
     fn jump_ahead(&mut self) {
@@ -65,6 +84,7 @@ impl State {
         self.view.revision = Revision(jump(self.view.revision.0));
         self.last_survey = jump(self.last_survey);
         self.least_start = Start(jump(self.least_start.0));
+        let has_eras = self.format() >= FormatVersion::V4;
         for id in self.view.groups.keys().copied().collect::<Vec<_>>() {
             self.view.groups[&id].epoch = GroupEpoch(jump(self.view.groups[&id].epoch.0));
         }
@@ -72,7 +92,8 @@ impl State {
             let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
             if node.kind == NodeKind::KeyVoter && record.unerased_since.is_none() {
                 // The founders of the new Raft group.
-                (node.incarnation, node.start) = (Incarnation::FIRST, Start(0));
+                let incarnation = if has_eras { node.incarnation } else { Incarnation::FIRST };
+                (node.incarnation, node.start) = (incarnation, Start(0));
                 *record = NodeRecord::default();
                 record.disk_replaced = Some(self.view.revision);
             }

@@ -40,7 +40,7 @@ fn tell(state: &mut State, node: u32, known: &KnownKeys) {
 
 #[test]
 fn a2_a_restored_control_takes_over_what_nodes_know_in_any_order_and_only_then() {
-    let mut world = World::new(3);
+    let mut world = World::in_format(3, u32::MAX, FormatVersion::V3);
     let (backup, mut known) = (Backup(world.state.clone()).encode(), Vec::new());
     let mut unrestored = world.state.clone();
     for _ in 0..2 {
@@ -95,7 +95,7 @@ fn a_key_that_every_voter_lacks_unsettles_none_but_lets_no_key_be_destroyed_or_e
     let lack_the_new_key = |world: &mut World, id| {
         let (revision, lacking) =
             (world.state.view.revision, [(TENANT, [KeyVersion(2)].into())].into());
-        let gaps = Some(KeyGaps { revision, lacking, unerased: None });
+        let gaps = Some(KeyGaps { revision, lacking, unerased: None, unidentified: Vec::new() });
         let report = KeyReport {
             gaps,
             audit_level_with: KEY_NODES.map(NodeId).into(),

@@ -1,5 +1,8 @@
 //! What a restored control must not take for granted, nor one whose format has just risen.
 
+mod later_orders;
+mod recall;
+
 use keyfall_control::state::{Command, DeletionStep, KeyCommand};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::keys::KnownKeys;
@@ -12,7 +15,7 @@ use crate::world::{TENANT, World, order};
 
 #[test]
 fn a2_a_restored_control_hears_a_disk_that_was_not_mounted_at_its_nodes_first_start() {
-    let mut world = World::new(3);
+    let mut world = World::in_format(3, u32::MAX, FormatVersion::V3);
     let backup = world.state.clone();
     world.revoke();
     let ahead = [(TENANT, KnownKeys::of(&world.state.view.tenants[&TENANT]))].into();
@@ -64,7 +67,7 @@ fn a_start_of_the_first_release_is_refused_if_the_format_rose_while_it_was_check
 #[test]
 fn a2_no_number_is_given_out_on_the_word_of_two_empty_directories() {
     for disk_comes_back in [true, false] {
-        let mut world = World::new(3);
+        let mut world = World::in_format(3, u32::MAX, FormatVersion::V3);
         // A disk that was replaced before the backup is no reason to wait.
         world.wipe(13);
         world.restore(&world.state.clone());

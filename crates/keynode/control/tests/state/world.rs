@@ -6,9 +6,11 @@ use std::time::Duration;
 use keyfall_control::planner::{self, Ages};
 use keyfall_control::report::Reporter;
 use keyfall_control::state::{
-    Backup, BackupPiece, Command, FreshKey, KeyOrder, NewTenant, Outcome, RaiseFormat, State,
+    Backup, BackupPiece, Command, DeletionStep, FreshKey, KeyOrder, MemoryPiece, NewTenant,
+    Outcome, RaiseFormat, State,
 };
 use keyfall_disk::Format;
+use keyfall_member::Memory;
 use keyfall_proto::catalog::{RangeDescriptor, Span};
 use keyfall_proto::control::{
     ControlResult, GroupFilled, KeyReport, SurveyCounts, SurveyFinding, SweepTotals,
@@ -17,7 +19,7 @@ use keyfall_proto::lease::{CleanReport, ClusterId, DiskMark, Register, Registere
 use keyfall_proto::operator::{Destruction, NodeChange, NodeInfo, Order};
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::standing::Standing;
-use keyfall_proto::view::{ClusterView, KeyState, Membership, NodeKind, ViewUpdate};
+use keyfall_proto::view::{ClusterView, KeyState, Membership, NodeKind, Rights, ViewUpdate};
 use keyfall_types::*;
 
 pub const TENANT: TenantId = TenantId(7);
@@ -132,10 +134,48 @@ impl World {
         registered
     }
 
-    /// Every voter has lost its disk. No storage node has started yet.
+    /// Loses control, and the storage nodes are found to remember nothing. None has started yet.
     pub fn restore(&mut self, backup: &State) {
-        (self.state, self.copy, self.now) =
-            (State::default(), Default::default(), Timestamp(1 << 40));
+        self.lose_control(backup);
+        if self.state.awaits_disks() {
+            backup.storage_members().for_each(|(id, _)| self.answer(id.0, Memory::default()));
+        }
+    }
+
+    /// Control has read this from the disk that `disks` holds for the node.
+    pub fn answer(&mut self, id: u32, memory: Memory) {
+        let piece = BackupPiece { is_first: true, is_last: true, bytes: memory.encode() };
+        let (node, nonce, disk) = (NodeId(id), rand::random(), self.disks.get(&id).copied());
+        self.apply(Command::Recall(MemoryPiece { node, nonce, disk, piece })).unwrap();
+    }
+
+    pub fn add_access_key(&mut self, tenant: TenantId, id: &str) -> ControlResult<Outcome> {
+        let (access_key, rights) = (id.into(), Rights { write: true, release_locks: false });
+        self.apply(Command::AddAccessKey {
+            order: order(),
+            tenant,
+            access_key,
+            rights,
+            salt: [1; 16],
+        })
+    }
+
+    /// Up to the job that destroys its keys.
+    pub fn delete_tenant(&mut self, id: TenantId) {
+        let order = order();
+        let cleared = DeletionStep::Cleared((id, order.id));
+        for step in [DeletionStep::Begin(order, id), cleared, DeletionStep::Emptied(id)] {
+            _ = self.apply(Command::DeleteTenant(step));
+        }
+    }
+
+    pub fn lose_control(&mut self, backup: &State) {
+        self.lose_control_at(backup, Timestamp(1 << 40));
+    }
+
+    /// Every voter has lost its disk, and is restored.
+    pub fn lose_control_at(&mut self, backup: &State, now: Timestamp) {
+        (self.state, self.copy, self.now) = (State::default(), Default::default(), now);
         let bytes = Backup(backup.clone()).encode();
         self.apply(Command::Restore(BackupPiece { is_first: true, is_last: true, bytes })).unwrap();
         KEY_NODES.into_iter().for_each(|id| _ = self.wipe(id));

@@ -139,6 +139,12 @@ impl Front {
             }
         }
         await_lease(&self.member).await?;
+        if self.member.view().restoration.awaits_disks {
+            return Err(s3_error!(
+                ServiceUnavailable,
+                "The cluster is being restored from a backup."
+            ));
+        }
         let uri = head.uri.clone();
         let parameters = guards::parameters(&uri).collect();
         let (mut caller, chain) =

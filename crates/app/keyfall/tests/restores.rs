@@ -1,0 +1,200 @@
+//! Every key node is restored from a backup that later orders have outdated.
+
+mod common;
+
+use std::fs;
+
+use common::{Cluster, Node, eventually, read, write};
+use keyfall_s3_client::Client;
+use keyfall_testing::files_under;
+use rustix::process::Signal;
+use serde_json::Value;
+
+async fn with_an_object(nodes: u16) -> (Cluster, Vec<Client>) {
+    let cluster = Cluster::up(nodes);
+    let s3 = cluster.tenant("acme");
+    s3[0].create_bucket("data").await.unwrap();
+    write(&s3[0], "first").await;
+    (cluster, s3)
+}
+
+fn insist(cluster: &Cluster, line: &str) {
+    eventually(line, || (cluster.try_run(line).0 == 0).then_some(()));
+}
+
+fn backup(verb: &str, dir: &str, node: &Node) -> String {
+    format!("backup {verb} {dir} --node {} --backup-key backup.key", node.config_path().display())
+}
+
+fn back_up(cluster: &Cluster, dir: &str) {
+    insist(cluster, &backup("create", dir, &cluster.key_nodes()[0]));
+}
+
+fn restore(cluster: &Cluster, nodes: &[Node]) {
+    for node in nodes {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        cluster.run(&backup("restore --control", "old", node));
+        cluster.dev(&format!("start {} --no-wait", node.name));
+    }
+}
+
+fn start(cluster: &Cluster, nodes: &[Node]) {
+    nodes.iter().for_each(|node| _ = cluster.dev(&format!("start {} --no-wait", node.name)));
+}
+
+fn await_advice(cluster: &Cluster, advice: &str) {
+    eventually(advice, || cluster.try_run("status --json").1.contains(advice).then_some(()));
+}
+
+fn state_of(cluster: &Cluster, name: &str) -> Value {
+    let nodes = cluster.json("node list");
+    nodes.as_array().unwrap().iter().find(|node| node["name"] == name).unwrap()["state"].clone()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn orders_that_one_storage_node_alone_has_stored_hold_after_a_restore() {
+    let (cluster, s3) = with_an_object(3).await;
+    let storage = cluster.storage_nodes();
+    cluster.run("admin-token add leaver --dir .");
+    fs::copy(cluster.dir().join("admin-leaver.toml"), cluster.dir().join("kept.toml")).unwrap();
+    let access_key = cluster.json("access-key add acme")["access_key"].as_str().unwrap().to_owned();
+    back_up(&cluster, "old");
+    storage[..2].iter().for_each(|node| _ = cluster.dev(&format!("stop {}", node.name)));
+    cluster.run("key revoke acme --yes");
+    cluster.run(&format!("access-key revoke acme {access_key} --yes"));
+    cluster.run("admin-token remove leaver --dir .");
+    back_up(&cluster, "new");
+    cluster.dev(&format!("stop {} --kill", storage[2].name));
+    cluster.dev("down");
+
+    let voters = cluster.key_nodes();
+    restore(&cluster, &voters);
+    cluster.dev(&format!("stop {}", voters[0].name));
+    cluster.run(&backup("restore", "new", &voters[0]));
+    start(&cluster, &voters[..1]);
+    start(&cluster, &storage[..2]);
+    eventually("the two to be heard", || {
+        let said = cluster.try_run("status --json").1;
+        let awaits = |node: &Node| said.contains(&format!("keyfall node resume {}", node.name));
+        (storage.iter().map(awaits).eq([false, false, true])).then_some(())
+    });
+    assert_eq!(cluster.json("status")["storage_nodes_up"], 0);
+    let (code, said) = cluster.try_run("key rotate acme");
+    assert!(code == 3 && said.contains(&storage[2].name), "{code}: {said}");
+
+    cluster.dev("up");
+    assert_eq!(cluster.key_states("acme"), ["revoked", "active"]);
+    assert!(!cluster.run("access-key list acme").contains(&access_key));
+    assert_eq!(cluster.try_run("--config kept.toml tenant list").0, 1);
+    read(&s3[0], "first").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn groups_and_nodes_are_where_they_were_last_and_a_job_finds_every_object() {
+    let (cluster, s3) = with_an_object(4).await;
+    cluster.wait_until_settled();
+    insist(&cluster, "node evict storage-4 --yes");
+    eventually("the eviction", || (state_of(&cluster, "storage-4") == "evicted").then_some(()));
+    back_up(&cluster, "old");
+    cluster.dev("stop storage-4");
+    cluster.run("node resume storage-4");
+    cluster.dev("start storage-4 --no-wait");
+    cluster.dev("add --count 2");
+    eventually("the return", || (state_of(&cluster, "storage-4") == "member").then_some(()));
+    for name in ["storage-2", "storage-3"] {
+        insist(&cluster, &format!("node drain {name} --wait --yes"));
+        cluster.dev(&format!("stop {name}"));
+        eventually("the departure", || (state_of(&cluster, name) == "evicted").then_some(()));
+    }
+    let names: Vec<_> = (0..20).map(|index| format!("later-{index}")).collect();
+    for name in &names {
+        write(&s3[0], name).await;
+    }
+    // An order, which every node acknowledges with all that came before it.
+    cluster.run("access-key add acme");
+    cluster.dev("down");
+
+    restore(&cluster, &cluster.key_nodes());
+    let (gone, staying): (Vec<_>, Vec<_>) = (cluster.storage_nodes().into_iter())
+        .partition(|node| ["storage-2", "storage-3"].contains(&&*node.name));
+    start(&cluster, &staying);
+    insist(&cluster, "reprotect acme --no-wait --yes");
+    assert!(gone.iter().all(|node| state_of(&cluster, &node.name) == "evicted"));
+    assert!(staying.iter().all(|node| state_of(&cluster, &node.name) == "member"));
+    eventually("the job", || {
+        assert!(!cluster.run("status acme --json").contains("no-good-copy"));
+        (cluster.key_states("acme") == ["destroyed", "active"]).then_some(())
+    });
+    for name in &names {
+        read(&s3[0], name).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_with_no_stored_view_still_keep_a_number_from_a_second_key() {
+    let (cluster, s3) = with_an_object(3).await;
+    back_up(&cluster, "old");
+    cluster.run("reprotect acme --yes");
+    let second = cluster.json("key list acme")[1]["fingerprint"].clone();
+    cluster.dev("down");
+    for file in cluster.storage_nodes().iter().flat_map(|node| files_under(&node.data_dir)) {
+        if file.file_stem().is_some_and(|stem| stem == "last-view" || stem == "known-keys") {
+            fs::remove_file(file).unwrap();
+        }
+    }
+    restore(&cluster, &cluster.key_nodes());
+    cluster.dev("up");
+    await_advice(&cluster, "key-lost");
+    cluster.run("key rotate acme");
+    assert_eq!(cluster.key_states("acme"), ["revoked", "retired", "active"]);
+    assert_eq!(cluster.json("key list acme")[1]["fingerprint"], second);
+    write(&s3[0], "second").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_on_an_empty_directory_holds_clients_back_until_its_disk_is_given_up() {
+    let (cluster, s3) = with_an_object(3).await;
+    cluster.wait_until_settled();
+    back_up(&cluster, "old");
+    cluster.dev("down");
+    fs::remove_dir_all(&cluster.storage_nodes()[2].data_dir).unwrap();
+    restore(&cluster, &cluster.key_nodes());
+    cluster.dev("up");
+    await_advice(&cluster, "keyfall node resume storage-3");
+    let refusal = s3[0].get("data", "first", None).await.expect_err("a refusal").to_string();
+    assert!(refusal.contains("being restored"), "{refusal}");
+    cluster.run("node resume storage-3");
+    cluster.run("reprotect acme --yes");
+    read(&s3[0], "first").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_that_were_taken_for_lost_give_way_to_the_restored_control() {
+    let (cluster, s3) = with_an_object(3).await;
+    cluster.wait_until_settled();
+    back_up(&cluster, "old");
+    let (voters, storage) = (cluster.key_nodes(), cluster.storage_nodes());
+    cluster.dev("stop key-1 --kill");
+    // The other two go on, and so have a log that the new control lacks.
+    insist(&cluster, "access-key add acme");
+    voters[1..].iter().for_each(|node| cluster.signal(&node.name, Signal::STOP));
+    storage.iter().for_each(|node| _ = cluster.dev(&format!("stop {} --kill", node.name)));
+    restore(&cluster, &voters[..1]);
+    await_advice(&cluster, "node skip-recovery key-1");
+    cluster.run("node skip-recovery key-1 --yes");
+    start(&cluster, &storage);
+    cluster.dev("add --role key --count 2");
+    insist(&cluster, "key revoke acme --yes");
+    let revoked = cluster.json("key list acme");
+
+    voters[1..].iter().for_each(|node| cluster.signal(&node.name, Signal::CONT));
+    eventually("the old voters to join", || {
+        start(&cluster, &voters[1..]);
+        let nodes: Value = serde_json::from_str(&cluster.try_run("node list --json").1).ok()?;
+        let nodes = nodes.as_array().filter(|nodes| nodes.len() == 8)?;
+        nodes.iter().all(|node| node["settled"] == true).then_some(())
+    });
+    assert_eq!(cluster.json("key list acme"), revoked);
+    write(&s3[0], "second").await;
+    read(&s3[1], "first").await;
+}

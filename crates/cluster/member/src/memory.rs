@@ -1,0 +1,206 @@
+//! What a storage node's disk remembers of the cluster, for a control that was restored from a backup.
+//!
+//! The node stores its view before it acknowledges an order. A restored control reads that before it
+//! lets the node start, so no later view has replaced it by then.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use keyfall_disk::{Access, Disk, Format, FormatError, Queue, frame, unframe};
+use keyfall_net::{Net, requests};
+use keyfall_proto::keys::{CREDENTIAL_KEY, KnownKeys};
+use keyfall_proto::view::{AccessKey, ClusterView, Group, Node, changes};
+use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, NodeId, Revision, Start, TenantId};
+use serde::{Deserialize, Serialize};
+
+use crate::known_keys;
+
+/// Overwritten by turns, so that a torn write leaves the one before, and a full disk takes the next.
+const FILE_NAMES: [&str; 2] = ["last-view.0", "last-view.1"];
+const SPARE_BYTES: u64 = 8192;
+const PIECE_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Memory {
+    /// The last that the disk stored, if that is newer than what control has. It has no salts.
+    pub view: Option<ClusterView>,
+    pub keys: BTreeMap<TenantId, KnownKeys>,
+    pub traces: Traces,
+}
+
+impl Format for Memory {
+    const MAGIC: [u8; 4] = *b"KFME";
+    const VERSION: u16 = 4;
+}
+
+impl Memory {
+    pub fn of(view: ClusterView) -> Self {
+        let tenants = view.tenants.iter().map(|(id, tenant)| (*id, KnownKeys::of(tenant)));
+        let sealing = view.credential_key.map(KnownKeys::of_credential_key);
+        let keys = tenants.chain(sealing.map(|key| (CREDENTIAL_KEY.0, key))).collect();
+        Self { view: Some(view), keys, traces: Traces::new() }
+    }
+}
+
+pub type Traces = BTreeMap<TenantId, KeyTraces>;
+pub type FindTraces = Arc<dyn Fn() -> io::Result<Traces> + Send + Sync>;
+
+/// What the store's own files show of a tenant's keys. A disk of release 0.1.0 has nothing else.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct KeyTraces {
+    pub name: Option<String>,
+    /// The versions that segments are under.
+    pub used: BTreeMap<KeyVersion, Option<Fingerprint>>,
+    /// This version was active once. Lower ones are revoked, except those `spared`.
+    pub fenced_below: KeyVersion,
+    pub spared: BTreeSet<KeyVersion>,
+}
+
+impl KeyTraces {
+    pub fn highest(&self) -> KeyVersion {
+        self.used.keys().copied().fold(self.fenced_below, KeyVersion::max)
+    }
+
+    pub fn fences(&self, version: KeyVersion) -> bool {
+        version < self.fenced_below && !self.spared.contains(&version)
+    }
+}
+
+/// Replies with part of an encoded [`Memory`], and whether that is the last.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadMemory {
+    /// The newest view that control has.
+    pub known: Revision,
+    pub offset: u64,
+}
+
+requests! {
+    ReadMemory => Result<(Vec<u8>, bool), String>, "member.read-memory", Background, [Key], OPEN_TO_EVICTED;
+}
+
+pub(crate) fn serve_memory(net: &Net, disk: Arc<dyn Disk>, find_traces: FindTraces) {
+    net.handle(move |_, ReadMemory { known, offset }| {
+        let (folder, find_traces) = (disk.clone(), find_traces.clone());
+        disk.run(Queue::Reads, move || {
+            let memory = read(&*folder, known, &find_traces).map_err(|error| error.to_string())?;
+            let bytes = memory.encode();
+            let rest = bytes.get(offset as usize..).unwrap_or_default();
+            Ok((rest[..rest.len().min(PIECE_BYTES)].to_vec(), rest.len() <= PIECE_BYTES))
+        })
+    });
+}
+
+fn read(disk: &dyn Disk, known: Revision, find_traces: &FindTraces) -> io::Result<Memory> {
+    let mut memory = newest_slot(disk)?.map(|slot| Memory::of(slot.view)).unwrap_or_default();
+    memory.view.take_if(|view| view.revision <= known);
+    for (id, earlier) in known_keys::load(disk)? {
+        memory.keys.entry(id).and_modify(|keys| keys.merge(&earlier)).or_insert(earlier);
+    }
+    Ok(Memory { traces: find_traces()?, ..memory })
+}
+
+#[derive(Serialize, Deserialize)]
+struct Slot {
+    /// Counts the saves, and so names the file.
+    serial: u64,
+    view: ClusterView,
+}
+
+impl Format for Slot {
+    const MAGIC: [u8; 4] = *b"KFLV";
+    const VERSION: u16 = 4;
+}
+
+fn newest_slot(disk: &dyn Disk) -> io::Result<Option<Slot>> {
+    let mut slots = Vec::new();
+    for name in FILE_NAMES {
+        match unframe(&mut &disk.read_file(name)?.unwrap_or_default()[..]) {
+            Ok(slot) => slots.push(slot),
+            // Other nodes remember the same.
+            Err(FormatError::Damaged) => {}
+            Err(later) => return Err(later.into()),
+        }
+    }
+    Ok(slots.into_iter().max_by_key(|slot: &Slot| slot.serial))
+}
+
+pub(crate) struct ViewKeeper {
+    disk: Arc<dyn Disk>,
+    me: NodeId,
+    /// The serial of the last save, and its view.
+    saved: Option<(u64, Arc<ClusterView>)>,
+}
+
+impl ViewKeeper {
+    pub fn new(disk: Arc<dyn Disk>, me: NodeId) -> Self {
+        Self { disk, me, saved: None }
+    }
+
+    pub async fn store(&mut self, view: &Arc<ClusterView>) -> io::Result<()> {
+        let is_news = self.saved.as_ref().is_none_or(|(_, old)| is_news_to(self.me, old, view));
+        if view.format < FormatVersion::V4 || !is_news {
+            return Ok(());
+        }
+        let (disk, to_save) = (self.disk.clone(), view.clone());
+        let last = self.saved.as_ref().map(|(serial, _)| *serial);
+        match self.disk.run(Queue::Writes, move || save(&*disk, last, &to_save)).await {
+            Ok(serial) => self.saved = Some((serial, view.clone())),
+            // The view has outgrown the reserve. That must not cost the lease, and the store's own
+            // fences still tell of each revocation.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                tracing::warn!(%error, "cannot store the view");
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+/// Each group's own nodes store its moves, so the newest view on any disk has them all.
+fn is_news_to(me: NodeId, old: &ClusterView, new: &ClusterView) -> bool {
+    let place = |node: &Node| (node.membership, node.incarnation, node.start > Start(0));
+    let is_mine = |group: &Group| group.is_kept_on(me);
+    new.has_orders_since(old)
+        || new.cluster_keys != old.cluster_keys
+        || new.restoration != old.restoration
+        || changes(&old.nodes, &new.nodes)
+            .any(|(id, node)| old.nodes.get(id).map(place) != node.map(place))
+        || changes(&old.groups, &new.groups)
+            .any(|(id, group)| old.groups.get(id).into_iter().chain(group).any(is_mine))
+}
+
+/// Returns the serial of this save.
+fn save(disk: &dyn Disk, last: Option<u64>, view: &ClusterView) -> io::Result<u64> {
+    let is_first = last.is_none();
+    let serial = match last {
+        Some(last) => last + 1,
+        None => newest_slot(disk)?.map_or(0, |slot| slot.serial + 1),
+    };
+    // With a salt, a copy of the credential key would yield the secret.
+    let unsalted =
+        |(id, key): (&String, &AccessKey)| (id.clone(), AccessKey { salt: [0; 16], ..*key });
+    let access_keys = view.access_keys.iter().map(unsalted).collect();
+    let bytes = frame(&Slot { serial, view: ClusterView { access_keys, ..view.clone() } });
+    let open = |serial: u64| {
+        let name = FILE_NAMES[serial as usize % 2];
+        match disk.open(name, Access::Cached) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                disk.create(name, Access::Cached)
+            }
+            opened => opened,
+        }
+    };
+    let files = [open(serial)?, open(serial + 1)?];
+    files[0].write_at(&bytes, 0)?;
+    files[0].sync()?;
+    if is_first {
+        disk.sync_dir()?;
+    }
+    let roomy = bytes.len() as u64 * 5 / 4 + SPARE_BYTES;
+    for file in files {
+        let reserve = || if file.size()? < roomy { file.allocate(roomy) } else { Ok(()) };
+        _ = reserve().inspect_err(|error| tracing::warn!(%error, "no room for later views"));
+    }
+    Ok(serial)
+}

@@ -1,0 +1,82 @@
+//! Reading a storage node's memory for a restored control, as that node asks to start.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_disk::Format;
+use keyfall_member::{Memory, ReadMemory};
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::lease::Register;
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{NodeId, Revision};
+use tokio::time::timeout;
+
+use super::restore::pieces_of;
+use super::service::Service;
+use crate::state::{Command, MemoryPiece};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// The node asks again at once, so its call is held for a while.
+const HOLD_FOR: Duration = Duration::from_secs(3);
+
+impl Service {
+    /// Returns once the node may register, or has waited for a while.
+    pub async fn hear(self: &Arc<Self>, node: NodeId, request: &Register) -> ControlResult<()> {
+        let wanted = || self.replica.with(|state| state.wants_memory(node, request));
+        if request.kind != NodeKind::Storage {
+            return Ok(());
+        }
+        let may_go_on = self.replica.wait_until(|state| {
+            !state.is_gathering() || state.wants_memory(node, request).is_some()
+        });
+        if timeout(HOLD_FOR, may_go_on).await.is_err() {
+            return self.replica.with(|state| state.check_era(request));
+        }
+        if wanted().is_none() {
+            return Ok(());
+        }
+        // A large memory may take longer than the caller waits.
+        let (service, request) = (self.clone(), request.clone());
+        let (tell, heard) = tokio::sync::oneshot::channel();
+        self.spawn(async move { _ = tell.send(service.commit_memory(node, &request).await) });
+        let heard = heard.await.unwrap_or(Err(ControlError::NotLeader(None)));
+        if heard.is_err() {
+            tokio::time::sleep(HOLD_FOR / 10).await;
+        }
+        heard
+    }
+
+    /// One node at a time, so that only a few have to send a view.
+    async fn commit_memory(&self, node: NodeId, request: &Register) -> ControlResult<()> {
+        let _turn = self.recalling.lock().await;
+        let state = self.read().await?;
+        let Some(known) = state.wants_memory(node, request) else { return Ok(()) };
+        // It may have joined, or moved, since the backup.
+        self.net.set_address(node, &request.address);
+        let memory = self.read_memory(node, known).await.map_err(|why| {
+            let address = &request.address;
+            ControlError::Unavailable(format!(
+                "it cannot read this node's disk at {address}: {why}"
+            ))
+        })?;
+        let bytes = self.replica.compute(move || state.news_in(memory).encode()).await;
+        for piece in pieces_of(&bytes) {
+            let (nonce, disk) = (request.nonce, request.disk);
+            self.commit(Command::Recall(MemoryPiece { node, nonce, disk, piece })).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_memory(&self, node: NodeId, known: Revision) -> Result<Memory, String> {
+        let mut bytes = Vec::new();
+        loop {
+            let read = ReadMemory { known, offset: bytes.len() as u64 };
+            let reply = self.net.call(node, read, READ_TIMEOUT).await;
+            let (piece, is_last) = reply.map_err(|error| error.to_string())??;
+            bytes.extend(piece);
+            if is_last {
+                return Memory::decode(&bytes).map_err(|error| error.to_string());
+            }
+        }
+    }
+}

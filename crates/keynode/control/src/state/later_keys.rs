@@ -1,0 +1,217 @@
+//! What a restored control takes from the disks about keys. Nothing is ever taken back, so disks
+//! may answer in any order, and at any time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keyfall_member::{KeyTraces, Memory, Traces};
+use keyfall_proto::keys::{CREDENTIAL_KEY, KnownKeys, UNUSED_KEY};
+use keyfall_proto::operator::Order;
+use keyfall_proto::view::{Deletion, LiveKey, Tenant};
+use keyfall_types::{Fingerprint, KeyVersion, TenantId};
+
+use super::{About, CLUSTER_ACTOR, FreshKey, State};
+
+/// Beyond this many, only the versions that a segment is under are recalled from traces.
+const MAX_TRACED_VERSIONS: u32 = 4096;
+
+fn by_cluster() -> Order {
+    Order { actor: CLUSTER_ACTOR.into(), id: 0, key: None }
+}
+
+fn is_emptied(known: &KnownKeys) -> bool {
+    !known.live.contains_key(&known.active)
+}
+
+fn has_unknown_key(tenant: &Tenant) -> bool {
+    tenant.live_keys.values().any(|key| key.fingerprint == Fingerprint::UNKNOWN)
+}
+
+impl State {
+    /// Leaves out what the state has, since most disks remember the same.
+    pub fn news_in(&self, mut memory: Memory) -> Memory {
+        let adds_to = |known: &KnownKeys, tenant: &Tenant| {
+            let mut merged = KnownKeys::of(tenant);
+            merged.merge(known);
+            merged != KnownKeys::of(tenant) || has_unknown_key(tenant)
+        };
+        let tenant = |id: &TenantId| self.view.tenants.get(id);
+        memory.keys.retain(|id, known| tenant(id).is_none_or(|it| adds_to(known, it)));
+        // One with copies stays, to show that the disk has any.
+        let used = memory.traces.iter().find(|(_, it)| !it.used.is_empty()).map(|(id, _)| *id);
+        memory.traces.retain(|id, traces| {
+            Some(*id) == used
+                || tenant(id).is_none_or(|it| adds_to(&self.traced_keys(*id, traces), it))
+        });
+        memory
+    }
+
+    pub(super) fn recall_keys(&mut self, mut keys: BTreeMap<TenantId, KnownKeys>, source: &str) {
+        keys.remove(&UNUSED_KEY.0);
+        let sealing = keys.remove(&CREDENTIAL_KEY.0);
+        if let Some(key) = sealing.and_then(|known| known.live.into_values().next()) {
+            // The disks are sealed under it, so no other may take its place.
+            self.view.credential_key.get_or_insert(key.fingerprint);
+        }
+        // A deleted tenant leaves its name to a later one.
+        let (deleted, others): (Vec<_>, Vec<_>) = keys.iter().partition(|(_, it)| is_emptied(it));
+        for (id, known) in deleted.into_iter().chain(others) {
+            self.recall_tenant(*id, known, source);
+        }
+    }
+
+    pub(super) fn recall_traces(&mut self, traces: Traces, source: &str) {
+        for (id, traces) in traces {
+            let is_open = match self.view.tenants.get(&id) {
+                Some(tenant) => !tenant.is_emptied(),
+                None => !traces.used.is_empty(),
+            };
+            if is_open {
+                self.recall_tenant(id, &self.traced_keys(id, &traces), source);
+            }
+        }
+    }
+
+    /// The tenant's keys with what `traces` adds. They do not tell a destroyed version from a revoked one.
+    fn traced_keys(&self, id: TenantId, traces: &KeyTraces) -> KnownKeys {
+        let mut known = self.view.tenants.get(&id).map_or_else(
+            || {
+                let name = traces.name.clone().unwrap_or_else(|| format!("tenant-{id}"));
+                KnownKeys { name, active: KeyVersion(0), live: BTreeMap::new() }
+            },
+            |tenant| KnownKeys::of(tenant),
+        );
+        let highest = traces.highest();
+        let latest = (highest.0.saturating_sub(MAX_TRACED_VERSIONS)..=highest.0).map(KeyVersion);
+        let unknown = LiveKey { fingerprint: Fingerprint::UNKNOWN, revoked: false };
+        let later = latest.chain(traces.used.keys().copied()).filter(|it| *it > known.active);
+        known.live.extend(later.map(|version| (version, unknown)));
+        known.active = known.active.max(highest);
+        for (version, key) in &mut known.live {
+            key.revoked |= traces.fences(*version);
+            if key.fingerprint == Fingerprint::UNKNOWN {
+                key.fingerprint =
+                    traces.used.get(version).copied().flatten().unwrap_or(key.fingerprint);
+            }
+        }
+        known
+    }
+
+    fn recall_tenant(&mut self, id: TenantId, known: &KnownKeys, source: &str) {
+        let Some(before) = self.view.tenants.get(&id).cloned() else {
+            self.insert_recalled_tenant(id, known, source);
+            return self.recall_tenant(id, known, source);
+        };
+        for (version, key) in &known.live {
+            self.identify_key(id, *version, key.fingerprint, source);
+        }
+        if before.is_emptied() {
+            return;
+        }
+        self.learn_tenants_keys(id, known, source);
+        let revoked = self.view.tenants[&id].revoked_versions();
+        let revoked: Vec<_> =
+            revoked.filter(|it| !before.is_fenced(*it)).map(|it| (id, it)).collect();
+        if is_emptied(known) {
+            self.audit(CLUSTER_ACTOR, "delete-tenant", About::Tenant(id), source);
+            for (access_key, _) in self.tenants[&id].access_keys.clone() {
+                _ = self.revoke_access_key(&by_cluster(), id, &access_key);
+            }
+            self.give_up_keys(&by_cluster(), id);
+            let tenant = self.tenant_mut(id);
+            tenant.active = tenant.active.max(known.active);
+        }
+        if !revoked.is_empty() {
+            // Only a view knows under which number the catalog has noted the versions deleted since.
+            self.tenant_mut(id).exposure = None;
+            self.recall_mut().undecided.extend(revoked);
+        }
+        self.advance_jobs([id]);
+    }
+
+    /// With its first version that still has a key.
+    fn insert_recalled_tenant(&mut self, id: TenantId, known: &KnownKeys, source: &str) {
+        let holder = self.tenant_names.get(&known.name).copied();
+        let name = match holder.map(|id| (id, self.view.tenants[&id].clone())) {
+            Some((holder, tenant)) if tenant.is_emptied() => {
+                self.tenant_names.insert(tenant.name_once_taken(holder), holder);
+                known.name.clone()
+            }
+            Some(_) => format!("{}-{id}", known.name),
+            None => known.name.clone(),
+        };
+        self.insert_tenant(id, name);
+        let last = (KeyVersion(known.active.0.saturating_sub(1)), Fingerprint::UNKNOWN);
+        let (version, fingerprint) =
+            known.live.first_key_value().map_or(last, |(version, key)| (*version, key.fingerprint));
+        self.add_version(&by_cluster(), id, FreshKey { version, fingerprint });
+        if known.live.is_empty() {
+            // Its entry stays for good, so that an old disk still learns of the deletion.
+            let (act, now) = (self.act(&by_cluster()), self.now);
+            let record = &mut self.record_mut(id).versions[&version];
+            (record.revoked, record.destroyed_at) = (Some(act), Some(now));
+            let tenant = self.tenant_mut(id);
+            (tenant.active, tenant.deletion) = (known.active, Some(Deletion::Emptied));
+            tenant.live_keys.clear();
+        } else {
+            let detail = format!("fingerprint {fingerprint}, {source}");
+            self.audit(CLUSTER_ACTOR, "recall-key", About::Key(id, version), detail);
+        }
+    }
+
+    /// Gives a version that was known only by its number a fingerprint.
+    fn identify_key(
+        &mut self,
+        id: TenantId,
+        version: KeyVersion,
+        found: Fingerprint,
+        source: &str,
+    ) {
+        let key = self.view.tenants.get(&id).and_then(|tenant| tenant.live_keys.get(&version));
+        if found != Fingerprint::UNKNOWN
+            && key.is_some_and(|it| it.fingerprint == Fingerprint::UNKNOWN)
+        {
+            let revision = self.next_revision();
+            self.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.fingerprint = found);
+            let record = &mut self.record_mut(id).versions[&version];
+            (record.fingerprint, record.created_revision) = (found, revision);
+            let detail = format!("fingerprint {found}, {source}");
+            self.audit(CLUSTER_ACTOR, "recall-key", About::Key(id, version), detail);
+        }
+    }
+
+    /// Takes the fingerprints of the key files that voters have for such versions, unless they differ.
+    pub(super) fn identify_restored_keys(&mut self) {
+        let mut found = BTreeMap::<_, BTreeSet<_>>::new();
+        let gaps = self.view.key_voters().filter_map(|id| self.nodes[&id].keys.gaps.as_ref());
+        for (tenant, version, fingerprint) in gaps.flat_map(|gaps| &gaps.unidentified) {
+            found.entry((*tenant, *version)).or_default().insert(*fingerprint);
+        }
+        for ((tenant, version), fingerprints) in found {
+            if let [only] = Vec::from_iter(fingerprints)[..] {
+                self.identify_key(tenant, version, only, "from a restored key file");
+            }
+        }
+    }
+
+    /// Any of them may have been cancelled since the backup, and none can be undone.
+    pub(super) fn suspend_destructions(&mut self) {
+        for (id, tenant) in self.view.tenants.clone().into_iter().filter(|(_, it)| !it.is_emptied())
+        {
+            for version in tenant.revoked_versions() {
+                self.recall_mut().undecided.insert((id, version));
+                let record = self.record_mut(id);
+                (record.versions[&version].destroy, record.reprotected) = (None, false);
+            }
+        }
+    }
+
+    /// The tenants with a revoked version about which no operator has decided since the restore.
+    pub fn undecided_destructions(&self) -> BTreeSet<TenantId> {
+        let undecided = self.recall.iter().flat_map(|recall| &recall.undecided);
+        let is_open = |(id, version): &&(TenantId, KeyVersion)| {
+            let record = &self.tenants[id].versions[version];
+            record.destroy.is_none() && record.destroyed_at.is_none()
+        };
+        undecided.filter(is_open).map(|(id, _)| *id).collect()
+    }
+}

@@ -1,0 +1,157 @@
+//! What a restored control takes from a view that is newer than its backup.
+//!
+//! A storage node's word can withdraw a credential, but never grants one.
+
+use keyfall_proto::operator::Order;
+use keyfall_proto::settings::Founder;
+use keyfall_proto::view::{ClusterView, Membership, Node, NodeKind};
+use keyfall_types::{DiskCounter, JobId, NodeId, Start, TenantId};
+
+use super::{About, CLUSTER_ACTOR, Reason, State};
+
+impl State {
+    pub(super) fn take_later_view(&mut self, later: &ClusterView, source: &str) {
+        self.withdraw_credentials(later, source);
+        later.tenants.keys().for_each(|id| self.take_exposure(*id, later));
+        let version = &mut self.recall_mut().credential_version;
+        *version = later.credential_version().max(*version);
+        // Once nodes have started, they have acted on control's own groups and settings.
+        if self.is_gathering() {
+            self.view.settings = later.settings.clone();
+            for (id, theirs) in &later.tenants {
+                if self.view.tenants.contains_key(id) {
+                    let mine = self.tenant_mut(*id);
+                    (mine.steering, mine.quota) = (theirs.steering, theirs.quota);
+                    mine.is_at_quota = theirs.is_at_quota;
+                }
+            }
+            self.take_nodes_and_groups(later);
+        }
+    }
+
+    fn withdraw_credentials(&mut self, later: &ClusterView, source: &str) {
+        let order = Order { actor: CLUSTER_ACTOR.into(), id: 0, key: None };
+        let (waits, recall) = (self.awaits_disks(), self.recall_mut().clone());
+        let mut valid = later.restoration.lost_access_keys.clone();
+        valid.extend(later.access_keys.iter().map(|(id, key)| (id.clone(), key.tenant)));
+        for (id, key) in self.view.access_keys.clone() {
+            if valid.remove(&id).is_none() && (waits || recall.access_keys.contains(&id)) {
+                _ = self.revoke_access_key(&order, key.tenant, &id);
+            }
+        }
+        let lost = &mut self.view.restoration.lost_access_keys;
+        // One that is missing here after the wait has been revoked since.
+        *lost = if waits { valid } else { lost.clone().intersection(valid) };
+        for (name, theirs) in &later.admins {
+            let mine = self.view.admins.get(name);
+            let is_withdrawn = match mine {
+                Some(mine) => mine.is_some() && mine != theirs,
+                None => theirs.is_none(),
+            };
+            if is_withdrawn && (waits || recall.admins.get(name).is_none_or(|it| Some(it) == mine))
+            {
+                self.view.admins.insert(name.clone(), None);
+                let detail = format!("{name}, {source}");
+                self.audit(CLUSTER_ACTOR, "remove-admin-token", About::Cluster, detail);
+            }
+        }
+    }
+
+    /// The catalog has noted deleted versions under the job's number, so a job that runs again keeps it.
+    fn take_exposure(&mut self, id: TenantId, later: &ClusterView) {
+        let (Some(mine), theirs) = (self.view.tenants.get(&id), &later.tenants[&id]) else {
+            return;
+        };
+        let is_newest = mine.exposure.as_ref().map(|it| it.job)
+            <= theirs.exposure.as_ref().map(|it| it.job)
+            && mine.revoked_versions().all(|version| theirs.is_fenced(version));
+        if !is_newest {
+            return;
+        }
+        let mine = self.tenant_mut(id);
+        mine.exposure = theirs.exposure.clone();
+        let Some(number) = theirs.exposure.as_ref().map(|it| it.job) else { return };
+        if let Some(job) = &mut mine.job {
+            (job.id, job.deadline) = (number, theirs.job.unwrap_or(*job).deadline);
+            self.jobs[&id].id = number;
+        }
+        self.last_job = JobId(self.last_job).max(number).0;
+    }
+
+    fn take_nodes_and_groups(&mut self, later: &ClusterView) {
+        for (&id, node) in &later.nodes {
+            if !self.nodes.contains_key(&id) {
+                self.add_later_node(id, node);
+            }
+        }
+        if later.groups.len() > self.view.groups.len() {
+            self.cohorts.push(self.next_group());
+        }
+        self.view.groups = later.groups.clone();
+        for (&id, node) in &later.nodes {
+            match node.kind {
+                NodeKind::Storage => self.take_storage_node(id, later),
+                _ if later.is_evicted(id) => self.take_former_key_node(id),
+                _ => {}
+            }
+        }
+        self.void_surveys();
+    }
+
+    /// It may hold keys or copies, so proofs wait for it and certificates name it.
+    fn add_later_node(&mut self, id: NodeId, theirs: &Node) {
+        let voters = self.view.key_voters().map(|id| self.view.nodes[&id].incarnation);
+        let (of_voters, revision) = (voters.max().unwrap_or_default(), self.next_revision());
+        let Node { name, kind, address, zone, .. } = theirs.clone();
+        self.add_node(Founder { id, name, kind, address, zone });
+        let (mine, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
+        record.closed = true;
+        match kind {
+            // Like the backup's own voters, it has lost its disk and its replica.
+            NodeKind::KeyVoter => {
+                (mine.incarnation, record.disk_replaced) = (of_voters, Some(revision))
+            }
+            NodeKind::KeyLearner => {
+                (mine.incarnation, mine.start) = (theirs.incarnation, theirs.start.min(Start(1)))
+            }
+            NodeKind::Storage => {}
+        }
+    }
+
+    /// One that has started since the restore is there by the operator's will.
+    fn take_former_key_node(&mut self, id: NodeId) {
+        let has_started = |id: NodeId| self.view.nodes[&id].start > self.least_start;
+        if !self.view.is_evicted(id) && !has_started(id) && self.view.key_voters().any(has_started)
+        {
+            self.evict(CLUSTER_ACTOR, id);
+        }
+    }
+
+    fn take_storage_node(&mut self, id: NodeId, later: &ClusterView) {
+        let (revision, theirs) = (self.next_revision(), &later.nodes[&id]);
+        let (mine, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
+        if mine.incarnation != theirs.incarnation {
+            record.former_disks.take_up(mine.incarnation, theirs.incarnation);
+            (record.counter, record.disk_replaced) = (DiskCounter(0), Some(revision));
+        }
+        (mine.incarnation, mine.zone) = (theirs.incarnation, theirs.zone.clone());
+        // Only whether it has ever started still counts.
+        mine.start = mine.start.max(theirs.start.min(Start(1)));
+        let (before, barred) = (mine.membership, later.condition(id).barred);
+        if before == theirs.membership && barred == self.view.condition(id).barred {
+            return;
+        }
+        if before != Membership::Member {
+            self.nodes[&id].unerased_since = None;
+            _ = self.resume(CLUSTER_ACTOR, id);
+        }
+        // The view does not say who sent a node away, nor tell a drain from a silence.
+        if theirs.membership == Membership::Evicted {
+            self.nodes[&id].stays_out = true;
+            self.evict(CLUSTER_ACTOR, id);
+        } else if barred {
+            self.nodes[&id].stays_out = true;
+            self.begin_departure(CLUSTER_ACTOR, id, Reason::Evict);
+        }
+    }
+}

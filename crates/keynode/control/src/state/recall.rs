@@ -1,0 +1,298 @@
+//! What a restored control does before it takes its state for the present (rule 14).
+//!
+//! Every backup is a little old. Any one storage node may be the only one that stored a later order, so
+//! control reads what each remembers, and the newest wins.
+//!
+//! | Until | Control |
+//! |---|---|
+//! | Every member has answered | Lets no storage node start, and takes nodes and groups from the newest view |
+//! | Each has done so from its own disk | Takes no order, moves nothing, and has gateways refuse clients |
+//! | For good | Takes revocations from any disk that turns up |
+//!
+//! An operator may give a node's disk up, which stands in for its answer.
+
+use imbl::{OrdMap, OrdSet};
+use keyfall_disk::Format;
+use keyfall_member::Memory;
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::lease::{DiskMark, Register};
+use keyfall_proto::operator::{Administer, Administration, Blocker, NodeChange, quoted};
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId};
+use serde::{Deserialize, Serialize};
+
+use super::{About, BackupPiece, CLUSTER_ACTOR, Command, Reason, State};
+
+/// That of an empty directory.
+const NO_DISK: Incarnation = Incarnation(0);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recall {
+    /// Tells this control from every other of the cluster.
+    id: u64,
+    is_gathering: bool,
+    /// Of the backup, or of the newest view that a disk has had.
+    pub(super) newest: Revision,
+    /// The nonce of the start that each node last answered in, and the disk that it had.
+    answers: OrdMap<NodeId, (u64, Incarnation)>,
+    given_up: OrdSet<NodeId>,
+    /// The nodes that have not answered from this disk, or a later one.
+    awaited: OrdMap<NodeId, Incarnation>,
+    /// The revoked versions whose destruction may have been ordered, and may have been cancelled.
+    pub(super) undecided: OrdSet<(TenantId, KeyVersion)>,
+    /// The credential key had been replaced up to this version.
+    pub(super) credential_version: KeyVersion,
+    /// As of the end of the wait. No earlier view can have withdrawn later ones.
+    pub(super) access_keys: OrdSet<String>,
+    pub(super) admins: OrdMap<String, Option<String>>,
+}
+
+/// Part of an encoded [`Memory`], from the process that registers with this nonce and this disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemoryPiece {
+    pub node: NodeId,
+    pub nonce: u64,
+    pub disk: Option<DiskMark>,
+    pub piece: BackupPiece,
+}
+
+/// Which control of a cluster a state belongs to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Era {
+    id: u64,
+    least_start: Start,
+}
+
+impl Era {
+    pub fn is_before(self, other: Self) -> bool {
+        self.id != other.id && self.least_start < other.least_start
+    }
+}
+
+impl State {
+    /// `None` until the cluster is founded.
+    pub fn era(&self) -> Option<Era> {
+        let id = self.recall.as_ref().map_or(self.least_start.0, |recall| recall.id);
+        self.cluster.map(|_| Era { id, least_start: self.least_start })
+    }
+
+    pub fn awaits_disks(&self) -> bool {
+        self.view.restoration.awaits_disks
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        self.recall.as_ref().is_some_and(|recall| recall.is_gathering)
+    }
+
+    /// `backup` is the revision that was restored.
+    pub(super) fn begin_recall(&mut self, backup: Revision) {
+        let earlier = self.recall.take().unwrap_or_default();
+        self.recall = Some(Recall {
+            id: self.least_start.0,
+            is_gathering: true,
+            // A backup that was made while control gathered is no newer than what it had by then.
+            newest: if earlier.is_gathering { earlier.newest } else { backup },
+            undecided: earlier.undecided,
+            credential_version: earlier.credential_version,
+            ..Recall::default()
+        });
+        self.view.restoration.awaits_disks = true;
+        self.suspend_destructions();
+        self.count_answers();
+    }
+
+    pub(super) fn recall_mut(&mut self) -> &mut Recall {
+        self.recall.as_mut().expect("control was restored")
+    }
+
+    /// Whether control must read this disk before the node starts, and if so the newest view that it has.
+    pub fn wants_memory(&self, node: NodeId, request: &Register) -> Option<Revision> {
+        let recall = self.recall.as_ref().filter(|_| request.kind == NodeKind::Storage)?;
+        let has_answered = recall.answers.get(&node).is_some_and(|it| it.0 == request.nonce);
+        let is_wanted = match request.disk {
+            // The next view may show that it is a member again.
+            _ if recall.is_gathering => self.is_believed(node),
+            Some(mark) => mark.era != self.least_start,
+            None => recall.awaited.contains_key(&node),
+        };
+        (is_wanted && !has_answered).then_some(recall.newest)
+    }
+
+    /// A node that an operator sent away has no say, unless no other is left to ask.
+    fn is_believed(&self, node: NodeId) -> bool {
+        let is_last_resort = |recall: &Recall| recall.is_gathering && recall.awaited.is_empty();
+        !(self.view.is_denied_keys(node) && self.nodes[&node].stays_out)
+            || self.recall.as_ref().is_some_and(is_last_resort)
+    }
+
+    /// No storage node starts under a view that may be outdated, and no node under an earlier control.
+    pub fn check_era(&self, request: &Register) -> ControlResult<()> {
+        if request.kind == NodeKind::Storage && self.is_gathering() {
+            let why = "it was restored, and waits for other storage nodes; see `keyfall status`";
+            return Err(ControlError::Unavailable(why.into()));
+        }
+        match request.disk {
+            Some(mark) if mark.era > self.least_start => Err(ControlError::NotLeader(None)),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn recall_from(&mut self, part: MemoryPiece) -> ControlResult<()> {
+        let MemoryPiece { node, nonce, disk, piece } = part;
+        let Some(bytes) = self.assemble(piece).filter(|_| self.recall.is_some()) else {
+            return Ok(());
+        };
+        // Another leader's pieces came in between, so the node is asked again.
+        let memory = Memory::decode(&bytes).map_err(|_| ControlError::NotLeader(None))?;
+        let has_copies = memory.traces.values().any(|traces| !traces.used.is_empty());
+        if self.is_believed(node) {
+            self.take_memory(node, memory);
+        }
+        let incarnation = disk.map_or(NO_DISK, |mark| mark.incarnation);
+        let recall = self.recall_mut();
+        let is_first = recall.answers.insert(node, (nonce, incarnation)).is_none();
+        if recall.awaited.get(&node).is_some_and(|awaited| *awaited <= incarnation) {
+            recall.awaited.remove(&node);
+        }
+        if is_first && has_copies && self.view.is_evicted(node) {
+            // It may have been a member since, so its copies need a new survey before it erases them.
+            let record = &mut self.nodes[&node];
+            (record.unerased_since, record.former_groups) = (None, None);
+            let reason = if record.stays_out { Reason::Evict } else { Reason::Silent };
+            self.begin_departure(CLUSTER_ACTOR, node, reason);
+        }
+        self.count_answers();
+        Ok(())
+    }
+
+    fn take_memory(&mut self, node: NodeId, Memory { view, keys, traces }: Memory) {
+        let (newest, is_gathering) = (self.recall_mut().newest, self.is_gathering());
+        let is_our_own = |revision: Revision| !is_gathering && revision.0 > self.least_start.0;
+        let view = view.filter(|view| view.revision > newest && !is_our_own(view.revision));
+        let nodes = view.iter().map(|view| &view.nodes).chain([&self.view.nodes]);
+        let name = nodes.filter_map(|nodes| nodes.get(&node)).map(|node| node.name.clone()).next();
+        let source = format!("as {} remembers", name.unwrap_or_else(|| format!("node {node}")));
+        self.recall_keys(keys, &source);
+        if let Some(view) = view {
+            self.recall_mut().newest = view.revision;
+            self.take_later_view(&view, &source);
+        }
+        self.recall_traces(traces, &source);
+    }
+
+    /// Ends each wait that has no more reason.
+    fn count_answers(&mut self) {
+        let Some(mut recall) = self.recall.clone() else { return };
+        let is_excused =
+            |id: &NodeId| recall.given_up.contains(id) || self.view.condition(*id).barred;
+        if recall.is_gathering {
+            let members = self.storage_members().filter(|(id, _)| !is_excused(id));
+            let disks = members.map(|(id, node)| {
+                (id, if node.start == Start(0) { NO_DISK } else { node.incarnation })
+            });
+            let answer = |id: &NodeId| recall.answers.get(id).map(|(_, disk)| *disk);
+            recall.awaited = disks.filter(|(id, disk)| answer(id) < Some(*disk)).collect();
+            let all_answered = recall.awaited.keys().all(|id| answer(id).is_some());
+            // Empty directories alone may well be disks that are not mounted.
+            let is_enough = recall.answers.values().any(|(_, disk)| *disk != NO_DISK)
+                || recall.awaited.is_empty() && !recall.answers.is_empty();
+            recall.is_gathering = !(all_answered && is_enough);
+            if !recall.is_gathering {
+                self.jump_past(recall.newest);
+            }
+        } else {
+            recall.awaited = recall.awaited.into_iter().filter(|(id, _)| !is_excused(id)).collect();
+        }
+        if self.awaits_disks() && !recall.is_gathering && recall.awaited.is_empty() {
+            recall.access_keys = self.view.access_keys.keys().cloned().collect();
+            recall.admins = self.view.admins.clone();
+            self.view.restoration.awaits_disks = false;
+        }
+        self.recall = Some(recall);
+    }
+
+    /// Refuses what has to wait, and notes what an order settles. True if nothing is left to do.
+    pub(super) fn screen_after_restore(&mut self, command: &Command) -> ControlResult<bool> {
+        if self.recall.is_none() {
+            return Ok(false);
+        }
+        let is_key_node =
+            |id| self.view.nodes.get(id).is_some_and(|node| node.kind != NodeKind::Storage);
+        match command {
+            Command::ChangeNode { order, node, change: NodeChange::Resume } => {
+                self.give_up_on(&order.actor, &[*node]);
+            }
+            Command::ChangeNode { node, .. } if is_key_node(node) => {}
+            Command::Administer(Administer {
+                change: Administration::AdoptAdmin { .. }, ..
+            }) => {}
+            Command::Administer(Administer {
+                order,
+                change: Administration::GiveUpDisks { nodes, .. },
+            }) if !self.is_gathering() => {
+                self.give_up_on(&order.actor, &Vec::from_iter(nodes.iter().copied()));
+            }
+            Command::Plan(_) if self.awaits_disks() => return Ok(true),
+            _ if self.awaits_disks() && command.order().is_some() => {
+                return Err(ControlError::Blocked(self.awaited_disks()));
+            }
+            Command::Destroy { tenant, versions, .. } => {
+                let is_meant = |(id, version): &(TenantId, KeyVersion)| {
+                    id == tenant && (versions.is_empty() || versions.contains(version))
+                };
+                let undecided = &mut self.recall_mut().undecided;
+                *undecided = undecided.iter().copied().filter(|key| !is_meant(key)).collect();
+            }
+            Command::RevokeAccessKey { order, tenant, access_key }
+                if self.view.restoration.lost_access_keys.get(access_key) == Some(tenant) =>
+            {
+                self.view.restoration.lost_access_keys.remove(access_key);
+                self.audit(&order.actor, "revoke-access-key", About::Tenant(*tenant), access_key);
+                return Ok(true);
+            }
+            _ => {}
+        }
+        Ok(false)
+    }
+
+    fn give_up_on(&mut self, actor: &str, nodes: &[NodeId]) {
+        for node in nodes {
+            let recall = self.recall_mut();
+            if recall.awaited.contains_key(node) {
+                recall.given_up.insert(*node);
+                self.audit(
+                    actor,
+                    "give-up-memory",
+                    About::Cluster,
+                    self.view.nodes[node].name.clone(),
+                );
+            }
+        }
+        self.count_answers();
+    }
+
+    /// Whom control waits for, and the way on. Never empty while it waits.
+    pub fn awaited_disks(&self) -> Vec<Blocker> {
+        let Some(recall) = self.recall.as_ref().filter(|_| self.awaits_disks()) else {
+            return Vec::new();
+        };
+        let why = "Control was restored from a backup. It serves no client and takes no order until it \
+                   has read what each storage node remembers of later orders.";
+        let blocker = |id: &NodeId| {
+            let name = &self.view.nodes[id].name;
+            let (kind, step) = match recall.answers.contains_key(id) {
+                true => ("other-disk", "This one runs on another disk. Start it on its own."),
+                false => ("node-down", "Start this one."),
+            };
+            let advice = format!(
+                "{why} {step} If its disk is lost for good, run `keyfall node resume {}` to go on without it.",
+                quoted(name)
+            );
+            Blocker::new(kind, advice).on(name)
+        };
+        match recall.awaited.is_empty() {
+            true => vec![Blocker::new("node-down", format!("{why} Start any storage node."))],
+            false => recall.awaited.keys().map(blocker).collect(),
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! What a restored control takes from the storage nodes' disks, and what it does until then (rule 14).
+
+use keyfall_control::state::{Command, DeletionStep, Gap, State};
+use keyfall_member::{KeyTraces, Memory};
+use keyfall_proto::control::{ControlError, KeyGaps, KeyReport};
+use keyfall_proto::lease::{DiskMark, Register, TokenUse};
+use keyfall_proto::operator::{Administer, Administration, Destruction, NodeChange};
+use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
+use keyfall_proto::view::{Membership, NodeKind};
+use keyfall_types::*;
+
+use crate::world::*;
+
+fn memory(world: &World) -> Memory {
+    Memory::of(world.state.view.clone())
+}
+
+/// Every storage node remembers the last view.
+fn restore_and_start(world: &mut World, backup: &State) {
+    let (last, nodes) = (memory(world), world.live_storage());
+    world.lose_control(backup);
+    nodes.iter().for_each(|id| world.answer(*id, last.clone()));
+    nodes.iter().for_each(|id| _ = world.start(*id));
+}
+
+fn problems(world: &World) -> Vec<(String, String)> {
+    let problems = world.reporter().cluster_status().problems.into_iter();
+    problems.map(|problem| (problem.kind, problem.node.unwrap_or_default())).collect()
+}
+
+fn has_problem(world: &World, kind: &str, node: &str) -> bool {
+    problems(world).contains(&(kind.into(), node.into()))
+}
+
+#[test]
+fn rule_14_no_node_starts_until_the_one_that_alone_knows_of_a_revocation_is_heard() {
+    let mut world = World::new(3);
+    let (backup, before) = (world.state.clone(), memory(&world));
+    world.revoke();
+    let after = memory(&world);
+    world.lose_control(&backup);
+    [11, 12].into_iter().for_each(|id| world.answer(id, before.clone()));
+    let start = world.apply(Command::Register(NodeId(11), world.registration(11)));
+    assert!(matches!(start, Err(ControlError::Unavailable(_))), "{start:?}");
+    let Err(ControlError::Blocked(blockers)) = world.destroy(Destruction::Now) else { panic!() };
+    assert!(blockers[0].advice.contains("keyfall node resume node-13"), "{blockers:?}");
+    assert!(has_problem(&world, "node-down", "node-13"));
+    world.answer(13, after);
+    assert_eq!(world.key_states(), [Revoked, Active]);
+    assert!(!world.state.awaits_disks());
+    world.start(11);
+}
+
+#[test]
+fn a_disk_that_was_given_up_still_brings_its_revocations_but_withdraws_no_later_credential() {
+    let mut world = World::new(3);
+    let (backup, before) = (world.state.clone(), memory(&world));
+    world.revoke();
+    let revoke =
+        Command::RevokeAccessKey { order: order(), tenant: TENANT, access_key: "KEY".into() };
+    world.apply(revoke).unwrap();
+    let after = memory(&world);
+    world.lose_control(&backup);
+    [11, 12].into_iter().for_each(|id| world.answer(id, before.clone()));
+    world.change_node(13, NodeChange::Resume).unwrap();
+    world.add_access_key(TENANT, "NEW").unwrap();
+    world.answer(13, after);
+    assert_eq!(world.key_states(), [Revoked, Active]);
+    assert_eq!(Vec::from_iter(world.state.view.access_keys.keys()), ["NEW"]);
+}
+
+#[test]
+fn empty_directories_hold_clients_and_orders_back_until_their_disks_return_or_are_given_up() {
+    type WayOn = fn(&mut World, DiskMark);
+    let ways: [WayOn; 3] = [
+        |world, own| {
+            world.disks.insert(11, own);
+            world.answer(11, Memory::default());
+        },
+        |world, _| _ = world.change_node(11, NodeChange::Resume).unwrap(),
+        |world, _| {
+            let (nodes, detail) = ([NodeId(11)].into(), String::new());
+            let change = Administration::GiveUpDisks { nodes, detail };
+            world.apply(Command::Administer(Administer { order: order(), change })).unwrap();
+        },
+    ];
+    for way_on in ways {
+        let mut world = World::new(3);
+        let (backup, own) = (world.state.clone(), world.disks.remove(&11).unwrap());
+        restore_and_start(&mut world, &backup);
+        assert!(
+            world.state.view.restoration.awaits_disks
+                && has_problem(&world, "other-disk", "node-11")
+        );
+        assert!(matches!(world.add_access_key(TENANT, "NEW"), Err(ControlError::Blocked(_))));
+        way_on(&mut world, own);
+        assert!(!world.state.view.restoration.awaits_disks);
+        world.revoke();
+        assert_eq!(world.state.nodes_with_unheard_keys(), []);
+    }
+}
+
+#[test]
+fn a_version_that_was_destroyed_after_the_backup_is_destroyed_again() {
+    let mut world = World::new(3);
+    world.revoke();
+    let backup = world.state.clone();
+    world.prove();
+    world.destroy(Destruction::Now).unwrap();
+    restore_and_start(&mut world, &backup);
+    world.prove();
+    assert_eq!(world.key_states(), [Destroyed, Active]);
+    assert!(world.state.destructions.keys().all(|serial| *serial > 1), "a serial was used again");
+}
+
+#[test]
+fn a_destruction_that_may_have_been_cancelled_waits_for_a_new_order() {
+    let mut world = World::new(3);
+    world.reprotect();
+    let backup = world.state.clone();
+    world.destroy(Destruction::Cancel).unwrap();
+    restore_and_start(&mut world, &backup);
+    world.prove();
+    assert_eq!(world.key_states(), [Revoked, Active]);
+    assert!(has_problem(&world, "destruction-undecided", ""));
+    world.destroy(Destruction::Cancel).unwrap();
+    assert_eq!(problems(&world), []);
+}
+
+#[test]
+fn a_tenant_that_was_deleted_after_the_backup_stays_deleted() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    world.reprotect();
+    world.prove();
+    world.delete_tenant(TENANT);
+    world.prove();
+    let fence = world.state.view.tenants[&TENANT].active;
+    restore_and_start(&mut world, &backup);
+    let tenant = &world.state.view.tenants[&TENANT];
+    assert!(
+        tenant.is_emptied() && tenant.active == fence && world.state.view.access_keys.is_empty()
+    );
+    world.prove();
+    assert_eq!(world.key_states(), [Destroyed]);
+    let again = world.apply(Command::DeleteTenant(DeletionStep::Emptied(TENANT)));
+    assert!(again.is_ok() && world.state.jobs.is_empty());
+}
+
+#[test]
+fn a_job_that_runs_again_keeps_its_number_or_has_no_list_of_exposed_objects() {
+    for has_view in [true, false] {
+        let mut world = World::new(3);
+        let backup = world.state.clone();
+        world.reprotect();
+        world.prove();
+        world.revoke();
+        let (tenant, mut last) = (world.state.view.tenants[&TENANT].clone(), memory(&world));
+        last.view.take_if(|_| !has_view);
+        world.lose_control(&backup);
+        (11..14).for_each(|id| world.answer(id, last.clone()));
+        let exposure = &world.state.view.tenants[&TENANT].exposure;
+        assert_eq!(*exposure, tenant.exposure.clone().filter(|_| has_view));
+        assert!(!has_view || world.state.jobs[&TENANT].id == JobId(2));
+    }
+}
+
+#[test]
+fn a_version_that_only_segments_show_keeps_its_number_until_a_backup_brings_its_key() {
+    let mut world = World::new(3);
+    world.lose_control(&world.state.clone());
+    let used = [1, 2].map(|version| (KeyVersion(version), None)).into();
+    let traces = [(TENANT, KeyTraces { used, ..KeyTraces::default() })].into();
+    let of_the_first_release = Memory { traces, ..Memory::default() };
+    (11..14).for_each(|id| world.answer(id, of_the_first_release.clone()));
+    assert_eq!(world.key_states(), [Retired, Active]);
+
+    let report = |world: &mut World, id, unidentified| {
+        let (revision, lacking) =
+            (world.state.view.revision, [(TENANT, [KeyVersion(2)].into())].into());
+        let gaps = Some(KeyGaps { revision, lacking, unerased: None, unidentified });
+        assert!(world.renew(id, Vec::new(), Some(KeyReport { gaps, ..KeyReport::default() })));
+    };
+    KEY_NODES.into_iter().for_each(|id| report(&mut world, id, Vec::new()));
+    assert!(has_problem(&world, "key-lost", ""));
+    let real = Fingerprint([2; 16]);
+    report(&mut world, 1, vec![(TENANT, KeyVersion(2), real)]);
+    assert_eq!(world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)].fingerprint, real);
+}
+
+#[test]
+fn a_revocation_that_only_the_fences_show_comes_back() {
+    let mut world = World::new(3);
+    world.lose_control(&world.state.clone());
+    let (fenced_below, spared) = (KeyVersion(3), [KeyVersion(2)].into());
+    let traces = [(TENANT, KeyTraces { fenced_below, spared, ..KeyTraces::default() })].into();
+    world.answer(11, Memory { traces, ..Memory::default() });
+    assert_eq!(world.key_states(), [Revoked, Retired, Active]);
+}
+
+#[test]
+fn a_node_that_is_evicted_in_the_backup_erases_no_copy_before_a_new_survey() {
+    let mut world = World::new(4);
+    world.change_node(14, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    world.restore(&world.state.clone());
+    assert_eq!(world.membership(14), Membership::Evicted);
+    let used = [(KeyVersion::FIRST, None)].into();
+    let traces = [(TENANT, KeyTraces { used, ..KeyTraces::default() })].into();
+    world.answer(14, Memory { traces, ..Memory::default() });
+    assert!(
+        world.membership(14) == Membership::Leaving && world.state.view.is_denied_keys(NodeId(14))
+    );
+    assert_eq!(world.state.view.surveys[&world.survey()].groups, None);
+    world.pass_surveys();
+    assert_eq!(world.membership(14), Membership::Evicted);
+}
+
+#[test]
+fn a_node_that_an_operator_sent_away_cannot_talk_its_way_back() {
+    let mut world = World::new(4);
+    let mut forged = world.state.view.clone();
+    forged.revision = Revision(1 << 50);
+    forged.access_keys.clear();
+    world.change_node(14, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    world.lose_control(&world.state.clone());
+    world.answer(14, Memory::of(forged));
+    assert!(world.state.view.is_evicted(NodeId(14)) && !world.state.view.access_keys.is_empty());
+}
+
+#[test]
+fn an_access_key_outlasts_the_restore_of_an_older_backup_before_the_right_one() {
+    let mut world = World::new(3);
+    let older = world.state.clone();
+    ["KEPT", "REVOKED"].into_iter().for_each(|id| _ = world.add_access_key(TENANT, id).unwrap());
+    let newer = world.state.clone();
+    restore_and_start(&mut world, &older);
+    let access_key = "REVOKED".into();
+    world.apply(Command::RevokeAccessKey { order: order(), tenant: TENANT, access_key }).unwrap();
+    restore_and_start(&mut world, &newer);
+    assert_eq!(Vec::from_iter(world.state.view.access_keys.keys()), ["KEPT", "KEY"]);
+}
+
+#[test]
+fn rule_14_no_disk_that_has_run_under_a_restored_control_starts_under_an_earlier_one() {
+    let mut world = World::new(3);
+    let mut earlier = world.state.clone();
+    restore_and_start(&mut world, &earlier);
+    for id in [1, 11] {
+        let request = Register { follows: None, ..world.registration(id) };
+        let start = earlier.apply(world.now, Command::Register(NodeId(id), request));
+        assert_eq!(start, Err(ControlError::NotLeader(None)));
+    }
+    assert!(earlier.era().unwrap().is_before(world.state.era().unwrap()));
+}
+
+#[test]
+fn nodes_that_joined_after_the_backup_hold_up_a_proof_or_are_named_in_its_certificate() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    let learner = Register { kind: NodeKind::KeyLearner, ..world.registration(4) };
+    world.apply(Command::Register(NodeId(4), learner)).unwrap();
+    world.start(14);
+    world.kill(14);
+    let last = memory(&world);
+    world.lose_control(&backup);
+    (11..14).for_each(|id| world.answer(id, last.clone()));
+    assert!(has_problem(&world, "node-down", "node-14"));
+    world.change_node(14, NodeChange::Resume).unwrap();
+    (11..14).for_each(|id| _ = world.start(id));
+    world.reprotect();
+    world.prove();
+    assert_eq!(world.state.destruction_gaps(TENANT), [Gap::DiskUnreported(NodeId(14))]);
+    world.start(14);
+    world.prove();
+    let serial = *world.state.uncertified.get_min().unwrap();
+    world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
+    let issued = world.state.destructions[&serial].issued.as_ref().unwrap();
+    assert!(issued.unconfirmed.contains(&NodeId(4)));
+}
+
+#[test]
+fn a_node_that_moved_after_the_backup_starts_though_its_token_has_expired() {
+    let mut world = World::new(3);
+    let start_on = |world: &mut World, host, deadline| {
+        let token = TokenUse { join_by: Some(Timestamp(deadline)), host: Some(host) };
+        world.apply(Command::Register(NodeId(11), Register { token, ..world.registration(11) }))
+    };
+    start_on(&mut world, 1, 2000).unwrap();
+    world.restore(&world.state.clone());
+    start_on(&mut world, 2, 3000).unwrap();
+    assert!(start_on(&mut world, 3, 3000).is_err(), "a token still admits one host");
+}
