@@ -47,6 +47,7 @@ def upload_in_parts(s3: S3Client, key: str, bodies: dict[int, bytes], **asked: A
         (f"PUT {KEY}?x-amz-object-lock-event-hold=ON", {}, b"new"),
         (f"PUT {KEY}?x-amz-acl=public-read", {}, b"new"),
         (f"PUT {KEY}", {"x-amz-of-next-year": "1"}, b"new"),
+        ("PUT /data/copy", {"x-amz-copy-source": KEY, "x-amz-checksum-crc32": "AAAAAA=="}, b""),
         ("PUT /data/copy", EVENT_HOLD | {"x-amz-copy-source": KEY}, b""),
         (f"POST {KEY}?uploads=", EVENT_HOLD, b""),
         (f"POST {KEY}?uploads=", {"If-None-Match": "*"}, b""),
@@ -173,6 +174,29 @@ def test_a_completion_lists_the_checksums_that_its_upload_began_with(s3: S3Clien
     with refused("InvalidPart"):
         complete(ChecksumSHA256=sent["ChecksumSHA256"], ChecksumSHA1=encoded("sha1", b"other"))
     complete(ChecksumSHA256=sent["ChecksumSHA256"])
+
+
+def test_an_upload_begun_with_no_algorithm_takes_that_of_its_parts(s3: S3Client) -> None:
+    upload: dict[str, Any] = {"Bucket": "data", "Key": "key"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    sent = s3.upload_part(**upload, PartNumber=1, Body=b"body", ChecksumAlgorithm="CRC32")
+    upload["MultipartUpload"] = {"Parts": [{"PartNumber": 1, "ETag": sent["ETag"]}]}
+    with refused("InvalidRequest"):
+        s3.complete_multipart_upload(**upload, ChecksumCRC64NVME="AAAAAAAAAAA=")
+    assert s3.complete_multipart_upload(**upload)["ChecksumCRC32"] == sent["ChecksumCRC32"]
+    # A repeat is judged like the first.
+    s3.complete_multipart_upload(**upload, ChecksumCRC32=sent["ChecksumCRC32"], MpuObjectSize=4)
+    with refused("BadDigest"):
+        s3.complete_multipart_upload(**upload, ChecksumCRC32="AAAAAA==")
+    with refused("InvalidRequest"):
+        s3.complete_multipart_upload(**upload, MpuObjectSize=5)
+
+
+def test_an_empty_version_in_a_list_of_deletes_names_none(tenant: Tenant, s3: S3Client) -> None:
+    s3.put_object(Bucket="data", Key="key")
+    body = DELETE.replace(b"</Key>", b"</Key><VersionId/>")
+    assert b"<Deleted>" in raw.send_signed(tenant, "POST", "/data?delete=", body=body).body
+    assert raw.send_signed(tenant, "GET", KEY).code == "NoSuchKey"
 
 
 def test_a_part_is_read_by_the_number_that_the_attributes_give(s3: S3Client) -> None:

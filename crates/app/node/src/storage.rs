@@ -24,6 +24,7 @@ pub struct StorageParts {
     pub gateway: Gateway,
     custodian: Custodian,
     repairing: AbortOnDropHandle<()>,
+    finishing: AbortOnDropHandle<()>,
 }
 
 impl StorageParts {
@@ -79,12 +80,15 @@ impl StorageParts {
         let gateway =
             Gateway::new(gateway_config, member.clone(), keys, catalog.clone(), replicas)?;
         gateway.serve(&net);
-        Ok(Self { member, store, ranges, catalog, gateway, custodian, repairing })
+        let finishing = gateway.clone().finish_bucket_changes(ranges.unsettled_buckets());
+        let finishing = AbortOnDropHandle::new(tokio::spawn(finishing));
+        Ok(Self { member, store, ranges, catalog, gateway, custodian, repairing, finishing })
     }
 
     pub(crate) async fn stop(&self) {
         self.custodian.stop();
         self.repairing.abort();
+        self.finishing.abort();
         self.ranges.stop().await;
         self.member.stop_cleanly().await;
     }

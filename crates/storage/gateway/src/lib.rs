@@ -21,12 +21,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{Stream, StreamExt};
 use http::Request;
 use hyper::body::Body;
 use keyfall_catalog::Catalog;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
 use keyfall_net::Net;
+use keyfall_objects::BucketName;
 use keyfall_proto::operator::EmptyTenant;
 use keyfall_replicas::Replicas;
 use rustix::process::{Resource, getrlimit};
@@ -87,6 +89,16 @@ impl Gateway {
             let backend = backend.clone();
             async move { backend.empty_tenant(tenant).await.map_err(|error| error.to_string()) }
         });
+    }
+
+    /// A request that began a bucket's change may have been dropped. Left so, the bucket's ranges
+    /// would disagree, or a deletion would wait for the day that the bucket is empty.
+    pub async fn finish_bucket_changes(self, unsettled: impl Stream<Item = BucketName>) {
+        const AT_ONCE: usize = 16;
+        let backend = &self.front.backend;
+        // One that fails is named again.
+        let finish = |bucket| async move { drop(backend.home(&bucket).await) };
+        unsettled.for_each_concurrent(AT_ONCE, finish).await;
     }
 
     /// Answers a request that came by no socket.

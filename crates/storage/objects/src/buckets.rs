@@ -6,7 +6,7 @@
 
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 
-use crate::rows::{load, scan_span, store};
+use crate::rows::{decode, load, name_of, scan_span, store};
 use crate::{
     BucketConfig, BucketName, BucketState, Clock, Home, HomeChange, Installed, Phase, Refusal,
     Reply, Rows, RowsMut, Table, Versioning, uploads,
@@ -14,6 +14,14 @@ use crate::{
 
 pub(crate) fn home(rows: &dyn Rows, bucket: &BucketName) -> Result<Home, Refusal> {
     load(rows, Table::Homes, &bucket.home().0).ok_or(Refusal::NoSuchBucket)
+}
+
+/// The buckets whose homes are in `bounds`, and have a change under way.
+pub fn unsettled_buckets(rows: &dyn Rows, bounds: &Span) -> Vec<BucketName> {
+    let homes = scan_span(rows, Table::Homes, bounds);
+    let names =
+        homes.filter(|(_, home)| !decode::<Home>(home).settled).map(|(key, _)| name_of(&key).0);
+    names.map(|home| BucketName { tenant: home.tenant, name: home.key }).collect()
 }
 
 pub(crate) fn change_home(

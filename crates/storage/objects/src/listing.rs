@@ -125,14 +125,22 @@ fn versions<'a>(rows: &'a dyn Rows, span: &Span, after: Option<VersionId>) -> En
     let mut current = scan_after(rows, Table::Current, span, listed_key).peekable();
     let history_marker = marker.map(|marker| history::history_key(at, marker));
     let mut older = scan_after(rows, Table::History, span, history_marker).peekable();
-    Box::new(std::iter::from_fn(move || {
+    // A null version that was deleted and written again may have a place after its own marker.
+    let is_null_marker = after.zip(marker).is_some_and(|(id, at)| id == history::version_id(at, 0));
+    let listed_null = is_null_marker.then(|| name_of(&at.0).0.key);
+    let is_new = move |entry: &Entry| {
+        !matches!(entry.item, Item::Version { id: VersionId::NULL, .. })
+            || listed_null.as_ref() != Some(&entry.name)
+    };
+    let entries = std::iter::from_fn(move || {
         let (key, value) = current
             .next_if(|(key, _)| older.peek().is_none_or(|(older_key, _)| key < older_key))
             .or_else(|| older.next())?;
         let name = name_of(&key).0.key;
         let latest = previous_name.replace(name.clone()).is_none_or(|previous| previous != name);
         Some(version_entry(name, &value, latest))
-    }))
+    });
+    Box::new(entries.filter(is_new))
 }
 
 fn version_entry(name: String, row: &[u8], latest: bool) -> Entry {

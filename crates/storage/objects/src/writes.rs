@@ -153,15 +153,18 @@ impl<'a> Writer<'a> {
     fn current_for_write(&self, commit: &Commit) -> Result<Option<Version>, Refusal> {
         let current = history::current(self.rows, &self.at);
         for condition in &commit.conditions {
-            if let Condition::NullUnchanged(read) = condition {
-                let null = history::find(self.rows, &self.at, Some(VersionId::NULL));
-                if null.ok().and_then(|null| null.object).as_ref() != Some(read) {
+            if let Condition::VersionUnchanged((id, read)) = condition {
+                let version = history::find(self.rows, &self.at, Some(*id));
+                if version.ok().and_then(|version| version.object).as_ref() != Some(read) {
                     return Err(Refusal::PreconditionFailed);
                 }
             }
         }
         let needs_object = |test: &Condition| {
-            !matches!(test, Condition::Absent | Condition::NotEtag(_) | Condition::NullUnchanged(_))
+            !matches!(
+                test,
+                Condition::Absent | Condition::NotEtag(_) | Condition::VersionUnchanged(_)
+            )
         };
         match &current {
             Some(version) => check_conditions(&commit.conditions, version)?,
@@ -252,7 +255,7 @@ fn check_conditions(conditions: &[Condition], version: &Version) -> Result<(), R
         Condition::Size(size) => object.map_or(0, |object| object.size) == *size,
         Condition::Unchanged(read) => object == Some(read),
         // It is about another version, which `current_for_write` looks at.
-        Condition::NullUnchanged(_) => true,
+        Condition::VersionUnchanged(_) => true,
         Condition::Modified(time) => seconds(version.modified) == seconds(*time),
     };
     conditions.iter().all(holds).then_some(()).ok_or(Refusal::PreconditionFailed)

@@ -48,6 +48,7 @@ pub enum CatalogError {
     WriteClosed,
     #[error("too few copies of the upload's chunks are left; send it again")]
     CopiesLost,
+    /// Nothing was written.
     #[error("the catalog's disks are full; delete objects, or add storage nodes")]
     Full,
     #[error("the catalog's messages do not match ({0}); run the same release on every node")]
@@ -197,12 +198,17 @@ impl Client {
         position: &Position,
         item: Item,
     ) -> Result<Outcome, CatalogError> {
-        let mut attempts = 0;
+        let (mut attempts, mut may_have_applied) = (0, false);
         loop {
             let route = self.route(position).await;
             match self.send(&route, item.clone()).await? {
                 Outcome::Elsewhere if attempts > 0 => _ = self.look_up(&route, position.clone()),
-                Outcome::Elsewhere | Outcome::Again => {}
+                Outcome::Elsewhere => {}
+                Outcome::Again => may_have_applied = true,
+                Outcome::Full(()) if may_have_applied => {
+                    let cause = "an answer was lost, and the disks have filled since";
+                    return Err(CatalogError::Unavailable(cause.into()));
+                }
                 last => return Ok(last),
             }
             pause(&mut attempts).await;

@@ -4,9 +4,11 @@
 //! which either answers, names a new leader, or starts to check on the old one.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use keyfall_net::{Ask, Lane, Miss, Request};
+use keyfall_raft::RaftError;
 use keyfall_types::NodeId;
 use tokio::time::Instant;
 
@@ -56,6 +58,9 @@ pub trait RangeCall: Request<Reply = RangeReply<Self::Answer>> + Clone + Sync {
 
     /// The leader does not answer this node, though it may answer its followers.
     fn go_around_leader(&mut self) {}
+
+    /// Another send of the call has had no answer, or none that says that it did nothing.
+    fn note_doubt(_: &mut Self::Answer) {}
 }
 
 impl RangeCall for Read {
@@ -77,6 +82,13 @@ impl RangeCall for Write {
 
     fn first_asked(&self) -> Asked {
         if self.may_relay { Asked::Follower } else { Asked::Leader }
+    }
+
+    /// A full range refuses a commit without asking whether it has applied it.
+    fn note_doubt(outcomes: &mut Vec<Outcome>) {
+        for outcome in outcomes.iter_mut().filter(|outcome| **outcome == Outcome::Full(())) {
+            *outcome = Outcome::Again;
+        }
     }
 
     fn go_around_leader(&mut self) {
@@ -126,6 +138,7 @@ impl Client {
             }
             self.replicas(route, &request, turn)
         };
+        let unsettled_sends = &AtomicUsize::new(0);
         let attempt = |node, left| {
             let mut request = request.clone();
             if route.likely_leader().is_some_and(|leader| self.net.is_silent(leader)) {
@@ -139,15 +152,25 @@ impl Client {
                     route.note_trouble(node, cause);
                     Miss::Elsewhere(())
                 };
+                unsettled_sends.fetch_add(1, Ordering::Relaxed);
                 let reply = self.net.call(node, request, left).await;
                 let RangeReply { result, hint } = reply.map_err(|cause| missed(&cause))?;
                 self.directory.take_hint(route, hint);
                 if matches!(result, Err(Declined::NoReplica)) {
                     self.doubt(route, true);
                 }
+                if let Err(Declined::NoReplica | Declined::Raft(RaftError::NotLeader { .. })) =
+                    result
+                {
+                    unsettled_sends.fetch_sub(1, Ordering::Relaxed);
+                }
                 result.map(Some).map_err(|cause| missed(&cause))
             }
         };
-        self.net.ask(ask, replicas, attempt).await.ok()?
+        let mut answer = self.net.ask(ask, replicas, attempt).await.ok()??;
+        if unsettled_sends.load(Ordering::Relaxed) > 1 {
+            R::note_doubt(&mut answer);
+        }
+        Some(answer)
     }
 }

@@ -8,6 +8,7 @@ mod relay;
 mod sealing;
 mod space;
 mod tending;
+mod unsettled;
 
 use std::collections::BTreeMap;
 use std::io;

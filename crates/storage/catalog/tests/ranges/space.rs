@@ -9,7 +9,7 @@ use keyfall_proto::settings::Settings;
 use keyfall_types::{ChunkId, NodeId};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, DISK_BYTES, nodes};
+use crate::cluster::{Cluster, DISK_BYTES, GATEWAY, nodes};
 use crate::traffic::{all_versions, bucket, delete, newest, put, put_command, put_many};
 
 const HEADROOM_BYTES: u64 = DISK_BYTES / 16;
@@ -72,5 +72,27 @@ async fn a17_a_voter_that_is_full_alone_falls_behind_and_later_catches_up() {
     cluster.kill(nodes(1..=3).into_iter().find(|node| *node != full).unwrap()).await;
     put(&cluster.catalog, "after").await;
     assert_eq!(all_versions(&cluster.catalog).await.len(), 2001);
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_whose_answer_was_lost_is_not_refused_once_the_disks_are_full() {
+    let cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let catalog = &cluster.catalog;
+    put(catalog, "first").await;
+    nodes(1..=3).into_iter().for_each(|node| cluster.network.cut_one_way(node, GATEWAY));
+    let ticket = catalog.begin_write();
+    let fill = async {
+        sleep(Duration::from_millis(500)).await;
+        let filling = |node| leave_free(&cluster, node, HEADROOM_BYTES / 8 * 5);
+        futures::future::join_all(nodes(1..=3).into_iter().map(filling)).await;
+        cluster.network.heal();
+    };
+    let (answer, ()) =
+        tokio::join!(catalog.write(put_command("key", ticket.id(), ChunkId::random())), fill);
+    assert_eq!(all_versions(catalog).await.len(), 2);
+    assert!(matches!(answer, Ok(Ok(_)) | Err(CatalogError::Unavailable(_))), "{answer:?}");
+    let other = catalog.write(put_command("other", ticket.id(), ChunkId::random())).await;
+    assert_eq!(other, Err(CatalogError::Full));
     cluster.stop().await;
 }

@@ -16,7 +16,7 @@ use super::conditions::{ReadConditions, Verdict};
 use super::convert::{self, text_header, with_checksum};
 use super::put::check_body_size;
 use super::{Caller, Reply, attributes};
-use crate::checksum;
+use crate::checksum::{self, Claims};
 use crate::data::{self, RACE_RETRIES, Staged};
 use crate::error::{lacking, raced, refused};
 
@@ -34,6 +34,7 @@ impl Caller {
         self,
         request: S3Request<CopyObjectInput>,
     ) -> Reply<CopyObjectOutput> {
+        refuse_claims(&request.headers)?;
         for _ in 0..RACE_RETRIES {
             if let Some(reply) = self.try_copy(request.input.clone(), &request.headers).await? {
                 return Ok(reply);
@@ -113,20 +114,23 @@ impl Caller {
 
     /// What keeps a copy onto itself from undoing a write that comes while it runs.
     async fn guard(&self, source: &Source, to: &ObjectName) -> S3Result<Vec<Condition>> {
-        // Unlike any other id, `null` passes to whatever overwrites the version.
-        if source.name != *to || source.named_version.is_some_and(|id| id != VersionId::NULL) {
+        if source.name != *to {
             return Ok(Vec::new());
         }
         let format = self.backend.member.view().format;
         let (mut object, mut modified) = (source.object.clone(), source.modified);
-        if source.named_version.is_some() {
+        // A named version can change too: its tags, and for `null` all of it.
+        if let Some(id) = source.named_version {
             if format >= FormatVersion::V4 {
-                return Ok(vec![Condition::NullUnchanged(object.into())]);
+                return Ok(vec![Condition::VersionUnchanged((id, object.into()))]);
             }
             // Earlier formats can guard only the latest version, which an overwrite changes too.
             let query = Query::Version { name: to.clone(), version: None, bytes: Wanted::Nothing };
             let latest = self.backend.read::<Found>(query).await?.version;
-            if latest.id != VersionId::NULL {
+            if latest.id != id {
+                if id != VersionId::NULL {
+                    return Ok(Vec::new());
+                }
                 let Some(newer) = latest.object else { return Ok(vec![Condition::Absent]) };
                 (object, modified) = (newer, latest.modified);
             }
@@ -141,6 +145,7 @@ impl Caller {
         self,
         request: S3Request<UploadPartCopyInput>,
     ) -> Reply<UploadPartCopyOutput> {
+        refuse_claims(&request.headers)?;
         let input = request.input;
         let number = convert::parse_part_number(input.part_number)?;
         let upload = convert::parse_upload(&input.upload_id)?;
@@ -215,6 +220,13 @@ impl Caller {
         let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
         let staged = data::stage(&self.backend, to, size, algorithm, bytes).await?;
         self.confirm_access().await.map(|()| staged)
+    }
+}
+
+fn refuse_claims(headers: &HeaderMap) -> S3Result {
+    match Claims::from_headers(headers)?.checksum {
+        Some(_) => Err(lacking("a checksum's value in a copy")),
+        None => Ok(()),
     }
 }
 

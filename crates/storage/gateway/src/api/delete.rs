@@ -51,7 +51,9 @@ impl Caller {
         }
         self.backend.home(&self.bucket(&bucket)).await?;
         let mut outcomes = stream::iter(delete.objects)
-            .map(|target| async {
+            .map(|mut target| async {
+                // Some clients send the element for every key.
+                target.version_id.take_if(|id| id.is_empty());
                 let outcome = self.delete(&bucket, &target, bypass_governance_retention).await;
                 (target, outcome)
             })

@@ -25,6 +25,7 @@ use crate::error::{raced, refused};
 /// What the answer to a completion says.
 struct Completed {
     etag: Etag,
+    size: u64,
     checksum: Option<Checksum>,
     version_id: Option<String>,
     headers: HeaderMap,
@@ -71,7 +72,11 @@ impl Caller {
         let completed = match self.complete(&name, upload, listed, &headers).await {
             Err(error) if *error.code() == S3ErrorCode::NoSuchUpload => {
                 let earlier = self.completed_earlier(name, upload).await?;
-                earlier.filter(|earlier| Some(earlier.etag) == asked_for).ok_or(error)?
+                let earlier =
+                    earlier.filter(|earlier| Some(earlier.etag) == asked_for).ok_or(error)?;
+                check_announced_size(earlier.size, &headers)?;
+                check_claim(earlier.checksum.as_ref(), earlier.etag.parts, &headers)?;
+                earlier
             }
             outcome => outcome?,
         };
@@ -99,7 +104,8 @@ impl Caller {
         loop {
             let UploadPage { upload, parts } = self.read_upload(name, id, 0, MAX_PARTS).await?;
             let chosen = choose(&parts, &mut listed)?;
-            check_sizes(&chosen, number_header(headers, "x-amz-mp-object-size"))?;
+            let size = total_size(&chosen)?;
+            check_announced_size(size, headers)?;
             let etag = etag_of_parts(chosen.iter().map(|part| part.md5).collect());
             let checksum = object_checksum(upload.checksum, &chosen, headers)?;
             check_checksums_are_listed(upload.checksum, &mut listed)?;
@@ -119,7 +125,7 @@ impl Caller {
                 changed => changed?.version.map(convert::version_text),
             };
             let headers = attributes::encryption_headers(&upload.attributes);
-            return Ok(Completed { etag, checksum, version_id, headers });
+            return Ok(Completed { etag, size, checksum, version_id, headers });
         }
     }
 
@@ -135,6 +141,7 @@ impl Caller {
         };
         Ok((object.layout == Layout::Parts(id)).then(|| Completed {
             etag: object.etag,
+            size: object.size,
             version_id: convert::shown_version(&found),
             headers: attributes::encryption_headers(&object.attributes),
             checksum: object.checksum,
@@ -264,17 +271,25 @@ fn check_checksums_are_listed(
     Ok(())
 }
 
-fn check_sizes(parts: &[&Part], announced: Option<u64>) -> S3Result {
+fn total_size(parts: &[&Part]) -> S3Result<u64> {
     let size: u64 = parts.iter().map(|part| part.size).sum();
     if parts.iter().rev().skip(1).any(|part| part.size < MIN_PART_BYTES) {
         Err(s3_error!(EntityTooSmall, "Every part but the last must have at least 5 MiB."))
     } else if size > MAX_OBJECT_BYTES {
         Err(s3_error!(EntityTooLarge, "An object has at most 5 TiB."))
-    } else if announced.is_some_and(|announced| announced != size) {
-        Err(s3_error!(InvalidRequest, "The parts add up to {size} bytes, not the announced size."))
     } else {
-        Ok(())
+        Ok(size)
     }
+}
+
+fn check_announced_size(size: u64, headers: &HeaderMap) -> S3Result {
+    if number_header(headers, "x-amz-mp-object-size").is_some_and(|announced| announced != size) {
+        return Err(s3_error!(
+            InvalidRequest,
+            "The parts add up to {size} bytes, not the announced size."
+        ));
+    }
+    Ok(())
 }
 
 /// The whole object's checksum, which must equal the one that the client sends, if it sends one.
@@ -289,15 +304,32 @@ fn object_checksum(
             let composite = value.as_ref().is_some_and(|value| value.contains('-'));
             ChecksumKind { algorithm: *algorithm, composite }
         }
-        None => ChecksumKind { algorithm: checksum::DEFAULT, composite: false },
+        // A part has one checksum: the one that it was sent with, or else the default.
+        None => {
+            let first = parts.first().and_then(|part| part.checksum.as_ref());
+            let algorithm = first.map_or(checksum::DEFAULT, |sum| sum.kind.algorithm);
+            let composite = matches!(algorithm, Algorithm::Sha1 | Algorithm::Sha256);
+            ChecksumKind { algorithm, composite }
+        }
     });
     let computed = checksum::combine(kind, parts);
-    let Some((algorithm, value)) = claimed else { return Ok(computed) };
-    let text = computed.as_ref().map(|sum| checksum::text(sum, parts.len() as u16));
-    let matches =
-        |(text, value): (String, String)| text == value || text.split('-').next() == Some(&value);
-    if algorithm != kind.algorithm || !text.zip(value).is_some_and(matches) {
+    check_claim(computed.as_ref(), parts.len() as u16, headers)?;
+    Ok(computed)
+}
+
+fn check_claim(computed: Option<&Checksum>, parts: u16, headers: &HeaderMap) -> S3Result {
+    let Some((algorithm, value)) = Claims::from_headers(headers)?.checksum else { return Ok(()) };
+    let Some(computed) = computed else {
+        let name = checksum::name(algorithm);
+        return Err(s3_error!(
+            InvalidRequest,
+            "The parts give no {name}. Begin the upload with it."
+        ));
+    };
+    let text = checksum::text(computed, parts);
+    let matches = |value: String| text == value || text.split('-').next() == Some(&value);
+    if algorithm != computed.kind.algorithm || !value.is_some_and(matches) {
         return Err(s3_error!(BadDigest, "The parts do not match the object's checksum."));
     }
-    Ok(computed)
+    Ok(())
 }

@@ -157,9 +157,9 @@ pub enum Condition {
     /// The same write, with the same tags and lock.
     #[serde(with = "keyfall_types::only_v3")]
     Unchanged(Box<Object>),
-    /// The same of the null version, which need not be the latest.
+    /// The same of a version that need not be the latest.
     #[serde(with = "keyfall_types::only_v4")]
-    NullUnchanged(Box<Object>),
+    VersionUnchanged((VersionId, Box<Object>)),
 }
 
 impl Command {

@@ -216,6 +216,22 @@ fn d23_a_page_that_ends_at_a_null_version_goes_on_from_there_though_that_is_over
     assert_eq!(page.entries, all[3..]);
 }
 
+#[test]
+fn a_null_version_that_ended_a_page_is_not_listed_again_once_deleted_and_written() {
+    let mut ranges = Ranges::with_bucket(false);
+    for key in ["a", "a", "b"] {
+        ranges.put(key, Lock::default()).unwrap();
+    }
+    let all = ranges.list(Listed::Versions, "", "", 9);
+    let Item::Version { marker, .. } = all[0].item else { panic!("{all:?}") };
+    ranges.delete("a", None, false).unwrap();
+    ranges.put("a", Lock::default()).unwrap();
+    let mut rest = crate::ranges::listing(Listed::Versions, "", "", 9);
+    rest.skip_past("a", marker.map(|id| id.0));
+    let page: Page = crate::ranges::answer(ranges.read(Query::List(rest))).unwrap();
+    assert_eq!(page.entries, all[1..]);
+}
+
 /// Counts the deleted rows that scans step over, as a database has to.
 #[derive(Default)]
 struct Tombstones {

@@ -1,11 +1,11 @@
-//! A request to change a bucket whose node stalls, while other clients go on changing that bucket.
+//! A change of a bucket whose request stalls or is dropped, while other clients go on.
 
 use std::time::Duration;
 
 use keyfall_objects::{BucketName, Command, DefaultRetention, HomeChange, Period, RetentionMode};
 use keyfall_s3_client::{Method, Request};
 use keyfall_sim::clients::{Answer, Failure, elements, request};
-use keyfall_sim::cluster::LOCKED_BUCKET;
+use keyfall_sim::cluster::{LOCKED_BUCKET, PLAIN_BUCKET};
 use keyfall_sim::simulate;
 use keyfall_sim::world::{State, TICK};
 use tokio::time::{sleep, timeout};
@@ -100,12 +100,36 @@ fn a_change_that_took_effect_is_not_refused_because_others_follow() {
                 // Only begun, so that the slow node never finds the bucket settled.
                 let period = Period::Days(days);
                 let default = DefaultRetention { mode: RetentionMode::Governance, period };
-                let bucket = BucketName { tenant: tenant(), name: LOCKED_BUCKET.into() };
-                let next = Command::Home(bucket, HomeChange::SetObjectLock(Some(default)));
-                let node = scene.nodes[0].storage().unwrap();
-                let begun = node.process.run(async move { node.catalog.write(next).await }).await;
-                begun.unwrap().unwrap().unwrap();
+                begin_change(&scene, LOCKED_BUCKET, HomeChange::SetObjectLock(Some(default))).await;
             }
         }
+    });
+}
+
+/// As a request leaves it whose client hangs up, or whose node dies, after its first commit.
+async fn begin_change(scene: &Scene, bucket: &str, change: HomeChange) {
+    let command = Command::Home(BucketName { tenant: tenant(), name: bucket.into() }, change);
+    let node = scene.nodes[0].storage().unwrap();
+    let begun = node.process.run(async move { node.catalog.write(command).await }).await;
+    begun.unwrap().unwrap().unwrap();
+}
+
+#[test]
+fn a_change_whose_request_was_dropped_ends_unasked() {
+    simulate(async {
+        let (scene, object) = (Scene::of(3).await, name(PLAIN_BUCKET, "key"));
+        let put = || request(Method::PUT, &object).digested_body("");
+        send(&scene, 0, put()).await.unwrap();
+        begin_change(&scene, PLAIN_BUCKET, HomeChange::Delete).await;
+        sleep(Duration::from_secs(10)).await;
+        send(&scene, 0, request(Method::DELETE, &object)).await.unwrap();
+        assert!(
+            to_bucket(&scene, 0, Method::HEAD, PLAIN_BUCKET).await,
+            "the deletion stayed armed"
+        );
+
+        begin_change(&scene, PLAIN_BUCKET, HomeChange::SetVersioning { enabled: true }).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(send(&scene, 0, put()).await.unwrap().meta.version_id.is_some());
     });
 }

@@ -199,6 +199,27 @@ fn a_copy_of_the_null_version_onto_itself_undoes_no_write() {
 }
 
 #[test]
+fn a_copy_of_a_named_version_onto_itself_undoes_no_tags() {
+    simulate(async {
+        let (scene, object) = (Scene::of(3).await, name(LOCKED_BUCKET, "0"));
+        let put = || request(Method::PUT, &object);
+        let tags = "<Tagging><TagSet><Tag><Key>new</Key><Value/></Tag></TagSet></Tagging>";
+        for wait_ms in 0..30 {
+            let version = send(&scene, put().digested_body("body")).await.unwrap().meta.version_id;
+            let source = format!("{LOCKED_BUCKET}/0?versionId={}", version.unwrap());
+            let copying = send(&scene, put().header("x-amz-copy-source", source));
+            let tagging = async {
+                sleep(Duration::from_millis(wait_ms)).await;
+                send(&scene, put().query("tagging", "").digested_body(tags)).await
+            };
+            tokio::try_join!(copying, tagging).unwrap();
+            let found = send(&scene, request(Method::GET, &object).query("tagging", "")).await;
+            assert_eq!(elements(&found.unwrap().body, "Key"), ["new"], "round {wait_ms}");
+        }
+    });
+}
+
+#[test]
 fn an_upload_completes_though_a_part_is_sent_again_without_pause() {
     simulate(async {
         let (scene, object) = (Scene::of(3).await, name(PLAIN_BUCKET, "0"));
