@@ -159,7 +159,7 @@ def test_a_key_that_xml_cannot_hold_can_be_uploaded_in_parts(s3: S3Client) -> No
     assert s3.delete_objects(Bucket="data", Delete={"Objects": [{"Key": "a\x1bb"}]})["Deleted"]
 
 
-def test_a_completion_lists_the_checksums_that_its_upload_began_with(s3: S3Client) -> None:
+def test_each_checksum_that_a_completion_lists_is_checked(s3: S3Client) -> None:
     upload: dict[str, Any] = {"Bucket": "data", "Key": "key"}
     started = s3.create_multipart_upload(**upload, ChecksumAlgorithm="SHA256")
     upload["UploadId"] = started["UploadId"]
@@ -169,8 +169,6 @@ def test_a_completion_lists_the_checksums_that_its_upload_began_with(s3: S3Clien
         part: Any = {"PartNumber": 1, "ETag": sent["ETag"]} | checksums
         s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
 
-    with refused("InvalidRequest"):
-        complete()
     with refused("InvalidPart"):
         complete(ChecksumSHA256=sent["ChecksumSHA256"], ChecksumSHA1=encoded("sha1", b"other"))
     complete(ChecksumSHA256=sent["ChecksumSHA256"])

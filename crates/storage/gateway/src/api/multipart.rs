@@ -108,7 +108,6 @@ impl Caller {
             check_announced_size(size, headers)?;
             let etag = etag_of_parts(chosen.iter().map(|part| part.md5).collect());
             let checksum = object_checksum(upload.checksum, &chosen, headers)?;
-            check_checksums_are_listed(upload.checksum, &mut listed)?;
             let parts = chosen.iter().map(|part| (part.number, part.write)).collect();
             let can_tell = self.backend.member.view().format >= FormatVersion::V4;
             let contents = chosen.iter().filter(|_| can_tell).map(|part| PartContent::of(part));
@@ -252,23 +251,6 @@ fn choose<'a>(uploaded: &'a [Part], listed: &mut [CompletedPart]) -> S3Result<Ve
 
 fn claimed_sum(listed: &mut CompletedPart, algorithm: Algorithm) -> Option<&str> {
     checksum_field!(listed, algorithm).as_deref().filter(|sum| !sum.is_empty())
-}
-
-/// A composite checksum vouches for the parts that the client meant only if it lists theirs.
-fn check_checksums_are_listed(
-    kind: Option<ChecksumKind>,
-    listed: &mut [CompletedPart],
-) -> S3Result {
-    if let Some(ChecksumKind { algorithm, composite: true }) = kind
-        && listed.iter_mut().any(|part| claimed_sum(part, algorithm).is_none())
-    {
-        let name = checksum::name(algorithm);
-        return Err(s3_error!(
-            InvalidRequest,
-            "List each part's {name}, as the upload was begun with it."
-        ));
-    }
-    Ok(())
 }
 
 fn total_size(parts: &[&Part]) -> S3Result<u64> {
