@@ -50,6 +50,11 @@ impl Lease {
         self.fenced
     }
 
+    /// `None` if it is not held.
+    pub fn time_left(&self, now: Instant) -> Option<Duration> {
+        self.usable_until.filter(|_| self.is_held(now)).map(|until| until - now)
+    }
+
     pub fn is_held(&self, now: Instant) -> bool {
         !self.given_up && self.usable_until.is_some_and(|until| now < until)
     }

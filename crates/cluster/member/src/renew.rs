@@ -86,6 +86,9 @@ impl Shared {
             let outbox = self.outbox.lock();
             (outbox.ready(fenced).take(limit).cloned().collect(), outbox.keys.clone())
         };
+        // A node misses writes once its lease has ended, so this standing must not arrive after that.
+        let left = self.lease.borrow().time_left(lease::now());
+        let stale_at = left.map(|left| Instant::now() + left);
         let standing = Some(self.standing());
         let counter = self.advance_counter().await?;
         let renewal = Renewal { start: self.start, counter, clean, keys, standing };
@@ -100,7 +103,12 @@ impl Shared {
                 grant = self.renew_through_others(&request, length) => Ok(grant),
             }
         };
-        match timeout_at(asked + length, call).await?.map_err(io::Error::other)? {
+        let reply = timeout_at(stale_at.unwrap_or(asked + length), call).await;
+        if reply.is_err() && stale_at.is_some() {
+            self.renew_now.notify_one();
+            return Ok(());
+        }
+        match reply?.map_err(io::Error::other)? {
             Grant::Lease { revision, time, steady } => {
                 *self.steady_clock.lock() = steady.into();
                 self.want(revision);
