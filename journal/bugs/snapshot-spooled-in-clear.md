@@ -12,4 +12,4 @@ Script: `repro/cases/catalog-snapshot_spooled_in_clear.py`.
 
 **Cost.** One pass of the cipher each way. No stored format changes, since no spool outlives its process.
 
-**Test.** `a_spooled_snapshot_cannot_be_read_from_the_disk` failed before and passes now.
+**Test.** `a_spooled_snapshot_cannot_be_read_from_the_disk` failed before and passes now. The script demands format 3 exactly, and holds once it accepts a later one.

@@ -19,3 +19,4 @@ Until control's leader runs this release, three old nodes can still meet the bug
 
 **Tests.** `a_replaced_leader_gives_no_old_answer_to_a_reader_that_names_a_pairing` failed before and passes now. `rule_13_a_log_with_permits_replays_as_it_was_first_applied` and
 `rule_13_a_range_stands_still_until_an_earlier_releases_permit_has_ended` cover old logs and leaders. The tests of lone answers went with them.
+The script holds in all three ways. Seven nodes were also upgraded from 7524ba6 one by one, some by a kill, with no old answer in 15,000 reads.

@@ -231,6 +231,13 @@ pub struct AskMembership {
     pub replica: ReplicaId,
 }
 
+/// From a replica with damaged rows to its leader. True once it is no member of the range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveDamaged {
+    pub range: RangeId,
+    pub replica: ReplicaId,
+}
+
 /// From a node that looks for another to hand a leadership to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskLeaderLoad;
@@ -294,6 +301,7 @@ requests! {
     Judge => RangeReply<Vec<Option<bool>>>, "catalog.judge", Background, [Storage];
     AskProgress => Progress, "catalog.progress", Foreground, [Storage];
     AskMembership => Option<bool>, "catalog.membership", Foreground, [Storage];
+    RemoveDamaged => bool, "catalog.remove-damaged", Background, [Storage];
     AskToMerge => RangeReply<Option<Target>>, "catalog.may-merge", Background, [Storage];
     Absorb => RangeReply<Vec<Outcome>>, "catalog.absorb", Foreground, [Storage];
     ShortOfSpace => Vec<RangeId>, "catalog.short-of-space", Foreground, [Storage];

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::{damage, is_damage, keys};
-use crate::store::{RowStore, RowView, Writes};
+use crate::store::{RowStore, RowView, Sealed, Writes};
 
 /// In the data directory and not beside the rows, so that losing their whole folder is noticed too.
 const MARK_FILE: &str = "catalog.mark";
@@ -30,7 +30,7 @@ impl Format for Mark {
 }
 
 pub struct Database {
-    store: Box<dyn RowStore>,
+    store: Arc<dyn RowStore>,
     /// Locked during a sync.
     mark: Mutex<Mark>,
     data_dir: Arc<dyn Disk>,
@@ -57,7 +57,7 @@ impl Database {
             return Err(damage(format!("it holds {syncs} of {} syncs", saved.syncs)));
         }
         let mark = Mutex::new(Mark { incarnation, syncs });
-        Ok(Self { store, mark, data_dir, write_back_due: Notify::new() })
+        Ok(Self { store: store.into(), mark, data_dir, write_back_due: Notify::new() })
     }
 
     /// Before an incarnation's first database is made: a damaged mark is about an earlier one.
@@ -68,6 +68,10 @@ impl Database {
             }
             loaded => loaded.map(drop),
         }
+    }
+
+    pub fn was_synced(data_dir: &Arc<dyn Disk>, incarnation: Incarnation) -> io::Result<bool> {
+        Ok(data_dir.load::<Mark>(MARK_FILE)?.is_some_and(|mark| mark.incarnation == incarnation))
     }
 
     pub fn disk(&self) -> &Arc<dyn Disk> {
@@ -85,8 +89,16 @@ impl Database {
         Ok(())
     }
 
+    pub fn sealed(&self) -> Option<Arc<Sealed>> {
+        self.store.clone().sealed()
+    }
+
     pub fn is_in_memory(&self) -> bool {
         self.store.is_in_memory()
+    }
+
+    pub fn write_back_soon(&self) {
+        self.write_back_due.notify_one();
     }
 
     pub async fn until_write_back_is_due(&self) {

@@ -19,6 +19,7 @@ pub const FOUNDED: &[u8] = b"f";
 pub const MARK: &[u8] = b"m";
 pub const HEADERS: &[u8] = b"s";
 pub const ABANDONED: &[u8] = b"x";
+pub const OBJECT_ROWS: std::ops::Range<&[u8]> = b"r"..b"s";
 pub const ROW_PREFIX_BYTES: usize = 10;
 
 /// A private key space for rows, on one node.
@@ -31,6 +32,10 @@ pub struct Shelf(u64);
 impl Shelf {
     pub fn fresh() -> Self {
         Self(rand::random())
+    }
+
+    pub fn prefix(self) -> Vec<u8> {
+        [b"r", &self.0.to_be_bytes()[..]].concat()
     }
 
     pub fn row(self, table: Table, key: &[u8]) -> Vec<u8> {

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use super::database::{Batch, View};
 use super::keys::{self, Abandoned, Shelf};
 use super::rows::{Overlay, ShelfRows};
-use super::{LocalReplicas, damage, snapshot};
+use super::{LocalReplicas, confined, damage, snapshot};
 use crate::machine::ledger::{self, Ledger};
 use crate::machine::merge::Offer;
 use crate::machine::{Child, Range, RangeOrder, Shape};
@@ -371,7 +371,8 @@ impl Replica {
     fn write_with(&self, _writing: &MutexGuard<()>, reshaped: Reshaped) -> io::Result<()> {
         let mut state = self.0.applying.lock();
         if state.is_torn {
-            return Err(io::Error::other(format!("range {} failed to apply", self.0.id)));
+            // If the cause was not confined, it has failed the node already.
+            return Err(confined(format!("range {} failed to apply", self.0.id)));
         }
         let is_due = std::mem::take(&mut state.unwritten_bytes) > 0;
         let Some(Reader { header, overlay, home, .. }) = self.reader().filter(|_| is_due) else {
@@ -399,7 +400,13 @@ impl Replica {
         let (id, home) = (self.0.id, &self.0.home);
         let writing = self.0.writing.lock();
         // So that the ledger in memory names the rows to delete.
-        self.write_with(&writing, Reshaped::default())?;
+        let is_torn = self.0.applying.lock().is_torn;
+        if is_torn {
+            let stored = Ledger::from_rows(home.database.view().under(&keys::ledger(id, &[]))?);
+            self.0.applying.lock().ledger = stored.ok_or_else(|| damage("a range's ledger"))?;
+        } else {
+            self.write_with(&writing, Reshaped::default())?;
+        }
         let _births = home.births.lock();
         let ledger = &mut self.0.applying.lock().ledger;
         let is_erasure = new.is_none();

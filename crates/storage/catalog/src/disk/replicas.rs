@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyfall_disk::{Format, Queue};
 use keyfall_objects::Table;
@@ -18,11 +19,12 @@ use tokio_util::task::TaskTracker;
 use super::database::Batch;
 use super::keys::{self, Abandoned, Shelf};
 use super::replica::{Birth, Header, Reshaped};
-use super::{Database, Replica, damage, is_damage};
+use super::{Database, Replica, damage, is_confined, is_damage};
 use crate::machine::ledger::Ledger;
 use crate::machine::{Child, Range};
 
 const DELETES_PER_BATCH: usize = 1024;
+const CLEAR_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 pub struct LocalReplicas {
     pub(super) database: Database,
@@ -36,6 +38,8 @@ pub struct LocalReplicas {
     arrivals: mpsc::UnboundedSender<Replica>,
     failure: SetOnce<io::Error>,
     clearing: Semaphore,
+    /// Snapshots whose rows have no header yet.
+    pub(super) installs: TaskTracker,
     runtime: Handle,
     tasks: TaskTracker,
     closed: CancellationToken,
@@ -68,6 +72,7 @@ impl LocalReplicas {
             arrivals,
             failure: SetOnce::new(),
             clearing: Semaphore::new(1),
+            installs: TaskTracker::new(),
             runtime,
             tasks: TaskTracker::new(),
             closed: CancellationToken::new(),
@@ -190,19 +195,26 @@ impl LocalReplicas {
     pub(super) fn clear_away(self: &Arc<Self>, abandoned: Abandoned) {
         let home = self.clone();
         let clear = self.closed.clone().run_until_cancelled_owned(async move {
-            let _turn = home.clearing.acquire().await;
-            for table in Table::ALL {
-                let mut keys = Some(abandoned.shelf.rows_in(table, &abandoned.span));
-                while let Some(left) = keys {
-                    let worker = home.clone();
-                    keys = home.blocking(move || worker.delete_some(left)).await?;
-                }
+            // A bad block among them stays in the way until it is written off.
+            while home.try_to_clear(&abandoned).await.is_err_and(|error| is_confined(&error)) {
+                tokio::time::sleep(CLEAR_AGAIN_AFTER).await;
             }
-            let mut batch = Batch::default();
-            batch.delete(&abandoned.key());
-            home.commit(batch).await
         });
         self.tasks.spawn_on(clear, &self.runtime);
+    }
+
+    async fn try_to_clear(self: &Arc<Self>, abandoned: &Abandoned) -> io::Result<()> {
+        let _turn = self.clearing.acquire().await;
+        for table in Table::ALL {
+            let mut keys = Some(abandoned.shelf.rows_in(table, &abandoned.span));
+            while let Some(left) = keys {
+                let worker = self.clone();
+                keys = self.blocking(move || worker.delete_some(left)).await?;
+            }
+        }
+        let mut batch = Batch::default();
+        batch.delete(&abandoned.key());
+        self.commit(batch).await
     }
 
     /// Returns the keys that are left.
@@ -215,7 +227,7 @@ impl LocalReplicas {
         Ok(last.map(|last| last.to_vec()..keys.end))
     }
 
-    /// Runs disk work that no client waits for. If it fails, so does the node.
+    /// Runs disk work that no client waits for. If it fails, so does the node, unless the damage is confined.
     pub(super) async fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -253,7 +265,9 @@ impl LocalReplicas {
 
     pub(super) fn watch_over<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.inspect_err(|error| {
-            let _ = self.failure.set(io::Error::new(error.kind(), error.to_string()));
+            if !is_confined(error) {
+                let _ = self.failure.set(io::Error::new(error.kind(), error.to_string()));
+            }
         })
     }
 

@@ -79,7 +79,9 @@ pub async fn install(
     let Some(Piece::Shape(shape)) = pieces.try_next().await? else {
         return Err(damage("a snapshot does not begin with its range"));
     };
+    let _installing = home.installs.token();
     let header = Header { shape: *shape, applied, shelf: Shelf::fresh(), birth: None };
+    home.database.sealed().inspect(|store| store.note_unused(&header.shelf.prefix()));
     let mut batch = Batch::default();
     batch.put(&header.abandoned().key(), &header.abandoned().encode());
     home.commit(batch).await?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_net::Score;
+use keyfall_raft::RaftError;
 use keyfall_types::NodeId;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
@@ -38,6 +39,17 @@ fn successors(server: &Server, hosted: &Hosted) -> Vec<NodeId> {
     let voters = hosted.group.status().voters.into_iter().filter(|voter| is_sound(&view, *voter));
     let can_lead = |id: &NodeId| *id != server.net.me() && can_take_entries(server, *id);
     voters.map(|voter| voter.node).filter(can_lead).collect()
+}
+
+/// Passes the lead to any voter that will take it.
+pub async fn hand_over(server: &Server, hosted: &Hosted) {
+    let mut others = successors(server, hosted);
+    others.shuffle(&mut rand::rng());
+    for node in others {
+        if hosted.group.transfer_leadership(node).await != Err(RaftError::Busy) {
+            return;
+        }
+    }
 }
 
 async fn loads_of(server: &Server, nodes: BTreeSet<NodeId>) -> BTreeMap<NodeId, LeaderLoad> {

@@ -4,16 +4,17 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use keyfall_net::Request;
+use keyfall_net::{Ask, Lane, Miss, Request};
 use keyfall_objects::{Rows, Table};
 use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
 use keyfall_proto::control::FindRanges;
+use keyfall_raft::RaftError;
 use keyfall_types::{Backoff, FormatVersion};
 use tokio::time::sleep;
 
 use crate::jittered;
 use crate::machine::RangeOrder;
-use crate::machine::merge::{MAX_MERGED_BYTES, Offer};
+use crate::machine::merge::MAX_MERGED_BYTES;
 use crate::server::{Hosted, Server};
 use crate::wire::{Absorb, AskToMerge, Declined, Outcome, RangeReply, Target};
 
@@ -23,6 +24,15 @@ const LONGEST_PERIOD: Duration = Duration::from_mins(5);
 /// Far below the load that splits a range.
 const IDLE_REQUESTS_PER_S: u64 = 10;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The clients of a frozen range wait for the answer.
+const QUESTION: Ask = Ask {
+    name: "catalog merge",
+    lane: Lane::Foreground,
+    soonest_hedge: Duration::from_millis(100),
+    resend_after: CALL_TIMEOUT,
+    retries: false,
+    limit: CALL_TIMEOUT,
+};
 
 pub async fn merge_when_small(server: &Server, hosted: &Hosted) -> Infallible {
     let (mut period, mut weighed_at) = (PERIOD, 0);
@@ -122,13 +132,11 @@ async fn ask_left<T, R: Request<Reply = RangeReply<T>>>(
     let find = FindRanges { from: Position(start.slice(..start.len().checked_sub(1)?)), limit: 1 };
     let left = server.member.call_control(find).await.ok()?.into_iter().next()?;
     let target = Target { range: left.id, generation: left.generation };
-    for node in left.voters {
-        let reply = server.net.call(node, request(target), CALL_TIMEOUT).await;
-        if let Ok(RangeReply { result: Ok(answer), .. }) = reply {
-            return Some(answer);
-        }
-    }
-    None
+    let attempt = |node, time_left| {
+        let call = server.net.call(node, request(target), time_left);
+        async { call.await.ok().and_then(|reply| reply.result.ok()).ok_or(Miss::Elsewhere(())) }
+    };
+    server.net.ask(&QUESTION, || left.voters.clone(), attempt).await.ok()
 }
 
 pub async fn may_merge(
@@ -148,8 +156,15 @@ pub async fn may_merge(
 pub async fn absorb(
     server: &Server,
     hosted: &Hosted,
-    offer: Box<Offer>,
+    Absorb { left, offer }: Absorb,
 ) -> Result<Vec<Outcome>, Declined> {
+    // Only this range's answer can thaw the other, whose leader may not reach this one's.
+    let relayed = Target { generation: u64::MAX, ..left };
+    let leader = hosted.group.status().leader.filter(|leader| *leader != hosted.group.id());
+    if let Some(leader) = leader.filter(|_| left != relayed) {
+        let reply = server.net.call(leader.node, Absorb { left: relayed, offer }, CALL_TIMEOUT);
+        return reply.await.map_err(|_| RaftError::Uncertain)?.result;
+    }
     let outcomes = hosted.commit(&RangeOrder::Absorb(offer)).await?;
     // Clients of the frozen range wait until control knows.
     if let (Some(range), [Outcome::Done(_)]) =

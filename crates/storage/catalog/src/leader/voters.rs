@@ -35,6 +35,7 @@ pub struct Placer {
     ask_at: Option<Instant>,
     asked_at: Option<Instant>,
     members: usize,
+    voters: usize,
     scattered: bool,
 }
 
@@ -49,6 +50,9 @@ impl Placer {
         if std::mem::replace(&mut self.members, members) != members {
             let soon = Instant::now() + ASK_AFTER_CHANGE.mul_f64(rand::random());
             self.ask_at = self.ask_at.map(|planned| planned.min(soon));
+        }
+        if std::mem::replace(&mut self.voters, status.voters.len()) > status.voters.len() {
+            self.ask_soon();
         }
         let unsettled = !status.learners.is_empty()
             || status.voters.iter().any(|voter| !is_sound(&view, *voter));

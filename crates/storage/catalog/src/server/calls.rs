@@ -14,12 +14,13 @@ use keyfall_types::{FormatVersion, Timestamp};
 use tokio::time::timeout;
 
 use super::relay::{relay, relay_judgement};
-use super::{Hosted, Server, space};
+use super::{Hosted, Server, exposure, mending, space};
 use crate::leader;
 use crate::machine::{RangeOrder, Stamp};
 use crate::wire::{
     Absorb, AskLeaderLoad, AskMembership, AskToMerge, AwaitDeposed, Declined, Hint, Judge, Outcome,
-    RangeReply, Read, ShortOfSpace, Spread, Submission, Target, Write, decode, encode,
+    RangeReply, Read, RemoveDamaged, ShortOfSpace, Spread, Submission, Target, Write, decode,
+    encode,
 };
 
 /// Once a reply has grown to this, its other queries are asked again.
@@ -70,12 +71,17 @@ pub fn serve(server: &Arc<Server>) {
         let deposed = status.wait_for(|now| !now.is_leader || now.term != permit.term);
         timeout(leader::DEPOSAL_TIMEOUT, deposed).await.is_ok_and(|seen| seen.is_ok())
     });
+    handle(server, |server, RemoveDamaged { range, replica }| async move {
+        let Some(hosted) = server.hosted(range) else { return false };
+        mending::remove(&hosted, replica).await.is_ok()
+    });
     handle(server, |server, AskToMerge { left, right }| async move {
         let answer = async |hosted: &Arc<Hosted>| leader::may_merge(&server, hosted, &right).await;
         server.in_range(left, |_| false, answer).await
     });
-    handle(server, |server, Absorb { left, offer }| async move {
-        let answer = async |hosted: &Arc<Hosted>| leader::absorb(&server, hosted, offer).await;
+    handle(server, |server, call: Absorb| async move {
+        let left = call.left;
+        let answer = async |hosted: &Arc<Hosted>| leader::absorb(&server, hosted, call).await;
         server.in_range(left, |_| false, answer).await
     });
     let weak = Arc::downgrade(server);
@@ -248,6 +254,7 @@ async fn commit(
     hosted: &Arc<Hosted>,
     mut call: Write,
 ) -> Result<Vec<Outcome>, Declined> {
+    let _proposing = exposure::note_newest(server, hosted, &mut call.submissions).await?;
     let (spare, member) = (call.may_relay.then(|| call.submissions.clone()), &server.member);
     let (retention_now, steady) = (member.retention_clock(), member.steady_clock());
     let stamp = Stamp { now: Timestamp::now(), retention_now, steady };

@@ -3,7 +3,9 @@
 
 mod calls;
 mod earlier;
+mod exposure;
 pub mod load;
+mod mending;
 mod relay;
 mod sealing;
 mod space;
@@ -43,6 +45,7 @@ use crate::wire::{Declined, Outcome, Submission, decode};
 
 /// In the data directory. It has a folder for each incarnation.
 const FOLDER: &str = "catalog";
+const LOG_FOLDER: &str = "raft";
 /// How long a call waits for a new leader to end its predecessor's permit.
 const SUCCESSION_WAIT: Duration = Duration::from_secs(1);
 
@@ -60,6 +63,8 @@ pub struct Server {
     data_dir: Arc<dyn Disk>,
     pub host: Host,
     spaces: space::Spaces,
+    mending: mending::Mending,
+    proposing: exposure::Proposing,
     hosted: RwLock<BTreeMap<RangeId, Arc<Hosted>>>,
     tasks: TaskTracker,
     stopping: CancellationToken,
@@ -148,6 +153,8 @@ impl Ranges {
             data_dir,
             host,
             spaces,
+            mending: Default::default(),
+            proposing: Default::default(),
             hosted: RwLock::default(),
             tasks: TaskTracker::new(),
             stopping: CancellationToken::new(),
@@ -157,6 +164,8 @@ impl Ranges {
         server.spawn(earlier::remove_once_safe(server.clone()));
         server.spawn(sealing::seal_all(server.clone(), rows));
         server.spawn(space::watch(server.clone()));
+        server.spawn(mending::run(server.clone(), replicas.clone()));
+        exposure::keep_fences(&server);
         calls::serve(&server);
         Ok(Self { _stop_on_drop: server.stopping.clone().drop_guard(), server, replicas })
     }
@@ -184,15 +193,15 @@ impl Ranges {
         self.server.hosted.read().len()
     }
 
-    /// Whether the node is kept from settling by a replica that cannot vote yet.
+    /// Whether the node is kept from settling by a replica that cannot vote yet, or may be damaged.
     pub fn has_waiting_replica(&self) -> bool {
         self.server.has_waiting_replica()
     }
 
-    /// Lets a test log what only another release would.
+    /// Lets a test order what the range would not, or not then.
     #[cfg(feature = "memory-rows")]
-    pub async fn propose(&self, range: RangeId, order: &RangeOrder) -> Result<(), Declined> {
-        self.server.hosted(range).ok_or(Declined::NoReplica)?.propose(order).await.map(drop)
+    pub fn replica(&self, range: RangeId) -> Arc<Hosted> {
+        self.server.hosted(range).expect("the range has a replica here")
     }
 
     /// Hands over this node's leaderships and syncs. Only then may a clean stop be recorded.
@@ -221,14 +230,27 @@ fn open_replicas(
     runtime: Handle,
 ) -> io::Result<Opened> {
     let (catalogs, name) = (data_dir.folder(FOLDER)?, member.incarnation().to_string());
+    catalogs.finish_removals()?;
     let present = catalogs.folders()?;
     if !present.is_empty() && !present.contains(&name) {
         Database::forget_damaged_mark(&data_dir)?;
     }
     let folder = catalogs.folder(&name)?;
-    let rows = Moving::open(&folder, rows_in, member.sealing_key())?;
+    let open_rows = || Moving::open(&folder, rows_in, member.sealing_key());
+    let is_unbegun = || -> io::Result<bool> {
+        let has_log = folder.folders()?.iter().any(|name| name == LOG_FOLDER);
+        Ok(!has_log && !Database::was_synced(&data_dir, member.incarnation())?)
+    };
+    let rows = match open_rows() {
+        // A crash cut its making short. As a new incarnation, the node would found no range.
+        Err(error) if disk::is_damage(&error) && is_unbegun()? => {
+            Moving::remove_clear_rows(&folder)?;
+            open_rows()?
+        }
+        opened => opened?,
+    };
     let database = Database::open(Box::new(rows.clone()), data_dir, member.incarnation())?;
-    let log = folder.folder("raft")?;
+    let log = folder.folder(LOG_FOLDER)?;
     let me = ReplicaId::founder(member.me(), member.incarnation());
     let (replicas, arrivals) = LocalReplicas::load(database, me, runtime)?;
     Ok((log, rows, replicas, arrivals))
@@ -267,7 +289,8 @@ impl Server {
     pub fn has_waiting_replica(&self) -> bool {
         let is_stray =
             |group: &Group| self.hosted(RangeId(group.key().0)).is_some_and(|it| it.is_stray());
-        self.host.groups().iter().any(|group| !group.is_complete() && !is_stray(group))
+        !self.mending.is_done()
+            || self.host.groups().iter().any(|group| !group.is_complete() && !is_stray(group))
     }
 
     pub fn all_hosted(&self) -> Vec<Arc<Hosted>> {

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use keyfall_disk::Disk;
 
 pub use self::moving::{Moving, Sealing};
+pub use self::sealed::{Scrub, Sealed};
 
 /// Keys with their new values, or `None` to delete. Each key may appear once.
 pub type Writes = Vec<(Bytes, Option<Bytes>)>;
@@ -65,6 +66,11 @@ pub trait RowStore: Send + Sync {
     fn is_in_memory(&self) -> bool {
         true
     }
+
+    /// Only a sealed store can carry on around a bad block.
+    fn sealed(self: Arc<Self>) -> Option<Arc<Sealed>> {
+        None
+    }
 }
 
 /// The rows at one moment. Holding one for long keeps old rows on the disk.
@@ -72,4 +78,9 @@ pub trait RowView: Send + Sync {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
 
     fn scan(&self, keys: Range<Vec<u8>>) -> RowScan;
+
+    /// Whether a block that is known to be bad may hold some of these keys.
+    fn has_bad_block_in(&self, _keys: &Range<Vec<u8>>) -> bool {
+        false
+    }
 }

@@ -84,6 +84,10 @@ impl Moving {
         Ok(Self(Arc::new(Shared { folder: folder.clone(), current, stage: Mutex::new(stage) })))
     }
 
+    pub fn remove_clear_rows(folder: &Arc<dyn Disk>) -> io::Result<()> {
+        folder.remove_folder(CLEAR)
+    }
+
     fn current(&self) -> Arc<dyn RowStore> {
         self.0.current.read().0.clone()
     }
@@ -181,5 +185,9 @@ impl RowStore for Moving {
 
     fn is_in_memory(&self) -> bool {
         self.0.current.read().0.is_in_memory()
+    }
+
+    fn sealed(self: Arc<Self>) -> Option<Arc<Sealed>> {
+        self.current().sealed()
     }
 }

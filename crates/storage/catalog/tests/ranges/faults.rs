@@ -137,3 +137,26 @@ async fn a4_an_earlier_incarnations_catalog_stays_while_a_range_has_no_majority_
     assert_eq!(newest(&cluster.catalog, "many-000019").await, stored[19].version);
     cluster.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_database_that_the_first_start_left_half_made_is_made_again() {
+    let mut cluster = Cluster::start(4, 3, Settings::default()).await;
+    let (node, dir) = (NodeId(4), cluster.data_dir(NodeId(4)));
+    cluster.kill(node).await;
+    std::fs::remove_dir_all(&dir).unwrap();
+    std::fs::create_dir_all(dir.join("catalog/1/rows")).unwrap();
+    std::fs::write(dir.join("catalog/1/rows/lock"), "").unwrap();
+    cluster.start_node(node).await.unwrap();
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_finishes_the_removal_of_an_earlier_catalog() {
+    let mut cluster = Cluster::start(3, 3, Settings::default()).await;
+    let (node, left) = (NodeId(2), cluster.data_dir(NodeId(2)).join("catalog/7.removing"));
+    cluster.kill(node).await;
+    std::fs::create_dir_all(left.join("rows")).unwrap();
+    cluster.start_node(node).await.unwrap();
+    assert!(!left.exists());
+    cluster.stop().await;
+}

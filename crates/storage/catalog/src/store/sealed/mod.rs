@@ -6,6 +6,7 @@
 //! which lists the runs. A file is removed only after a manifest without it is durable.
 
 mod block;
+mod damage;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -21,8 +22,10 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use self::block::Row;
-use self::run::{CACHE_BYTES, Draft, Folder, KeyHash, Run, RunName};
+pub use self::damage::Scrub;
+use self::run::{CACHE_BYTES, Draft, Folder, KeyHash, Run, RunName, WrittenOff};
 use super::{RowScan, RowStore, RowView, Writes};
+use crate::disk::is_confined;
 
 const MANIFEST: &str = "manifest";
 const FLUSH_BYTES: usize = 8 << 20;
@@ -55,6 +58,8 @@ struct Layers {
     recent_bytes: usize,
     flushing: Changes,
     runs: Vec<Arc<Run>>,
+    /// Not in the runs, since an older view may have a replica that needs those blocks.
+    written_off: WrittenOff,
 }
 
 /// Locks nest in this order: `merges`, `files`, `changing`, `layers`.
@@ -95,7 +100,8 @@ impl Sealed {
         };
         let store = Self::with_runs(disk, key, &runs, true)?;
         if store.is_in_memory() {
-            store.view().scan(Vec::new()..vec![0xFF]).try_for_each(|row| row.map(drop))?;
+            let mut scrub = store.scrub();
+            while scrub.step()? {}
         }
         Ok(Some(store))
     }
@@ -207,6 +213,9 @@ impl Sealed {
         }
         while merge.draft.unwritten_bytes() < MERGE_STEP_BYTES {
             match merge.rows.next() {
+                Some(Err(error)) if is_confined(&error) => {
+                    return self.folder.disk.remove(&merge.draft.name.file_name()).map(|()| true);
+                }
                 Some(row) => merge.draft.push(row?),
                 None => return self.finish(merge).map(|()| true),
             }
@@ -217,13 +226,20 @@ impl Sealed {
     }
 
     fn start_due_merge(&self, merges: &mut Vec<Merge>, spare_bytes: u64) -> io::Result<()> {
-        let runs = self.layers().runs.clone();
-        let taken = merges.last().map(|merge| merge.inputs[0].id);
-        let free = runs.iter().map(|run| run.name).take_while(|name| Some(name.id) != taken);
-        let mut inputs: Vec<_> = free.collect();
-        inputs.truncate(due_runs(&inputs, taken.is_none(), spare_bytes));
+        let layers = self.layers();
+        let (runs, taken) = (&layers.runs, merges.last().map(|merge| merge.inputs[0].id));
+        let free =
+            runs.iter().take_while(|run| Some(run.name.id) != taken && layers.can_merge(run));
+        let mut inputs: Vec<_> = free.map(|run| run.name).collect();
+        let flawed = runs[..inputs.len()].iter().rposition(|run| run.is_flawed());
+        let fits = |count: &usize| {
+            inputs[..*count].iter().map(|run| run.bytes).sum::<u64>() <= spare_bytes
+        };
+        let rewritten = flawed.map(|nth| nth + 1).filter(fits).unwrap_or(0);
+        inputs.truncate(due_runs(&inputs, inputs.len() == runs.len(), spare_bytes).max(rewritten));
         if !inputs.is_empty() {
-            let sources = runs[..inputs.len()].iter().map(|run| source(run, Bytes::new()));
+            let sources =
+                runs[..inputs.len()].iter().map(|run| layers.source(run, Bytes::new(), None));
             let hides_older = inputs.len() < runs.len();
             let is_needed =
                 move |row: &io::Result<Row>| hides_older || !matches!(row, Ok((_, None)));
@@ -296,6 +312,10 @@ impl RowStore for Sealed {
     fn is_in_memory(&self) -> bool {
         self.layers.read().runs.iter().map(|run| run.name.bytes).sum::<u64>() <= CACHE_BYTES / 4
     }
+
+    fn sealed(self: Arc<Self>) -> Option<Arc<Self>> {
+        Some(self)
+    }
 }
 
 impl RowView for Layers {
@@ -304,21 +324,29 @@ impl RowView for Layers {
             return Ok(value.clone());
         }
         let hash = KeyHash::of(key);
-        let row = self.runs.iter().find_map(|run| run.get(key, hash).transpose());
+        let row =
+            self.runs.iter().find_map(|run| run.get(key, hash, &self.written_off).transpose());
         Ok(row.transpose()?.and_then(|(_, value)| value))
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> RowScan {
         let from = Bytes::from(keys.start);
         let changes = [&self.recent, &self.flushing].map(|rows| changes_from(rows, &from));
-        let runs = self.runs.iter().map(|run| source(run, from.clone()));
-        let rows = newest_of(changes.into_iter().chain(runs).collect(), Some(keys.end));
+        let end = Bytes::from(keys.end);
+        let runs = self.runs.iter().map(|run| self.source(run, from.clone(), Some(end.clone())));
+        let rows = newest_of(changes.into_iter().chain(runs).collect(), Some(end));
         Box::new(rows.filter_map(|row| row.map(|(key, value)| Some((key, value?))).transpose()))
+    }
+
+    fn has_bad_block_in(&self, keys: &Range<Vec<u8>>) -> bool {
+        self.runs.iter().any(|run| run.has_bad_block_in(keys, &self.written_off))
     }
 }
 
-fn source(run: &Arc<Run>, from: Bytes) -> Source {
-    Box::new(run.clone().scan(from))
+impl Layers {
+    fn source(&self, run: &Arc<Run>, from: Bytes, end: Option<Bytes>) -> Source {
+        Box::new(run.clone().scan(from, end, self.written_off.clone()))
+    }
 }
 
 fn changes_from(changes: &Changes, from: &[u8]) -> Source {
@@ -335,7 +363,7 @@ fn changes_from(changes: &Changes, from: &[u8]) -> Source {
 /// For each key before `end`, its row in the first of `sources` that has one. Ends at an error.
 fn newest_of(
     mut sources: Vec<Source>,
-    end: Option<Vec<u8>>,
+    end: Option<Bytes>,
 ) -> impl Iterator<Item = io::Result<Row>> {
     // Each source's next row. The least key is last, and among equals the first source.
     let mut heads: Vec<(Row, usize)> = Vec::with_capacity(sources.len());

@@ -3,6 +3,7 @@
 //! The index is a block too. It has a row for each block: a key that is past every row before the
 //! block but not past its first, and where the block lies. Index and filter stay in memory.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,13 +11,14 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use keyfall_crypto::SealingKey;
 use keyfall_disk::{Access, Disk, File};
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::block::{Block, Builder, Row};
-use crate::disk::damage;
+use crate::disk::{OBJECT_ROWS, confined, damage, is_confined, is_damage};
 
 const BLOCK_BYTES: usize = 8 << 10;
 pub const CACHE_BYTES: u64 = 32 << 20;
@@ -90,7 +92,21 @@ pub struct Run {
     file: Arc<dyn File>,
     index: Block,
     filter: Vec<u8>,
+    pub flaws: Mutex<Flaws>,
 }
+
+/// What has been found wrong with a run since it was opened.
+#[derive(Default)]
+pub struct Flaws {
+    pub bad_blocks: BTreeSet<usize>,
+    /// No key in the run begins with one of these, so its bad blocks hide none of theirs.
+    pub lacked_prefixes: Vec<Vec<u8>>,
+    /// The index or the filter is sound only in memory.
+    pub has_bad_tail: bool,
+}
+
+/// Bad blocks, by run and number, that hold nothing of use and so read as empty.
+pub type WrittenOff = Arc<BTreeSet<(u64, usize)>>;
 
 impl Run {
     pub fn open(folder: &Arc<Folder>, name: RunName) -> io::Result<Arc<Self>> {
@@ -99,7 +115,8 @@ impl Run {
             opened => opened,
         }?;
         let (index, filter) = (Block(Bytes::new()), Vec::new());
-        let mut run = Self { name, folder: folder.clone(), file, index, filter };
+        let mut run =
+            Self { name, folder: folder.clone(), file, index, filter, flaws: Mutex::default() };
         run.index = run.read_block(name.index_at..name.filter_at)?;
         run.filter = run.read(name.filter_at..name.bytes)?;
         Ok(Arc::new(run))
@@ -120,17 +137,98 @@ impl Run {
         Block::decompress(&self.read(span.clone())?).ok_or_else(|| self.damage_at(span.start))
     }
 
-    /// Only the first block of a scan is `worth_keeping`, so that a long one evicts nothing.
-    fn block(&self, nth: usize, worth_keeping: bool) -> io::Result<Block> {
-        if let Some(block) = self.folder.cache.get(&(self.name.id, nth)) {
-            return Ok(block);
+    pub fn block_count(&self) -> usize {
+        self.index.len()
+    }
+
+    fn read_nth(&self, nth: usize) -> io::Result<Block> {
+        if self.flaws.lock().bad_blocks.contains(&nth) {
+            return Err(confined(format!("block {nth} of {}", self.name.file_name())));
         }
         let mut place = self.index.value(nth).expect("an index has no deleted row");
-        let block = self.read_block(place.get_u64_le()..place.get_u64_le())?;
+        match self.read_block(place.get_u64_le()..place.get_u64_le()) {
+            Err(error) if is_damage(&error) => Err(self.condemn(nth, error)),
+            read => read,
+        }
+    }
+
+    fn condemn(&self, nth: usize, error: io::Error) -> io::Error {
+        let has_only_object_rows = self.index.key(nth) >= OBJECT_ROWS.start
+            && nth + 1 < self.index.len()
+            && self.index.key(nth + 1) < OBJECT_ROWS.end;
+        if !has_only_object_rows {
+            return damage(format!("block {nth} of {}", self.name.file_name()));
+        }
+        if self.flaws.lock().bad_blocks.insert(nth) {
+            tracing::error!(%error, "the replicas with rows in this block will be replaced");
+        }
+        confined(format!("block {nth} of {}", self.name.file_name()))
+    }
+
+    fn read_tail(&self) -> io::Result<()> {
+        self.read(self.name.index_at..self.name.filter_at)?;
+        self.read(self.name.filter_at..self.name.bytes).map(drop)
+    }
+
+    /// Reads a block from the file, or the tail if `nth` is past the last. Damage that costs less
+    /// than the whole store is noted, and is no error.
+    pub fn scrub(&self, nth: usize) -> io::Result<()> {
+        if nth >= self.index.len() {
+            return match self.read_tail() {
+                Err(error) if is_damage(&error) => {
+                    tracing::warn!(%error, "the file will be written again");
+                    self.flaws.lock().has_bad_tail = true;
+                    Ok(())
+                }
+                read => read,
+            };
+        }
+        let is_unreadable = |error: &io::Error| !is_damage(error) && !is_confined(error);
+        let read = match self.read_nth(nth) {
+            // A bad sector, unlike a disk that fails for a while, leaves the rest readable.
+            Err(error) if is_unreadable(&error) && self.read_tail().is_ok() => self
+                .read_nth(nth)
+                .or_else(|error| self.read_tail().and_then(|()| Err(self.condemn(nth, error)))),
+            read => read,
+        };
+        read.map(drop).or_else(|error| if is_confined(&error) { Ok(()) } else { Err(error) })
+    }
+
+    fn hides_nothing_at(&self, nth: usize, key: &[u8], written_off: &WrittenOff) -> bool {
+        written_off.contains(&(self.name.id, nth))
+            || self.flaws.lock().lacked_prefixes.iter().any(|prefix| key.starts_with(prefix))
+    }
+
+    pub fn has_bad_block_in(&self, keys: &Range<Vec<u8>>, written_off: &WrittenOff) -> bool {
+        let bad = self.flaws.lock().bad_blocks.clone();
+        bad.range(self.block_for(&keys.start)..).any(|nth| {
+            *self.index.key(*nth) < *keys.end
+                && !self.hides_nothing_at(*nth, &keys.start, written_off)
+        })
+    }
+
+    /// `None` for a bad block that a reader of `key` can do without. Only the first block of a scan is
+    /// `worth_keeping`, so that a long one evicts nothing.
+    fn block(
+        &self,
+        nth: usize,
+        worth_keeping: bool,
+        key: &[u8],
+        written_off: &WrittenOff,
+    ) -> io::Result<Option<Block>> {
+        if let Some(block) = self.folder.cache.get(&(self.name.id, nth)) {
+            return Ok(Some(block));
+        }
+        let block = match self.read_nth(nth) {
+            Err(error) if is_confined(&error) && self.hides_nothing_at(nth, key, written_off) => {
+                return Ok(None);
+            }
+            read => read?,
+        };
         if worth_keeping {
             self.folder.cache.insert((self.name.id, nth), block.clone());
         }
-        Ok(block)
+        Ok(Some(block))
     }
 
     fn block_for(&self, key: &[u8]) -> usize {
@@ -138,17 +236,29 @@ impl Run {
     }
 
     /// `None` if the run says nothing of the key.
-    pub fn get(&self, key: &[u8], hash: KeyHash) -> io::Result<Option<Row>> {
+    pub fn get(
+        &self,
+        key: &[u8],
+        hash: KeyHash,
+        written_off: &WrittenOff,
+    ) -> io::Result<Option<Row>> {
         if !hash.bits(self.filter.len()).all(|(at, mask)| self.filter[at] & mask != 0) {
             return Ok(None);
         }
-        let block = self.block(self.block_for(key), true)?;
+        let Some(block) = self.block(self.block_for(key), true, key, written_off)? else {
+            return Ok(None);
+        };
         let nth = block.count_while(|other| other < key);
         Ok((nth < block.len() && block.key(nth) == key).then(|| block.row(nth)))
     }
 
-    /// From `from` to the run's end.
-    pub fn scan(self: Arc<Self>, from: Bytes) -> impl Iterator<Item = io::Result<Row>> + Send {
+    /// From `from` on, to the last block that has keys before `end`.
+    pub fn scan(
+        self: Arc<Self>,
+        from: Bytes,
+        end: Option<Bytes>,
+        written_off: WrittenOff,
+    ) -> impl Iterator<Item = io::Result<Row>> + Send {
         let first = self.block_for(&from);
         let (mut blocks, mut rows, mut block) = (first..self.index.len(), 0..0, None::<Block>);
         std::iter::from_fn(move || {
@@ -156,9 +266,12 @@ impl Run {
                 if let Some((block, nth)) = block.as_ref().zip(rows.next()) {
                     return Some(Ok(block.row(nth)));
                 }
-                let nth = blocks.next()?;
-                match self.block(nth, nth == first) {
-                    Ok(next) => {
+                let nth = blocks
+                    .next()
+                    .filter(|nth| end.as_ref().is_none_or(|end| self.index.key(*nth) < &end[..]))?;
+                match self.block(nth, nth == first, &from, &written_off) {
+                    Ok(None) => {}
+                    Ok(Some(next)) => {
                         rows = next.count_while(|key| key < &from[..])..next.len();
                         block = Some(next);
                     }
@@ -248,6 +361,13 @@ impl Draft {
         self.append(&filter);
         self.write_out()?;
         let index = Block::decompress(&index).expect("it was just compressed");
-        Ok(Arc::new(Run { name: self.name, folder: self.folder, file: self.file, index, filter }))
+        Ok(Arc::new(Run {
+            name: self.name,
+            folder: self.folder,
+            file: self.file,
+            index,
+            filter,
+            flaws: Mutex::default(),
+        }))
     }
 }

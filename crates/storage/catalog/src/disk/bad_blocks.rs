@@ -1,0 +1,84 @@
+//! Which replicas a bad block has damaged, and when it may be forgotten.
+
+use std::io;
+use std::sync::Arc;
+
+use keyfall_disk::{Format, Queue};
+use keyfall_objects::Table;
+
+use super::database::View;
+use super::replica::Header;
+use super::{LocalReplicas, Reader, is_damage, keys};
+use crate::store::Scrub;
+
+fn is_damaged(view: &View, header: &Header) -> bool {
+    let rows = Table::ALL.map(|table| header.shelf.rows_in(table, &header.shape.descriptor.span));
+    rows.iter().any(|keys| view.has_bad_block_in(keys))
+}
+
+impl Reader {
+    pub fn is_damaged(&self) -> bool {
+        is_damaged(&self.view, &self.header)
+    }
+
+    /// Reads every row, as a snapshot would.
+    pub async fn verify(self) -> io::Result<()> {
+        futures::TryStreamExt::try_for_each(super::snapshot::send(self), async |_| Ok(())).await
+    }
+}
+
+impl LocalReplicas {
+    pub fn has_bad_blocks(&self) -> bool {
+        self.database.sealed().is_some_and(|store| !store.bad_blocks().is_empty())
+    }
+
+    /// Reads every block of the sealed rows once. Damage that is not confined fails the node.
+    pub async fn scrub(self: &Arc<Self>) -> io::Result<()> {
+        let mut rest = self.database.sealed().map(|store| store.scrub());
+        while let Some(mut scrub) = rest {
+            let step = move || -> io::Result<io::Result<Option<Scrub>>> {
+                match scrub.step() {
+                    Err(error) if is_damage(&error) => Err(error),
+                    // A disk that fails for a while is no reason to stop.
+                    more => Ok(more.map(|more| more.then_some(scrub))),
+                }
+            };
+            rest = self.run_on(Queue::Background, step).await??;
+        }
+        self.database.write_back_soon();
+        Ok(())
+    }
+
+    /// Only a start reads the manifest and the mark, and a quiet node never replaces them.
+    pub async fn rewrite_small_files(self: &Arc<Self>) -> io::Result<()> {
+        let home = self.clone();
+        // A sealed store's sync may fail, as on a full disk, and be made again.
+        let sync = move || Ok(home.database.sealed().map_or(Ok(()), |_| home.database.sync()));
+        self.blocking(sync).await?
+    }
+
+    /// Lets merges drop the bad blocks, if no replica has rows in any, nor would after a crash.
+    pub async fn write_off_bad_blocks(self: &Arc<Self>) -> io::Result<()> {
+        let Some(store) = self.database.sealed() else { return Ok(()) };
+        // An install that begins after this has a shelf that none of them can hold.
+        let blocks = store.bad_blocks();
+        if !self.installs.is_empty() {
+            return Ok(());
+        }
+        let home = self.clone();
+        let write_off = move || {
+            // The stored headers, since in memory a split's parent shrinks before its child appears.
+            let view = home.database.view();
+            for (_, row) in view.under(keys::HEADERS)? {
+                if is_damaged(&view, &Header::decode(&row)?) {
+                    return Ok(());
+                }
+            }
+            home.database.sync()?;
+            store.write_off(blocks);
+            home.database.write_back_soon();
+            Ok(())
+        };
+        self.blocking(write_off).await
+    }
+}

@@ -1,0 +1,83 @@
+//! Finding bad blocks, and carrying on around them.
+//!
+//! A bad block fails only the reads that need it. Its run, and so all older ones, stay as they are
+//! until the owner has no more use for the block and writes it off. A merge then leaves it out. None
+//! of this is stored: after a start, the first scrub finds the block again.
+
+use std::io;
+use std::sync::{Arc, Weak};
+
+use super::run::Run;
+use super::{Layers, Sealed};
+
+const BLOCKS_PER_STEP: usize = 128;
+
+/// One pass over the runs that there were at its start. A merge reads those that it replaces.
+pub struct Scrub {
+    runs: Vec<Weak<Run>>,
+    /// In the last of `runs`.
+    next_block: usize,
+}
+
+impl Scrub {
+    /// Returns whether there is more. After an error, the next step begins with the same block.
+    pub fn step(&mut self) -> io::Result<bool> {
+        if let Some(run) = self.runs.last().and_then(Weak::upgrade) {
+            for nth in (self.next_block..=run.block_count()).take(BLOCKS_PER_STEP) {
+                run.scrub(nth)?;
+                self.next_block = nth + 1;
+            }
+            if self.next_block <= run.block_count() {
+                return Ok(true);
+            }
+        }
+        self.next_block = 0;
+        Ok(self.runs.pop().is_some())
+    }
+}
+
+impl Sealed {
+    pub fn scrub(&self) -> Scrub {
+        Scrub { runs: self.layers().runs.iter().map(Arc::downgrade).collect(), next_block: 0 }
+    }
+
+    /// Those that are not written off.
+    pub fn bad_blocks(&self) -> Vec<(u64, usize)> {
+        let layers = self.layers();
+        layers.runs.iter().flat_map(|run| layers.bad_blocks(run)).collect()
+    }
+
+    /// From now on these blocks read as empty, so rows that they had hidden may show again.
+    pub fn write_off(&self, blocks: Vec<(u64, usize)>) {
+        self.change(|layers| Arc::make_mut(&mut layers.written_off).extend(blocks));
+    }
+
+    /// No key with this prefix has been written yet. Reads within it pass the known bad blocks by.
+    pub fn note_unused(&self, prefix: &[u8]) {
+        for run in &self.layers().runs {
+            let mut flaws = run.flaws.lock();
+            if !flaws.bad_blocks.is_empty() {
+                flaws.lacked_prefixes.push(prefix.to_vec());
+            }
+        }
+    }
+}
+
+impl Layers {
+    fn bad_blocks(&self, run: &Run) -> Vec<(u64, usize)> {
+        let flaws = run.flaws.lock();
+        let blocks = flaws.bad_blocks.iter().map(|nth| (run.name.id, *nth));
+        blocks.filter(|block| !self.written_off.contains(block)).collect()
+    }
+
+    pub(super) fn can_merge(&self, run: &Run) -> bool {
+        self.bad_blocks(run).is_empty()
+    }
+}
+
+impl Run {
+    pub(super) fn is_flawed(&self) -> bool {
+        let flaws = self.flaws.lock();
+        flaws.has_bad_tail || !flaws.bad_blocks.is_empty()
+    }
+}

@@ -1,0 +1,121 @@
+//! Flipped bits in the sealed rows of running nodes.
+
+use std::time::Duration;
+
+use keyfall_proto::settings::Settings;
+use keyfall_types::NodeId;
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, eventually, nodes};
+use crate::traffic::{Stored, all_versions, delete, newest, put};
+
+const OBJECTS: usize = 1500;
+
+/// Each node has all its rows in one run.
+async fn sealed(settings: Settings) -> (Cluster, Vec<Stored>) {
+    let mut cluster = Cluster::in_memory(3, 3, settings).await;
+    // One at a time, or remembered replies would fill much of the run.
+    let mut stored = Vec::new();
+    for number in 0..OBJECTS {
+        stored.push(put(&cluster.catalog, &format!("{number:06}")).await);
+    }
+    sleep(Duration::from_secs(5)).await;
+    cluster.is_sealed = true;
+    for node in nodes(1..=3) {
+        cluster.kill(node).await;
+        cluster.open_node(node, true).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+    }
+    (cluster, stored)
+}
+
+/// Returns the file's name.
+fn flip_bit(cluster: &Cluster, node: NodeId, percent: usize) -> String {
+    let disk = &cluster.memory_disks[&node];
+    let runs = disk.files().into_iter().filter(|(name, _)| name.ends_with(".run"));
+    let (name, bytes) = runs.max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    disk.flip_bit(&name, bytes.len() * percent / 100, 0);
+    name
+}
+
+async fn until_mended(cluster: &Cluster, node: NodeId, file: &str) {
+    let disk = &cluster.memory_disks[&node];
+    eventually("the damaged file's end", || !disk.shared_files().contains_key(file)).await;
+    eventually("a settled node", || !cluster.ranges(node).has_waiting_replica()).await;
+    assert!(cluster.leaders().iter().all(|(range, _)| range.voters.len() == 3));
+}
+
+async fn stop_unfailed(cluster: Cluster) {
+    for node in nodes(1..=3) {
+        let failed = tokio::time::timeout(Duration::from_secs(1), cluster.ranges(node).failed());
+        assert_eq!(failed.await.ok(), None);
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_finds_a_bad_block_which_costs_only_the_replicas_with_rows_in_it() {
+    let (range_split_bytes, scrub_every) = (100_000, Duration::from_secs(10));
+    let (cluster, _) =
+        sealed(Settings { range_split_bytes, scrub_every, ..Settings::default() }).await;
+    let versions = all_versions(&cluster.catalog).await;
+    for node in nodes(1..=3) {
+        let file = flip_bit(&cluster, node, 20 * node.0 as usize);
+        until_mended(&cluster, node, &file).await;
+        let hosted = cluster.ranges(node).hosted();
+        let is_new = |voter: &keyfall_raft::ReplicaId| voter.node == node && voter.serial > 0;
+        let replaced = hosted.iter().filter(|(_, status)| status.voters.iter().any(is_new)).count();
+        assert!((1..hosted.len()).contains(&replaced), "{replaced} of {}", hosted.len());
+    }
+    assert_eq!(all_versions(&cluster.catalog).await, versions);
+    stop_unfailed(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_meets_a_bad_block_stalls_one_replica_until_it_is_replaced() {
+    for on_leader in [false, true] {
+        let (cluster, stored) = sealed(Settings::default()).await;
+        let leader = cluster.a_leader().await;
+        let node = if on_leader { leader } else { NodeId(leader.0 % 3 + 1) };
+        let file = flip_bit(&cluster, node, 50);
+        for one in &stored {
+            delete(&cluster.catalog, one).await;
+        }
+        until_mended(&cluster, node, &file).await;
+        assert_eq!(all_versions(&cluster.catalog).await, []);
+        stop_unfailed(cluster).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_rot_on_every_voter_erases_nothing_and_every_object_still_reads() {
+    let (mut cluster, stored) = sealed(Settings::default()).await;
+    for node in nodes(1..=3) {
+        cluster.kill(node).await;
+        flip_bit(&cluster, node, 5 + 10 * node.0 as usize);
+        cluster.open_node(node, true).await.unwrap();
+    }
+    sleep(Duration::from_secs(20)).await;
+    for one in &stored {
+        assert_eq!(newest(&cluster.catalog, &one.owner.object.key).await, one.version);
+    }
+    for node in nodes(1..=3) {
+        assert!(cluster.ranges(node).has_waiting_replica());
+        assert_eq!(cluster.status_on(node).voters.len(), 3);
+    }
+    stop_unfailed(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rot_in_the_manifest_and_the_mark_is_gone_before_the_next_start() {
+    let scrub_every = Duration::from_secs(10);
+    let (mut cluster, _) = sealed(Settings { scrub_every, ..Settings::default() }).await;
+    sleep(Duration::from_mins(10)).await;
+    for file in ["catalog.mark", "catalog/1/sealed-rows/manifest"] {
+        cluster.memory_disks[&NodeId(1)].flip_bit(file, 8, 0);
+    }
+    sleep(scrub_every * 2).await;
+    cluster.kill(NodeId(1)).await;
+    cluster.start_node(NodeId(1)).await.unwrap();
+    stop_unfailed(cluster).await;
+}

@@ -1,0 +1,75 @@
+//! Deletes that are on their way while a key is revoked. The commits here name no job.
+
+use std::time::Duration;
+
+use keyfall_key_client::FakeKeyService;
+use keyfall_objects::{Clock, Query};
+use keyfall_proto::catalog::Span;
+use keyfall_proto::exposure::{ExposedPage, Exposure};
+use keyfall_proto::settings::Settings;
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{JobId, KeyVersion, Timestamp};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, nodes};
+use crate::traffic::{TENANT, all_versions, delete, put};
+
+fn exposure() -> Exposure {
+    Exposure { job: JobId(1), through: KeyVersion(1), ..Exposure::default() }
+}
+
+fn revoked(cluster: &Cluster) -> ClusterView {
+    let mut view = cluster.view().clone();
+    view.tenants = FakeKeyService::view(&[], TENANT, 2).tenants;
+    std::sync::Arc::make_mut(&mut view.tenants[&TENANT]).exposure = Some(exposure());
+    view.revision = view.revision.next();
+    view
+}
+
+/// Of each listed version, whether it is deleted.
+async fn listed(cluster: &Cluster) -> Vec<bool> {
+    let clock = Clock { now: Timestamp(0), retention_now: Timestamp(0), steady: None };
+    let query = Query::Exposed((TENANT, exposure(), Span::of_tenant(TENANT).start, clock));
+    let page = ExposedPage::try_from(cluster.catalog.read(query).await.unwrap().unwrap()).unwrap();
+    page.versions.iter().map(|version| version.deleted).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_was_held_up_past_the_fence_leaves_its_version_listed() {
+    for leader_has_heard in [true, false] {
+        let cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+        let (stored, leader) = (put(&cluster.catalog, "key").await, cluster.a_leader().await);
+        for node in nodes(1..=3) {
+            if node != leader || leader_has_heard {
+                cluster.handle(node).set_view(revoked(&cluster)).await.unwrap();
+            } else {
+                cluster.handle(node).set_lease(false);
+            }
+        }
+        delete(&cluster.catalog, &stored).await;
+        assert_eq!(listed(&cluster).await, [true]);
+        cluster.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_waits_for_the_deletes_that_its_node_has_proposed() {
+    let cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let (stored, leader) = (put(&cluster.catalog, "key").await, cluster.a_leader().await);
+    let delay = Duration::from_millis(40);
+    nodes(1..=3).into_iter().for_each(|node| cluster.network.delay_one_way(node, leader, delay));
+    let has_committed = std::cell::Cell::new(false);
+    let deleting = async {
+        delete(&cluster.catalog, &stored).await;
+        has_committed.set(true);
+    };
+    let fencing = async {
+        sleep(delay / 2).await;
+        cluster.handle(leader).set_view(revoked(&cluster)).await.unwrap();
+        sleep(delay / 8).await;
+        assert!(has_committed.get(), "the fence was stored while the delete was under way");
+    };
+    tokio::join!(deleting, fencing);
+    assert_eq!(all_versions(&cluster.catalog).await, []);
+    cluster.stop().await;
+}

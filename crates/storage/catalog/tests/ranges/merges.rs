@@ -1,0 +1,62 @@
+//! A range is out of service from its freeze until the one before it has answered.
+
+use std::time::Duration;
+
+use keyfall_catalog::machine::RangeOrder;
+use keyfall_catalog::wire::Target;
+use keyfall_proto::catalog::RangeDescriptor;
+use keyfall_proto::settings::Settings;
+use keyfall_types::NodeId;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, eventually};
+use crate::traffic::{all_versions, put_many};
+
+type Led = (RangeDescriptor, NodeId);
+
+/// Neighbours with different leaders, neither of which is node 1.
+async fn neighbours() -> (Cluster, Led, Led) {
+    let settings = Settings { range_split_bytes: 30_000, ..Settings::default() };
+    let cluster = Cluster::in_memory(3, 3, settings).await;
+    put_many(&cluster.catalog, 200).await;
+    eventually("a split", || cluster.leaders().len() >= 2).await;
+    sleep(Duration::from_secs(5)).await;
+    let mut ranges = cluster.ranges_on(NodeId(1));
+    ranges.sort_by(|a, b| a.span.start.cmp(&b.span.start));
+    let [left, right] = [0, 1].map(|nth| (ranges[nth].clone(), NodeId(nth as u32 + 2)));
+    (cluster, left, right)
+}
+
+/// Freezes the right range under another leader, so that its own finds the merge begun.
+async fn begin_merge(cluster: &Cluster, (left, its_leader): &Led, (right, leader): &Led) {
+    cluster.lead_at(left.id, *its_leader).await;
+    cluster.lead_at(right.id, NodeId(1)).await;
+    let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
+    cluster.ranges(NodeId(1)).replica(right.id).propose(&freeze).await.unwrap();
+    cluster.network.cut(*its_leader, *leader);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_ends_though_the_two_leaders_do_not_reach_each_other() {
+    let (cluster, left, right) = neighbours().await;
+    begin_merge(&cluster, &left, &right).await;
+    cluster.lead_at(right.0.id, right.1).await;
+    let began = Instant::now();
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 200);
+    assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_does_not_wait_for_a_voter_that_hangs() {
+    let (cluster, left, right) = neighbours().await;
+    begin_merge(&cluster, &left, &right).await;
+    cluster.network.heal();
+    sleep(Duration::from_millis(100)).await;
+    cluster.lead_at(right.0.id, right.1).await;
+    cluster.network.isolate(NodeId(1));
+    let began = Instant::now();
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 200);
+    assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+    cluster.stop().await;
+}
