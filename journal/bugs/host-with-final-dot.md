@@ -1,0 +1,13 @@
+# A host with its final dot was read as a path
+
+Script: `repro/cases/deploy-host_with_final_dot_read_as_path.py`. Found by a model-run test of deployment.
+
+**How it showed.** A PUT to `BUCKET.DOMAIN.` overwrote an object in the bucket that its key began with.
+
+**Cause.** The host did not end in the domain, and any such host is addressed by path.
+
+**Fix.** One final dot is dropped from the host and from the domain. A domain that could match no host, as with a port, stops the start.
+
+**Cost.** A node with such a domain must have it corrected.
+
+**Test.** `test_a_bucket_can_be_named_by_its_host`. It fails without the fix and passes with it, and the script holds. `a_domain_that_could_match_no_host_is_refused` covers the start.

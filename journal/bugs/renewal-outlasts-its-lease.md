@@ -1,0 +1,13 @@
+# A node that was cut off came back as settled
+
+Found by the simulation, once a new timer had shifted it.
+
+**How it showed.** `d11_a_node_that_was_cut_off_is_settled_only_once_it_has_what_it_missed` failed in 7 of 30 seeds, also without that timer.
+
+**Cause.** A renewal carries the node's standing from when it was begun, and was tried for a whole lease. So one from before the lease ended could arrive after the node had missed writes.
+
+**Fix.** A renewal is given up when the lease that it began under ends, and the next starts at once.
+
+**Cost.** A renewal that is still under way at that moment is sent again.
+
+**Test.** That scenario. It failed in 8 of 30 seeds just before the fix, its own among them, and in none of 60 with it. Its order is not forced.
