@@ -12,7 +12,7 @@ mod threads;
 pub use buffer::AlignedBuffer;
 pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, SET_ASIDE, Space};
 #[cfg(feature = "memory")]
-pub use memory::MemoryDisk;
+pub use memory::{MemoryDisk, is_removed as is_sync_removed};
 pub use real::{RealDisk, drop_cache};
 pub use small_file::{Format, FormatError, create_dir, frame, remove, replace, sync_dir, unframe};
 pub use text::{decode_text, read_text};

@@ -23,8 +23,9 @@ const TOP: u64 = 0;
 static REMOVED_SYNC: LazyLock<Option<String>> =
     LazyLock::new(|| std::env::var("KEYFALL_REMOVED_SYNC").ok());
 
+/// Whether the caller is that sync.
 #[track_caller]
-fn is_removed() -> bool {
+pub fn is_removed() -> bool {
     let caller = Location::caller();
     REMOVED_SYNC.as_ref().is_some_and(|site| *site == caller.to_string())
 }

@@ -268,3 +268,45 @@ async fn rule_13_a_log_with_permits_replays_as_it_was_first_applied() {
     }
     home.close().await;
 }
+
+fn open_sealed(disk: &MemoryDisk) -> Database {
+    let store = crate::store::tests::open_moving(disk, Some(1)).unwrap();
+    Database::open(Box::new(store), Arc::new(disk.clone()), Incarnation::FIRST).unwrap()
+}
+
+#[tokio::test]
+async fn a_bad_block_is_dropped_only_once_no_crash_can_bring_its_replica_back() {
+    let disk = MemoryDisk::new(1 << 30);
+    let (home, replica) = found_in(open_sealed(&disk));
+    for number in 2..3000 {
+        install(&replica, bucket(number), number).await;
+    }
+    replica.make_durable().await.unwrap();
+    while home.database.sealed().unwrap().write_back().unwrap() {}
+    let (run, bytes) = disk.files().into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    disk.flip_bit(&run, bytes.len() / 2, 0);
+    home.scrub().await.unwrap();
+    home.write_off_bad_blocks().await.unwrap();
+    assert!(home.has_bad_blocks() && replica.reader().unwrap().is_damaged());
+
+    // As in an erasure that has yet to sync.
+    let mut batch = database::Batch::default();
+    batch.delete(&keys::header(replica.id()));
+    home.database.commit(batch).unwrap();
+    home.write_off_bad_blocks().await.unwrap();
+    while home.database.sealed().unwrap().write_back().unwrap() {}
+    assert!(!disk.files().contains_key(&run));
+    assert_eq!(open_sealed(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap(), []);
+    home.close().await;
+}
+
+#[tokio::test]
+async fn a_rotten_manifest_is_replaced() {
+    let disk = MemoryDisk::new(1 << 30);
+    let (home, _) = found_in(open_sealed(&disk));
+    while home.database.sealed().unwrap().write_back().unwrap() {}
+    disk.flip_bit("sealed-rows/manifest", 8, 0);
+    home.rewrite_small_files().await.unwrap();
+    open_sealed(&disk.power_loss(0));
+    home.close().await;
+}

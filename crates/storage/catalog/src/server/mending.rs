@@ -132,7 +132,9 @@ pub async fn remove(hosted: &Hosted, damaged: ReplicaId) -> Result<(), Declined>
         try_join_all(others.iter().map(|voter| hosted.group.wait_caught_up(*voter, CATCH_UP))).await
     };
     can_spare().await?;
-    hosted.current().await?.verify().await?;
+    // A bad block may still be in the cache, where reading would not show it.
+    let reader = Some(hosted.current().await?).filter(|reader| !reader.is_damaged());
+    reader.ok_or(RaftError::Busy)?.verify().await?;
     let _changing = hosted.changing_voters.lock().await;
     can_spare().await?;
     tracing::warn!(range = %hosted.replica.id(), replica = %damaged, "removing a damaged replica");

@@ -8,7 +8,7 @@ mod memory;
 mod moving;
 mod sealed;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::io;
 use std::ops::Range;
@@ -53,7 +53,7 @@ pub trait RowStore: Send + Sync {
     /// True when it is time for [`Self::write_back`].
     fn commit(&self, writes: Writes) -> io::Result<bool>;
 
-    /// Rows in memory pass the caller on, so that `tests/sync-removal` can take out each call.
+    /// Stores in tests look at the caller, so that `tests/sync-removal` can take out each call.
     #[track_caller]
     fn sync(&self) -> io::Result<()>;
 

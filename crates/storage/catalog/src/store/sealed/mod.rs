@@ -298,6 +298,10 @@ impl RowStore for Sealed {
     }
 
     fn sync(&self) -> io::Result<()> {
+        #[cfg(test)]
+        if keyfall_disk::is_sync_removed() {
+            return Ok(());
+        }
         let mut files = self.files.lock();
         self.flush(&mut files)?;
         self.save_manifest(&mut files)
