@@ -8,4 +8,4 @@ Script: `repro/cases/known-certificate_says_names_sealed.py`. Found by a model-r
 
 **Fix.** From format 4 a certificate says that a file from before format 3 shows names until it is rewritten. Control does not know whether it has such files, so every cluster says so. Earlier certificates keep their words.
 
-**Test.** `a_certificate_does_not_say_that_every_file_has_its_names_sealed` failed before the fix and passes with it. The script waits for format 3, so it was run with that changed to 3 or later.
+**Test.** `a_certificate_does_not_say_that_every_file_has_its_names_sealed` failed before the fix and passes with it. The script waits for format 3, so it was run with that changed to 3 or later. The script held.

@@ -10,4 +10,4 @@ Script: `repro/cases/operator-drain_takes_back_eviction.py`. Found by a model-ru
 before it proposes in earlier formats. It costs nothing.
 
 **Test.** `a_drain_does_not_take_back_an_eviction` in control's `state` suite failed before the fix and passes with it. An older test had used a drain
-to lift the bar, and now uses `resume`.
+to lift the bar, and now uses `resume`. The script held.

@@ -14,4 +14,4 @@ A write looks each member up in the view.
 
 **Left.** The node stays a voter of its ranges until they have moved, and so still sees names and metadata.
 
-**Test.** The scenario `a_node_that_is_being_evicted_forgets_its_keys_and_gets_no_new_data` failed before the fix and passes with it.
+**Test.** The scenario `a_node_that_is_being_evicted_forgets_its_keys_and_gets_no_new_data` failed before the fix and passes with it. The script held.

@@ -10,4 +10,4 @@ Script: `repro/cases/known-evicted_voters_sign.py`. Found by a model-run test of
 
 **Left.** A voter that never runs again erases nothing, and a copy that was taken earlier stays valid. An offline check cannot know who has left since, and a forger can choose any date. Only a new CA ends those.
 
-**Test.** `a_voter_that_has_left_keeps_no_identity_to_sign_with_and_is_given_none` failed before the fix and passes with it.
+**Test.** `a_voter_that_has_left_keeps_no_identity_to_sign_with_and_is_given_none` failed before the fix and passes with it. The script held.

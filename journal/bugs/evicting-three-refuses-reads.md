@@ -11,4 +11,4 @@ custodian if it is revoked, and checks the digest. Refusing the second and third
 
 **Cost.** Such reads take more steps. Other reads do not change.
 
-**Test.** The scenario `an_object_is_read_while_all_its_holders_are_being_evicted` failed before the fix and passes with it.
+**Test.** The scenario `an_object_is_read_while_all_its_holders_are_being_evicted` failed before the fix and passes with it. The script held.

@@ -8,4 +8,4 @@ Script: `repro/cases/deploy-learner_identity_admitted_as_voter.py`. Found by a m
 
 **Fix.** A node's first start is refused unless its kind is what its identity says. Later starts could never change it. An identity of 0.1.0 says nothing, and passes.
 
-**Test.** `a_learner_cannot_make_itself_a_voter` failed before the fix and passes with it.
+**Test.** `a_learner_cannot_make_itself_a_voter` failed before the fix and passes with it. The script held.

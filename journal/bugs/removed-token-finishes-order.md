@@ -14,4 +14,4 @@ control also refuses an order whose actor's token is withdrawn.
 **Left.** Control goes by the name. If a name is given a new token while an order of the old one is still on its way, that order applies.
 
 **Tests.** `a_token_that_is_removed_finishes_no_request_that_it_had_begun` (`operator`) and `an_order_that_arrives_after_the_removal_of_its_token_is_refused`
-(control's `state`) failed before the fix and pass with it.
+(control's `state`) failed before the fix and pass with it. The script held.

@@ -15,4 +15,4 @@ for them would let a stolen machine hold it up.
 **Cost.** One field in control's state. An evicted node of the new release may restart once for nothing.
 
 **Test.** `an_evicted_node_that_the_format_has_left_behind_must_start_again_to_rejoin` in control's `state` suite failed before the fix and passes with it.
-The script waits for format 3, so it was run with that changed to 3 or later.
+The script waits for format 3, so it was run with that changed to 3 or later. The script held.

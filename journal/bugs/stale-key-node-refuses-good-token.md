@@ -10,4 +10,4 @@ Script: `repro/cases/deploy-stale_key_node_refuses_good_token.py`. Found by a mo
 
 **Cost.** With a node cut off, `admin-token add` takes up to a lease.
 
-**Test.** `a_key_node_without_a_lease_calls_no_token_unknown` failed before the fix and passes with it.
+**Test.** `a_key_node_without_a_lease_calls_no_token_unknown` failed before the fix and passes with it. The script held.

@@ -13,4 +13,4 @@ A change of `compare_every` wakes the groups' tasks, or they would sleep past th
 
 **Left.** A sync that hangs makes the node unsettled, but is not named as `store` trouble.
 
-**Tests.** The scenario `a_node_that_can_no_longer_compare_a_group_is_not_settled` and member's `a_comparison_lapses_when_no_later_one_ends` failed before the fix and pass with it.
+**Tests.** The scenario `a_node_that_can_no_longer_compare_a_group_is_not_settled` and member's `a_comparison_lapses_when_no_later_one_ends` failed before the fix and pass with it. The script held.

@@ -10,4 +10,4 @@ Scripts: `repro/cases/keys-again_makes_every_node_sick.py`, `repro/cases/keys-pa
 
 **What failed on the way.** Asking for the lease at the moment of the failure was not enough: a key call that began during the cut fails after the lease is back. A failed key call now counts only if the node was in service throughout the run.
 
-**Tests.** The scenarios `a_second_revocation_makes_no_sweeping_node_sick` and `a_node_that_was_cut_off_is_not_sick_for_that_though_its_sweep_is_slow_or_paused` failed before the fix and pass with it.
+**Tests.** The scenarios `a_second_revocation_makes_no_sweeping_node_sick` and `a_node_that_was_cut_off_is_not_sick_for_that_though_its_sweep_is_slow_or_paused` failed before the fix and pass with it. The three scripts held.

@@ -12,4 +12,4 @@ Script: `repro/cases/known-suspended_node_keeps_lease.py`. Found by a model-run 
 
 **Left.** A hypervisor that stops both clocks.
 
-**Test.** The scenario `a_machine_that_was_suspended_for_longer_than_its_lease_wakes_without_it` failed before the fix and passes with it.
+**Test.** The scenario `a_machine_that_was_suspended_for_longer_than_its_lease_wakes_without_it` failed before the fix and passes with it. The script held.

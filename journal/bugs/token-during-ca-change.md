@@ -8,8 +8,6 @@ Script: `repro/cases/operator-token_during_ca_change_admits_any_host.py`. Found 
 
 **Fix.** Such a token has no identity. It brings CAs and admins to a host that has one, and `join` refuses it elsewhere.
 
-A `pki new-ca` that was cut between its two files left the old key in `ca.key`, and the next steps would have dropped the new CA. They now refuse unless `ca.key` is the newest CA's.
-
 **Cost.** A node that has lost its host between the two steps gets a new one only after `pki renew --skip-down`. An earlier release's `join` refuses such a token.
 
-**Tests.** `a_token_from_the_midst_of_a_change_of_ca_updates_a_host_but_admits_no_other` and `a_change_of_ca_that_was_cut_short_cannot_keep_the_old_one` failed before the fix and pass with it.
+**Test.** `a_token_from_the_midst_of_a_change_of_ca_updates_a_host_but_admits_no_other` failed before the fix and passes with it. The script held.

@@ -94,3 +94,51 @@ async fn audit_verify_names_a_changed_or_removed_entry() {
         "{code}: {said}"
     );
 }
+
+#[test]
+fn a_majority_of_the_voters_that_remain_signs_a_certificate() {
+    let cluster = Cluster::up_with("--nodes 3 --key-nodes 5");
+    cluster.run("tenant create acme");
+    cluster.run("reprotect acme --yes");
+    let drain = |name: &str| {
+        let line = format!("node drain {name} --wait --yes");
+        eventually("the drain", || (cluster.try_run(&line).0 == 0).then_some(()));
+    };
+    let await_two_signers = |has_list: bool| {
+        eventually("a certificate that two have signed", || {
+            let shown = cluster.command("certificate show acme --json").output().unwrap();
+            let signed: Value = serde_json::from_slice(&shown.stdout).ok()?;
+            let is_as_wanted =
+                shown.status.success() && signed["signature"]["voter_list"].is_object() == has_list;
+            is_as_wanted.then(|| fs::write(cluster.dir().join("c.json"), shown.stdout).unwrap())
+        });
+        let verified = cluster.json("certificate verify c.json --ca ca.pem");
+        assert_eq!(verified["signers"].as_array().unwrap().len(), 2);
+    };
+    drain("key-5");
+    drain("key-4");
+    await_two_signers(true);
+    drain("key-3");
+    await_two_signers(true);
+
+    cluster.run("pki renew --dir .");
+    cluster.dev("reload");
+    await_two_signers(false);
+}
+
+#[test]
+fn after_growth_and_a_renewal_a_minority_of_the_voters_cannot_sign() {
+    let cluster = Cluster::up(3);
+    cluster.run("tenant create acme");
+    cluster.run("reprotect acme --yes");
+    cluster.dev("add --role key --count 2");
+    cluster.wait_until_settled();
+    cluster.run("pki renew --dir .");
+    cluster.dev("down");
+    cluster.dev("up");
+    let mut signed = cluster.json("certificate show acme");
+    signed["signature"]["cosignatures"].as_array_mut().unwrap().truncate(1);
+    fs::write(cluster.dir().join("c.json"), signed.to_string()).unwrap();
+    let (code, said) = cluster.try_run("certificate verify c.json --ca ca.pem");
+    assert!(code == 1 && said.contains("signatures of 3 voting key nodes"), "{said}");
+}

@@ -19,6 +19,10 @@ use crate::Host;
 #[error("this key node has left the cluster, and has erased its keys and its root key")]
 pub(crate) struct HasLeft;
 
+#[derive(Debug, thiserror::Error)]
+#[error("this key node was evicted as it started; start it again, so that it erases its keys")]
+struct Evicted;
+
 pub struct KeyParts {
     /// Voters only.
     pub(crate) control: Option<Control>,
@@ -33,7 +37,12 @@ impl KeyParts {
         let mut reserve = Reserve::start(data.clone()).await;
         let ring = KeyRing::open(net.clone(), data.clone(), root_key).await?;
         let voters: Vec<_> = config.key_nodes.iter().map(|(id, _)| *id).collect();
-        let (control, member) = match join(&net, config, host.genesis, &ring).await {
+        let joined = tokio::select! {
+            biased;
+            joined = join(&net, config, host.genesis, &ring) => joined,
+            () = ring.wait_until_it_has_left(&voters) => Err(Evicted.into()),
+        };
+        let (control, member) = match joined {
             Err(error) if is_refusal(&error) && ring.erase_if_it_has_left(&voters).await? => {
                 bail!(HasLeft)
             }
@@ -78,7 +87,8 @@ async fn join(
 }
 
 fn is_refusal(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(JoinError::Refused(_)))
+    error.is::<Evicted>()
+        || matches!(error.downcast_ref(), Some(JoinError::Refused(_)))
         || matches!(error.downcast_ref(), Some(StartError::Join(JoinError::Refused(_))))
 }
 

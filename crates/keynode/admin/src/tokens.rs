@@ -9,7 +9,8 @@ use keyfall_member::Member;
 use keyfall_proto::view::ClusterView;
 use serde::{Deserialize, Serialize};
 
-/// The content of a key node's `admins.toml`: for each name, the SHA-256 of its token.
+/// The content of a key node's `admins.toml`: for each name, the SHA-256 of its token, or nothing
+/// once that is withdrawn.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Admins(BTreeMap<String, String>);
@@ -34,16 +35,20 @@ impl Admins {
     /// The file's admins, overruled by what the cluster has been told.
     pub(crate) fn under(mut self, view: &ClusterView) -> Self {
         for (name, hash) in &view.admins {
-            match hash {
-                Some(hash) => self.0.insert(name.clone(), hash.clone()),
-                None => self.0.remove(name),
-            };
+            self.0.insert(name.clone(), hash.clone().unwrap_or_default());
         }
         self
     }
 
+    /// The operator's folder does not know of a token that was withdrawn through the API.
+    #[must_use]
+    pub fn with_withdrawals_of(mut self, earlier: Self) -> Self {
+        self.0.extend(earlier.0.into_iter().filter(|(_, hash)| hash.is_empty()));
+        self
+    }
+
     pub fn hash_of(&self, name: &str) -> Option<&str> {
-        self.0.get(name).map(String::as_str)
+        self.0.get(name).map(String::as_str).filter(|hash| !hash.is_empty())
     }
 
     pub fn remove(&mut self, name: &str) {
@@ -51,7 +56,7 @@ impl Admins {
     }
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.0.keys().map(String::as_str)
+        self.0.keys().map(String::as_str).filter(|name| self.hash_of(name).is_some())
     }
 
     /// Hashes are compared, so timing says nothing about a token.

@@ -2,13 +2,15 @@
 //!
 //! The signature covers every field but `signature`, as compact JSON with each object's keys in
 //! order. So a certificate survives being reformatted, and no change to what it says.
-//! Further voters sign the same bytes. How many must is written in each one's identity.
+//! Further voters sign the same bytes. How many must is written in each one's identity, and
+//! that many may sign a list of fewer voters, of whom a majority then does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use keyfall_net::pki::{Identity, PkiError, Signature, Trust};
 use keyfall_net::{Peer, Role};
+use keyfall_proto::operator::VoterList;
 use keyfall_types::NodeId;
 use serde::de::{self, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,7 @@ use serde_json::Value;
 
 const SIGNATURE_FIELD: &str = "signature";
 const CONTEXT: &str = "keyfall certificate of destruction\n";
+const VOTERS_CONTEXT: &str = "keyfall voters\n";
 
 #[derive(Debug, thiserror::Error)]
 pub enum CertificateError {
@@ -45,6 +48,56 @@ struct Signatures {
     first: Signature,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     cosignatures: Vec<Signature>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    voter_list: Option<VoterList>,
+}
+
+/// Who has signed one message.
+struct Signers {
+    voters: BTreeSet<NodeId>,
+    needed: usize,
+}
+
+impl Signers {
+    fn of<'a>(
+        message: &[u8],
+        signatures: impl IntoIterator<Item = &'a Signature>,
+        trust: &Trust,
+    ) -> Result<Self, CertificateError> {
+        let (mut voters, mut needed) = (BTreeSet::new(), 1);
+        for signature in signatures {
+            let peer = trust.verify(message, signature)?;
+            if peer.role != Role::Key {
+                return Err(CertificateError::NotAKeyNode(peer));
+            }
+            let quorum = signature.terms().quorum;
+            needed = needed.max(quorum.map_or(1, |quorum| quorum.signers));
+            voters.extend(quorum.is_none_or(|quorum| quorum.votes).then_some(peer.node));
+        }
+        Ok(Self { voters, needed })
+    }
+
+    fn if_enough(self) -> Result<BTreeSet<NodeId>, CertificateError> {
+        let (found, needed) = (self.voters.len(), self.needed);
+        if found < needed {
+            return Err(CertificateError::TooFewSigners { needed, found });
+        }
+        Ok(self.voters)
+    }
+}
+
+fn voters_message(voters: &BTreeSet<NodeId>) -> Vec<u8> {
+    format!("{VOTERS_CONTEXT}{}", serde_json::json!(voters)).into_bytes()
+}
+
+pub fn sign_voters(voters: &BTreeSet<NodeId>, identity: &Identity) -> Signature {
+    identity.sign(&voters_message(voters))
+}
+
+/// Returns how many of the list's voters must sign a certificate. It is never one alone.
+pub fn verify_voters(list: &VoterList, trust: &Trust) -> Result<usize, CertificateError> {
+    Signers::of(&voters_message(&list.voters), &list.signatures, trust)?.if_enough()?;
+    Ok((list.voters.len() / 2 + 1).max(2))
 }
 
 /// `contents` must be a JSON object without fractions.
@@ -54,10 +107,15 @@ pub fn signature(contents: &impl Serialize, identity: &Identity) -> Signature {
 }
 
 /// The fields of `contents`, and a `signature`.
-pub fn sign(contents: &impl Serialize, identity: &Identity, cosignatures: Vec<Signature>) -> Value {
+pub fn sign(
+    contents: &impl Serialize,
+    identity: &Identity,
+    cosignatures: Vec<Signature>,
+    voter_list: Option<VoterList>,
+) -> Value {
     let mut json = serde_json::to_value(contents).expect("a certificate is JSON");
     let first = signature(contents, identity);
-    json[SIGNATURE_FIELD] = serde_json::json!(Signatures { first, cosignatures });
+    json[SIGNATURE_FIELD] = serde_json::json!(Signatures { first, cosignatures, voter_list });
     json
 }
 
@@ -76,22 +134,15 @@ pub fn verify(json: &str, trust: &Trust) -> Result<Verified, CertificateError> {
         return Err(PkiError::BadSignature.into());
     }
     let contents = Canonical::Object(fields);
-    let (message, mut needed) = (contents.message(), 1);
-    let (mut peers, mut signers) = (Vec::new(), BTreeSet::new());
-    for signature in [&signatures.first].into_iter().chain(&signatures.cosignatures) {
-        let peer = trust.verify(&message, signature)?;
-        if peer.role != Role::Key {
-            return Err(CertificateError::NotAKeyNode(peer));
-        }
-        let quorum = signature.terms().quorum;
-        needed = needed.max(quorum.map_or(1, |quorum| quorum.signers));
-        signers.extend(quorum.is_none_or(|quorum| quorum.votes).then_some(peer.node));
-        peers.push(peer);
+    let (message, Signatures { first, cosignatures, voter_list }) =
+        (contents.message(), signatures);
+    let mut signers = Signers::of(&message, [&first].into_iter().chain(&cosignatures), trust)?;
+    if let Some(list) = voter_list {
+        signers.needed = verify_voters(&list, trust)?;
+        signers.voters.retain(|voter| list.voters.contains(voter));
     }
-    if signers.len() < needed {
-        return Err(CertificateError::TooFewSigners { needed, found: signers.len() });
-    }
-    Ok(Verified { contents: serde_json::json!(contents), signer: peers[0], signers })
+    let (signer, signers) = (trust.verify(&message, &first)?, signers.if_enough()?);
+    Ok(Verified { contents: serde_json::json!(contents), signer, signers })
 }
 
 /// JSON that can be read in only one way: no key twice, and no fractions.
@@ -165,7 +216,7 @@ mod tests {
 
     fn signed(authority: &Authority, role: Role) -> Value {
         let contents = json!({"tenant": "acme", "versions": [{"version": 1}], "fenced_at": null});
-        sign(&contents, &authority.issue(NodeId(2), role).unwrap(), Vec::new())
+        sign(&contents, &authority.issue(NodeId(2), role).unwrap(), Vec::new(), None)
     }
 
     #[test]
@@ -235,7 +286,7 @@ mod tests {
         let (contents, other) = (json!({"tenant": "acme"}), json!({"tenant": "other"}));
         let signers = |first: &Identity, further: &[(&Identity, &Value)]| {
             let further = further.iter().map(|(by, what)| signature(what, by)).collect();
-            let signed = sign(&contents, first, further).to_string();
+            let signed = sign(&contents, first, further, None).to_string();
             verify(&signed, authority.trust()).map(|verified| verified.signers.len()).ok()
         };
         assert_eq!(signers(&one, &[(&two, &contents)]), Some(2));
@@ -245,6 +296,33 @@ mod tests {
         assert_eq!(signers(&one, &[(&learner, &contents)]), None);
         assert_eq!(signers(&one, &[(&two, &other)]), None);
         assert_eq!(signers(&authority.issue(NodeId(1), Role::Key).unwrap(), &[]), Some(1));
+    }
+
+    #[test]
+    fn only_as_many_voters_as_sign_a_certificate_can_say_that_there_are_fewer() {
+        let authority = Authority::generate().unwrap();
+        let terms = Terms { quorum: Some(Quorum { signers: 3, votes: true }), join_by: None };
+        let by = |node: &u32| authority.issue_with(NodeId(*node), Role::Key, &[], terms).unwrap();
+        let list = |voters: &[u32], signers: &[u32]| {
+            let voters = voters.iter().copied().map(NodeId).collect();
+            let signatures = signers.iter().map(|node| sign_voters(&voters, &by(node))).collect();
+            VoterList { voters, signatures }
+        };
+        let verifies = |signers: &[u32], list| {
+            let contents = json!({"tenant": "acme"});
+            let further = signers[1..].iter().map(|node| signature(&contents, &by(node))).collect();
+            let signed = sign(&contents, &by(&signers[0]), further, list).to_string();
+            verify(&signed, authority.trust()).is_ok()
+        };
+        let three = list(&[1, 2, 3], &[1, 2, 3]);
+        assert!(verifies(&[1, 2], Some(three.clone())));
+        assert!(!verifies(&[1, 2], None));
+        assert!(!verifies(&[1], Some(three.clone())));
+        assert!(!verifies(&[1, 4], Some(three.clone())));
+        assert!(!verifies(&[1, 2], Some(list(&[1, 2, 3], &[1, 2, 2]))));
+        assert!(!verifies(&[1, 2], Some(list(&[1, 2, 3], &[]))));
+        assert!(!verifies(&[1], Some(list(&[1], &[1, 2, 3]))));
+        assert!(!verifies(&[4, 5], Some(VoterList { voters: [4, 5].map(NodeId).into(), ..three })));
     }
 
     #[test]

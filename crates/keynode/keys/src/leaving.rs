@@ -16,8 +16,22 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// For a leader to be found. A node that is told to wait waits for as long as that lasts.
 const TRIES: usize = 10;
+/// Few starts take this long.
+const SUSPECT_AFTER: Duration = Duration::from_secs(5);
 
 impl KeyRing {
+    /// For a node that is starting. If it is evicted just after it has registered, it gets no view and
+    /// asks for no lease, so nothing else would tell it.
+    pub async fn wait_until_it_has_left(&self, configured: &[NodeId]) {
+        loop {
+            sleep(SUSPECT_AFTER).await;
+            let voters = self.roster().voters.iter().chain(configured).copied().collect();
+            if matches!(self.ask_control(&voters, false).await, Some(Ok(true) | Err(_))) {
+                return;
+            }
+        }
+    }
+
     /// For a node that control has turned away. Only control's leader can have it erase anything.
     /// Returns whether it did.
     pub async fn erase_if_it_has_left(&self, configured: &[NodeId]) -> io::Result<bool> {

@@ -113,8 +113,11 @@ impl Bundle {
         for identity in identities {
             identity.save(&identity_dir.join(identity_file(identity.peer().role)))?;
         }
-        if let Some(admins) = &self.admins {
-            write_toml(&dir.join(ADMINS_FILE), admins)?;
+        if let Some(admins) = self.admins.clone() {
+            let path = dir.join(ADMINS_FILE);
+            // A token also mends a damaged file.
+            let earlier = Admins::load(&path).unwrap_or_default();
+            write_toml(&path, &admins.with_withdrawals_of(earlier))?;
         }
         if config_path.exists() {
             return self.add_new_voters(&config_path);

@@ -5,6 +5,7 @@
 //! ca.key         the CA that issues identities; no server needs it
 //! ca.pem         the CAs that are trusted
 //! admin.toml     where the admin API is, and a token for it
+//! signers.toml   how many voters sign a certificate, once that has changed
 //! nodes/NAME/    one node's config and identity; a root key only if the node runs from here
 //! ```
 
@@ -18,6 +19,7 @@ use keyfall_node::{LEFT_FILE, TRUST_FILE, identity_file, read_toml};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
+use serde::{Deserialize, Serialize};
 
 use super::bundle::{
     self, Bundle, CONFIG_FILE, GENESIS_FILE, IDENTITY_DIR, create_private_dir, write_toml,
@@ -25,11 +27,17 @@ use super::bundle::{
 use super::inventory::{FORMAT, PORTS_PER_NODE, check_host, check_name};
 use super::{Inventory, NewNode, NodeEntry};
 use crate::client::ClientConfig;
-use crate::output;
+use crate::{exit, output};
 
 const INVENTORY_FILE: &str = "cluster.toml";
 const LOCK_FILE: &str = "cluster.lock";
+const SIGNERS_FILE: &str = "signers.toml";
 const FIRST_ADMIN: &str = "admin";
+
+#[derive(Serialize, Deserialize)]
+struct Signers {
+    signers: usize,
+}
 
 #[derive(clap::Args)]
 pub struct DirArg {
@@ -113,10 +121,11 @@ impl ClusterDir {
     /// The CA that issues. It is the newest that is trusted, unless `pki new-ca` was cut short.
     pub fn newest_authority(&self) -> Result<Authority> {
         let authority = Authority::load(&self.authority_path())?;
-        ensure!(
-            Trust::load(&self.trust_path())?.to_pem().ends_with(&authority.trust().to_pem()),
-            "ca.key is not the key of the newest CA in {TRUST_FILE}; run `keyfall pki new-ca` again"
-        );
+        if !Trust::load(&self.trust_path())?.to_pem().ends_with(&authority.trust().to_pem()) {
+            return Err(exit::not_safe_yet(format!(
+                "ca.key is not the key of the newest CA in {TRUST_FILE}; run `keyfall pki new-ca` again"
+            )));
+        }
         Ok(authority)
     }
 
@@ -288,9 +297,17 @@ impl ClusterDir {
         bundle::roles(node).iter().copied().map(issue).collect()
     }
 
-    /// A majority of the voters. The list keeps those that have left, so later ones count as
-    /// replacements once there are three.
-    fn signers(&self) -> Result<usize> {
+    pub fn set_signers(&self, signers: usize) -> Result<()> {
+        write_toml(&self.path.join(SIGNERS_FILE), &Signers { signers })
+    }
+
+    /// A majority of the voters, as `pki renew` last counted them. Until then the list must do. It
+    /// keeps those that have left, so later ones count as replacements once there are three.
+    pub fn signers(&self) -> Result<usize> {
+        let counted = self.path.join(SIGNERS_FILE);
+        if counted.exists() {
+            return Ok(read_toml::<Signers>(&counted)?.signers);
+        }
         let voters: Vec<_> = self.inventory.of_kind(NodeKind::KeyVoter).collect();
         let mut genesis = voters.iter().map(|node| self.node_dir(&node.name).join(GENESIS_FILE));
         let founders = match genesis.find(|path| path.exists()) {

@@ -8,6 +8,8 @@ use futures::future::join_all;
 use keyfall_admin::bodies::PkiStep;
 use keyfall_admin::trust_fingerprint;
 use keyfall_net::pki::{Authority, IDENTITY_LIFE, Trust};
+use keyfall_proto::operator::{NodeInfo, NodeState};
+use keyfall_proto::view::NodeKind;
 use keyfall_types::{FormatVersion, Timestamp};
 use serde::Serialize;
 
@@ -63,7 +65,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             (new_ca(&at)?, "Made a new CA. Once every node has it: keyfall pki renew")
         }
         Command::Renew(step) => (
-            renew(&step).await?,
+            renew(&step, session).await?,
             "Issued new certificates. A node uses its own once it has been brought its files",
         ),
         Command::DropOldCa(step) => (
@@ -110,7 +112,7 @@ fn new_ca(at: &DirArg) -> Result<ClusterDir> {
     refresh_all(cluster, None)
 }
 
-async fn renew(step: &Step) -> Result<ClusterDir> {
+async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
     let mut cluster = ClusterDir::open_to_change(&step.at.dir)?;
     let authority = cluster.newest_authority()?;
     let replacing = Trust::load(&cluster.trust_path())?.to_pem() != authority.trust().to_pem();
@@ -128,7 +130,24 @@ async fn renew(step: &Step) -> Result<ClusterDir> {
              sign a certificate of destruction alone. Replace the CA after the upgrade."
         );
     }
+    match count_voters(&cluster, session).await {
+        // A lone voter may be about to get company.
+        Ok(voters) if voters < 2 || voters / 2 + 1 == cluster.signers()? => {}
+        Ok(voters) => cluster.set_signers(voters / 2 + 1)?,
+        Err(why) => eprintln!(
+            "The cluster did not say how many voters it has, so a certificate of destruction still \
+             takes {} signatures: {why:#}",
+            cluster.signers()?
+        ),
+    }
     refresh_all(cluster, Some(&authority))
+}
+
+async fn count_voters(cluster: &ClusterDir, session: &Session) -> Result<usize> {
+    let nodes: Vec<NodeInfo> = cluster.api(session).await?.0.get("/nodes").await?;
+    let votes =
+        |node: &&NodeInfo| node.kind == NodeKind::KeyVoter && node.state != NodeState::Evicted;
+    Ok(nodes.iter().filter(votes).count())
 }
 
 async fn drop_old_ca(step: &Step) -> Result<ClusterDir> {
@@ -138,6 +157,15 @@ async fn drop_old_ca(step: &Step) -> Result<ClusterDir> {
     require(&cluster, step, |node| node.issued_by_newest_ca, lacking).await?;
     for node in cluster.inventory.nodes.iter().filter(|node| !cluster.has_left(node)) {
         ensure!(cluster.is_issued_by(&authority, node)?, "run `keyfall pki renew` first");
+    }
+    if Trust::load(&cluster.trust_path())?.to_pem() == authority.trust().to_pem() {
+        // This step has run before if some node still trusts more.
+        if survey(&cluster).await?.iter().any(|node| node.up && !node.trust_is_current) {
+            return refresh_all(cluster, None);
+        }
+        let why = "there is only one CA, and what it has issued stays valid; to replace it, begin \
+                   with `keyfall pki new-ca`";
+        return Err(exit::not_safe_yet(why));
     }
     // Certificates of destruction that were saved earlier verify only against the old CA.
     let retired = cluster.path().join(format!("ca-until-{}.pem", Timestamp::now().0 / 1000));

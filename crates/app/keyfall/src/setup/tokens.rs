@@ -101,7 +101,7 @@ fn save(cluster: &ClusterDir) -> Result<()> {
 
 impl ClusterDir {
     /// This cluster's API and its admins, under the caller's token or else one from the folder.
-    async fn api(&self, session: &Session) -> Result<(Api, Vec<String>)> {
+    pub(super) async fn api(&self, session: &Session) -> Result<(Api, Vec<String>)> {
         let own = session.config.iter().filter(|path| {
             // `KEYFALL_CONFIG` may be left over from another cluster.
             read_toml::<ClientConfig>(path)

@@ -170,14 +170,32 @@ fn a_token_from_the_midst_of_a_change_of_ca_updates_a_host_but_admits_no_other()
 }
 
 #[test]
-fn a_change_of_ca_that_was_cut_short_cannot_keep_the_old_one() {
+fn a_change_of_ca_that_was_cut_short_or_never_begun_cannot_keep_the_old_one() {
     let cluster = Cluster::up(3);
     let key = cluster.dir().join("ca.key");
     let old = fs::read(&key).unwrap();
+    assert_says(cluster.try_run("pki drop-old-ca --dir ."), 3, &["pki new-ca"]);
     cluster.run("pki new-ca --dir .");
     fs::write(&key, old).unwrap();
     reload_until(&cluster, "trust_is_current");
     for step in ["renew", "drop-old-ca"] {
-        assert_says(cluster.try_run(&format!("pki {step} --dir .")), 1, &["pki new-ca"]);
+        assert_says(cluster.try_run(&format!("pki {step} --dir .")), 3, &["pki new-ca"]);
     }
+}
+
+#[test]
+fn a_delivery_does_not_bring_back_a_token_that_the_api_removed() {
+    let cluster = Cluster::up(3);
+    cluster.run("admin-token add dana --dir .");
+    let http = Http::to(&cluster, "key-1", true);
+    let file = || fs::read_to_string(cluster.dir().join("nodes/key-1/admins.toml")).unwrap();
+    let before = file();
+    assert_eq!(http.send("DELETE", "/v1/admin-tokens/admin", "").0, 200);
+    eventually("the node's file", || (file() != before).then_some(()));
+    cluster.dev("down");
+    let token = cluster.run("node token key-1 --dir .");
+    cluster.run(&format!("join {token} --dir nodes/key-1"));
+    cluster.dev("start key-1 --no-wait");
+    eventually("key-1", || cluster.run("pki status --dir .").contains("current").then_some(()));
+    assert_eq!(http.send("POST", "/v1/nodes/key-1/skip-recovery", "").0, 401);
 }

@@ -191,9 +191,7 @@ fn a_voter_that_has_left_keeps_no_identity_to_sign_with_and_is_given_none() {
     let identity = cluster.dir().join("nodes/key-3/identity/node.pem");
     cluster.wait_until_settled();
     cluster.run("node drain key-3 --wait --yes");
-    let has_ended = |node: &Node| node.name == "key-3" && node.pid.is_none();
-    eventually("its end", || cluster.nodes().into_iter().find(has_ended));
-    assert!(!identity.exists());
+    eventually("the erasure", || (!identity.exists()).then_some(()));
     cluster.run("pki renew --dir .");
     cluster.run("admin-token add dana --dir .");
     assert!(!identity.exists());

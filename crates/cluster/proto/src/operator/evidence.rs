@@ -1,8 +1,10 @@
 //! Certificates of destruction.
 
+use std::collections::BTreeSet;
+
 use keyfall_net::pki::Signature;
 use keyfall_net::requests;
-use keyfall_types::{KeyVersion, Timestamp};
+use keyfall_types::{KeyVersion, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Tenants;
@@ -23,6 +25,22 @@ pub struct GetCertificate {
 pub struct SignCertificate {
     pub serial: u64,
 }
+
+/// The voters' own word on who they are. Their identities ask for a majority of the voters that
+/// there were at the time, so after some have left it takes this to lower that number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterList {
+    pub voters: BTreeSet<NodeId>,
+    pub signatures: Vec<Signature>,
+}
+
+/// Asks a voter to sign that these are the voters, if its own replica of control says so.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignVoters(pub BTreeSet<NodeId>);
+
+/// The latest that enough voters have signed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetVoterList;
 
 /// Newest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +63,8 @@ pub struct CertifiedHeads;
 
 requests! {
     SignCertificate => Option<Signature>, "operator.sign-certificate", Background, [Key];
+    SignVoters => Option<Signature>, "operator.sign-voters", Background, [Key];
+    GetVoterList => ControlResult<Option<VoterList>>, "operator.voter-list", Background, [Key];
     GetCertificate => ControlResult<Certificate>, "operator.certificate", Background, [Key];
     ListCertificates => ControlResult<Vec<CertificateSummary>>, "operator.certificates", Background, [Key];
     CertifiedHeads => ControlResult<Vec<ChainHead>>, "operator.certified-heads", Background, [Key];

@@ -8,13 +8,13 @@ use axum::extract::{Path, Query};
 use axum::response::Html;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use keyfall_audit::certificate::{CertificateError, sign, verify};
+use keyfall_audit::certificate::{CertificateError, sign, verify, verify_voters};
 use keyfall_proto::audit::{
     AuditFilter, AuditReport, BadCursor, ListAudit, NewestAudit, VerifyAudit,
 };
 use keyfall_proto::exposure::{ExposedPage, ListExposed};
 use keyfall_proto::operator::{
-    CertificateSummary, CertifiedHeads, GetCertificate, ListCertificates, ListKeys,
+    CertificateSummary, CertifiedHeads, GetCertificate, GetVoterList, ListCertificates, ListKeys,
     SignCertificate, Tenants,
 };
 use keyfall_proto::view::NodeKind;
@@ -81,20 +81,35 @@ pub async fn certificate(
     let ask = |voter| net.call(voter, SignCertificate { serial: contents.serial }, SIGN_TIMEOUT);
     let others = view.key_voters().filter(|voter| *voter != net.me());
     let mut answers: FuturesUnordered<_> = others.map(ask).collect();
-    let mut cosignatures = Vec::new();
+    let (mut cosignatures, mut voter_list) = (Vec::new(), None);
+    let mut may_have_list = view.format >= FormatVersion::V4;
     loop {
-        let signed = sign(&contents, &identity, cosignatures.clone());
+        let signed = sign(&contents, &identity, cosignatures.clone(), voter_list.clone());
         let found = match verify(&signed.to_string(), identity.trust()) {
             Ok(verified) if verified.signers.len() >= majority => return Ok(Json(signed)),
             Ok(verified) => verified.signers.len(),
+            // The identities are from a time of more voters.
+            Err(CertificateError::TooFewSigners { found, .. })
+                if found >= majority && std::mem::take(&mut may_have_list) =>
+            {
+                voter_list = caller.control(GetVoterList).await?.0.filter(|list| {
+                    view.key_voters().all(|voter| list.voters.contains(&voter))
+                        && verify_voters(list, identity.trust()).is_ok()
+                });
+                continue;
+            }
             Err(CertificateError::TooFewSigners { found, .. }) => found,
             // That voter has other contents, or an identity that this node does not trust.
             Err(_) if cosignatures.pop().is_some() => continue,
             Err(cause) => return Err(ApiError::new(ErrorCode::Unavailable, cause)),
         };
         let Some(answer) = answers.next().await else {
+            let advice = match found < majority {
+                true => "start the others",
+                false => "their identities ask for more, so run `keyfall pki renew`, and deliver",
+            };
             let why = format!(
-                "only {found} of the voting key nodes could sign the certificate; start the others"
+                "only {found} of the voting key nodes could sign the certificate; {advice}"
             );
             return Err(ApiError::new(ErrorCode::Unavailable, why));
         };

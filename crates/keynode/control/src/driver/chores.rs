@@ -114,6 +114,7 @@ impl Service {
             repeat("pairs", || self.keep_pairs()),
             repeat("quotas", || self.once_current(self.enforce_quotas(&counts))),
             repeat("voters", || self.adjust_voters()),
+            repeat("voter list", || self.keep_voter_list()),
         );
     }
 

@@ -27,6 +27,7 @@ mod relay;
 mod replica;
 mod restore;
 mod service;
+mod voter_list;
 mod voters;
 
 use std::io;

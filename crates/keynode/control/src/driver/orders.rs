@@ -347,6 +347,10 @@ impl Service {
             return Err(ControlError::Blocked(reporter.departure_blockers(node)));
         }
         outcome?;
+        if reporter.state.view.is_former_key_node(node) {
+            // Now, as the operator may go on to stop another voter. If this fails, a chore tries again.
+            _ = self.update_voter_list().await;
+        }
         if change == NodeChange::Evict {
             // Until then, a key node that has not heard of it would still give the node keys.
             self.fence().await;

@@ -132,6 +132,7 @@ impl Service {
         service.serve_nodes();
         service.serve_orders();
         service.serve_key_nodes();
+        service.serve_voter_list();
         service.serve_questions();
         service.serve_peers();
         service.spawn(service.clone().commit_renewals(queue));

@@ -1,10 +1,10 @@
 //! The commands of format 2 that concern the key nodes' own keys and files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::{CREDENTIAL_KEY, KeyHolder, KnownKeys, UNUSED_KEY};
-use keyfall_proto::operator::{ArchiveAudit, RecordBackup};
+use keyfall_proto::operator::{ArchiveAudit, RecordBackup, VoterList};
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ pub enum KeyCommand {
     KnownKeys(NodeId, Start, BTreeMap<TenantId, KnownKeys>),
     Backup(RecordBackup),
     ArchiveAudit(ArchiveAudit),
+    #[serde(with = "keyfall_types::only_v4")]
+    ListVoters(VoterList),
 }
 
 /// What control knows of the cluster's own keys beyond the view.
@@ -27,6 +29,8 @@ pub struct ClusterKeyRecord {
     pub made: Revision,
     /// How many key nodes had left when the present credential key was made.
     former_key_nodes: usize,
+    #[serde(default, with = "keyfall_types::since_v4")]
+    voter_list: Option<VoterList>,
 }
 
 impl State {
@@ -40,10 +44,22 @@ impl State {
             KeyCommand::WithNewKeys(_, command) => return self.dispatch_once(*command),
             KeyCommand::AddClusterKey(name, fingerprint) => self.add_cluster_key(name, fingerprint),
             KeyCommand::KnownKeys(node, start, known) => self.learn_keys(node, start, known),
+            KeyCommand::ListVoters(list) if self.has_voters(&list.voters) => {
+                self.cluster_keys.voter_list = Some(list);
+            }
+            KeyCommand::ListVoters(_) => {}
             KeyCommand::Backup(record) => self.record_backup(record)?,
             KeyCommand::ArchiveAudit(order) => self.archive_audit(order),
         }
         Ok(Outcome::Done)
+    }
+
+    pub fn has_voters(&self, voters: &BTreeSet<NodeId>) -> bool {
+        self.view.key_voters().eq(voters.iter().copied())
+    }
+
+    pub fn voter_list(&self) -> Option<&VoterList> {
+        self.cluster_keys.voter_list.as_ref()
     }
 
     /// The next version of the key that S3 secrets derive from. `None` before the first tenant.

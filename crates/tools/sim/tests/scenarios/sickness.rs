@@ -8,8 +8,8 @@ use keyfall_proto::operator::{
     GetClusterStatus, GetTenantStatus, ListNodes, NodeChange, NodeInfo, Steer,
 };
 use keyfall_proto::store::{ReadChunk, RelayChunk};
-use keyfall_proto::view::Membership;
-use keyfall_sim::cluster::{CAPACITY_BYTES, Node, PLAIN_BUCKET};
+use keyfall_proto::view::{Membership, NodeKind};
+use keyfall_sim::cluster::{CAPACITY_BYTES, Crash, Node, PLAIN_BUCKET};
 use keyfall_sim::{operator, simulate};
 use keyfall_store::Reader;
 use keyfall_types::{ChunkId, KeyVersion, Revision};
@@ -307,5 +307,36 @@ fn a_machine_that_was_suspended_for_longer_than_its_lease_wakes_without_it() {
         scene.cluster.network.heal();
         sleep(LONG).await;
         assert!(has_lease().await);
+    });
+}
+
+#[test]
+fn a_key_node_that_is_evicted_before_its_first_view_erases_its_keys() {
+    simulate(async {
+        let cluster = &Scene::of(3).await.cluster;
+        cluster.join(NodeKind::KeyVoter);
+        let node = cluster.key_nodes().pop().unwrap();
+        let has_keys = || {
+            let files = node.drive.lock().whole().at("keys").files();
+            files.keys().any(|file| file.ends_with(".key"))
+        };
+        eventually("its keys", || node.has_lease() && has_keys()).await;
+        sleep(LONG).await;
+        let start = || cluster.control.view().nodes[&node.id].start;
+        let first = start();
+        node.crash(cluster, Crash::Kill);
+        for other in cluster.key_nodes().iter().filter(|other| other.id != node.id) {
+            cluster.network.delay_one_way(other.id, node.id, Duration::from_millis(100));
+        }
+        node.start(cluster);
+        while start() == first {
+            sleep(Duration::from_millis(1)).await;
+        }
+        // The answer is lost, and control gives it again after the eviction.
+        cluster.network.isolate(node.id);
+        assert!(node.started().is_none());
+        operator::change_node(cluster, node.id, NodeChange::Evict).await.unwrap();
+        cluster.network.heal();
+        eventually("the erasure", || !has_keys()).await;
     });
 }

@@ -1,0 +1,11 @@
+# A key node that was evicted as it started kept its keys
+
+Found by a model-run test of the operator's tools.
+
+**How it showed.** The eviction came between the node's registration and its first view. It hung for good, with every key.
+
+**Cause.** A former key node gets no view. Only a refused registration or renewal led to the erasure, and it was between the two.
+
+**Fix.** While a key node waits to join, it asks control every 5 s whether it has left, and then erases as after a refusal.
+
+**Test.** The scenario `a_key_node_that_is_evicted_before_its_first_view_erases_its_keys` fails with that question put off, and passes with it.
