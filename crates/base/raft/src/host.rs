@@ -100,6 +100,8 @@ impl Host {
         }
         host.serve(&net);
         tokio::spawn(tick(Arc::downgrade(&host.0), host.0.context.clone()));
+        let Context { wal, config, stopped, .. } = &*host.0.context;
+        tokio::spawn(stopped.clone().run_until_cancelled_owned(wal.clone().scrub(config.timing)));
         Ok(host)
     }
 

@@ -58,6 +58,30 @@ struct Tail {
     /// Up to the end of the last frame.
     bytes: u64,
     file_bytes: u64,
+    /// Of those `bytes`.
+    digest: crc_fast::Digest,
+}
+
+/// What the newest file holds, up to the end of its last frame.
+#[derive(Clone, Copy)]
+pub struct Written {
+    pub number: u64,
+    pub bytes: u64,
+    pub crc: u64,
+}
+
+impl Written {
+    pub fn name(&self) -> String {
+        name(self.number)
+    }
+}
+
+impl Tail {
+    fn holding(content: &[u8], key: Option<Key>, file: Arc<dyn File>, salt: u64) -> Self {
+        let (bytes, mut digest) = (content.len() as u64, digest());
+        digest.update(content);
+        Self { key, file, salt, bytes, file_bytes: bytes, digest }
+    }
 }
 
 impl Files {
@@ -108,6 +132,7 @@ impl Files {
         tail.file.write_at(&frame, tail.bytes)?;
         tail.file.sync()?;
         tail.file_bytes = tail.file_bytes.max(tail.bytes + frame.len() as u64);
+        tail.digest.update(&frame[..(end - tail.bytes) as usize]);
         tail.bytes = end;
         Ok(())
     }
@@ -121,6 +146,10 @@ impl Files {
 
     pub fn tail_bytes(&self) -> u64 {
         self.tail.bytes
+    }
+
+    pub fn written(&self) -> Written {
+        Written { number: self.newest, bytes: self.tail.bytes, crc: self.tail.digest.finalize() }
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -177,7 +206,7 @@ fn create(disk: &dyn Disk, number: u64, key: Option<Key>) -> io::Result<Tail> {
     file.write_at(&header, 0)?;
     file.sync()?;
     disk.rename(DRAFT, &name(number))?;
-    Ok(Tail { key, file, salt, bytes: header.len() as u64, file_bytes: header.len() as u64 })
+    Ok(Tail::holding(&header, key, file, salt))
 }
 
 fn replay(
@@ -224,7 +253,7 @@ fn replay(
     }
     // A killed process may have left its last frame in the page cache only.
     file.sync()?;
-    Ok(Tail { key, file, salt, bytes: offset as u64, file_bytes: offset as u64 })
+    Ok(Tail::holding(&bytes[..offset], key, file, salt))
 }
 
 /// Whether some sector of the bad frame at `offset` never reached the disk.
@@ -274,6 +303,10 @@ fn header_crc(salt: u64, offset: u64, fields: &[u8]) -> [u8; 4] {
 
 pub fn crc(bytes: &[u8]) -> [u8; 4] {
     crc_fast::crc32_iscsi(bytes).to_le_bytes()
+}
+
+pub fn digest() -> crc_fast::Digest {
+    crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi)
 }
 
 fn other_key(name: &str) -> OpenError {

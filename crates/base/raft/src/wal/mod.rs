@@ -1,6 +1,6 @@
 //! The write-ahead log that all of a host's groups share.
 //!
-//! Each group's unpurged entries live in memory; the files are read only at a start. Whatever
+//! Each group's unpurged entries live in memory; the files are replayed only at a start. Whatever
 //! queues up during one sync goes out in the next. When the newest file has outgrown the live
 //! data, a new one is begun, each group's image is copied into it between other writes, and the
 //! older files are deleted. So an idle group pins nothing.
@@ -10,6 +10,7 @@
 
 mod files;
 mod record;
+mod scrub;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,7 +22,7 @@ use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
-use self::files::Files;
+use self::files::{Files, Written};
 pub use self::record::{Change, GroupLog};
 use self::record::{CleanStop, CompleteLogs, Floors, Record};
 use crate::engine::{LogEntry, LogId};
@@ -44,6 +45,9 @@ pub struct Wal {
     /// On its way to the writer.
     new_key: Mutex<Option<Arc<dyn LogKey>>>,
     is_sealed: AtomicBool,
+    written: Mutex<Written>,
+    /// The newest file must be replaced, whatever its size.
+    is_rotten: AtomicBool,
     groups: Mutex<Groups>,
     queue: Mutex<Queue>,
     failure: Failure,
@@ -83,12 +87,15 @@ impl Wal {
             disk.run(WRITES, move || Files::open(same_disk, log_must_exist, log_key)).await?;
         let (has_shown_damage, is_sealed) = (files.has_shown_damage, files.is_sealed().into());
         let live = replayed.groups.into_iter().map(|(key, log)| (key, Arc::new(Mutex::new(log))));
+        let written = Mutex::new(files.written());
         let idle_writer = Some(Writer { files, to_copy: None, count_at_bytes: SLACK_BYTES });
         let wal = Arc::new(Self {
             disk,
             has_shown_damage,
             new_key: Mutex::default(),
             is_sealed,
+            written,
+            is_rotten: AtomicBool::new(false),
             groups: Mutex::new(Groups { live: live.collect(), destroyed: replayed.destroyed }),
             queue: Mutex::new(Queue { idle_writer, ..Queue::default() }),
             failure,
@@ -242,7 +249,10 @@ impl Wal {
         files.key = self.new_key.lock().take().or(files.key.take());
         self.is_sealed.store(files.is_sealed(), Ordering::Relaxed);
         let tail_bytes = files.tail_bytes();
-        if !files.has_older_files() && files.key.is_some() && !files.is_sealed() {
+        *self.written.lock() = files.written();
+        let must_seal = files.key.is_some() && !files.is_sealed();
+        if !files.has_older_files() && (self.is_rotten.swap(false, Ordering::Relaxed) || must_seal)
+        {
             files.start_next()?;
         } else if !files.has_older_files() {
             if tail_bytes < *count_at_bytes {

@@ -174,3 +174,22 @@ async fn a_next_file_that_cannot_be_made_stops_the_host_too() {
     assert!(group.propose("more".into()).await.is_err());
     assert!(cluster.host(1).failed().await.contains("is a directory"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn rot_in_the_log_of_a_running_node_is_mended_before_a_power_cut_finds_it() {
+    for is_unreadable in [false, true] {
+        let mut cluster = Cluster::of(1).await;
+        cluster.commit_many(10).await;
+        let (commands, files) = (cluster.converge(GROUP).await, log_files(&cluster));
+        seconds(20).await;
+        assert_eq!(log_files(&cluster), files, "a sound log was replaced");
+        match is_unreadable {
+            true => cluster.disks[&1].spoil_block(&files[0], 100),
+            false => cluster.disks[&1].flip_bit(&files[0], 100, 0),
+        }
+        seconds(20).await;
+        cluster.crash(1).await;
+        cluster.start(1).await;
+        assert_eq!(cluster.converge(GROUP).await, commands);
+    }
+}
