@@ -14,3 +14,4 @@ that of a replica it has destroyed.
 **Left.** A range with fewer voters than control wants does not unsettle a node.
 
 **Test.** `a_group_that_is_rebuilt_from_far_behind_can_add_a_node_that_it_once_removed`, seen to fail without the fix and pass with it.
+The script held.

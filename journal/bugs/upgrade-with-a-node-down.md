@@ -15,3 +15,5 @@ the dead one too. `/readyz` hid that, since it asked only for a lease.
 **Cost.** Until the last node is upgraded, a group is only as safe against rolled-back disks as 0.1.0 is.
 
 **Test.** `an_upgraded_voter_recovers_among_the_first_release_beside_a_dead_one`, seen to fail without the fix and pass with it.
+Both scripts held.
+The change to `/readyz` has no test of its own.

@@ -1,0 +1,17 @@
+# Two nodes got their own disks back, and acknowledged objects were gone
+
+Script: `repro/cases/known-two_stand_in_disks.py`.
+
+**Found by** a model-run test of the manual's stated limits.
+
+**How it showed.** Two members of a group had settled on the directories under their missed mounts. Both mounts were mended at once, and the writes that the third had missed gave 503.
+
+**Cause.** Control took any returning disk, and gave up the witness that it displaced.
+
+**Fix.** From format 4 the state machine refuses an earlier disk that would displace a witness, unless the group has two others. The refusal names the node to wait for.
+If the stand-in is gone, one start on an empty directory gives it up.
+
+**What failed on the way.** The first rule refused any former disk, and so also a stand-in that came back through a second missed mount. That is a fault, and is taken as before.
+
+**Tests.** `of_two_stand_ins_in_a_group_the_second_stays_until_the_first_ones_disk_is_filled` and `a4_a_stand_in_that_has_the_last_copy_of_a_write_is_not_displaced`,
+seen to fail without the fix and pass with it. The second replaces a test that put both disks back and expected `no-good-copy`. The script held.
