@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use keyfall_control::state::{Command, DeletionStep};
 use keyfall_proto::operator::{EmptyTenant, Order, RevokeAccessKey};
+use keyfall_s3_client::Method;
+use keyfall_sim::clients::request;
 use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET};
 use keyfall_sim::{operator, simulate};
 use tokio::time::sleep;
 
+use crate::objects::{retain, send};
 use crate::scene::{LONG, Scene, eventually, name, tenant};
 
 #[test]
@@ -19,8 +22,11 @@ fn a_node_that_missed_the_end_of_a_deletion_deletes_nothing_for_a_late_call() {
         scene.put_off_evictions().await;
         // The deletion's first call waits for this one's lease.
         scene.nodes[4].crash(cluster, Crash::Kill);
-        let begin = DeletionStep::Begin(Order::by("sim"), tenant());
-        cluster.commit(Command::DeleteTenant(begin)).await.unwrap();
+        let order = Order::by("sim");
+        let cleared = DeletionStep::Cleared((tenant(), order.id));
+        for step in [DeletionStep::Begin(order, tenant()), cleared] {
+            cluster.commit(Command::DeleteTenant(step)).await.unwrap();
+        }
         let member = stale.storage().unwrap().member;
         eventually("the news", || member.view().tenants[&tenant()].deletion.is_some()).await;
         voters.iter().for_each(|voter| cluster.network.cut(voter.id, stale.id));
@@ -34,6 +40,23 @@ fn a_node_that_missed_the_end_of_a_deletion_deletes_nothing_for_a_late_call() {
         _ = process.run(async move { net.call(to, EmptyTenant(id), LONG).await }).await;
         assert!(member.view().tenants[&id].deletion.is_some(), "not set up");
         assert_eq!(scene.chunks_of(&object).await, [chunk]);
+    });
+}
+
+#[test]
+fn a_lock_that_the_orders_count_missed_ends_the_deletion_with_nothing_lost() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        // Its bucket is emptied first.
+        let object = name(keyfall_sim::cluster::LOCKED_BUCKET, "free");
+        scene.put(&object).await;
+        retain(&scene, "kept", LONG * 100).await;
+        let begin = DeletionStep::Begin(Order::by("sim"), tenant());
+        scene.cluster.commit(Command::DeleteTenant(begin)).await.unwrap();
+        eventually("its end", || scene.cluster.state().view.tenants[&tenant()].deletion.is_none())
+            .await;
+        sleep(Duration::from_secs(1)).await;
+        send(&scene, request(Method::GET, &object)).await.unwrap();
     });
 }
 

@@ -15,19 +15,19 @@ use tokio::time::{sleep, timeout};
 
 use crate::scene::{LONG, Scene, name, tenant};
 
-const DAY_MS: i64 = 86_400_000;
+pub const DAY_MS: i64 = 86_400_000;
 
-async fn send(scene: &Scene, request: Request) -> Result<Answer, Failure> {
+pub async fn send(scene: &Scene, request: Request) -> Result<Answer, Failure> {
     scene.clients.send(&scene.gateway(), tenant(), request).await
 }
 
-fn set_clocks(cluster: &Cluster, only_storage: bool, ahead_ms: i64) {
+pub fn set_clocks(cluster: &Cluster, only_storage: bool, ahead_ms: i64) {
     cluster.a_clock_was_ahead.store(true, Ordering::Relaxed);
     let nodes = cluster.nodes().into_iter().filter(|node| !only_storage || !node.is_key_node());
     nodes.for_each(|node| node.wall.set_ahead_ms(ahead_ms));
 }
 
-async fn retain(scene: &Scene, key: &str, period: Duration) -> Request {
+pub async fn retain(scene: &Scene, key: &str, period: Duration) -> Request {
     let object = name(LOCKED_BUCKET, key);
     let put = request(Method::PUT, &object)
         .digested_body("")
@@ -329,10 +329,14 @@ fn a_node_that_sleeps_through_the_end_of_a_tenants_deletion_deletes_nothing_more
         }
         // The one node that is left gets the work, and waits for the catalog.
         let (sleeper, others) = scene.nodes.split_first().unwrap();
-        others.iter().for_each(|node| node.freeze(State::Frozen));
+        scene.nodes.iter().for_each(|node| node.freeze(State::Frozen));
         sleep(Duration::from_secs(10)).await;
-        let take = |step| scene.cluster.commit(Command::DeleteTenant(step));
-        take(DeletionStep::Begin(Order::by("sim"), tenant())).await.unwrap();
+        let (take, order) =
+            (|step| scene.cluster.commit(Command::DeleteTenant(step)), Order::by("sim"));
+        take(DeletionStep::Begin(order.clone(), tenant())).await.unwrap();
+        take(DeletionStep::Cleared((tenant(), order.id))).await.unwrap();
+        sleeper.thaw();
+        crate::scene::eventually("its lease", || sleeper.has_lease()).await;
         sleep(Duration::from_secs(1)).await;
         sleeper.freeze(State::Paused);
         take(DeletionStep::Abandon(tenant())).await.unwrap();
