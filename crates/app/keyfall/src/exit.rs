@@ -2,6 +2,10 @@
 
 use std::process::ExitCode;
 
+use keyfall_admin::bodies::ApiError;
+
+use crate::operate::blockers;
+
 #[derive(Debug, thiserror::Error)]
 enum Refusal {
     #[error("{0}")]
@@ -20,7 +24,11 @@ pub fn not_safe_yet(message: impl Into<String>) -> anyhow::Error {
 
 /// Prints the error, if any, and returns the code for it.
 pub fn report(result: anyhow::Result<()>) -> ExitCode {
-    let Err(error) = result else { return ExitCode::SUCCESS };
+    // Any order may be refused so, as while a restored control waits for a disk.
+    let refusal = blockers::not_safe_yet(&result).map(|ApiError { message, blockers, .. }| {
+        not_safe_yet(format!("{message}:\n  {}", blockers::describe(blockers).join("\n  ")))
+    });
+    let Some(error) = refusal.or(result.err()) else { return ExitCode::SUCCESS };
     let (label, code) = match error.downcast_ref() {
         Some(Refusal::Usage(_)) => ("error", 2),
         Some(Refusal::NotSafeYet(_)) => ("refused", 3),

@@ -135,11 +135,15 @@ async fn disks_with_no_stored_view_still_keep_a_number_from_a_second_key() {
     let (cluster, s3) = with_an_object(3).await;
     back_up(&cluster, "old");
     cluster.run("reprotect acme --yes");
-    let second = cluster.json("key list acme")[1]["fingerprint"].clone();
+    let second = cluster.json("key list acme")[1]["fingerprint"].as_str().unwrap().to_owned();
+    back_up(&cluster, "new");
     cluster.dev("down");
     for file in cluster.storage_nodes().iter().flat_map(|node| files_under(&node.data_dir)) {
         if file.file_stem().is_some_and(|stem| stem == "last-view" || stem == "known-keys") {
             fs::remove_file(file).unwrap();
+        } else {
+            // As release 0.1.0 names a segment.
+            fs::rename(&file, file.to_str().unwrap().replace(&format!("-{second}"), "")).unwrap();
         }
     }
     restore(&cluster, &cluster.key_nodes());
@@ -147,8 +151,16 @@ async fn disks_with_no_stored_view_still_keep_a_number_from_a_second_key() {
     await_advice(&cluster, "key-lost");
     cluster.run("key rotate acme");
     assert_eq!(cluster.key_states("acme"), ["revoked", "retired", "active"]);
-    assert_eq!(cluster.json("key list acme")[1]["fingerprint"], second);
     write(&s3[0], "second").await;
+
+    let voter = &cluster.key_nodes()[..1];
+    cluster.dev(&format!("stop {}", voter[0].name));
+    cluster.run(&backup("restore", "new", &voter[0]));
+    start(&cluster, voter);
+    let is_known = || cluster.json("key list acme")[1]["fingerprint"] == second;
+    eventually("the key's fingerprint", || is_known().then_some(()));
+    cluster.run("reprotect acme --again --yes");
+    read(&s3[0], "first").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
