@@ -393,6 +393,12 @@ paths:
       responses:
         "200": { description: "The new chains, and the names of tenants and nodes by id", content: { application/json: { schema: { type: object, properties: { open_chains: { type: array, items: { type: string } }, names: { type: object, additionalProperties: { type: object, additionalProperties: { type: string } } } } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/audit/names:
+    get:
+      summary: The names that entries are shown with, for `keyfall audit verify --archive`
+      responses:
+        "200": { description: Of tenants and of nodes by id, content: { application/json: { schema: { type: object, additionalProperties: { type: object, additionalProperties: { type: string } } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/audit/archived:
     get:
       summary: How far each chain is archived

@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use keyfall_net::requests;
-use keyfall_types::{KeyVersion, TenantId, Timestamp};
+use keyfall_types::{KeyVersion, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{KeyError, Purpose};
@@ -152,6 +152,13 @@ pub struct VerifyAudit {
     pub repair: bool,
 }
 
+/// Has the other voters read their copies. The report names only what keeps this one from leaving.
+/// Control asks its own node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckRemaining {
+    pub leaving: NodeId,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditReport {
     pub chains: u64,
@@ -203,4 +210,5 @@ requests! {
     ListAudit => Result<AuditPage, KeyError>, "audit.list", Background, [Key];
     NewestAudit => Result<Vec<AuditLine>, KeyError>, "audit.newest", Background, [Key];
     VerifyAudit => Result<AuditReport, KeyError>, "audit.verify", Background, [Key];
+    CheckRemaining => Result<AuditReport, KeyError>, "audit.check-remaining", Background, [Key];
 }

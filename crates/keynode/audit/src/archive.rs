@@ -1,6 +1,7 @@
 //! Reading chains that were moved out of the cluster. An archive is laid out like a backup.
 //! Everything here blocks, and changes nothing.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -29,6 +30,11 @@ impl Archive {
     /// Where each chain's sound entries end.
     pub fn heads(&self) -> Vec<ChainHead> {
         self.0.iter().map(|copy| copy.tip().head_of(&copy.name)).collect()
+    }
+
+    /// Those that its entries concern.
+    pub fn tenants(&self) -> BTreeSet<TenantId> {
+        self.0.iter().flat_map(|copy| copy.tenants()).collect()
     }
 
     /// Reads every chain in full, and compares it with those of `heads` that name it.

@@ -9,8 +9,8 @@ use keyfall_disk::{Disk, Queue};
 use keyfall_member::Member;
 use keyfall_net::{Net, Request, RpcError};
 use keyfall_proto::audit::{
-    AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, CloseChain, ListAudit, NewestAudit,
-    OperatorAction, RecordActions, VerifyAudit,
+    AuditHeads, AuditLine, AuditPage, AuditReport, ChainHead, CheckRemaining, CloseChain,
+    ListAudit, NewestAudit, OperatorAction, RecordActions, VerifyAudit,
 };
 use keyfall_proto::keys::{KeyError, Purpose};
 use keyfall_proto::operator::Names;
@@ -111,7 +111,7 @@ impl Audit {
         });
     }
 
-    /// The other voters whose entries this node has all fetched, at some time since it started.
+    /// The other voters whose entries this start had all fetched when each last answered.
     pub fn level_with(&self) -> watch::Receiver<BTreeSet<NodeId>> {
         self.0.library.level_with.subscribe()
     }
@@ -159,7 +159,7 @@ impl Audit {
         heads::gather(net, &member.view()).await
     }
 
-    /// From this node's copies if it is a voter and they are sound, or else from another voter's.
+    /// From this node's copies if it is a voter and they are sound and whole, or else from another voter's.
     async fn list<T, R>(&self, asked: R) -> Result<T, KeyError>
     where
         R: Request<Reply = Answer<T>> + Clone,
@@ -177,18 +177,28 @@ impl Audit {
         Err(KeyError::Unavailable(causes.join("; ")))
     }
 
-    async fn list_copies(&self, asked: ListAudit) -> Answer<AuditPage> {
+    /// Every committed entry is on one of any half of the voters.
+    async fn fetch_all_committed(&self) -> Answer<&Library> {
         let library = &self.0.library;
-        if asked.cursor.0.is_empty() {
-            library.fetch_missing().await;
+        let level = library.fetch_missing().await;
+        if (level + 1) * 2 < library.member.view().key_voters().count() {
+            return Err("it may lack audit entries, as its disk takes none or too few voters \
+                        answer; see `keyfall status`"
+                .into());
         }
+        Ok(library)
+    }
+
+    async fn list_copies(&self, asked: ListAudit) -> Answer<AuditPage> {
+        // For each page, since another voter may have given the one before.
+        let library = self.fetch_all_committed().await?;
         let (copies, names) = (library.copies(), Names::of(&library.member.view()));
         let page = library.disk.run(Queue::Reads, move || list::page(&copies, &names, asked));
         page.await.map_err(|error| error.to_string())
     }
 
     async fn newest_copies(&self, asked: NewestAudit) -> Answer<Vec<AuditLine>> {
-        let library = &self.0.library;
+        let library = self.fetch_all_committed().await?;
         let (copies, names) = (library.copies(), Names::of(&library.member.view()));
         let lines = library.disk.run(Queue::Reads, move || list::newest(&copies, &names, &asked));
         lines.await.map_err(|error| error.to_string())
@@ -220,6 +230,9 @@ impl Audit {
         self.on(async |audit, asked: ListAudit| audit.list(FromCopies(asked)).await);
         self.on(async |audit, asked: NewestAudit| audit.list(FromCopies(asked)).await);
         self.on(async |audit, asked: VerifyAudit| audit.verify(asked).await);
+        self.on(async |audit, CheckRemaining { leaving }| {
+            Ok(audit.0.library.check_remaining(leaving).await)
+        });
         self.on(async |audit, asked: Append| audit.0.library.take(asked).await);
         self.on(async |audit, AllTips| {
             let library = &audit.0.library;

@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_disk::{Access, Disk, RealDisk};
-use keyfall_proto::audit::ChainHead;
+use keyfall_disk::{Disk, File, RealDisk};
+use keyfall_proto::audit::{AuditProblem, ChainFault, ChainHead};
 use tokio::time::sleep;
 
 use crate::copy::{CHAIN_SUFFIX, ChainCopy};
-use crate::frame::PIECE_BYTES;
+use crate::frame::{PIECE_BYTES, Tip};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -34,58 +34,121 @@ pub async fn wait_for_heads(dir: &Path, heads: impl Iterator<Item = &ChainHead>)
     Ok(())
 }
 
-/// Adds the entries that `to` lacks, checking each, and returns how many each chain then has.
-/// Blocks. `from` is only read, so its node may be running.
-pub fn copy_chains(from: &Path, to: &Path) -> io::Result<BTreeMap<String, u64>> {
+#[derive(Debug, Default)]
+pub struct Copied {
+    /// How many sound entries the target now has of each chain that the source has.
+    pub entries: BTreeMap<String, u64>,
+    /// Where damage has ended a chain early.
+    pub problems: Vec<AuditProblem>,
+}
+
+impl Copied {
+    fn note(&mut self, disk: &dyn Disk, chain: &str, (end, fault): (Tip, Option<ChainFault>)) {
+        let (node, entry) = (disk.path().display().to_string(), end.entries + 1);
+        let problem = |fault| AuditProblem { node, chain: chain.into(), entry, fault };
+        self.problems.extend(fault.map(problem));
+    }
+}
+
+/// Adds the entries that `to` lacks, checking each. Damage ends only its own chain, and a damaged
+/// copy in `to` stays as it is. Blocks. `from` is only read, so its node may be running.
+pub fn copy_chains(from: &Path, to: &Path) -> io::Result<Copied> {
+    let [source, target] = open_both(from, to)?;
+    copy(&source, &target)
+}
+
+/// The same, for a folder that no node tends. It is read in full, and its damage is mended.
+pub fn update_chains(from: &Path, to: &Path) -> io::Result<Copied> {
+    let [source, target] = open_both(from, to)?;
+    let mut damaged = Vec::new();
+    for chain in chains_on(&*target)? {
+        damaged.push((mend(&source, &target, &chain)?, chain));
+    }
+    damaged.retain(|((_, fault), _)| fault.is_some());
+    let mut copied = copy(&source, &target)?;
+    for (flaw, chain) in damaged {
+        copied.entries.entry(chain.clone()).and_modify(|entries| *entries = flaw.0.entries);
+        copied.note(&*target, &chain, flaw);
+    }
+    Ok(copied)
+}
+
+fn open_both(from: &Path, to: &Path) -> io::Result<[Arc<dyn Disk>; 2]> {
     let (from, to) = (audit_dir(from), audit_dir(to));
     let (source, target) = (RealDisk::read_only(&from)?, RealDisk::new(&to)?);
     if from.canonicalize().ok() == Some(to.canonicalize()?) {
         let (from, to) = (from.display(), to.display());
         return Err(io::Error::other(format!("{from} and {to} are one folder; keep them apart")));
     }
-    copy(&source, &(Arc::new(target) as _))
+    Ok([Arc::new(source), Arc::new(target)])
 }
 
-fn copy(source: &dyn Disk, target: &Arc<dyn Disk>) -> io::Result<BTreeMap<String, u64>> {
-    let present = target.list()?;
-    let (mut entries, mut piece) = (BTreeMap::new(), vec![0; PIECE_BYTES]);
-    for name in source.list()? {
-        let Some(chain) = name.strip_suffix(CHAIN_SUFFIX) else { continue };
-        let file = match source.open(&name, Access::Cached) {
+fn chains_on(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    let names = disk.list()?;
+    Ok(names.iter().filter_map(|name| Some(name.strip_suffix(CHAIN_SUFFIX)?.into())).collect())
+}
+
+fn read_piece(file: &dyn File, offset: u64, end: Tip) -> io::Result<Vec<u8>> {
+    let mut piece = vec![0; (end.bytes - offset).min(PIECE_BYTES as u64) as usize];
+    let read = file.read_at(&mut piece, offset)?;
+    piece.truncate(read);
+    Ok(piece)
+}
+
+/// Writes the source's sound entries over the target's damage. Every copy has the same bytes, so
+/// this takes nothing away, wherever it stops. Returns how far the target is sound then.
+fn mend(
+    source: &Arc<dyn Disk>,
+    target: &Arc<dyn Disk>,
+    chain: &str,
+) -> io::Result<(Tip, Option<ChainFault>)> {
+    let [theirs, ours] = [source, target].map(|disk| ChainCopy::empty(disk.clone(), chain.into()));
+    let (start, fault) = ours.sound_end(Tip::origin(chain))?;
+    let Some(from) = fault.and(theirs.file().ok()) else { return Ok((start, fault)) };
+    let (to, (end, _)) = (ours.file()?, theirs.sound_end(start)?);
+    for offset in (start.bytes..end.bytes).step_by(PIECE_BYTES) {
+        // `copy` syncs it.
+        to.write_at(&read_piece(&*from, offset, end)?, offset)?;
+    }
+    ours.sound_end(start)
+}
+
+fn copy(source: &Arc<dyn Disk>, target: &Arc<dyn Disk>) -> io::Result<Copied> {
+    let (present, mut copied) = (chains_on(&**target)?, Copied::default());
+    for chain in chains_on(&**source)? {
+        let ours = match present.contains(&chain) {
+            true => ChainCopy::open(target.clone(), chain.clone())?,
+            false => ChainCopy::empty(target.clone(), chain.clone()),
+        };
+        let theirs = ChainCopy::empty(source.clone(), chain.clone());
+        match theirs.file().and_then(|file| Ok((file, theirs.sound_end(ours.tip())?))) {
             // It has just been archived.
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-            opened => opened?,
-        };
-        let copy = match present.contains(&name) {
-            true => ChainCopy::open(target.clone(), chain.into())?,
-            false => ChainCopy::empty(target.clone(), chain.into()),
-        };
-        loop {
-            let offset = copy.tip().bytes;
-            let read = file.read_at(&mut piece, offset)?;
-            let explain =
-                |error| format!("audit chain {chain}: {error}; run `keyfall audit verify`");
-            if copy.append(offset, &piece[..read]).map_err(explain).map_err(io::Error::other)?
-                == offset
-            {
-                break;
+            Err(_) => copied.note(&**source, &chain, (ours.tip(), Some(ChainFault::Unreadable))),
+            Ok((file, (end, fault))) => {
+                copied.note(&**source, &chain, (end, fault));
+                let mut offset = ours.tip().bytes;
+                while offset < end.bytes && !ours.is_stuck() {
+                    let length = ours.append(offset, &read_piece(&*file, offset, end)?)?;
+                    // A node takes back an append whose sync has failed.
+                    offset = if length > offset { length } else { end.bytes };
+                }
             }
         }
-        entries.insert(chain.to_owned(), copy.tip().entries);
+        copied.entries.insert(chain, ours.tip().entries);
     }
     target.sync_dir()?;
-    Ok(entries)
+    Ok(copied)
 }
 
 #[cfg(test)]
 mod tests {
-    use keyfall_disk::MemoryDisk;
+    use keyfall_disk::{Access, MemoryDisk};
     use keyfall_proto::keys::Purpose;
     use keyfall_types::{KeyVersion, NodeId, TenantId};
 
     use super::*;
     use crate::Release;
-    use crate::frame::Tip;
 
     #[test]
     fn what_an_interrupted_copy_left_is_synced_by_the_next() {
@@ -96,7 +159,7 @@ mod tests {
         for disk in [&source, &target] {
             disk.create("a.chain", Access::Cached).unwrap().write_at(&bytes, 0).unwrap();
         }
-        copy(&source, &(Arc::new(target.clone()) as _)).unwrap();
+        copy(&(Arc::new(source.clone()) as _), &(Arc::new(target.clone()) as _)).unwrap();
         assert_eq!(target.synced_image().files(), source.files());
     }
 }

@@ -155,6 +155,29 @@ impl ChainCopy {
         Ok(copy)
     }
 
+    /// Reads the file from `from` on. Returns where its sound entries end, and the damage there. A torn
+    /// write is none. Changes nothing, so its node may be writing to it.
+    pub fn sound_end(&self, from: Tip) -> io::Result<(Tip, Option<ChainFault>)> {
+        let file = self.file()?;
+        let size = file.size()?;
+        let mut walk = Walk::new(file.clone(), from, size);
+        let fault = loop {
+            match walk.next() {
+                Ok(Some(_)) => {}
+                end => break end.err(),
+            }
+        };
+        let end = walk.tip;
+        let is_damage = |fault: &ChainFault| match fault {
+            ChainFault::Unreadable => true,
+            ChainFault::Truncated => false,
+            // What a mark covers was synced.
+            _ if self.load_marks(size).is_ok_and(|it| it.tip().bytes > end.bytes) => true,
+            _ => !has_hole_from(&*file, end.bytes, size).unwrap_or(false),
+        };
+        Ok((end, fault.filter(is_damage)))
+    }
+
     /// From the saved marks and the entries after them. Also says what ended those, if not the file.
     fn read_index(
         &self,
@@ -182,6 +205,12 @@ impl ChainCopy {
 
     pub fn next_stretch(&self, offset: u64, tenant: Option<TenantId>) -> Option<(u64, u64)> {
         self.index.lock().next_stretch(offset, tenant)
+    }
+
+    pub fn tenants(&self) -> BTreeSet<TenantId> {
+        let index = self.index.lock();
+        let marks = index.marks.iter().map(Arc::as_ref).chain([&index.open]);
+        marks.flat_map(|mark| &mark.tenants).copied().collect()
     }
 
     /// Every stretch that may hold an entry of `tenant`, in order.

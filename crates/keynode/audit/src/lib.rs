@@ -20,6 +20,6 @@ mod verify;
 
 pub use archive::Archive;
 pub use audit::Audit;
-pub use backup::{copy_chains, wait_for_heads};
+pub use backup::{Copied, copy_chains, update_chains, wait_for_heads};
 pub use entry::{Counted, Release};
 pub use reserve::Reserve;

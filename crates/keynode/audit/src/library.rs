@@ -34,7 +34,7 @@ pub(crate) struct Library {
     copies: Mutex<BTreeMap<String, Arc<ChainCopy>>>,
     pub fetching: tokio::sync::Mutex<()>,
     gap_found: Notify,
-    /// The voters whose copies this start has once had in full.
+    /// The voters whose copies this start had in full when each last answered.
     pub level_with: watch::Sender<BTreeSet<NodeId>>,
 }
 
@@ -134,6 +134,9 @@ impl Library {
             let is_level =
                 |voter| voter == self.net.me() || self.level_with.borrow().contains(&voter);
             let is_done = !self.is_voter(&view) || view.key_voters().all(is_level);
+            if is_done {
+                retry = RETRY;
+            }
             let voters = |view: &ClusterView| -> Vec<_> {
                 view.key_voters().map(|voter| (voter, view.is_up(voter))).collect()
             };
@@ -147,7 +150,8 @@ impl Library {
     }
 
     /// Brings a voter level with every key node that answers. Another node tends only its own chains.
-    pub async fn fetch_missing(&self) {
+    /// Returns how many other voters have just shown that they have nothing more.
+    pub async fn fetch_missing(&self) -> usize {
         let _alone = self.fetching.lock().await;
         let view = self.member.view();
         for copy in self.copies().into_iter().filter(|copy| copy.is_unread()) {
@@ -185,7 +189,7 @@ impl Library {
                 }
             }
         }
-        let own = self.tips();
+        let (own, mut level) = (self.tips(), 0);
         for (voter, reply) in all_tips {
             let tips = match reply {
                 // An earlier release cannot say what it leaves out.
@@ -199,10 +203,15 @@ impl Library {
                     || own.get(chain).is_some_and(|own| own.bytes >= tip.bytes)
             };
             let both_vote = is_voter && view.key_voters().any(|id| id == voter);
-            if both_vote && tips.is_some_and(|tips| tips.iter().all(has)) {
+            let Some(tips) = tips.filter(|_| both_vote) else { continue };
+            if tips.iter().all(has) {
+                level += 1;
                 self.level_with.send_if_modified(|voters| voters.insert(voter));
+            } else {
+                self.level_with.send_if_modified(|voters| voters.remove(&voter));
             }
         }
+        level
     }
 
     /// Sets a damaged copy aside, if a peer's of `offered` bytes has all that it can have held.

@@ -18,9 +18,12 @@ use crate::entry::node_name;
 use crate::frame::Walk;
 use crate::library::Library;
 use crate::peers::{Answer, CheckCopies, ask, gather_tips};
+use crate::reserve::check_room;
 
 const TIPS_TIMEOUT: Duration = Duration::from_secs(3);
 const CHECK_TIMEOUT: Duration = Duration::from_hours(1);
+/// An order waits for this check, and one voter whose disk hangs must not use up all of its time.
+const REMAINING_TIMEOUT: Duration = Duration::from_secs(90);
 const CHAINS_AT_ONCE: usize = 4;
 
 /// That a chain's entry number `entries` has this hash.
@@ -44,6 +47,14 @@ pub(crate) struct Finding {
     /// How long the copy is or has been, with whatever follows any damage.
     #[serde(default, with = "keyfall_types::since_v2")]
     bytes: Option<u64>,
+}
+
+impl Finding {
+    /// Sound as far as it goes, which is not as far as it should.
+    fn is_only_short(&self) -> bool {
+        let is_cut = |(_, (_, fault)): &(_, Flaw)| *fault == ChainFault::Truncated;
+        self.damage.is_none() && !self.unmet.is_empty() && self.unmet.iter().all(is_cut)
+    }
 }
 
 /// Blocks.
@@ -131,15 +142,21 @@ fn judge(findings: &BTreeMap<NodeId, Finding>, voters: usize) -> BTreeMap<NodeId
 /// Whether the sound copies have every committed entry that a faulty one may hold: they are a
 /// majority, or one is at least as long.
 fn is_covered(faulty: &Finding, sound: &[&Finding], voters: usize) -> bool {
-    sound.len() > voters / 2
-        || faulty.bytes.is_some() && sound.iter().any(|other| other.bytes >= faulty.bytes)
+    sound.len() > voters / 2 || is_within(faulty, sound)
 }
 
-/// The outcome of one check by all voters.
+fn is_within(faulty: &Finding, sound: &[&Finding]) -> bool {
+    faulty.bytes.is_some() && sound.iter().any(|other| other.bytes >= faulty.bytes)
+}
+
+/// The outcome of one check by several voters.
+#[derive(Default)]
 struct Round {
     report: AuditReport,
     /// For each voter, the chains of which another has a sound copy and it does not.
     replaceable: BTreeMap<NodeId, Vec<String>>,
+    /// The chains that most of these voters do not have, soundly and as far as any copy goes.
+    at_risk: BTreeSet<String>,
 }
 
 impl Library {
@@ -160,15 +177,38 @@ impl Library {
             async move { disk.run(Queue::Background, job).await }
         };
         let checks: Vec<_> = self.copies().into_iter().map(check).collect();
-        Ok(stream::iter(checks).buffered(CHAINS_AT_ONCE).collect().await)
+        let findings: BTreeMap<_, _> =
+            stream::iter(checks).buffered(CHAINS_AT_ONCE).collect().await;
+        // What a full disk could not take is no damage, and its copies cannot be compared yet.
+        let mut faulty = findings.values().filter(|it| it.damage.is_some() || !it.unmet.is_empty());
+        if faulty.clone().next().is_some() && faulty.all(Finding::is_only_short) {
+            let disk = self.disk.clone();
+            let room = self.disk.run(Queue::Reads, move || check_room(&*disk));
+            room.await.map_err(|error| error.to_string())?;
+        }
+        Ok(findings)
+    }
+
+    /// Certificates are left out: entries that every voter has lost must not keep one from leaving.
+    pub async fn check_remaining(&self, leaving: NodeId) -> AuditReport {
+        let voters: Vec<_> = self.member.view().key_voters().filter(|id| *id != leaving).collect();
+        let Round { mut report, at_risk, .. } =
+            self.round(&voters, &[], BTreeMap::new(), REMAINING_TIMEOUT).await;
+        report.problems.retain(|problem| at_risk.contains(&problem.chain));
+        if report.checked.len() > voters.len() / 2 {
+            report.unreachable.clear();
+        }
+        report
     }
 
     pub async fn verify(&self, asked: VerifyAudit) -> AuditReport {
-        let first = self.round(&asked.heads, BTreeMap::new()).await;
+        let voters: Vec<_> = self.member.view().key_voters().collect();
+        let round = |replace| self.round(&voters, &asked.heads, replace, CHECK_TIMEOUT);
+        let first = round(BTreeMap::new()).await;
         if !asked.repair || first.replaceable.is_empty() {
             return first.report;
         }
-        let mut report = self.round(&asked.heads, first.replaceable).await.report;
+        let mut report = round(first.replaceable).await.report;
         let is_gone = |old: &AuditProblem| {
             report.checked.contains(&old.node)
                 && !report
@@ -180,10 +220,15 @@ impl Library {
         report
     }
 
-    async fn round(&self, heads: &[ChainHead], replace: BTreeMap<NodeId, Vec<String>>) -> Round {
+    async fn round(
+        &self,
+        voters: &[NodeId],
+        heads: &[ChainHead],
+        replace: BTreeMap<NodeId, Vec<String>>,
+        limit: Duration,
+    ) -> Round {
         let view = self.member.view();
-        let voters: Vec<_> = view.key_voters().collect();
-        let tips = gather_tips(&self.net, voters.clone(), TIPS_TIMEOUT).await;
+        let tips = gather_tips(&self.net, voters.to_vec(), TIPS_TIMEOUT).await;
         let mut claims: BTreeMap<String, Vec<Claim>> = BTreeMap::new();
         let mut claim = |chain: &String, entries, hash, by| {
             claims.entry(chain.clone()).or_default().push(Claim { entries, hash, by });
@@ -199,12 +244,8 @@ impl Library {
         }
         let check = |&node: &NodeId| {
             let replace = replace.get(&node).cloned().unwrap_or_default();
-            let asked = ask(
-                &self.net,
-                node,
-                CheckCopies { claims: claims.clone(), replace },
-                CHECK_TIMEOUT,
-            );
+            let asked =
+                ask(&self.net, node, CheckCopies { claims: claims.clone(), replace }, limit);
             async move { (node, asked.await) }
         };
         let checks: Vec<_> = tips.keys().map(check).collect();
@@ -223,17 +264,23 @@ impl Library {
         }
 
         let name = |node: &NodeId| node_name(&view, *node);
-        let mut round = Round { report: AuditReport::default(), replaceable: BTreeMap::new() };
+        let mut round = Round::default();
         let report = &mut round.report;
         report.checked = checked.iter().map(name).collect();
         report.unreachable =
             voters.iter().filter(|node| !checked.contains(node)).map(name).collect();
         for (chain, findings) in by_chain {
             report.chains += 1;
-            report.entries += findings.values().map(|finding| finding.entries).max().unwrap_or(0);
+            let entries = findings.values().map(|finding| finding.entries).max().unwrap_or(0);
+            report.entries += entries;
             let faulty = judge(&findings, voters.len());
             let sound = findings.iter().filter(|(node, _)| !faulty.contains_key(node));
             let sound: Vec<_> = sound.map(|(_, finding)| finding).collect();
+            let is_safe = checked.len() - faulty.len() > voters.len() / 2
+                && faulty.keys().all(|node| is_within(&findings[node], &sound));
+            if !is_safe && !view.has_archived(&chain, entries) {
+                round.at_risk.insert(chain.clone());
+            }
             for (node, &(entry, fault)) in &faulty {
                 report.problems.push(AuditProblem {
                     node: name(node),
@@ -241,7 +288,8 @@ impl Library {
                     entry,
                     fault,
                 });
-                if is_covered(&findings[node], &sound, voters.len()) {
+                let finding = &findings[node];
+                if !finding.is_only_short() && is_covered(finding, &sound, voters.len()) {
                     round.replaceable.entry(*node).or_default().push(chain.clone());
                 }
             }

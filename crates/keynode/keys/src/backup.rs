@@ -13,7 +13,7 @@ use keyfall_disk::RealDisk;
 use keyfall_proto::keys::KeyMaterial;
 use keyfall_types::Fingerprint;
 
-use crate::files::{Contents, FOLDER, KeyFiles, Reading};
+use crate::files::{Contents, FOLDER, KeyFiles, Reading, RootId};
 use crate::root::{RootKeyFile, RootKeys};
 use crate::roster::KeyName;
 
@@ -26,15 +26,16 @@ pub struct KeyPlace<'a> {
     pub sealing_key: &'a Path,
 }
 
-/// The keys of a place, and how many files it has.
-async fn read(files: &KeyFiles, roots: Arc<RootKeys>, how: Reading) -> io::Result<(Keys, usize)> {
+/// The keys of a place, and whether a file's name says that none of `roots` sealed it.
+async fn read(files: &KeyFiles, roots: Arc<RootKeys>, how: Reading) -> io::Result<(Keys, bool)> {
+    let ours: Vec<_> = roots.all().iter().map(RootId::of).collect();
     let found = files.read_all(roots, how).await?;
-    let count = found.len();
+    let has_others = found.iter().any(|(file, _)| !ours.contains(&file.root));
     let keys = found.into_iter().filter_map(|(file, contents)| match contents {
         Contents::Key(material) => Some((file.key, material)),
         Contents::Damaged | Contents::Unknown(_) => None,
     });
-    Ok((keys.collect(), count))
+    Ok((keys.collect(), has_others))
 }
 
 impl KeyPlace<'_> {
@@ -47,8 +48,8 @@ impl KeyPlace<'_> {
         self.check_opened(read.map_err(explain)?)
     }
 
-    fn check_opened(self, (keys, files): (Keys, usize)) -> io::Result<Keys> {
-        if keys.is_empty() && files > 0 { Err(self.wrong_key()) } else { Ok(keys) }
+    fn check_opened(self, (keys, has_others): (Keys, bool)) -> io::Result<Keys> {
+        if keys.is_empty() && has_others { Err(self.wrong_key()) } else { Ok(keys) }
     }
 
     fn wrong_key(self) -> io::Error {
@@ -60,14 +61,8 @@ impl KeyPlace<'_> {
     }
 }
 
-#[derive(Debug)]
-pub struct BackedUp {
-    /// Live keys that neither the node nor the backup has.
-    pub lacking: Vec<KeyName>,
-    /// Files of destroyed keys, which are gone from the backup.
-    pub erased: usize,
-}
-
+/// Only adds files, and returns the live keys that neither the node nor the backup has.
+///
 /// Makes the backup key only for a folder that has no keys yet. One that `may_be_newer` than control
 /// is refused if it has a key that the node lacks, since it may be all that is left of that key.
 pub async fn back_up_keys(
@@ -76,7 +71,7 @@ pub async fn back_up_keys(
     live: &[KeyName],
     destroyed: &BTreeSet<Fingerprint>,
     may_be_newer: bool,
-) -> io::Result<BackedUp> {
+) -> io::Result<Vec<KeyName>> {
     let mut theirs = node.read().await?;
     let sealing_key = RootKeyFile::at(backup.sealing_key)?;
     if sealing_key.path() == RootKeyFile::at(node.sealing_key)?.path() {
@@ -85,8 +80,7 @@ pub async fn back_up_keys(
         return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
     }
     let files = KeyFiles::open(Arc::new(RealDisk::new(backup.dir)?)).await?;
-    let mut dead = files.list().await?;
-    if dead.is_empty() {
+    if files.list().await?.is_empty() {
         sealing_key.create()?;
     }
     let roots = match sealing_key.load() {
@@ -113,10 +107,17 @@ pub async fn back_up_keys(
         }
     }
     files.write(&new, roots.current()).await?.check()?;
+    Ok(lacking)
+}
+
+/// Returns how many files of destroyed keys the backup had.
+pub async fn erase_from_backup(dir: &Path, destroyed: &BTreeSet<Fingerprint>) -> io::Result<usize> {
+    let files = KeyFiles::open(Arc::new(RealDisk::new(dir)?)).await?;
+    let mut dead = files.list().await?;
     dead.retain(|file| destroyed.contains(&file.key.fingerprint));
     let erased = dead.len();
     files.erase(dead).await?.check()?;
-    Ok(BackedUp { lacking, erased })
+    Ok(erased)
 }
 
 #[derive(Debug)]
@@ -128,11 +129,11 @@ pub struct Restored {
     pub destroyed: usize,
 }
 
-/// Only adds files. The node must be stopped.
+/// Only adds files. The node must be stopped. Without `live`, its roster says which keys there are.
 pub async fn restore_keys(
     backup: KeyPlace<'_>,
     node: KeyPlace<'_>,
-    live: &[KeyName],
+    live: Option<Vec<KeyName>>,
     destroyed: &BTreeSet<Fingerprint>,
 ) -> io::Result<Restored> {
     let theirs = backup.read().await?;
@@ -142,6 +143,13 @@ pub async fn restore_keys(
     let files = KeyFiles::open(Arc::new(RealDisk::new(node.dir)?)).await?;
     let (roster, (ours, _)) =
         (files.load_roster().await?, read(&files, roots.clone(), Reading::Synced).await?);
+    let known: Vec<_> = roster.live_keys().collect();
+    if live.is_none() && !known.is_empty() && !known.iter().any(|name| theirs.contains_key(name)) {
+        return Err(io::Error::other(
+            "that backup has no key of this node's cluster; check the path",
+        ));
+    }
+    let live = live.unwrap_or(known);
     let is_there =
         |name| theirs.contains_key(name) || ours.contains_key(name) || roster.is_dead(name);
     let lacking = live.iter().filter(|name| !is_there(name)).copied().collect();

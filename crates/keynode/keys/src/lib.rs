@@ -14,7 +14,7 @@ mod service;
 mod tending;
 mod upkeep;
 
-pub use backup::{BackedUp, KeyPlace, Restored, back_up_keys, restore_keys};
+pub use backup::{KeyPlace, Restored, back_up_keys, erase_from_backup, restore_keys};
 pub use files::{name_in_key_file, read_key_file};
 pub use ring::KeyRing;
 pub use root::{RootKeyFile, RootKeys, create_root_key};

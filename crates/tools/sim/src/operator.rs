@@ -1,7 +1,6 @@
 //! What an operator does, by the calls that the admin API makes.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -256,9 +255,7 @@ async fn give_order(cluster: Arc<Cluster>, kind: Kind) -> ControlResult<()> {
 
 async fn replace_key_node(cluster: &Arc<Cluster>) -> ControlResult<()> {
     let founders = cluster.key_nodes();
-    if founders.len() > cluster.founding_key_nodes()
-        || cluster.audit_is_damaged.load(Ordering::Relaxed)
-    {
+    if founders.len() > cluster.founding_key_nodes() {
         return Ok(());
     }
     cluster.join(NodeKind::KeyVoter);

@@ -104,7 +104,11 @@ fn summary(report: &AuditReport) -> String {
         "{entries} entries in {chains} chains, checked on {}: {verdict}",
         checked.join(", ")
     )];
-    lines.extend(unreachable.iter().map(|node| format!("Not checked: {node} does not answer")));
+    lines.extend(
+        unreachable
+            .iter()
+            .map(|node| format!("Not checked: {node} does not answer, or has no room to catch up")),
+    );
     lines.extend(problems.iter().map(|problem| format!("Problem: {problem}")));
     lines.extend(repaired.iter().map(|problem| format!("Repaired: {problem}")));
     lines.join("\n")

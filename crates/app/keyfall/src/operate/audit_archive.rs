@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keyfall_admin::bodies::{ArchiveAudit, ClosedAudit, Done};
-use keyfall_audit::{Archive, copy_chains};
+use keyfall_audit::{Archive, update_chains};
 use keyfall_proto::audit::{AuditLine, AuditReport, ChainHead};
 use keyfall_proto::operator::Names;
 use serde_json::json;
@@ -37,24 +37,34 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     output::confirm(args.yes, &format!("The audit so far will be kept only in {shown}."))?;
     let ClosedAudit { open_chains, mut names } = api.post("/audit/close", &()).await?;
     // This also has every voter fetch what it lacks.
-    let report = super::audit::verify(&api, false).await?;
-    ensure!(report.problems.is_empty(), "the audit is damaged; see `keyfall audit verify`");
-    let copied = copy_chains(&config.data_dir, &dir)?;
+    let mut problems = super::audit::verify(&api, false).await?.problems;
+    let copied = update_chains(&config.data_dir, &dir)?;
+    problems.extend(copied.problems);
     let earlier = load_names(&dir)?;
     names.tenants = earlier.tenants.into_iter().chain(names.tenants).collect();
     keyfall_disk::replace(&dir.join(NAMES_FILE), &serde_json::to_vec(&names)?)?;
 
     let archive = Archive::open(&dir)?;
     if let Some(problem) = archive.check(&api.get::<Vec<_>>("/audit/archived").await?).first() {
-        anyhow::bail!("{problem}; nothing was erased, so give another folder");
+        bail!("{problem}; nothing was erased, so give another folder");
     }
     let mut heads = archive.heads();
-    heads.retain(|head| copied.contains_key(&head.chain) && !open_chains.contains(&head.chain));
+    heads.retain(|ChainHead { chain, .. }| {
+        // Damage is evidence and stays, but must not keep the other chains on a disk that fills.
+        let is_sound = problems.iter().all(|problem| problem.chain != *chain);
+        is_sound && copied.entries.contains_key(chain) && !open_chains.contains(chain)
+    });
     for heads in heads.chunks(HEADS_PER_CALL) {
         let order = ArchiveAudit { place: place(&config, &dir), heads: heads.into() };
         api.post::<Done>("/audit/archived", &order).await?;
     }
     let (chains, entries) = (heads.len(), heads.iter().map(|head| head.entries).sum::<u64>());
+    if let Some(problem) = problems.first() {
+        bail!(
+            "the audit is damaged: {problem}; see `keyfall audit verify`. Damaged chains stay on the \
+             key nodes, and {chains} others are now in {shown}"
+        );
+    }
     session.out.report(&json!({ "chains": chains, "entries": entries }), || {
         format!(
             "{entries} entries in {chains} chains are now in {shown}, and the key nodes erase \
@@ -82,13 +92,38 @@ pub fn each_entry(
     mut visit: impl FnMut(AuditLine) -> Result<()>,
 ) -> Result<()> {
     let (archive, names) = (open(dir)?, load_names(dir)?);
-    let id_of = |name| {
-        let found = names.tenants.iter().find(|(_, known)| *known == name);
-        found.map(|(id, _)| *id).with_context(|| format!("the archive has no tenant {name:?}"))
+    let id_of = |name| match names.tenants_called(name)[..] {
+        [] => bail!("the archive has no tenant {name:?}"),
+        [id] => Ok(id),
+        ref ids => bail!(
+            "the archive has several tenants of that name. Run `keyfall audit archive` on it again, \
+             or give one of: {}",
+            output::list(ids.iter().map(|id| Names::once_taken(name, *id)))
+        ),
     };
     for page in archive.lines(&names, tenant.map(id_of).transpose()?) {
         page?.into_iter().try_for_each(&mut visit)?;
     }
+    Ok(())
+}
+
+/// Nothing else in the folder ties entries to tenants and nodes.
+fn check_names(archive: &Archive, dir: &Path, real: &Names) -> Result<()> {
+    let names = load_names(dir)?;
+    let tenants = archive.tenants().into_iter().filter_map(|id| {
+        let real = real.tenants.get(&id)?;
+        let is_right = |name: &String| name == real || Names::once_taken(name, id) == *real;
+        Some(real).filter(|_| !names.tenants.get(&id).is_some_and(is_right))
+    });
+    let nodes =
+        names.nodes.iter().filter_map(|(id, name)| real.nodes.get(id).filter(|real| *real != name));
+    let wrong: Vec<_> = tenants.chain(nodes).collect();
+    ensure!(
+        wrong.is_empty(),
+        "{} lacks or misnames {}; use another copy of it, or run `keyfall audit archive` on it again",
+        dir.join(NAMES_FILE).display(),
+        output::list(wrong)
+    );
     Ok(())
 }
 
@@ -97,6 +132,7 @@ pub fn each_entry(
 pub async fn verify(dir: &Path, session: &Session) -> Result<(AuditReport, Vec<String>)> {
     let archive = open(dir)?;
     let recorded: Vec<ChainHead> = session.api()?.get("/audit/archived").await?;
+    check_names(&archive, dir, &session.api()?.get("/audit/names").await?)?;
     let heads = archive.heads();
     let is_absent = |chain: &String| heads.iter().all(|head| head.chain != *chain);
     let absent = recorded.iter().map(|head| head.chain.clone()).filter(is_absent).collect();

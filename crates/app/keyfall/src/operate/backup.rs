@@ -3,6 +3,7 @@
 //! Keys are read from the node's own files, so an admin token alone never yields them.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,14 +12,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use keyfall_admin::bodies::{BeginBackup, ControlBackup, Done, EndBackup};
-use keyfall_audit::{copy_chains, wait_for_heads};
+use keyfall_audit::{Copied, copy_chains, update_chains, wait_for_heads};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
-use keyfall_keys::{KeyName, KeyPlace, back_up_keys, live_keys, restore_keys};
+use keyfall_keys::{KeyName, KeyPlace, back_up_keys, erase_from_backup, live_keys, restore_keys};
 use keyfall_member::read_disk_mark;
 use keyfall_node::NodeConfig;
-use keyfall_proto::audit::ChainHead;
-use keyfall_proto::operator::BackupInfo;
+use keyfall_proto::audit::{AuditProblem, ChainHead};
+use keyfall_proto::operator::{BackupInfo, BackupStep};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Fingerprint;
 use serde_json::json;
@@ -167,7 +168,7 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     }
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);
-    let (backup, is_registered) = if offline {
+    let (mut backup, is_registered) = if offline {
         let _port = ensure_stopped(&config)?;
         (keyfall_control::salvage(Arc::new(RealDisk::new(&data_dir)?)).await?, false)
     } else {
@@ -175,46 +176,73 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
         let answer: ControlBackup = session.api()?.post("/backup", &begin).await?;
         (Backup::decode(&BASE64_STANDARD.decode(answer.control)?)?, answer.registered)
     };
-    let earlier = load_control(&dir)?;
-    if let Some(earlier) = &earlier {
+    let (shown, file) = (dir.display(), dir.join(CONTROL_FILE));
+    let (earlier, is_damaged) = match load_control(&dir) {
+        Err(error) if is_damage(&error) => (None, true),
+        loaded => (loaded?, false),
+    };
+    if let Some(Backup(earlier)) = &earlier {
         ensure!(
-            earlier.0.cluster == backup.0.cluster,
-            "{} is another cluster's backup; give another folder",
-            dir.display()
+            earlier.cluster == backup.0.cluster,
+            "{shown} is another cluster's backup; give another folder"
+        );
+        ensure!(
+            !earlier.is_later_than(&backup.0),
+            "the backup in {shown} is newer than what this node knows, and is unchanged; restore from \
+             it as it is, or give another folder"
         );
     }
-    // Control may have come from an older backup, or from a voter that was behind.
-    let newer = earlier.filter(|Backup(it)| {
-        backup.0.was_restored_since(it) || it.view.revision > backup.0.view.revision
-    });
-    let live = live_keys(&backup.0.view);
-    let (node, destroyed) = (keys_of(&config), destroyed(&backup));
-    let keys = back_up_keys(node, places.backup(), &live, &destroyed, newer.is_some()).await?;
-    if let Some(KeyName { version, fingerprint, .. }) = keys.lacking.first().filter(|_| !offline) {
+    let has_state = earlier.is_some();
+    // Control may have come from an older backup.
+    let newer = earlier.filter(|Backup(it)| backup.0.was_restored_since(it));
+    backup.0.note_own_backup(&place, BackupStep::Begin)?;
+
+    // What a state refers to is there before it, and stays until it is replaced. So the folder can
+    // be restored wherever this stops.
+    let (live, destroyed) = (live_keys(&backup.0.view), destroyed(&backup));
+    let may_be_newer = newer.is_some() || is_damaged;
+    let lacking =
+        back_up_keys(keys_of(&config), places.backup(), &live, &destroyed, may_be_newer).await?;
+    if let Some(KeyName { version, fingerprint, .. }) = lacking.first().filter(|_| !offline) {
         bail!(
             "this node lacks a key (version {version}, fingerprint {fingerprint}), or it was destroyed \
              just now; check that the node is up, see `keyfall status`, and run this again"
         );
     }
+    let audit = copy_certified_audit(&data_dir, &dir, &backup).await;
+    if audit.is_err() && !has_state {
+        backup.save(&file)?;
+    }
+    let audit = audit.with_context(|| {
+        format!("{shown} has the keys, but its update ended at the audit; run this again")
+    })?;
     if let Some(newer) = newer {
         newer.save(&dir.join(format!("{CONTROL_FILE}.{}", newer.0.view.revision)))?;
     }
-    // A gap in the audit must not stand in the way of backing up the keys.
-    backup.save(&dir.join(CONTROL_FILE))?;
+    // A gap in the audit must not stand in the way of backing up the rest.
+    backup.save(&file)?;
+    let erased = erase_from_backup(&dir, &destroyed).await?;
+    let revision = backup.0.view.revision;
+    if lacking.is_empty() {
+        backup.0.note_own_backup(&place, BackupStep::Finish(revision))?;
+        backup.save(&file)?;
+    }
     if is_registered {
-        let finish = EndBackup { place, finished_at_revision: Some(backup.0.view.revision) };
+        let finish = EndBackup { place, finished_at_revision: Some(revision) };
         session.api()?.post::<Done>("/backups", &finish).await?;
     }
-    let entries = copy_certified_audit(&data_dir, &dir, &backup).await?.context(
-        "the backup has the keys and control's state, but this node lacks audit entries that a certificate names; \
-         check that it is a voter and is up, run `keyfall audit verify`, and run this again",
-    )?;
-    ensure!(
-        keys.lacking.is_empty(),
-        "the backup has all that this node has, but lacks the keys {}; restore it, and then those from another",
-        output::list(keys.lacking.iter().map(|key| key.fingerprint))
-    );
-    let (count, erased) = (live.len(), keys.erased);
+    let mut gaps = Vec::from_iter((!lacking.is_empty()).then(|| {
+        let lacking = output::list(lacking.iter().map(|key| key.fingerprint));
+        format!("It lacks the keys {lacking}; restore it, and then those from another.")
+    }));
+    gaps.extend(audit_gaps(&audit, &backup).map(|gaps| {
+        format!(
+            "It lacks audit entries: {gaps}. Check that this node is a voter and is up, run `keyfall \
+             audit verify`, and run this again."
+        )
+    }));
+    ensure!(gaps.is_empty(), "the backup has all that this node can give. {}", gaps.join(" "));
+    let (count, entries) = (live.len(), audit.entries.values().sum::<u64>());
     session.out.report(&json!({ "keys": count, "erased_keys": erased, "audit_entries": entries }), || {
         format!(
             "{} holds {count} keys, {entries} audit entries and control's state. Destroyed keys erased from it: {erased}.\n\
@@ -229,16 +257,32 @@ fn destroyed(backup: &Backup) -> BTreeSet<Fingerprint> {
     versions.filter(|key| key.destroyed_at.is_some()).map(|key| key.fingerprint).collect()
 }
 
-/// An entry is committed on any two key nodes, so this one may get it later. Waits for all that the
-/// backup's certificates name, and returns how many entries the backup has, or `None` if some never came.
-async fn copy_certified_audit(data_dir: &Path, dir: &Path, backup: &Backup) -> Result<Option<u64>> {
-    let is_kept = |head: &&ChainHead| !backup.0.view.has_archived(&head.chain, head.entries);
-    let heads = || backup.0.certified_heads.values().filter(is_kept);
-    timeout(AUDIT_PATIENCE, wait_for_heads(data_dir, heads())).await.ok().transpose()?;
-    let entries = copy_chains(data_dir, dir)?;
-    let is_whole =
-        heads().all(|head| entries.get(&head.chain).copied().unwrap_or(0) >= head.entries);
-    Ok(is_whole.then(|| entries.values().sum()))
+fn certified_heads(Backup(state): &Backup) -> impl Iterator<Item = &ChainHead> {
+    state
+        .certified_heads
+        .values()
+        .filter(|head| !state.view.has_archived(&head.chain, head.entries))
+}
+
+/// An entry is committed on any two key nodes, so this one may get it later. Waits a while for all
+/// that the backup's certificates name.
+async fn copy_certified_audit(data_dir: &Path, dir: &Path, backup: &Backup) -> io::Result<Copied> {
+    // A chain that cannot be read is named by the copying.
+    _ = timeout(AUDIT_PATIENCE, wait_for_heads(data_dir, certified_heads(backup))).await;
+    update_chains(data_dir, dir)
+}
+
+/// Names the entries that damage has cost, and those of the backup's certificates that are not there.
+fn audit_gaps(copied: &Copied, backup: &Backup) -> Option<String> {
+    let is_kept = |it: &&AuditProblem| !backup.0.view.has_archived(&it.chain, it.entry);
+    let damaged = copied.problems.iter().filter(is_kept);
+    let damaged = damaged.map(|problem| format!("{problem}, which ends that chain"));
+    let absent = certified_heads(backup).filter_map(|ChainHead { chain, entries, .. }| {
+        let first = copied.entries.get(chain).unwrap_or(&0) + 1;
+        (first <= *entries)
+            .then(|| format!("a certificate names entries {first} to {entries} of chain {chain}"))
+    });
+    Some(damaged.chain(absent).collect::<Vec<_>>().join("; ")).filter(|gaps| !gaps.is_empty())
 }
 
 async fn restore(places: &Places, control: bool, session: &Session) -> Result<()> {
@@ -246,7 +290,23 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let data_dir = config.data_dir.clone();
     let unfinished =
         || format!("{} holds no finished backup; check the path", places.dir.display());
-    let backup = load_control(&places.dir)?.with_context(unfinished)?;
+    let mut backup = match load_control(&places.dir) {
+        Err(error) if is_damage(&error) && control => {
+            bail!("{error:#}; restore control from another backup, and then this one's keys")
+        }
+        Err(error) if is_damage(&error) => {
+            let _port = ensure_stopped(&config)?;
+            let keys =
+                restore_keys(places.backup(), keys_of(&config), None, &BTreeSet::new()).await?;
+            let lacking = lacking_keys(&keys.lacking).unwrap_or_default();
+            bail!(
+                "{error:#}. Its {} keys are restored, but not its audit. Start the node, and run \
+                 `keyfall backup create` again. {lacking}",
+                keys.keys
+            );
+        }
+        loaded => loaded?.with_context(unfinished)?,
+    };
     let disk = RealDisk::new(&data_dir)?;
     if let Some(mark) = read_disk_mark(&disk)? {
         ensure!(
@@ -261,27 +321,43 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     }
     // A node that runs would go on writing to the same audit files.
     let _port = ensure_stopped(&config)?;
-    let live = live_keys(&backup.0.view);
-    let keys = restore_keys(places.backup(), keys_of(&config), &live, &destroyed(&backup)).await?;
-    let entries: u64 = copy_chains(&places.dir, &data_dir)?.values().sum();
+    let live = Some(live_keys(&backup.0.view));
+    let keys = restore_keys(places.backup(), keys_of(&config), live, &destroyed(&backup)).await?;
+    let audit = copy_chains(&places.dir, &data_dir)?;
     if control {
+        backup.0.reopen_backups();
         keyfall_control::stage_restore(&disk, &backup)?;
     }
-    let lacking = output::list(keys.lacking.iter().map(|key| key.fingerprint));
-    ensure!(
-        lacking.is_empty(),
-        "the backup's files of the keys {lacking} are missing or damaged. All else is restored; restore those \
-         from another backup, without --control"
+    let mut gaps = Vec::from_iter(lacking_keys(&keys.lacking));
+    gaps.extend(
+        audit_gaps(&audit, &backup)
+            .map(|gaps| format!("The backup lacks audit entries, which another may have: {gaps}.")),
     );
+    let entries: u64 = audit.entries.values().sum();
     let (count, refused) = (keys.keys, keys.destroyed);
     let next = if control {
         "Do the same for every voter, start them all, and see `keyfall status`."
     } else {
         "Start the node."
     };
+    ensure!(gaps.is_empty(), "{} All else is restored. {next}", gaps.join(" "));
     session.out.report(&json!({ "keys": count, "destroyed_keys": refused, "audit_entries": entries }), || {
         format!("Restored {count} keys and {entries} audit entries. Destroyed keys left out: {refused}.\n{next}")
     })
+}
+
+fn lacking_keys(keys: &[KeyName]) -> Option<String> {
+    let names = output::list(keys.iter().map(|key| key.fingerprint));
+    (!keys.is_empty()).then(|| {
+        format!(
+            "The backup's files of the keys {names} are missing or damaged; restore those from \
+             another backup, without --control."
+        )
+    })
+}
+
+fn is_damage(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::InvalidData)
 }
 
 fn load_control(dir: &Path) -> Result<Option<Backup>> {

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use keyfall_net::requests;
-use keyfall_types::{Fingerprint, Revision, Timestamp};
+use keyfall_types::{Fingerprint, Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{KeyInfo, Order};
 use crate::audit::ChainHead;
 use crate::control::ControlResult;
+use crate::view::{ClusterView, Tenant};
 
 /// Part of control's encoded state, which may be too large for one message. The call with offset
 /// zero takes the copy that later calls with its `id` read from.
@@ -82,16 +83,38 @@ pub struct FoundKey {
 /// By id, the names that audit entries are shown with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Names {
-    pub tenants: BTreeMap<keyfall_types::TenantId, String>,
+    pub tenants: BTreeMap<TenantId, String>,
     pub nodes: BTreeMap<keyfall_types::NodeId, String>,
 }
 
 impl Names {
-    pub fn of(view: &crate::view::ClusterView) -> Self {
+    pub fn of(view: &ClusterView) -> Self {
+        // A name is free only once its holder's last job has ended, so the next one's jobs are later.
+        let age = |it: &Tenant| (!it.is_emptied(), it.exposure.as_ref().map(|newest| newest.job));
+        let mut tenants: Vec<_> = view.tenants.iter().collect();
+        tenants.sort_by_key(|(_, tenant)| age(tenant));
+        let holders: BTreeMap<_, _> = tenants.iter().map(|(id, it)| (&it.name, **id)).collect();
+        let name = |id, tenant: &Tenant| match holders[&tenant.name] == id {
+            true => tenant.name.clone(),
+            false => tenant.name_once_taken(id),
+        };
         Self {
-            tenants: view.tenants.iter().map(|(id, tenant)| (*id, tenant.name.clone())).collect(),
+            tenants: tenants.iter().map(|(id, tenant)| (**id, name(**id, tenant))).collect(),
             nodes: view.nodes.iter().map(|(id, node)| (*id, node.name.clone())).collect(),
         }
+    }
+
+    /// What a tenant that is called `name` is called once another has taken that.
+    pub fn once_taken(name: &str, id: TenantId) -> String {
+        format!("{name} (deleted {id})")
+    }
+
+    /// Several only in an archive that an earlier release or another control has named.
+    pub fn tenants_called(&self, name: &str) -> Vec<TenantId> {
+        let is_it = |(id, known): &(&TenantId, &String)| {
+            *known == name || Self::once_taken(known, **id) == name
+        };
+        self.tenants.iter().filter(is_it).map(|(id, _)| *id).collect()
     }
 }
 

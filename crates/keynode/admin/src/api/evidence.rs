@@ -1,6 +1,5 @@
 //! Certificates and the audit.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -15,10 +14,9 @@ use keyfall_proto::audit::{
 use keyfall_proto::exposure::{ExposedPage, ListExposed};
 use keyfall_proto::operator::{
     CertificateSummary, CertifiedHeads, GetCertificate, GetVoterList, ListCertificates, ListKeys,
-    SignCertificate, Tenants,
+    Names, SignCertificate, Tenants,
 };
 use keyfall_proto::view::NodeKind;
-use keyfall_proto::view::Tenant;
 use keyfall_types::{FormatVersion, TenantId};
 use serde::Deserialize;
 
@@ -225,14 +223,8 @@ pub async fn exposure(
 }
 
 async fn tenant_id(caller: &Caller, name: String) -> Result<TenantId, ApiError> {
-    let view = caller.member()?.view();
-    let is_it = |(id, tenant): &(&TenantId, &Arc<Tenant>)| {
-        tenant.name == name || tenant.name_once_taken(**id) == name
-    };
-    if let Some((id, _)) =
-        view.tenants.iter().filter(is_it).min_by_key(|(_, tenant)| tenant.is_emptied())
-    {
-        return Ok(*id);
+    if let [id] = Names::of(&caller.member()?.view()).tenants_called(&name)[..] {
+        return Ok(id);
     }
     // Control knows whether the name is mistyped or only too new for this node.
     let _known = caller.control(ListKeys { tenant: name }).await?;

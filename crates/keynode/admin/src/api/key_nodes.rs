@@ -152,6 +152,10 @@ pub async fn close_audit(caller: Caller) -> Answer<ClosedAudit> {
     Ok(Json(ClosedAudit { open_chains, names: Names::of(&view) }))
 }
 
+pub async fn audit_names(caller: Caller) -> Answer<Names> {
+    Ok(Json(Names::of(&caller.member()?.view())))
+}
+
 pub async fn archived_chains(caller: Caller) -> Answer<Vec<ChainHead>> {
     caller.control(ListArchived).await
 }

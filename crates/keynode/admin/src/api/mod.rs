@@ -58,6 +58,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/keys/{fingerprint}", get(key_nodes::find_key))
         .route("/unused-keys", get(key_nodes::unused_keys))
         .route("/audit/close", post(key_nodes::close_audit))
+        .route("/audit/names", get(key_nodes::audit_names))
         .route("/audit/archived", get(key_nodes::archived_chains).post(key_nodes::archive_audit))
         .route("/settings", get(administration::settings).post(administration::change_settings))
         .route("/admin-tokens", get(administration::admins).post(administration::add_admin))

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_net::Peer;
-use keyfall_proto::audit::OperatorAction;
+use keyfall_proto::audit::{AuditProblem, CheckRemaining, OperatorAction};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::operator::*;
-use keyfall_types::{FormatVersion, KeyVersion, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, KeyVersion, NodeId, TenantId, Timestamp};
 use tokio::time::timeout;
 
 use super::service::Service;
@@ -18,6 +18,8 @@ use crate::report;
 use crate::state::{Command, FreshKey, KeyOrder, NewTenant, State};
 
 const COMMITS_AT_ONCE: usize = 256;
+const MAX_AUDIT_BLOCKERS: usize = 20;
+const AUDIT_CHECK_TIMEOUT: Duration = Duration::from_secs(100);
 const OVERRIDE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An order waits this long for its audit entry, which is committed and so cannot be lost.
 const AUDIT_WAIT: Duration = Duration::from_millis(500);
@@ -320,16 +322,45 @@ impl Service {
         Ok(report::keys(&self.replica.state(), tenant))
     }
 
+    /// Reports say nothing of damage that nobody has read, so the other voters read their audit now.
+    async fn audit_blockers(&self, leaving: NodeId) -> ControlResult<Vec<Blocker>> {
+        if self.replica.with(|state| state.view.key_voters().all(|voter| voter != leaving)) {
+            return Ok(Vec::new());
+        }
+        let report = self.ask_own_node(CheckRemaining { leaving }, AUDIT_CHECK_TIMEOUT).await;
+        let report =
+            report.map_err(|why| ControlError::Unavailable(format!("the audit: {why}")))?;
+        let unread = report.unreachable.iter().map(|node| {
+            let advice = "It has not read its audit. Start it if it is down. If its disk is full, or \
+                          the audit takes over 90 s to read, run `keyfall audit archive`.";
+            Blocker::new("audit-unread", advice).on(node)
+        });
+        let damaged = |problem: &AuditProblem| {
+            let advice = format!(
+                "The voter that is to leave may have the last sound copy: {problem}. Start it if it \
+                 is down, and run `keyfall audit verify --repair`."
+            );
+            Blocker::new("audit-damaged", advice).on(&problem.node)
+        };
+        Ok(unread.chain(report.problems.iter().map(damaged)).take(MAX_AUDIT_BLOCKERS).collect())
+    }
+
     async fn change_node(self: Arc<Self>, _: Peer, request: ChangeNode) -> ControlResult<NodeInfo> {
         let ChangeNode { order, node, change } = request;
+        let before = self.read().await?;
+        let (node, leaves) = (before.node_named(&node)?, change != NodeChange::Resume);
+        let audit = if leaves { self.audit_blockers(node).await? } else { Vec::new() };
         let turn = self.changing_voters.lock().await;
         let state = self.read().await?;
-        let node = state.node_named(&node)?;
+        if state.view.key_holders() != before.view.key_holders() {
+            // The check may have counted a disk that has gone since. The caller starts again.
+            return Err(ControlError::NotLeader(None));
+        }
         // From format 4 on, the state machine asks this itself.
         if state.format() < FormatVersion::V4 {
             state.check_change(node, change)?;
         }
-        let outcome = if change == NodeChange::Resume || self.take_vote(node).await? {
+        let outcome = if !leaves || audit.is_empty() && self.take_vote(node).await? {
             self.commit(Command::ChangeNode { order, node, change }).await
         } else {
             // By the time of its commit the state might allow the order, and evict a node that votes.
@@ -344,7 +375,7 @@ impl Service {
         let reporter = self.reporter();
         self.await_audit().await;
         if let Err(ControlError::Blocked(_)) = outcome {
-            return Err(ControlError::Blocked(reporter.departure_blockers(node)));
+            return Err(ControlError::Blocked([reporter.departure_blockers(node), audit].concat()));
         }
         outcome?;
         if reporter.state.view.is_former_key_node(node) {

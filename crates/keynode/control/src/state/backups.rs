@@ -1,11 +1,11 @@
 //! Which backups exist, and whether each lacks a key or still holds a destroyed one.
 
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{BackupInfo, BackupStep, RecordBackup};
+use keyfall_proto::operator::{BackupInfo, BackupStep, Order, RecordBackup};
 use keyfall_types::{Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{About, State, invalid};
+use super::{About, CLUSTER_ACTOR, State, invalid};
 
 const MAX_BACKUPS: usize = 1000;
 const MAX_PLACE_BYTES: usize = 1024;
@@ -31,6 +31,28 @@ impl State {
             holds_destroyed_keys: record.revision < record.destruction,
         };
         self.backups.iter().map(info).collect()
+    }
+
+    /// Not every order makes a new revision of the view, but each is audited.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        let progress = |it: &Self| (it.view.revision, it.recorded + it.unrecorded.len() as u64);
+        progress(self) > progress(other)
+    }
+
+    /// For the copy of the state that goes into that backup, which no command reaches.
+    pub fn note_own_backup(&mut self, place: &str, step: BackupStep) -> ControlResult<()> {
+        self.record_backup(RecordBackup {
+            order: Order::by(CLUSTER_ACTOR),
+            place: place.into(),
+            step,
+        })
+    }
+
+    /// For a state that is to be restored: any backup may have gained keys since.
+    pub fn reopen_backups(&mut self) {
+        for place in self.backups.keys().cloned().collect::<Vec<_>>() {
+            self.backups[&place].is_open = true;
+        }
     }
 
     pub(super) fn record_backup(&mut self, record: RecordBackup) -> ControlResult<()> {

@@ -13,7 +13,7 @@ use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_member::{FenceKeeper, Member, MemberConfig};
 use keyfall_net::memory::Network;
 use keyfall_net::{Net, Request, Role};
-use keyfall_proto::audit::{AuditHeads, OperatorAction, RecordActions};
+use keyfall_proto::audit::{AuditHeads, CheckRemaining, OperatorAction, RecordActions};
 use keyfall_proto::control::{ControlResult, KeyReport, ReportSurveys, SurveyFinding};
 use keyfall_proto::keys::PrepareKeys;
 use keyfall_proto::keys::{KeyMaterial, NodeSealingKey};
@@ -183,6 +183,7 @@ fn serve_keys(net: &Net, audit: Arc<Mutex<Vec<OperatorAction>>>) {
         Ok(vec![Fingerprint::default(); versions.len()])
     });
     net.handle(|_, _: NodeSealingKey| async { Ok(KeyMaterial::default()) });
+    net.handle(|_, _: CheckRemaining| async { Ok(Default::default()) });
     net.handle(|_, AuditHeads| async { Ok(Vec::new()) });
     net.handle(move |_, RecordActions { actions }| {
         audit.lock().extend(actions);

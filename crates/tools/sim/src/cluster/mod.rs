@@ -71,8 +71,6 @@ pub struct Cluster {
     pub swaps: Mutex<Vec<NodeId>>,
     /// A node in `losses` whose disk went back by less than a lease renewal.
     pub rolled_back: Mutex<Option<NodeId>>,
-    /// A bit has flipped in a chain, and the operator's repair has not ended.
-    pub audit_is_damaged: AtomicBool,
     pub a_clock_was_ahead: AtomicBool,
     /// Chunks of which one copy has had a bit flipped.
     pub rotted: Mutex<BTreeSet<ChunkId>>,
@@ -114,7 +112,6 @@ impl Cluster {
             losses,
             swaps: Mutex::default(),
             rolled_back: Mutex::default(),
-            audit_is_damaged: AtomicBool::default(),
             a_clock_was_ahead,
             rotted,
             reads_have_failed,

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use clap::ValueEnum;
 use keyfall_disk::Disk;
@@ -235,7 +234,6 @@ async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
     let (path, offset) = pick(thin).filter(|_| is_thin).or_else(|| pick(any))?;
     cluster.trace.note("damaged-file", (node.id, path, offset));
     cluster.swaps.lock().push(node.id);
-    cluster.audit_is_damaged.store(true, Ordering::Relaxed);
     files.flip_bit(path, offset, rand::random_range(0..8));
     loop {
         let voters = cluster.key_nodes();
@@ -259,7 +257,6 @@ async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
             let is_whole = down().eq(was_down.clone()) && report.unreachable == was_down;
             assert!(dropped.is_empty() || !is_whole, "a repair of the audit dropped {dropped:?}");
             if report.unreachable.is_empty() {
-                cluster.audit_is_damaged.store(false, Ordering::Relaxed);
                 return Some(());
             }
         }

@@ -1,0 +1,81 @@
+//! A voter whose copies lack committed entries.
+
+use super::*;
+
+/// The first voter's disk fills after two releases, and it misses three more.
+async fn with_a_full_voter() -> Rig {
+    let rig = Rig::new().await;
+    for turn in 0..5 {
+        if turn == 2 {
+            sleep(SETTLE * 30).await;
+            let disk = &rig.disks[0];
+            let filler = disk.create("filler", keyfall_disk::Access::Cached).unwrap();
+            disk.set_capacity(8 << 20);
+            filler.allocate(disk.space().unwrap().free_bytes).unwrap();
+        }
+        rig.release(1, TENANT, 1).await.unwrap();
+    }
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_page_of_a_listing_comes_from_a_voter_that_has_all_entries() {
+    let rig = with_a_full_voter().await;
+    for limit in [100, 1] {
+        assert_eq!(rig.list(0, Some(TENANT), limit).await.len(), 5);
+    }
+    let newest = NewestAudit { tenant: Some(TENANT), limit: 100, filter: Default::default() };
+    assert_eq!(rig.ask(0, newest).await.len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_cannot_tell_what_it_lacks_lists_nothing() {
+    let rig = Rig::new().await;
+    rig.network.isolate(IDS[0]);
+    rig.release(1, TENANT, 1).await.unwrap();
+    let list = ListAudit { tenant: Some(TENANT), cursor: Default::default(), limit: 10 };
+    assert!(rig.nodes[&0].0.call(IDS[0], list, SETTLE * 90).await.unwrap().is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_falls_behind_is_level_no_more_until_it_has_caught_up() {
+    let rig = with_a_full_voter().await;
+    let level = rig.nodes[&0].1.level_with();
+    sleep(SETTLE * 30).await;
+    assert!(level.borrow().is_empty());
+    rig.disks[0].set_capacity(1 << 30);
+    sleep(SETTLE * 30).await;
+    assert_eq!(level.borrow().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_voter_is_not_called_damaged_and_a_repair_takes_nothing_from_it() {
+    let rig = with_a_full_voter().await;
+    let before = rig.disks[0].files();
+    let report = rig.verify(&[], true).await;
+    assert_eq!((report.problems, report.unreachable), (vec![], vec!["k1".into()]));
+    assert!(rig.disks[0].files() == before);
+}
+
+/// The first voter is to leave, and is down. The third has missed its entries.
+#[tokio::test(start_paused = true)]
+async fn a_voter_may_not_leave_with_the_last_sound_copy() {
+    for (is_flipped, restarts) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::new().await;
+        rig.network.isolate(IDS[2]);
+        let (name, frames) = rig.ten_entries().await;
+        rig.network.crash(IDS[0]);
+        if is_flipped {
+            rig.disks[1].flip_bit(&name, frames[0].len() + 30, 1);
+        }
+        if restarts {
+            rig.restart(1, MemoryDisk::crash).await;
+        }
+        rig.network.heal();
+        sleep(SETTLE * 30).await;
+        let report = rig.ask(2, CheckRemaining { leaving: IDS[0] }).await;
+        assert_eq!((report.problems.is_empty(), report.unreachable.len()), (!is_flipped, 0));
+        // The damaged one may go itself, but not while the first is down.
+        assert_eq!(rig.ask(2, CheckRemaining { leaving: IDS[1] }).await.unreachable, ["k1"]);
+    }
+}
