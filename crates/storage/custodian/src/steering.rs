@@ -1,5 +1,7 @@
 //! Applies the operator's pause and limit to a job's rewrites, and counts their blocks.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use keyfall_proto::view::Steering;
 use keyfall_sched::Throttle;
 use keyfall_store::Amount;
@@ -16,6 +18,8 @@ pub struct Steered {
     pub steering: watch::Sender<Steering>,
     /// Held while waiting for the limit.
     pub limit: tokio::sync::Mutex<Throttle>,
+    /// Whether the present pass began under a limit. Only then may its runs wait for one.
+    pub is_pass_limited: AtomicBool,
     /// Written, but not yet swapped.
     pub pending: Mutex<Amount>,
     pub written_bytes: Counter,
@@ -24,6 +28,28 @@ pub struct Steered {
 impl Steered {
     pub fn is_paused(&self) -> bool {
         self.steering.borrow().paused
+    }
+
+    /// Returns whether the pass is under a limit.
+    pub fn begin_pass(&self) -> bool {
+        let is_limited = self.steering.borrow().limit_bytes_per_s.is_some();
+        self.is_pass_limited.store(is_limited, Ordering::Relaxed);
+        is_limited
+    }
+
+    /// A pause ends it, so that no revoked data key waits that out in memory. So does a limit that
+    /// is set or lifted, as its runs are then in the wrong lane.
+    fn ends_pass(&self, steering: &Steering) -> bool {
+        let was_limited = self.is_pass_limited.load(Ordering::Relaxed);
+        steering.paused || steering.limit_bytes_per_s.is_some() != was_limited
+    }
+
+    pub fn is_pass_ended(&self) -> bool {
+        self.ends_pass(&self.steering.borrow())
+    }
+
+    pub async fn pass_ended(&self) {
+        _ = self.steering.subscribe().wait_for(|steering| self.ends_pass(steering)).await;
     }
 
     /// A tenth of a second's worth, so that a low limit is not met in bursts.
@@ -36,9 +62,8 @@ impl Steered {
         let mut limit = self.limit.lock().await;
         let mut steering = self.steering.subscribe();
         loop {
-            // A pause ends the step, so that no revoked data key waits it out in memory.
             let bytes_per_s = match *steering.borrow_and_update() {
-                Steering { paused: true, .. } => return Err(RewriteError::Paused),
+                now if self.ends_pass(&now) => return Err(RewriteError::Paused),
                 Steering { limit_bytes_per_s: None, .. } => return Ok(()),
                 Steering { limit_bytes_per_s: Some(limit), .. } => limit as f64,
             };

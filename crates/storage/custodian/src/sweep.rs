@@ -31,6 +31,8 @@ use crate::walk::Walks;
 const LARGE_RUNS_AT_ONCE: usize = 3;
 /// A small run is mostly waiting, for keys and for syncs.
 const SMALL_RUNS_AT_ONCE: usize = 16;
+/// Each job under a limit has one run, which is mostly waiting for that.
+const LIMITED_RUNS_AT_ONCE: usize = 16;
 /// Small enough that a key node is soon free for clients' calls.
 const KEYS_PER_CALL: usize = 2048;
 const FETCHES_AT_ONCE: usize = 2;
@@ -59,17 +61,19 @@ pub struct AllSweeps {
     pub rewriter: Rewriter,
     pub reports: ProgressReports,
     walks: Walks,
-    /// These bound the keys in memory and the space that outputs take. Small jobs have their own, as
-    /// the operator may have limited a large one to a crawl.
+    /// These bound the keys in memory and the space that outputs take. Each kind of job has a lane of
+    /// its own, as a large run takes long, and one under a limit may take days.
     small_runs: Semaphore,
     large_runs: Semaphore,
+    limited_runs: Semaphore,
 }
 
 impl AllSweeps {
     pub fn new(rewriter: Rewriter) -> Self {
-        let [small_runs, large_runs] = [SMALL_RUNS_AT_ONCE, LARGE_RUNS_AT_ONCE].map(Semaphore::new);
+        let [small_runs, large_runs, limited_runs] =
+            [SMALL_RUNS_AT_ONCE, LARGE_RUNS_AT_ONCE, LIMITED_RUNS_AT_ONCE].map(Semaphore::new);
         let (reports, walks) = Default::default();
-        Self { rewriter, reports, walks, small_runs, large_runs }
+        Self { rewriter, reports, walks, small_runs, large_runs, limited_runs }
     }
 }
 
@@ -302,8 +306,15 @@ impl Sweep {
 
     /// Tries each segment once. Repair replaces what would not open, or has it condemned (rule 3).
     async fn make_pass(&self) {
-        *self.pass.lock() = Pass::default();
-        join_all((0..LARGE_RUNS_AT_ONCE).map(|_| self.work())).await;
+        loop {
+            *self.pass.lock() = Pass::default();
+            let is_limited = self.steered.begin_pass();
+            let workers = if is_limited { 1 } else { LARGE_RUNS_AT_ONCE };
+            join_all((0..workers).map(|_| self.work(is_limited))).await;
+            if self.steered.is_paused() || !self.steered.is_pass_ended() {
+                break;
+            }
+        }
         let mut damaged = Vec::new();
         for segment in self.segments_left() {
             let file = segment.name.file_name();
@@ -342,16 +353,24 @@ impl Sweep {
     }
 
     /// Several of these overlap one run's key calls, sync and unlink with another's copying.
-    async fn work(&self) {
+    async fn work(&self, is_limited: bool) {
         let mut retry = BACKOFF;
         loop {
             let (steps, is_small) = self.claim_run();
             // A job takes its turn for each run, so that jobs share evenly.
-            let runs = if is_small { &self.all.small_runs } else { &self.all.large_runs };
-            if steps.is_empty() || self.steered.is_paused() {
+            let runs = match (is_limited, is_small) {
+                (true, _) => &self.all.limited_runs,
+                (false, true) => &self.all.small_runs,
+                (false, false) => &self.all.large_runs,
+            };
+            if steps.is_empty() {
                 return;
             }
-            let turn = runs.acquire().await;
+            let turn = tokio::select! {
+                biased;
+                () = self.steered.pass_ended() => return,
+                turn = runs.acquire() => turn,
+            };
             let began = Instant::now();
             let outcome = self.rewrite_run(steps, is_small).await;
             drop(turn);

@@ -333,6 +333,37 @@ async fn small_jobs_finish_while_a_large_one_fills_its_lane() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_limit_on_one_job_holds_up_no_other_whenever_it_is_set() {
+    const OTHER: TenantId = TenantId(8);
+    let with_other = |mut both: ClusterView, other: ClusterView| {
+        both.tenants.insert(OTHER, other.tenants[&TENANT].clone());
+        both
+    };
+    for (is_set_late, other_limit) in [(false, None), (true, None), (false, Some(1 << 20))] {
+        let node = Node::start(MemoryDisk::new(64 << 20), with_other(view(1), view(1))).await;
+        let mut chunks = node.fill(6000, 4000).await;
+        for number in 10_000..15_000 {
+            chunks.push(Chunk { tenant: OTHER, ..Chunk::new(number, 100) });
+            node.put(chunks.last().unwrap().sealed(1)).await.unwrap();
+        }
+        if is_set_late {
+            // Its runs have their turns, and wait for their keys.
+            node.network.set_delay(Duration::from_millis(50), Duration::from_millis(51));
+            node.set_view(with_other(view(2), view(1))).await;
+            sleep(Duration::from_millis(60)).await;
+        }
+        node.set_view(with_other(steered(2, false, Some(1)), view(1))).await;
+        sleep(A_WHILE).await;
+        node.set_view(with_other(steered(2, false, Some(1)), steered(2, false, other_limit))).await;
+        until(|| node.is_clean(OTHER, 2)).await;
+        assert!(node.progress().copies_left > 5000);
+        node.set_view(with_other(view(2), view(2))).await;
+        node.swept(2).await;
+        node.assert_holds(&chunks).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_task_is_listed_with_its_state() {
     let node = Node::new().await;
     node.fill(3, 900).await;
