@@ -43,3 +43,17 @@ async fn a_tenant_at_its_quota_stores_nothing_more_until_it_deletes() {
     cluster.run("tenant quota acme --none");
     POLLING.until("no quota", async || !is_refused(&acme).await).await;
 }
+
+#[tokio::test]
+async fn a_quota_clears_though_no_gateway_reports_what_freed_the_space() {
+    let cluster = Cluster::up(3);
+    let acme = cluster.tenant("acme").remove(0);
+    acme.create_bucket("files").await.unwrap();
+    acme.create_bucket("unfinished").await.unwrap();
+    let upload = acme.start_upload("unfinished", "a").await.unwrap();
+    acme.send(upload.part(1).body(vec![0; 5000].into())).await.unwrap();
+    cluster.run("tenant quota acme --bytes 3kB");
+    POLLING.until("the refusal", async || is_refused(&acme).await).await;
+    acme.delete_bucket("unfinished").await.unwrap();
+    POLLING.until("room again", async || !is_refused(&acme).await).await;
+}

@@ -1,5 +1,6 @@
 //! Counts a tenant's data on demand, and whenever its gateways' activity could have taken it across
-//! its quota. So a tenant that is idle, or far from its quota, costs nothing.
+//! its quota. Word of activity can be lost, and not all that frees space is reported, so every count
+//! also lapses. A tenant without a quota costs nothing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +24,11 @@ const COUNT_WAIT: Duration = Duration::from_secs(100);
 const COUNTS_AT_ONCE: usize = 8;
 /// A tenant that stays close to its quota is being counted for a fifth of the time at most.
 const REST_PER_COUNT: u32 = 4;
+/// How long a count holds with no word of activity. The first is short, as writes are being refused.
+const LAPSE_AT_QUOTA: Duration = Duration::from_secs(10);
+const LAPSE_BELOW_QUOTA: Duration = Duration::from_mins(10);
+/// A count that took long holds for this many times as long, if that is more.
+const LAPSE_PER_COUNT: u32 = 20;
 
 /// What one leader has counted.
 #[derive(Default)]
@@ -31,12 +37,12 @@ pub struct Counts(Mutex<BTreeMap<TenantId, Counted>>);
 struct Counted {
     quota: Quota,
     usage: Usage,
-    not_again_before: Instant,
+    ended: Instant,
+    took: Duration,
 }
 
 fn is_due(tenant: &Tenant, counted: Option<&Counted>, since: Activity) -> bool {
-    let Some(Counted { usage, not_again_before, .. }) =
-        counted.filter(|it| it.quota == tenant.quota)
+    let Some(Counted { usage, ended, took, .. }) = counted.filter(|it| it.quota == tenant.quota)
     else {
         return true;
     };
@@ -45,11 +51,15 @@ fn is_due(tenant: &Tenant, counted: Option<&Counted>, since: Activity) -> bool {
         bytes: usage.bytes.saturating_add(since.added.bytes.saturating_mul(2)),
         objects: usage.objects.saturating_add(since.added.objects.saturating_mul(2)),
     };
-    let may_have_crossed = match tenant.is_at_quota {
-        true => since.has_deleted,
-        false => tenant.quota.is_reached_by(at_most),
+    let (may_have_crossed, lapse) = match tenant.is_at_quota {
+        true => (since.has_deleted, LAPSE_AT_QUOTA),
+        false => (tenant.quota.is_reached_by(at_most), LAPSE_BELOW_QUOTA),
     };
-    may_have_crossed && Instant::now() >= *not_again_before
+    let rest = match may_have_crossed {
+        true => *took * REST_PER_COUNT,
+        false => lapse.max(*took * LAPSE_PER_COUNT),
+    };
+    ended.elapsed() >= rest
 }
 
 impl Service {
@@ -105,8 +115,8 @@ impl Service {
             }))
             .await?;
         }
-        let not_again_before = Instant::now() + began.elapsed() * REST_PER_COUNT;
-        counts.0.lock().insert(id, Counted { quota: tenant.quota, usage, not_again_before });
+        let (ended, took) = (Instant::now(), began.elapsed());
+        counts.0.lock().insert(id, Counted { quota: tenant.quota, usage, ended, took });
         Ok(())
     }
 }
