@@ -25,7 +25,9 @@ struct Mover<'a> {
     state: &'a State,
     zones: Zones<'a>,
     balance: Balance,
-    /// Staying, filled, and able to fill more.
+    /// Staying, fit and filled. A node needs no room to give groups away.
+    givers: Vec<NodeId>,
+    /// Those of them that are able to fill more.
     ready: Vec<NodeId>,
     /// Moves from or to each node.
     busy: BTreeMap<NodeId, u32>,
@@ -48,11 +50,14 @@ impl<'a> Mover<'a> {
         let members = state.view.groups.values().flat_map(|group| group.members);
         let refilling: BTreeSet<_> = members.filter(|m| !m.filled).map(|m| m.node).collect();
         let staying = state.staying_storage().map(|(id, _)| id);
+        let givers: Vec<_> =
+            staying.filter(|id| state.view.is_fit(*id) && !refilling.contains(id)).collect();
         let mut mover = Self {
             state,
             zones: Zones::new(state, COPIES),
             balance: Balance::of(state),
-            ready: staying.filter(|id| can_fill(state, *id) && !refilling.contains(id)).collect(),
+            ready: givers.iter().copied().filter(|id| can_fill(state, *id)).collect(),
+            givers,
             busy: BTreeMap::new(),
             moves_allowed: state.view.groups.len() / GROUPS_PER_MOVE,
             planned: BTreeMap::new(),
@@ -90,35 +95,44 @@ impl<'a> Mover<'a> {
 
     fn rebuild(&mut self, awaited: &BTreeSet<NodeId>) {
         let (state, view) = (self.state, &self.state.view);
-        let spreads_refills =
-            state.format() >= FormatVersion::V2 && self.ready.len() >= FEWEST_NODES_TO_SPREAD_OVER;
+        let has_many_takers = self.ready.len() >= FEWEST_NODES_TO_SPREAD_OVER;
+        // A disk that is too small would never end its refill.
+        let spreads_refill = |node: NodeId| {
+            state.format() >= FormatVersion::V2 && (has_many_takers || view.condition(node).full)
+        };
         let must_go = |GroupMember { node, filled }: &GroupMember| {
             let refills_slowly =
                 || state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE;
             view.nodes[node].membership != Membership::Member
                 || awaited.contains(node)
-                || (!filled && spreads_refills && refills_slowly())
+                || (!filled && spreads_refill(*node) && refills_slowly())
         };
         let serves = |member: &GroupMember| member.filled && view.is_fit(member.node);
         let going = view.groups.iter().filter_map(|(id, group)| {
             // Of two that go, the one that can still be copied from goes last.
             let from = group.members.into_iter().filter(must_go).min_by_key(serves)?;
-            Some((id, group, from.node))
+            Some((id, group, from))
         });
         let mut going: Vec<_> = going.collect();
         going.sort_by_key(|(_, group, _)| group.members.into_iter().filter(serves).count());
-        for (id, group, from) in going {
+        for (id, group, member) in going {
             if !self.is_idle(*id, group, MAJORITY) {
                 continue;
             }
-            let cohort = cohort_of(self.state, *id);
+            let (cohort, from) = (cohort_of(self.state, *id), member.node);
             let staying = without(group.nodes(), from);
             let free = self.ready.iter().copied().filter(|node| {
                 !group.has_member(*node) && self.has_room(*node, MAX_REBUILDS_PER_NODE)
             });
-            let can_keep_apart = self.ready.iter().any(|node| self.zones.fits(&staying, *node));
+            // Only a copy that is of no use where it is goes to a crowded zone rather than wait.
+            let stays = view.nodes[&from].membership == Membership::Member;
+            let fits = |node| self.zones.fits(&staying, node);
+            let can_keep_apart = match serves(&member) || (stays && can_fill(state, from)) {
+                true => state.staying_storage().any(|(node, _)| fits(node)),
+                false => self.ready.iter().copied().any(fits),
+            };
             let best = free
-                .filter(|node| !can_keep_apart || self.zones.fits(&staying, *node))
+                .filter(|node| !can_keep_apart || fits(*node))
                 .min_by_key(|node| (self.balance.next_weight(cohort, *node), shuffle(*node, id.0)));
             if let Some(to) = best {
                 self.start(*id, Move { from, to });
@@ -132,14 +146,17 @@ impl<'a> Mover<'a> {
         for (id, group) in groups.take_while(|(id, _)| cohort_of(self.state, **id) == cohort) {
             group.nodes().for_each(|node| groups_on.entry(node).or_default().push((*id, group)));
         }
-        let mut nodes = self.ready.clone();
+        let mut nodes = self.givers.clone();
         let count: u64 = nodes.iter().map(|id| u64::from(self.balance.count(cohort, *id))).sum();
         let shares: u64 = nodes.iter().map(|id| self.balance.share(*id)).sum();
         for _ in 0..MAX_BALANCING_PER_NODE {
             let mut targets = nodes.clone();
-            targets.retain(|node| self.has_room(*node, MAX_BALANCING_PER_NODE));
+            targets.retain(|node| {
+                can_fill(self.state, *node) && self.has_room(*node, MAX_BALANCING_PER_NODE)
+            });
             targets.sort_by_key(|node| self.balance.next_weight(cohort, *node));
-            nodes.sort_by_key(|node| self.balance.last_weight(cohort, *node));
+            let is_full = |node| self.state.view.condition(node).full;
+            nodes.sort_by_key(|node| (is_full(*node), self.balance.last_weight(cohort, *node)));
             for from in nodes.iter().rev() {
                 let groups = groups_on.get(from).map_or(&[][..], Vec::as_slice);
                 let due = count * self.balance.share(*from) / shares;

@@ -3,11 +3,10 @@
 use keyfall_proto::view::Membership;
 use keyfall_types::NodeId;
 
-use super::zones::{Zones, shuffle, without};
+use super::zones::{Zones, shuffle, voters_wanted, without};
 use crate::state::State;
 
-const VOTERS: usize = 5;
-const VOTERS_IN_SMALL_CLUSTER: usize = 3;
+const FEWEST_VOTERS: usize = 3;
 
 /// Where a range that has voters on `current` should have them. `load` counts a node's ranges, and
 /// only nodes that `is_ready` accepts get new ones. To even out, it moves one voter at a time.
@@ -18,7 +17,7 @@ pub fn place_range(
     is_ready: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeId> {
     let staying: Vec<_> = state.staying_storage().map(|(id, _)| id).collect();
-    let wanted = if staying.len() >= VOTERS { VOTERS } else { VOTERS_IN_SMALL_CLUSTER };
+    let wanted = voters_wanted(staying.len());
     let zones = Zones::new(state, wanted);
     let lightest = |others: &[NodeId], keeps_apart: bool| {
         let free = staying.iter().copied().filter(|node| is_ready(*node) && !others.contains(node));
@@ -32,12 +31,23 @@ pub fn place_range(
     voters.sort_by_key(|node| (!is_ready(*node), load(*node)));
     voters.truncate(wanted);
     let is_settled = voters.len() == wanted && current.len() == wanted;
+    let leaving = current.iter().copied().filter(|node| !stays(node));
+    let (working, failed): (Vec<_>, Vec<_>) = leaving.partition(|node| state.view.is_fit(*node));
     while voters.len() < wanted {
-        // Rather keep a leaving voter than leave the range short of one.
-        let Some(node) = lightest(&voters, true).or_else(|| lightest(&voters, false)) else {
-            return current.to_vec();
-        };
+        // A leaving voter that works can wait for a node that keeps the zones apart.
+        let waits = voters.len() + working.len() >= wanted
+            && staying.iter().any(|node| zones.fits(&voters, *node));
+        let crowded = || lightest(&voters, false).filter(|_| !waits);
+        let Some(node) = lightest(&voters, true).or_else(crowded) else { break };
         voters.push(node);
+    }
+    if voters.len() < wanted {
+        // Rather keep a leaving voter than leave the range short of one. But one that has failed
+        // adds nothing, and its eviction waits for this.
+        voters.extend(working.into_iter().take(wanted - voters.len()));
+        if failed.is_empty() || voters.len() < FEWEST_VOTERS {
+            return current.to_vec();
+        }
     }
     if is_settled && voters.iter().all(|node| is_ready(*node)) {
         let swap = voters.iter().rev().find_map(|from| {

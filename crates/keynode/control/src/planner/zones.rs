@@ -33,7 +33,7 @@ pub fn crowds_zones_without(state: &State, node: NodeId) -> bool {
 }
 
 /// For each range, in a cluster with this many staying storage nodes.
-pub(super) fn voters_wanted(staying: usize) -> usize {
+pub fn voters_wanted(staying: usize) -> usize {
     if staying >= 5 { 5 } else { 3 }
 }
 

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::operator::{Blocker, quoted};
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_types::{NodeId, SurveyId, TenantId};
 
 use super::Reporter;
+use crate::planner;
 
 /// A step that gets nowhere for this long has its nodes named.
 const STALL: Duration = Duration::from_secs(30);
@@ -85,10 +86,22 @@ impl Reporter {
         blockers
     }
 
-    /// A range changes its voters only while most of them can vote.
+    /// A range changes its voters only while most of them can vote, and another node has room.
     pub(super) fn range_waits(&self, node: NodeId) -> Vec<Blocker> {
         let ranges = self.state.directory.onward_from(&Default::default());
-        let partners = ranges.filter(|range| range.voters.contains(&node)).flat_map(voters);
+        let ranges: Vec<_> = ranges.filter(|range| range.voters.contains(&node)).collect();
+        let staying = || self.state.staying_storage().map(|(id, _)| id);
+        let wanted = planner::voters_wanted(staying().count());
+        let leaves =
+            self.state.view.nodes.get(&node).is_some_and(|it| it.membership != Membership::Member);
+        let needs_a_node = |range: &&&RangeDescriptor| leaves || range.voters.len() < wanted;
+        let lacks_a_node = ranges.iter().filter(needs_a_node).any(|range| {
+            let has_room = |id| self.state.view.has_room(id);
+            let placed = planner::place_range(&self.state, &range.voters, |_| 0, has_room);
+            placed.len() < wanted || (leaves && placed.contains(&node))
+        });
+        let awaited = staying().filter(|_| lacks_a_node);
+        let partners = ranges.iter().copied().flat_map(voters).chain(awaited);
         let mut blockers = self.unfit(partners.filter(|other| *other != node));
         let advice = "Ranges are changing their voters here. If that lasts, see `keyfall status`.";
         blockers.push(self.on_node(node, "ranges-moving", advice));

@@ -157,8 +157,12 @@ impl State {
 
     fn range_gaps(&self) -> impl Iterator<Item = Gap> {
         let ranges = self.directory.onward_from(&Position::default());
-        let absent = ranges.flat_map(|range| {
-            range.voters.iter().copied().filter(|id| !self.votes_with_present_disk(*id, range))
+        let wanted = planner::voters_wanted(self.staying_storage().count());
+        let absent = ranges.flat_map(move |range| {
+            // A range that is short of voters can spare none of those that it has.
+            let is_short = range.voters.len() < wanted;
+            let voters = range.voters.iter().copied();
+            voters.filter(move |id| is_short || !self.votes_with_present_disk(*id, range))
         });
         let waiting = self.storage_members().map(|(id, _)| id).filter(|id| self.cannot_vote(*id));
         absent.map(Gap::RangesToMove).chain(waiting.map(Gap::CannotVote))

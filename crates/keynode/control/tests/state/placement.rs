@@ -1,10 +1,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keyfall_control::planner::place_range;
 use keyfall_control::state::Command;
+use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::GroupFilled;
 use keyfall_proto::operator::NodeChange;
-use keyfall_proto::standing::Standing;
+use keyfall_proto::standing::{Standing, Work};
+use keyfall_proto::view::Membership;
 use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId};
 
 use crate::world::World;
@@ -165,6 +168,100 @@ fn a_target_that_cannot_fetch_its_groups_is_replaced_by_others() {
     assert_eq!(arriving(&world), 0);
     world.settle_groups();
     assert_eq!(world.state.groups_kept_on(NodeId(11)).count(), 0);
+}
+
+fn fill_disk(world: &mut World, id: u32) {
+    let troubles = [(Work::Space, "the disk is full".into())].into();
+    world.stand(id, Standing { troubles, ..Standing::default() });
+}
+
+/// Moves each range to where control would send it, and returns the voters of the first.
+fn place_ranges(world: &mut World) -> Vec<NodeId> {
+    for range in world.ranges() {
+        let state = &world.state;
+        let voters = place_range(state, &range.voters, |_| 0, |node| state.view.has_room(node));
+        let (generation, incarnations) =
+            (range.generation + 1, vec![Incarnation::FIRST; voters.len()]);
+        let moved = RangeDescriptor { voters, generation, incarnations, ..range };
+        world.apply(Command::Ranges(vec![moved])).unwrap();
+    }
+    world.ranges().remove(0).voters
+}
+
+fn names(world: &World, waiting: u32, awaited: u32) -> bool {
+    let name = Some(format!("node-{awaited}"));
+    world.info(waiting).blockers.iter().any(|blocker| blocker.node == name)
+}
+
+#[test]
+fn full_nodes_give_groups_to_new_ones_and_get_none() {
+    for full in [11..14, 11..12] {
+        let mut world = World::new(3);
+        full.clone().for_each(|id| fill_disk(&mut world, id));
+        world.start(14);
+        world.plan();
+        let mut moves = world.state.view.groups.values().filter_map(|group| group.moving);
+        assert!(moves.all(|step| step.to == NodeId(14)));
+        world.settle_groups();
+        let groups = |id| world.state.groups_kept_on(NodeId(id)).count();
+        assert!(groups(14) >= 22 && full.clone().all(|id| groups(id) <= 23), "{full:?}");
+    }
+}
+
+#[test]
+fn a_disk_that_is_too_small_for_its_refill_gives_up_its_unfilled_groups() {
+    let mut world = World::new(4);
+    world.wipe(11);
+    fill_disk(&mut world, 11);
+    world.pass(Duration::from_mins(1));
+    world.settle_groups();
+    assert_eq!(world.state.view.degraded_groups().count(), 0);
+}
+
+#[test]
+fn a_dead_voter_goes_though_the_only_node_that_could_replace_it_is_full() {
+    let mut world = World::new(6);
+    let voters = world.ranges().remove(0).voters;
+    let full = (11..17).find(|id| !voters.contains(&NodeId(*id))).unwrap();
+    let (dead, other) = (voters[0].0, voters[1].0);
+    fill_disk(&mut world, full);
+    world.kill(dead);
+    world.change_node(dead, NodeChange::Evict).unwrap();
+    world.settle_groups();
+    assert_eq!(place_ranges(&mut world), voters[1..]);
+    world.pass_surveys();
+    assert_eq!(world.membership(dead), Membership::Evicted);
+    assert!(!world.info(other).settled && names(&world, other, full));
+    world.stand(full, Standing::default());
+    assert_eq!(place_ranges(&mut world).len(), 5);
+    assert!(world.info(other).settled);
+}
+
+#[test]
+fn a_drain_waits_for_the_node_that_keeps_the_zones_apart_and_names_it() {
+    let mut world = World::in_zones(6, 3);
+    world.kill(14);
+    world.change_node(11, NodeChange::Drain).unwrap();
+    world.settle_groups();
+    assert_zones_apart(&world);
+    assert!(names(&world, 11, 14));
+    world.start(14);
+    world.finish_departures();
+    assert_zones_apart(&world);
+    assert_eq!(world.state.groups_kept_on(NodeId(11)).count(), 0);
+}
+
+#[test]
+fn a_draining_voter_is_not_replaced_by_a_third_in_one_zone() {
+    // The zones have 11, 14 and 17; 12, 15 and 18; and 13 and 16.
+    let mut world = World::in_zones(8, 3);
+    let voters = [11, 14, 12, 15, 13].map(NodeId);
+    world.change_node(13, NodeChange::Drain).unwrap();
+    let place = |is_back: bool| {
+        place_range(&world.state, &voters, |_| 0, |node| is_back || node != NodeId(16))
+    };
+    assert_eq!(place(false), voters);
+    assert_eq!(place(true), [11, 12, 14, 15, 16].map(NodeId));
 }
 
 #[test]
