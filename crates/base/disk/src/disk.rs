@@ -58,6 +58,10 @@ pub trait Disk: Send + Sync + 'static {
     /// Fails if the name is taken. Names are durable only after `sync_dir`.
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    /// For a file that may be a stranger's, so it asks for no right to write.
+    fn open_to_read(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open(name, Access::Cached)
+    }
     /// A file that is already gone is no error.
     fn remove(&self, name: &str) -> io::Result<()>;
     /// The same, but may return the file, if it has no other name. Its blocks are then freed as it is
@@ -114,6 +118,13 @@ impl dyn Disk {
         let (done, result) = oneshot::channel();
         self.spawn(queue, Box::new(move || drop(done.send(job()))));
         async move { result.await.expect("a disk job panicked") }
+    }
+
+    /// Makes an error say which file or folder it is about. That keeps its kind, but not its number.
+    pub fn naming(&self, name: &str) -> impl Fn(io::Error) -> io::Error {
+        move |error| {
+            io::Error::new(error.kind(), format!("{}: {error}", self.path().join(name).display()))
+        }
     }
 
     /// `None` if there is no such file.

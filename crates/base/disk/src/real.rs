@@ -108,6 +108,13 @@ impl Disk for RealDisk {
         self.open_file(name, access, false)
     }
 
+    fn open_to_read(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        // Or a named pipe would never open.
+        let flags = OFlags::NONBLOCK.bits() as i32;
+        let file = OpenOptions::new().read(true).custom_flags(flags).open(self.dir.join(name))?;
+        Ok(Arc::new(RealFile { file, access: Access::Cached }))
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         match fs::remove_file(self.dir.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use keyfall_disk::{Access, Disk, Queue};
+use keyfall_disk::{Disk, Queue};
 use keyfall_types::TenantId;
 
 use crate::format::window::Window;
@@ -65,7 +65,7 @@ fn key_of_file(folder: &dyn Disk, file_name: &str) -> io::Result<Option<SegmentK
     if own.contains(&stem) || stem == keyfall_member::STAMP_FILE {
         return Ok(None);
     }
-    let file = folder.open(file_name, Access::Cached)?;
+    let file = folder.open_to_read(file_name)?;
     let mut file = Window::new(&*file, SegmentId(0), Hiding::Unreadable)?;
     let header = SegmentHeader::read(&mut file)?;
     file.check_nothing_is_unknown()?;
@@ -73,13 +73,15 @@ fn key_of_file(folder: &dyn Disk, file_name: &str) -> io::Result<Option<SegmentK
 }
 
 fn walk(folder: &dyn Disk, path: &str, found: &mut BTreeMap<SegmentKey, String>) -> io::Result<()> {
-    for name in folder.list()? {
-        found.extend(key_of_file(folder, &name)?.map(|key| (key, format!("{path}{name}"))));
+    for name in folder.list().map_err(folder.naming(""))? {
+        let key = key_of_file(folder, &name).map_err(folder.naming(&name))?;
+        found.extend(key.map(|key| (key, format!("{path}{name}"))));
     }
-    for name in folder.list_folders()? {
-        walk(&*folder.folder(&name)?, &format!("{path}{name}/"), found)?;
+    for name in folder.list_folders().map_err(folder.naming(""))? {
+        let inner = folder.folder(&name).map_err(folder.naming(&name))?;
+        walk(&*inner, &format!("{path}{name}/"), found)?;
     }
-    folder.sync_dir()
+    folder.sync_dir().map_err(folder.naming(""))
 }
 
 impl Store {

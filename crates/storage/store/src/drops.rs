@@ -13,6 +13,7 @@ use keyfall_types::FormatVersion;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::format::window::is_about_the_bytes;
 use crate::format::{Place, SegmentKey, frame, unframe};
 use crate::inventory::{Amount, Inventory};
 
@@ -38,7 +39,22 @@ pub fn read(disk: &dyn Disk) -> io::Result<Vec<Place>> {
     Ok(read_with_totals(disk)?.0)
 }
 
-pub fn read_with_totals(disk: &dyn Disk) -> io::Result<(Vec<Place>, BTreeMap<SegmentKey, Amount>)> {
+type Contents = (Vec<Place>, BTreeMap<SegmentKey, Amount>);
+
+/// For a start. A log that the disk refuses is lost like a tail. It is removed, since new segments
+/// may now get the numbers that it names, and the disk may give it back later.
+pub fn recover(disk: &dyn Disk) -> io::Result<Contents> {
+    let recovered = match read_with_totals(disk) {
+        Err(error) if is_about_the_bytes(&error) => {
+            tracing::warn!(file = FILE_NAME, %error, "removing a log that cannot be read");
+            disk.remove(FILE_NAME).and_then(|()| disk.sync_dir()).map(|()| Contents::default())
+        }
+        other => other,
+    };
+    recovered.map_err(disk.naming(FILE_NAME))
+}
+
+fn read_with_totals(disk: &dyn Disk) -> io::Result<Contents> {
     let bytes = disk.read_file(FILE_NAME)?.unwrap_or_default();
     let (mut rest, mut places, mut rewritten) = (&bytes[..], Vec::new(), BTreeMap::new());
     while let Ok(batch) = unframe::<Batch>(&mut rest) {

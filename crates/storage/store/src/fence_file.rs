@@ -5,10 +5,11 @@
 use std::cmp::max_by_key;
 use std::io;
 
-use keyfall_disk::{Access, BLOCK_BYTES, Disk, Format, FormatError, frame, unframe};
+use keyfall_disk::{Access, BLOCK_BYTES, Disk, File, Format, FormatError, frame, unframe};
 use serde::{Deserialize, Serialize};
 
 use crate::fence::{FILE_NAME, Fences};
+use crate::format::window::is_about_the_bytes;
 
 /// The file's name until the first fence, so that a disk without any need not be read for them.
 pub const RESERVE: &str = "fences.reserve";
@@ -31,7 +32,7 @@ pub struct FenceFile {
     /// Durable.
     saved: Slot,
     is_reserve: bool,
-    /// Zero if there is no file yet, or it is release 0.1.0's, which has no slots.
+    /// Zero if there is no file yet, it has a bad block, or it is release 0.1.0's, which has no slots.
     slot_bytes: usize,
 }
 
@@ -43,8 +44,27 @@ fn unless_damaged<T: Default>(decoded: Result<T, FormatError>) -> io::Result<T> 
     }
 }
 
+/// Blocks that the disk refuses read as zeroes, and so as damage. Also returns whether there was none.
+fn read_what_is_left(file: &dyn File) -> io::Result<(Vec<u8>, bool)> {
+    let (mut bytes, mut is_whole) = (vec![0; file.size()? as usize], true);
+    for (block, offset) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
+        match file.read_at(block, offset) {
+            Err(error) if is_about_the_bytes(&error) => {
+                tracing::warn!(file = FILE_NAME, offset, %error, "a block cannot be read");
+                is_whole = false;
+            }
+            other => _ = other?,
+        }
+    }
+    Ok((bytes, is_whole))
+}
+
 impl FenceFile {
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
+        Self::read(disk).map_err(disk.naming(FILE_NAME))
+    }
+
+    fn read(disk: &dyn Disk) -> io::Result<Self> {
         let file = match disk.open(FILE_NAME, Access::Cached) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let reserve = disk.open(RESERVE, Access::Cached).and_then(|file| file.size());
@@ -56,7 +76,7 @@ impl FenceFile {
         // The last process may have died before its sync, or after one that failed.
         file.drop_cache()?;
         file.sync()?;
-        let bytes = disk.read_file(FILE_NAME)?.unwrap_or_default();
+        let (bytes, is_whole) = read_what_is_left(&*file)?;
         if bytes.starts_with(&Fences::MAGIC) || !bytes.len().is_multiple_of(2 * BLOCK_BYTES) {
             let saved = Slot { serial: 0, fences: unless_damaged(Fences::decode(&bytes))? };
             return Ok(Self { saved, is_reserve: false, slot_bytes: 0 });
@@ -64,7 +84,8 @@ impl FenceFile {
         let (mut even, mut odd) = bytes.split_at(bytes.len() / 2);
         let (even, odd) = (unless_damaged(unframe(&mut even))?, unless_damaged(unframe(&mut odd))?);
         let saved = max_by_key(even, odd, |slot: &Slot| slot.serial);
-        Ok(Self { saved, is_reserve: false, slot_bytes: bytes.len() / 2 })
+        let slot_bytes = if is_whole { bytes.len() / 2 } else { 0 };
+        Ok(Self { saved, is_reserve: false, slot_bytes })
     }
 
     pub fn fences(&self) -> &Fences {

@@ -42,10 +42,7 @@ pub async fn load(
     let (job_disk, job_member) = (disk.clone(), member.clone());
     let ((names, outdated), (drops, rewritten)) = disk
         .run(Queue::Reads, move || {
-            io::Result::Ok((
-                list_segments(&*job_disk, &job_member)?,
-                drops::read_with_totals(&*job_disk)?,
-            ))
+            io::Result::Ok((list_segments(&*job_disk, &job_member)?, drops::recover(&*job_disk)?))
         })
         .await?;
     let (mut inventory, mut builder) = (Inventory::default(), IndexBuilder::default());

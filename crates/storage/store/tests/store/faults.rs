@@ -456,3 +456,33 @@ async fn a17_a_start_on_a_full_disk_first_gives_up_the_ballast() {
     release_ballast_if_full(&shared).await.unwrap();
     assert!(free_bytes() > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_block_in_the_log_of_drops_stops_no_start_and_the_log_cannot_come_back() {
+    let node = Node::new().await;
+    let records = node.fill(3, 500).await;
+    node.store.drop_copies(&[(GROUP, id(0))]).await;
+    node.disk.spoil_block("drops", 0);
+    let node = Node::start(node.disk.power_loss(0), view(1)).await;
+    node.assert_holds(&records[1..]).await;
+    assert!(!node.disk.synced_image().files().contains_key("drops"));
+    node.store.drop_copies(&[(GROUP, id(0))]).await;
+    let node = Node::start(node.disk.crash(), view(1)).await;
+    assert_eq!(node.get(&records[0]).await, Err(StoreError::NotHere));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_block_in_the_fences_stops_no_start_and_spares_the_other_slot() {
+    for offset in [0, keyfall_disk::BLOCK_BYTES] {
+        let node = Node::new().await;
+        for active in [2, 3] {
+            node.control.set_view(view(active)).await.unwrap();
+        }
+        node.disk.spoil_block("fences", offset);
+        let node = Node::start(node.disk.power_loss(0), view(1)).await;
+        assert!(matches!(node.put(&record(0, 1, 500)).await, Err(StoreError::Fenced(_))));
+        node.control.set_view(view(4)).await.unwrap();
+        let node = Node::start(node.disk.power_loss(0), view(3)).await;
+        assert!(matches!(node.put(&record(0, 3, 500)).await, Err(StoreError::Fenced(_))));
+    }
+}
