@@ -1,8 +1,15 @@
 //! The `keyfall` command: the server, the operator's tools, and a cluster for one machine.
 
-// Unlike the standard ones, these do not panic on a closed pipe, which would lose the exit code.
-#[macro_use(eprint, eprintln)]
-extern crate anstream;
+// The standard ones panic on a closed pipe or a full disk, which would lose the result and the exit code.
+macro_rules! eprint {
+    ($($text:tt)*) => {{
+        _ = std::io::Write::write_fmt(&mut anstream::stderr(), format_args!($($text)*));
+    }};
+}
+macro_rules! eprintln {
+    () => { eprint!("\n") };
+    ($($text:tt)*) => { eprint!("{}\n", format_args!($($text)*)) };
+}
 
 mod allocator;
 mod client;

@@ -1,6 +1,7 @@
 //! Identifiers and small values that every layer shares.
 
 mod backoff;
+pub mod duration;
 mod format;
 mod ids;
 mod time;

@@ -3,10 +3,14 @@
 use std::fmt;
 use std::time::Duration;
 
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, duration};
 use serde::{Deserialize, Serialize};
 
 use crate::view::NodeKind;
+
+/// As good as for ever, and far from what a clock's arithmetic can hold.
+const MOST_YEARS: u64 = 10_000;
+const SECONDS_PER_YEAR: u64 = 31_557_600;
 
 /// What control starts from. Every founding key voter must be given the same.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,22 +37,22 @@ pub struct Founder {
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// How long a node may serve after it asked for its last granted renewal.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub lease: Duration,
     /// A node that is silent for this long is rebuilt elsewhere, then evicted.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub evict_after: Duration,
     /// A job should end within this time of its revocation.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub job_deadline: Duration,
     /// How long deleted chunks stay, so that running downloads finish (rule 6).
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub delete_grace: Duration,
     /// How often the members of a group compare their copies.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub compare_every: Duration,
     /// How often a node reads all its copies, and asks the catalog which of them are garbage.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub scrub_every: Duration,
     /// A range splits when it holds more bytes of metadata than this.
     pub range_split_bytes: u64,
@@ -69,18 +73,35 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Zero would mean "all the time" to one who meant "never".
+    /// For values that an operator gives.
     pub fn check(&self) -> Result<(), String> {
-        let zeroes = [
+        self.check_logged()?;
+        let times = [
+            ("lease", self.lease),
+            ("evict_after", self.evict_after),
+            ("job_deadline", self.job_deadline),
+            ("delete_grace", self.delete_grace),
+            ("compare_every", self.compare_every),
+            ("scrub_every", self.scrub_every),
+        ];
+        refuse_zeroes([
+            ("job_deadline", self.job_deadline.is_zero()),
+            ("delete_grace", self.delete_grace.is_zero()),
+        ])?;
+        match times.iter().find(|(_, time)| time.as_secs() > MOST_YEARS * SECONDS_PER_YEAR) {
+            Some((name, _)) => Err(format!("`{name}` can be at most {MOST_YEARS} years")),
+            None => Ok(()),
+        }
+    }
+
+    /// For a change in control's log. Every release must apply that alike, so this never grows.
+    pub fn check_logged(&self) -> Result<(), String> {
+        refuse_zeroes([
             ("evict_after", self.evict_after.is_zero()),
             ("compare_every", self.compare_every.is_zero()),
             ("scrub_every", self.scrub_every.is_zero()),
             ("range_split_bytes", self.range_split_bytes == 0),
-        ];
-        match zeroes.into_iter().find(|(_, is_zero)| *is_zero) {
-            Some((name, _)) => Err(format!("0 does not turn `{name}` off; give more")),
-            None => Ok(()),
-        }
+        ])
     }
 
     #[must_use]
@@ -97,19 +118,27 @@ impl Settings {
     }
 }
 
+/// Zero would mean "all the time" to one who meant "never".
+fn refuse_zeroes<const N: usize>(zeroes: [(&str, bool); N]) -> Result<(), String> {
+    match zeroes.into_iter().find(|(_, is_zero)| *is_zero) {
+        Some((name, _)) => Err(format!("0 does not turn `{name}` off; give more")),
+        None => Ok(()),
+    }
+}
+
 /// New values for a running cluster. Not `lease`: control would miscount those that it has granted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SettingsChange {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration::optional")]
     pub evict_after: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration::optional")]
     pub job_deadline: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration::optional")]
     pub delete_grace: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration::optional")]
     pub compare_every: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration::optional")]
     pub scrub_every: Option<Duration>,
     pub range_split_bytes: Option<u64>,
 }

@@ -51,14 +51,14 @@ pub struct Limits {
     /// For bodies in flight, shared out in the same way.
     pub buffer_memory: ByteSize,
     /// How long a client may take over its first request's head, or over each 64 KiB of a body.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "keyfall_types::duration")]
     pub client_timeout: Duration,
     /// How long a connection may wait for its next request. Longer than a load balancer's, or
     /// that one would now and then send a request on a connection that is closing.
-    #[serde(with = "humantime_serde", skip_serializing_if = "is_default_idle")]
+    #[serde(with = "keyfall_types::duration", skip_serializing_if = "is_default_idle")]
     pub idle_timeout: Duration,
     /// How long a stop waits for running requests.
-    #[serde(with = "humantime_serde", skip_serializing_if = "is_default_stop")]
+    #[serde(with = "keyfall_types::duration", skip_serializing_if = "is_default_stop")]
     pub stop_timeout: Duration,
 }
 

@@ -29,7 +29,7 @@ pub enum Command {
         #[command(flatten)]
         tenants: TenantsArg,
         /// From now on, rotate whenever the active version is this old, such as 90d
-        #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "AGE", value_parser = keyfall_types::duration::parse)]
         every: Option<Duration>,
         /// End scheduled rotation
         #[arg(long, conflicts_with = "every")]
@@ -72,7 +72,7 @@ pub struct DestroyArgs {
     #[arg(long, group = "when", value_name = "TIME", value_parser = parse_time)]
     at: Option<Timestamp>,
     /// Like --at, counted from now, such as 7d
-    #[arg(long, group = "when", value_name = "DELAY", value_parser = humantime::parse_duration)]
+    #[arg(long, group = "when", value_name = "DELAY", value_parser = keyfall_types::duration::parse)]
     after: Option<Duration>,
     /// Take back a scheduled destruction, or that of a running `reprotect`
     #[arg(long, group = "when")]

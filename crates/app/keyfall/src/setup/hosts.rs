@@ -190,7 +190,7 @@ fn report(cluster: &ClusterDir, nodes: &[NodeEntry], out: Output) -> Result<()> 
 pub struct Token {
     name: String,
     /// How long `keyfall join` accepts it. A new node must also have started by then
-    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = keyfall_types::duration::parse)]
     valid_for: Duration,
     #[command(flatten)]
     at: DirArg,

@@ -1,5 +1,6 @@
 //! What `status` and the metrics say when something is wrong.
 
+use std::os::unix::fs::symlink;
 use std::process::Stdio;
 
 use crate::api::Http;
@@ -43,6 +44,50 @@ fn c13_settings_change_on_a_running_cluster() {
     cluster.dev("start key-2 --no-wait");
     cluster.dev("start key-3");
     assert_eq!(cluster.json("settings list")["job_deadline"], "1ms");
+}
+
+#[test]
+fn a_time_of_zero_or_beyond_all_reason_is_refused() {
+    let cluster = Cluster::up(3);
+    let (http, before) = (Http::to(&cluster, "key-1", true), cluster.json("settings list"));
+    for (name, time) in [
+        ("delete_grace", "0s"),
+        ("job_deadline", "0s"),
+        ("compare_every", "18446744073709551615s"),
+        ("evict_after", "18446744073709551615s 1000000000ns"),
+    ] {
+        let (_, answer) = http.send("POST", "/v1/settings", &format!(r#"{{"{name}":"{time}"}}"#));
+        assert!(answer.contains("\"invalid\"") && answer.contains(name), "{answer}");
+    }
+    assert_eq!(cluster.json("settings list"), before);
+}
+
+#[test]
+fn a_command_runs_to_its_end_though_its_standard_error_is_full() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    let run = |line| {
+        let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        cluster.command(line).stderr(full).output().unwrap()
+    };
+    let done = run("reprotect acme --yes --json");
+    assert!(done.status.success() && !done.stdout.is_empty(), "{}", done.status);
+    assert_eq!(run("status nobody").status.code(), Some(cluster.try_run("status nobody").0));
+}
+
+#[test]
+fn a_strangers_file_stops_a_job_only_if_it_cannot_be_read_and_then_it_is_named() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    let segments = cluster.storage_nodes()[0].data_dir.join("segments");
+    // Not even root can open a running program for writing.
+    symlink(std::env::current_exe().unwrap(), segments.join("not-writable")).unwrap();
+    symlink("nowhere", segments.join("unreadable")).unwrap();
+    cluster.run("reprotect acme --no-wait --yes");
+    let is_named = || cluster.json("status acme")["blockers"].to_string().contains("/unreadable");
+    eventually("the file's name", || is_named().then_some(()));
+    std::fs::remove_file(segments.join("unreadable")).unwrap();
+    eventually("the end", || (cluster.json("status acme")["phase"] == "done").then_some(()));
 }
 
 #[test]

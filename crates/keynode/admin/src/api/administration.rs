@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::Path;
+use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::{Administer, Administration, Blocker};
 use keyfall_proto::settings::{Settings, SettingsChange};
 use keyfall_types::FormatVersion;
@@ -39,6 +40,7 @@ pub async fn change_settings(
     caller: Caller,
     Json(change): Json<SettingsChange>,
 ) -> Answer<Settings> {
+    Settings::default().with(&change).check().map_err(ControlError::Invalid)?;
     let _done = caller.administer(Administration::Settings(change.clone())).await?;
     let mut views = caller.member()?.watch();
     let changed = views.wait_for(|view| view.settings == view.settings.with(&change));

@@ -69,7 +69,7 @@ impl State {
         if change.to_string().is_empty() {
             return invalid("name a setting to change");
         }
-        settings.check().map_err(ControlError::Invalid)?;
+        settings.check_logged().map_err(ControlError::Invalid)?;
         for (tenant, job) in self.jobs.clone().iter().filter(|_| change.job_deadline.is_some()) {
             if let Some(open) = &mut self.tenant_mut(*tenant).job {
                 open.deadline = job.started_at.plus(settings.job_deadline);
