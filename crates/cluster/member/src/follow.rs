@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_proto::lease::WatchView;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use keyfall_proto::lease::{ListVoters, WatchView};
 use keyfall_proto::view::{ClusterView, Condition, NodeKind, changes};
 use keyfall_types::Revision;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::member::Shared;
 use crate::voters::Addresses;
@@ -25,25 +27,47 @@ impl Shared {
         // Storage nodes spread over the voters. A voter starts with itself.
         let own_place = self.finder().voters().iter().position(|voter| *voter == self.me);
         let mut turn = own_place.unwrap_or(self.me.0 as usize);
-        let mut failures = 0;
         loop {
-            let voters = self.finder().voters();
-            let have = self.view.load().revision;
-            let source = voters[turn % voters.len()];
+            if let Some(view) = self.next_view(registered, &mut turn).await {
+                self.publish(view, addresses);
+            }
+        }
+    }
+
+    /// `None` if there is no news. A late poll stays open while other voters are asked: its reply
+    /// may only be large, and would be sent whole even if nobody waited for it.
+    async fn next_view(&self, registered: Revision, turn: &mut usize) -> Option<ClusterView> {
+        let (have, began) = (self.view.load().revision, Instant::now());
+        let (mut polls, mut polled, mut failures) = (FuturesUnordered::new(), Vec::new(), 0);
+        loop {
+            let (net, voters) = (self.finder().net(), self.finder().voters());
+            let source = voters[*turn % voters.len()];
             let patience = (FIRST_PATIENCE * (1 + failures)).min(LONGEST_PATIENCE);
+            let is_repeat = polled.contains(&source);
+            let poll = async move {
+                // A link's replies come in order. If a later one comes, no view is on its way.
+                if is_repeat {
+                    let probe = net.call(source, ListVoters, POLL_TIMEOUT);
+                    timeout(patience, probe).await.ok()?.ok()?;
+                }
+                // The wait grows, so that it outlasts the slowest transfer in the end.
+                net.call(source, WatchView { have }, POLL_TIMEOUT + began.elapsed()).await.ok()
+            };
+            polls.push(poll.map(move |reply| (source, reply)));
+            polled.push(source);
             let reply = tokio::select! {
                 biased;
-                reply = self.finder().net().call(source, WatchView { have }, POLL_TIMEOUT) => reply.ok(),
+                Some((voter, reply)) = polls.next() => {
+                    polled.remove(polled.iter().position(|it| *it == voter).expect("it was polled"));
+                    reply
+                }
                 () = self.overdue(have, patience) => None,
             };
             match reply.map(|update| update.and_then(|update| self.view.load().updated(&update))) {
-                Some(None) => failures = 0,
-                Some(Some(view)) if view.revision >= registered => {
-                    failures = 0;
-                    self.publish(view, addresses);
-                }
+                Some(None) if polls.is_empty() => return None,
+                Some(Some(view)) if view.revision >= registered => return Some(view),
                 _ => {
-                    turn += 1;
+                    *turn += 1;
                     sleep(PAUSE_AFTER_FAILURE * failures.min(5)).await;
                     failures += 1;
                 }

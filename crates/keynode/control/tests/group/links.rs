@@ -1,10 +1,16 @@
-//! Single links that are cut.
+//! Single links that are cut or slow.
 
-use keyfall_proto::operator::ListNodes;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_proto::operator::{CreateTenants, ListNodes};
 use keyfall_proto::standing::Work;
 use keyfall_types::NodeId;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::cluster::{Cluster, STORAGE, eventually};
+use crate::cluster::{Cluster, STORAGE, eventually, order};
 
 #[tokio::test(start_paused = true)]
 async fn e1_storage_nodes_that_cannot_reach_the_leader_start_and_report_through_other_voters() {
@@ -38,4 +44,31 @@ async fn e4_a_node_that_reaches_only_the_key_nodes_says_so_and_its_partners_do_n
     assert!(cause.contains("node-12") && cause.contains("node-13"), "{cause}");
     cluster.network.heal();
     eventually(async || troubled().await.is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_that_takes_long_to_send_arrives_and_no_voter_sends_it_twice() {
+    let cluster = Cluster::new().await;
+    let member = cluster.member(11).await;
+    let tenants = member.view().tenants.len();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    // For each voter: when its link to node 11 is free again, and how many views it has sent.
+    let links = Arc::new(Mutex::new(BTreeMap::<NodeId, (Instant, u32)>::new()));
+    let (watched, receiver) = (links.clone(), member.clone());
+    cluster.network.watch(move |message| {
+        let is_queued = ["control.watch", "control.voters"].contains(&message.method);
+        let has_come = receiver.view().tenants.len() > tenants;
+        if !(message.is_reply && message.to == NodeId(11) && is_queued) || has_come {
+            return Duration::ZERO;
+        }
+        let (mut links, now) = (watched.lock(), Instant::now());
+        let (free_at, views) = links.entry(message.from).or_insert((now, 0));
+        if message.method == "control.watch" {
+            (*free_at, *views) = (now.max(*free_at) + Duration::from_secs(20), *views + 1);
+        }
+        free_at.saturating_duration_since(now)
+    });
+    cluster.call(CreateTenants { order: order(), names: vec!["more".into()] }).await.unwrap();
+    eventually(async || member.view().tenants.len() > tenants).await;
+    assert!(links.lock().values().all(|(_, views)| *views == 1));
 }
