@@ -1,37 +1,47 @@
 //! HTTPS with the node's current certificate, and with limits on slow or numerous clients.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use keyfall_net::Net;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+/// At this many, the oldest is closed, between requests, to make room.
 const MAX_CONNECTIONS: usize = 256;
+/// How long a connection that was asked to make room has, before the next is asked too.
+const ROOM_PATIENCE: Duration = Duration::from_millis(5);
 /// For the handshake, and for each request's head.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Dropping this future closes the listener and every connection.
 pub async fn serve(listener: TcpListener, net: Net, router: Router) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let make_room = Arc::new(Notify::new());
     let mut connections = JoinSet::new();
-    while let Ok(place) = places.clone().acquire_owned().await {
-        while connections.try_join_next().is_some() {}
+    loop {
         match listener.accept().await {
             Ok((tcp, from)) => {
-                let served = serve_connection(tcp, net.clone(), router.clone());
+                while connections.try_join_next().is_some() {}
+                while connections.len() >= MAX_CONNECTIONS {
+                    make_room.notify_one();
+                    drop(timeout(ROOM_PATIENCE, connections.join_next()).await);
+                }
+                let served = serve_connection(tcp, net.clone(), router.clone(), make_room.clone());
                 connections.spawn(async move {
                     if let Err(cause) = served.await {
                         tracing::debug!(%from, %cause, "an admin connection ended");
                     }
-                    drop(place);
                 });
             }
             Err(cause) => {
@@ -42,15 +52,39 @@ pub async fn serve(listener: TcpListener, net: Net, router: Router) {
     }
 }
 
-async fn serve_connection(tcp: TcpStream, net: Net, router: Router) -> io::Result<()> {
+async fn serve_connection(
+    tcp: TcpStream,
+    net: Net,
+    router: Router,
+    make_room: Arc<Notify>,
+) -> io::Result<()> {
     tcp.set_nodelay(true)?;
     let identity = net.identity().ok_or_else(|| io::Error::other("the node has no certificate"))?;
     let handshake = TlsAcceptor::from(identity.https_config()).accept(tcp);
-    let stream = tokio::time::timeout(CLIENT_TIMEOUT, handshake).await??;
-    hyper::server::conn::http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(CLIENT_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
-        .await
-        .map_err(io::Error::other)
+    let mut asked_to_close = pin!(make_room.notified());
+    let stream = tokio::select! {
+        stream = timeout(CLIENT_TIMEOUT, handshake) => stream??,
+        () = &mut asked_to_close => return Ok(()),
+    };
+    let (router, has_asked) = (TowerToHyperService::new(router), AtomicBool::new(false));
+    let respond = service_fn(|request| {
+        has_asked.store(true, Ordering::Relaxed);
+        router.call(request)
+    });
+    let mut connection = pin!(
+        hyper::server::conn::http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(CLIENT_TIMEOUT)
+            .serve_connection(TokioIo::new(stream), respond)
+    );
+    tokio::select! {
+        biased;
+        ended = &mut connection => return ended.map_err(io::Error::other),
+        () = asked_to_close => {}
+    }
+    if has_asked.load(Ordering::Relaxed) {
+        connection.as_mut().graceful_shutdown();
+        connection.await.map_err(io::Error::other)?;
+    }
+    Ok(())
 }

@@ -2,7 +2,9 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use keyfall_net::pki::Trust;
 use serde_json::{Value, json};
@@ -37,6 +39,12 @@ impl Http {
         }
     }
 
+    fn connect(&self) -> rustls::StreamOwned<rustls::ClientConnection, TcpStream> {
+        let session =
+            rustls::ClientConnection::new(self.tls.clone(), "127.0.0.1".try_into().unwrap());
+        rustls::StreamOwned::new(session.unwrap(), TcpStream::connect(&self.address).unwrap())
+    }
+
     pub fn send(&self, method: &str, path: &str, body: &str) -> (u16, String) {
         self.send_late(method, path, body, None::<fn()>)
     }
@@ -49,10 +57,7 @@ impl Http {
         body: &str,
         meanwhile: Option<impl FnOnce()>,
     ) -> (u16, String) {
-        let session =
-            rustls::ClientConnection::new(self.tls.clone(), "127.0.0.1".try_into().unwrap());
-        let mut stream =
-            rustls::StreamOwned::new(session.unwrap(), TcpStream::connect(&self.address).unwrap());
+        let mut stream = self.connect();
         let (headers, length) = (&self.headers, body.len());
         let head = format!("{method} {path} HTTP/1.1\r\nhost: x\r\nconnection: close\r\n{headers}");
         let head = format!("{head}content-length: {length}\r\n");
@@ -293,4 +298,42 @@ fn a9_an_idempotency_key_is_refused_with_another_body() {
     }
     assert_eq!(cluster.key_states("acme"), ["revoked", "retired", "active"]);
     assert_eq!(cluster.json("access-key list acme").as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn monitors_that_keep_their_connections_lock_nobody_out_and_cut_no_request_short() {
+    let cluster = Cluster::up(3);
+    let http = Http::to(&cluster, "key-1", true);
+    let stop = AtomicBool::new(false);
+    let monitor = |answered: mpsc::Sender<()>| {
+        let mut stream = http.connect();
+        let ask = |stream: &mut rustls::StreamOwned<_, _>| {
+            stream.write_all(b"HEAD /healthz HTTP/1.1\r\nhost: x\r\n\r\n").is_ok()
+                && stream.read(&mut [0; 4096]).is_ok_and(|len| len > 0)
+        };
+        let mut is_open = ask(&mut stream);
+        is_open.then(|| answered.send(()));
+        while is_open && !stop.load(Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_secs(1));
+            is_open = ask(&mut stream);
+        }
+    };
+    let mut served = 0;
+    let crowd = || {
+        std::thread::scope(|scope| {
+            let (answered, answers) = mpsc::channel();
+            for _ in 0..270 {
+                let answered = answered.clone();
+                scope.spawn(|| monitor(answered));
+                if answers.recv_timeout(Duration::from_secs(20)).is_err() {
+                    break;
+                }
+                served += 1;
+            }
+            stop.store(true, Ordering::Relaxed);
+        });
+    };
+    let (status, _) =
+        http.send_late("POST", "/v1/settings", r#"{"evict_after":"1h"}"#, Some(crowd));
+    assert_eq!((served, status), (270, 200));
 }
