@@ -17,4 +17,4 @@ identities stay valid until the CA is replaced.
 **Cost.** A field and a command in format 4. A certificate with a list verifies only with this release. A cluster that had already shrunk to two voters needs `pki renew`.
 
 **Tests.** `a_majority_of_the_voters_that_remain_signs_a_certificate` and `after_growth_and_a_renewal_a_minority_of_the_voters_cannot_sign` failed before the fix and pass with it.
-`only_as_many_voters_as_sign_a_certificate_can_say_that_there_are_fewer` tries forged lists.
+`only_as_many_voters_as_sign_a_certificate_can_say_that_there_are_fewer` tries forged lists. The script held.

@@ -39,7 +39,13 @@ async fn the_ca_is_replaced_under_traffic_and_no_step_can_be_skipped() {
     cluster.run("pki renew --dir .");
     assert_says(cluster.try_run("pki drop-old-ca --dir ."), 3, &["old CA", "key-1"]);
     reload_until(&cluster, "issued_by_newest_ca");
+    let both = fs::read(cluster.dir().join("ca.pem")).unwrap();
     cluster.run("pki drop-old-ca --dir .");
+    // A repeat keeps the file by which earlier certificates verify.
+    cluster.run("pki drop-old-ca --dir .");
+    let files = fs::read_dir(cluster.dir()).unwrap().map(|entry| entry.unwrap());
+    let retired = files.filter(|file| file.file_name().to_string_lossy().starts_with("ca-until-"));
+    assert_eq!(retired.map(|file| fs::read(file.path()).unwrap()).collect::<Vec<_>>(), [both]);
     reload_until(&cluster, "trust_is_current");
 
     fs::write(cluster.dir().join("c.json"), cluster.run("reprotect acme --yes --json")).unwrap();

@@ -77,6 +77,9 @@ impl ClusterView {
             || self.settings != old.settings
             || self.pairing.since != old.pairing.since
             || !self.barred().eq(old.barred())
+            || self.format >= FormatVersion::V4
+                && !self.nodes.ptr_eq(&old.nodes)
+                && !self.former_key_nodes().eq(old.former_key_nodes())
     }
 
     /// `None` if it is unknown or revoked, or its tenant is being deleted.

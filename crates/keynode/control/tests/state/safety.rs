@@ -253,3 +253,10 @@ fn a_certificate_does_not_say_that_every_file_has_its_names_sealed() {
     let not_scanned = keyfall_control::report::certificate(&world.state, 1).unwrap().not_scanned;
     assert!(not_scanned.last().unwrap().contains("a file from before format 3 shows them"));
 }
+
+#[test]
+fn nodes_must_acknowledge_the_eviction_of_a_key_node() {
+    let mut world = World::new(3);
+    world.change_node(3, NodeChange::Evict).unwrap();
+    assert_eq!(world.state.fence_revision, world.state.view.revision);
+}
