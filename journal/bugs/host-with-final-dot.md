@@ -6,7 +6,7 @@ Script: `repro/cases/deploy-host_with_final_dot_read_as_path.py`. Found by a mod
 
 **Cause.** The host did not end in the domain, and any such host is addressed by path.
 
-**Fix.** One final dot is dropped from the host and from the domain. A domain that could match no host, as with a port, stops the start.
+**Fix.** One final dot is dropped from the host and from the domain. A domain that could match no host, as with a port, stops the start. `s3_domain` in `cluster.toml` gives new nodes the domain; a node that has none still cannot tell such a host.
 
 **Cost.** A node with such a domain must have it corrected.
 

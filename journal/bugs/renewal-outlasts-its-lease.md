@@ -10,4 +10,4 @@ Found by the simulation, once a new timer had shifted it.
 
 **Cost.** A renewal that is still under way at that moment is sent again.
 
-**Test.** That scenario. It failed in 8 of 30 seeds just before the fix, its own among them, and in none of 60 with it. Its order is not forced.
+**Test.** That scenario. It failed in 8 of 30 seeds just before the fix, its own among them, and in none of 60 with it. `a_renewal_from_before_its_lease_ended_does_not_make_a_node_settled` tries outages of twelve lengths.

@@ -8,6 +8,6 @@ Script: `repro/cases/leads-sync_exact_timestamps_downloads_again.py`. Found by a
 
 **Fix.** Listings, copies and parts give whole seconds.
 
-**Cost.** None that was seen.
+**Cost.** The fixtures of old formats recorded milliseconds, and their test now compares whole seconds.
 
 **Test.** `test_listings_give_the_date_that_a_read_gives`. It fails without the fix and passes with it, and the script holds.

@@ -195,7 +195,10 @@ pub fn node_config(inventory: &Inventory, node: &NodeEntry, founds: bool) -> Nod
             listen: node.listen(node.port),
             tls: inventory.s3_tls,
             certificate: None,
-            domain: node.listen(node.port).ip().is_loopback().then(|| "localhost".into()),
+            domain: inventory
+                .s3_domain
+                .clone()
+                .or_else(|| node.listen(node.port).ip().is_loopback().then(|| "localhost".into())),
             limits: Default::default(),
             region: S3Config::default_region(),
         }),
@@ -219,6 +222,17 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
 mod tests {
     use super::*;
     use crate::setup::NewNode;
+
+    #[test]
+    fn a_new_node_gets_the_clusters_s3_domain() {
+        let listed = toml::to_string(&Inventory::new(Default::default(), true)).unwrap();
+        let mut inventory: Inventory =
+            toml::from_str(&format!("s3_domain = 's3.test'\n{listed}")).unwrap();
+        let (kind, host, placement) = (NodeKind::Storage, "s1.test".into(), Default::default());
+        let node =
+            inventory.add(NewNode { kind, host, name: None, zone: None, placement }).unwrap();
+        assert_eq!(node_config(&inventory, &node, false).s3.unwrap().domain.unwrap(), "s3.test");
+    }
 
     #[test]
     fn e9_a_node_listens_on_the_family_that_its_name_has() {

@@ -29,6 +29,9 @@ pub struct Inventory {
     /// Names besides their own under which storage nodes serve S3, such as a load balancer's.
     #[serde(default)]
     pub s3_hosts: Vec<String>,
+    /// The `s3.domain` of new nodes. One without it would take the start of a key for the bucket.
+    #[serde(default)]
+    pub s3_domain: Option<String>,
     /// What `init` was given, and `node add` uses unless it is told otherwise.
     #[serde(default)]
     pub placement: Placement,
@@ -117,8 +120,8 @@ pub struct NewNode {
 
 impl Inventory {
     pub fn new(settings: Settings, s3_tls: bool) -> Self {
-        let (s3_hosts, placement, admins, nodes) = Default::default();
-        Self { format: FORMAT, s3_tls, s3_hosts, placement, settings, admins, nodes }
+        let (s3_hosts, s3_domain, placement, admins, nodes) = Default::default();
+        Self { format: FORMAT, s3_tls, s3_hosts, s3_domain, placement, settings, admins, nodes }
     }
 
     pub fn of_kind(&self, kind: NodeKind) -> impl Iterator<Item = &NodeEntry> {

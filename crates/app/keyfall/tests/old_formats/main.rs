@@ -90,6 +90,11 @@ async fn upload_a_part(client: &Client, key: &str) -> (Upload, String) {
 }
 
 /// Every version of every tenant. Checks on the way that held ones refuse deletion.
+/// Listings gave milliseconds until format 4.
+fn whole_seconds(ms: i64) -> i64 {
+    ms / 1000 * 1000
+}
+
 async fn read_objects(cluster: &Cluster) -> Value {
     let mut versions = Vec::new();
     for tenant in TENANTS {
@@ -105,7 +110,14 @@ async fn read_objects(cluster: &Cluster) -> Value {
                 }
                 content = Some((String::from_utf8(object.body.into()).unwrap(), object.meta.held));
             }
-            versions.push(json!([tenant, key, id, entry.etag, entry.modified_ms, content]));
+            versions.push(json!([
+                tenant,
+                key,
+                id,
+                entry.etag,
+                whole_seconds(entry.modified_ms),
+                content
+            ]));
         }
     }
     versions.into()
@@ -186,7 +198,11 @@ fn unpack(archive: &Path) -> (Cluster, Seen) {
     tar(&cluster, "-xf", archive, &["--no-same-owner"]);
     // The nodes' certificates may have expired since.
     cluster.run("pki renew --dir .");
-    let seen = serde_json::from_slice(&fs::read(cluster.dir().join(SEEN_FILE)).unwrap()).unwrap();
+    let mut seen: Seen =
+        serde_json::from_slice(&fs::read(cluster.dir().join(SEEN_FILE)).unwrap()).unwrap();
+    for version in seen.objects.as_array_mut().unwrap() {
+        version[4] = whole_seconds(version[4].as_i64().unwrap()).into();
+    }
     (cluster, seen)
 }
 

@@ -68,6 +68,26 @@ fn d11_a_node_that_was_cut_off_is_settled_only_once_it_has_what_it_missed() {
 }
 
 #[test]
+fn a_renewal_from_before_its_lease_ended_does_not_make_a_node_settled() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (away, lease) = (&scene.nodes[2], scene.cluster.control.view().settings.lease);
+        // Some of these outages end while a renewal from their first seconds could still be tried.
+        for step in 0..12 {
+            listed(&scene, away, "settled", |info| info.settled).await;
+            sleep(lease / 13 * step).await;
+            scene.cluster.network.isolate(away.id);
+            listed(&scene, away, "down", |info| !info.up).await;
+            let chunk = scene.put(&name(PLAIN_BUCKET, &step.to_string())).await;
+            sleep(lease / 24 * step).await;
+            scene.cluster.network.heal();
+            listed(&scene, away, "settled again", |info| info.settled).await;
+            assert!(has(away, &chunk), "step {step}");
+        }
+    });
+}
+
+#[test]
 fn e2_a_job_names_a_node_whose_syncs_fail_and_then_finishes_without_it() {
     simulate(async {
         let scene = Scene::of(4).await;
