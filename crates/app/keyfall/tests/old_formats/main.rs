@@ -203,6 +203,10 @@ fn unpack(archive: &Path) -> (Cluster, Seen) {
     for version in seen.objects.as_array_mut().unwrap() {
         version[4] = whole_seconds(version[4].as_i64().unwrap()).into();
     }
+    let bulk = seen.details.as_mut().and_then(|details| details.get_mut("bulk")?.as_array_mut());
+    for entry in bulk.into_iter().flatten() {
+        entry[1] = whole_seconds(entry[1].as_i64().unwrap()).into();
+    }
     (cluster, seen)
 }
 
