@@ -737,7 +737,7 @@ components:
           type: object
           properties:
             certificate: { type: string, description: "The signing key node's, in PEM" }
-            cosignatures: { type: array, items: { type: object, properties: { certificate: { type: string }, value: { type: string } } }, description: "Further voters' `certificate` and `value`, over the same bytes" }
+            cosignatures: { type: array, items: { type: object, properties: { certificate: { type: string }, value: { type: string } } }, description: "Further voters' `certificate` and `value`, over the same bytes. After voters have left, a `voter_list` may stand beside this, with the ids of the `voters` that remain and their `signatures`" }
             value: { type: string, description: "ECDSA P-256, in hexadecimal" }
     AuditEntry:
       type: object
