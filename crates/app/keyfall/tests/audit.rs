@@ -74,6 +74,10 @@ fn a_reused_name_lists_the_entries_of_its_last_holder() {
     let listed =
         |options| Vec::from_iter(names().map(|name| key_of(name.as_str().unwrap(), options)));
     assert_eq!(listed(""), keys);
+    let first = names().next().unwrap();
+    let said = cluster.command("key list --json").arg(first.as_str().unwrap()).output().unwrap();
+    let key = &serde_json::from_slice::<Value>(&said.stdout).unwrap()[0]["fingerprint"];
+    assert_eq!(cluster.json(&format!("key find {}", key.as_str().unwrap()))["tenant"], *first);
     cluster.run(&archive(&cluster.key_nodes()[0]));
     assert_eq!(listed("--archive old"), keys);
 

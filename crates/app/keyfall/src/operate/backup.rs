@@ -214,7 +214,10 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
         backup.save(&file)?;
     }
     let audit = audit.with_context(|| {
-        format!("{shown} has the keys, but its update ended at the audit; run this again")
+        format!(
+            "{shown} has the keys, but its update ended at the audit; run this again, or \
+             give another folder"
+        )
     })?;
     if let Some(newer) = newer {
         newer.save(&dir.join(format!("{CONTROL_FILE}.{}", newer.0.view.revision)))?;

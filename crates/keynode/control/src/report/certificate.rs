@@ -137,7 +137,7 @@ pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<Certifi
     summaries
 }
 
-fn name_to_ask_by(state: &State, id: TenantId) -> String {
+pub(super) fn name_to_ask_by(state: &State, id: TenantId) -> String {
     let tenant = &state.view.tenants[&id];
     let is_own = state.tenant_names.get(&tenant.name) == Some(&id);
     if is_own { tenant.name.clone() } else { tenant.name_once_taken(id) }

@@ -4,6 +4,7 @@ use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::operator::{Blocker, FoundKey, quoted};
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, TenantId};
 
+use super::certificate::name_to_ask_by;
 use super::{Reporter, keys};
 use crate::state::State;
 
@@ -16,7 +17,7 @@ pub fn find_key(state: &State, fingerprint: Fingerprint) -> ControlResult<FoundK
         let (version, _) =
             record.versions.iter().find(|(_, key)| key.fingerprint == fingerprint)?;
         let key = keys(state, *id).into_iter().find(|key| key.version == *version)?;
-        Some(FoundKey { tenant: state.view.tenants.get(id)?.name.clone(), key })
+        Some(FoundKey { tenant: name_to_ask_by(state, *id), key })
     });
     let view = &state.view;
     let is_own =
