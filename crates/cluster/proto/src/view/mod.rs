@@ -306,7 +306,7 @@ impl Tenant {
 
     /// What a deleted tenant is called once another has taken its name.
     pub fn name_once_taken(&self, id: TenantId) -> String {
-        format!("{} (deleted {id})", self.name)
+        crate::operator::Names::once_taken(&self.name, id)
     }
 
     /// For reports, in which 0 stands for none.
