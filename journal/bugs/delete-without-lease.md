@@ -6,8 +6,8 @@ Script: `repro/cases/leads-delete_without_lease_ends_old_retention.py`. Found by
 
 **Cause.** A commit with no reading of the steady clock was taken for one of format 1. A default retention or a `delete_grace` that began in such a commit went by the wall too.
 
-**Fix.** From format 2 a range's leader turns a commit away while neither it nor the sender has a reading. The sender tries again.
+**Fix.** From format 2 a range's leader turns a commit away while neither it nor the sender has a reading. The sender tries again. The fix of a held-up delete's exposure came to stop a leader with no lease too; this one also covers a lease that was granted just before the format rose.
 
 **Cost.** A write that is under way when both leases end waits for control, or fails.
 
-**Test.** `with_no_lease_on_either_side_wall_clocks_end_no_retention_of_the_first_release` fails without the fix and passes with it. The script waits for format 3, so it was run with that changed to 3 or later, and holds.
+**Test.** `with_no_lease_on_either_side_wall_clocks_end_no_retention_of_the_first_release` fails with both switched off, and passes with them. The script waits for format 3, so it was run with that changed to 3 or later, and holds.

@@ -337,3 +337,17 @@ fn monitors_that_keep_their_connections_lock_nobody_out_and_cut_no_request_short
         http.send_late("POST", "/v1/settings", r#"{"evict_after":"1h"}"#, Some(crowd));
     assert_eq!((served, status), (270, 200));
 }
+
+#[test]
+fn the_repeat_of_a_second_order_to_delete_spares_a_later_tenant_of_that_name() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    cluster.run("tenant delete acme --yes");
+    let mut http = Http::to(&cluster, "key-1", true);
+    http.headers += "idempotency-key: second\r\n";
+    assert_eq!(http.send("DELETE", "/v1/tenants/acme", "").0, 200);
+    cluster.tenant("acme");
+    assert_eq!(http.send("DELETE", "/v1/tenants/acme", "").0, 200);
+    assert_eq!(cluster.json("status acme")["deletion"], Value::Null);
+    assert_eq!(cluster.key_states("acme"), ["active"]);
+}
