@@ -118,6 +118,15 @@ impl State {
         if !returns || self.format() < FormatVersion::V4 {
             return Ok(());
         }
+        // Its ranges have never gone on without that disk, and may have no majority until it is back.
+        let ranges = self.directory.onward_from(&Position::default());
+        let voters = ranges.flat_map(|range| range.voters.iter().zip(&range.incarnations));
+        let voting: Vec<_> = voters.filter(|(node, _)| **node == id).map(|(_, it)| *it).collect();
+        if disk.is_some_and(|mark| voting.contains(&mark.incarnation))
+            && !voting.contains(&self.view.nodes[&id].incarnation)
+        {
+            return Ok(());
+        }
         let mut groups = self.groups_kept_on(id).map(|(_, group)| group);
         let short = groups.find(|group| {
             group.witnesses().any(|node| node == id) && group.witnesses().count() <= MAJORITY

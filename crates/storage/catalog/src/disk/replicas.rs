@@ -309,6 +309,7 @@ fn newborn(batch: &mut Batch, range: Range, shelf: Shelf, birth: Birth) -> (Head
 mod tests {
     use keyfall_disk::{Disk, MemoryDisk};
     use keyfall_proto::catalog::Span;
+    use keyfall_raft::{GroupKey, Machine};
     use keyfall_types::NodeId;
 
     use super::*;
@@ -350,6 +351,11 @@ mod tests {
         home.commit_reshaped(RangeId(1), reshaped, Batch::default()).unwrap();
         empty.until_filled().await;
         assert!(empty.founding().is_some() && arrivals.is_empty());
+
+        // It goes on naming its parent, for a founder that has missed the split.
+        empty.apply(Vec::new(), empty.applied()).await.unwrap();
+        assert!(empty.founding().is_none());
+        assert_eq!(empty.parent(), Some((GroupKey(1), 2)));
         home.close().await;
     }
 }
