@@ -1,0 +1,9 @@
+# A rotation of root keys that was cut is never audited
+
+Script: `repro/cases/power-cut_in_rotation_is_never_audited.py`. Found by a model-run test of power cuts.
+
+**How it shows.** Every key node had a new root key, and the audit had no entry about it.
+
+**Cause.** The node that serves the order records it only after all have answered (`admin/src/api/key_nodes.rs`).
+
+**Open.** `test_a_rotation_of_root_keys_that_was_cut_is_audited` in `tests/clients/known_issues` is expected to fail.

@@ -1,0 +1,9 @@
+# A delivery locks out a node that was set up by copying
+
+Script: `repro/cases/operator-delivery_locks_out_copied_node.py`. Found by a model-run test of the operator's procedures.
+
+**How it shows.** The restart ended with "its join token expired", long after a delivery that had looked fine.
+
+**Cause.** Control ignores a start that has no token, and so keeps the first host on record (`state/tokens.rs`). The delivery then looks like a third host's first use.
+
+**Open.** `test_a_node_that_was_set_up_by_copying_restarts_after_a_delivery` in `tests/clients/known_issues` is expected to fail.

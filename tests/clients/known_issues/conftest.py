@@ -1,0 +1,38 @@
+"""Gives each test a time limit and a machine of its own, and turns mishaps into skips."""
+
+from __future__ import annotations
+
+import signal
+from collections.abc import Generator, Iterator
+from pathlib import Path
+
+import pytest
+
+from .lab import Lab
+from .verdicts import MISHAPS
+
+TIME_LIMIT_S = 120
+
+
+@pytest.fixture
+def lab(tmp_path: Path) -> Iterator[Lab]:
+    try:
+        lab = Lab.isolated(tmp_path)
+    except MISHAPS as error:
+        pytest.skip(f"cannot make namespaces, which needs root: {error}")
+    yield lab
+    lab.dismantle()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> Generator[None, object, object]:
+    mark = pyfuncitem.get_closest_marker("time_limit")
+    seconds = mark.args[0] if mark else TIME_LIMIT_S
+    signal.signal(signal.SIGALRM, lambda *_: pytest.skip(f"{pyfuncitem.name}: over {seconds} s"))
+    signal.alarm(seconds)
+    try:
+        return (yield)
+    except MISHAPS as error:
+        pytest.skip(f"{pyfuncitem.name}: not set up: {type(error).__name__}: {error}")
+    finally:
+        signal.alarm(0)

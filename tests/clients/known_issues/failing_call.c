@@ -1,0 +1,63 @@
+// Preloaded into a node, it spoils one kind of call on some files. `faults.failing` sets its variables.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <fnmatch.h>
+#include <limits.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static bool is_set_to(const char *variable, const char *value) {
+    return strcmp(getenv(variable), value) == 0;
+}
+
+// Brings the effect about, and says whether the call must fail.
+static bool spoils_path(const char *call, const char *path) {
+    if (!is_set_to("FAULT_CALL", call) || fnmatch(getenv("FAULT_FILES"), path, 0) != 0) return false;
+    if (access(getenv("FAULT_SWITCH"), F_OK) != 0) return false;
+    if (is_set_to("FAULT_EFFECT", "kill")) raise(SIGKILL);
+    if (is_set_to("FAULT_EFFECT", "stall")) {
+        sleep(1);
+        return false;
+    }
+    errno = EIO;
+    return true;
+}
+
+static bool spoils(const char *call, int descriptor) {
+    if (!is_set_to("FAULT_CALL", call)) return false;
+    char entry[32], path[PATH_MAX] = "";
+    snprintf(entry, sizeof entry, "/proc/self/fd/%d", descriptor);
+    return readlink(entry, path, sizeof path - 1) > 0 && spoils_path(call, path);
+}
+
+ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t from) {
+    off64_t bad = atoll(getenv("FAULT_OFFSET"));
+    if (from <= bad && bad < from + (off64_t)length && spoils("read", descriptor)) return -1;
+    return syscall(SYS_pread64, descriptor, buffer, length, from);
+}
+
+int fsync(int descriptor) {
+    return spoils("sync", descriptor) ? -1 : syscall(SYS_fsync, descriptor);
+}
+
+int fdatasync(int descriptor) {
+    return spoils("sync", descriptor) ? -1 : syscall(SYS_fdatasync, descriptor);
+}
+
+int unlink(const char *path) {
+    return spoils_path("unlink", path) ? -1 : syscall(SYS_unlinkat, AT_FDCWD, path, 0);
+}
+
+int unlinkat(int folder, const char *name, int flags) {
+    return spoils("unlink", folder) ? -1 : syscall(SYS_unlinkat, folder, name, flags);
+}
+
+int rename(const char *from, const char *to) {
+    return spoils_path("rename", to) ? -1 : renameat(AT_FDCWD, from, AT_FDCWD, to);
+}

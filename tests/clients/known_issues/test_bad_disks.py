@@ -1,0 +1,125 @@
+"""Disks that are slow, cannot read a block, or go away."""
+
+from __future__ import annotations
+
+import os
+import shutil
+import signal
+import time
+from collections import Counter
+
+from cluster import MIB, run
+
+from .faults import failing, mount_disk
+from .lab import STORAGE, Lab, in_parallel
+from .verdicts import expect, open_bug, require, within
+
+
+@open_bug("bad-block-stops-job")
+def test_a_job_ends_beside_a_bad_block_in_an_open_segment(lab: Lab) -> None:
+    lab.found()
+    lab.bucket("acme").store(40, 100_000)
+    lab.settle()
+    lab.kill("storage-3")
+    segment = max(lab.data("storage-3").glob("segments/*.seg"), key=os.path.getsize)
+    lab.start("storage-3", failing(lab, "read", segment, "error", offset=MIB).begin().env)
+
+    lab.begin_job("acme")
+
+    ended = within(25, lambda: lab.is_done("acme"))
+    blockers = lab.blockers("acme")
+    expect(ended, f"two peers have every chunk, yet: {blockers}", sign="node-trouble" in blockers)
+
+
+@open_bug("slow-writes-leave-garbage")
+def test_slow_writes_leave_no_garbage(lab: Lab) -> None:
+    lab.plan("delete_grace=1s", "compare_every=3s")
+    slow_syncs = failing(lab, "sync", "*.seg", "stall")
+    lab.up(slow_syncs.env)
+    bucket = lab.bucket("acme")
+    slow_syncs.begin()
+    keys = bucket.store(16, 500_000)
+    slow_syncs.end()
+
+    def stored_mb() -> float:
+        rows = [row for name in STORAGE for row in lab.admin("inspect", str(lab.data(name)))]
+        return float(sum(row["bytes"] for row in rows) / 1e6)
+
+    time.sleep(3)
+    written = stored_mb()
+    in_parallel(lambda key: bucket.must("DELETE", key), keys)
+
+    is_freed = within(25, lambda: stored_mb() < 4)
+    left = stored_mb()
+    were_hedged = written > 30 and left < written
+    expect(is_freed, f"24 MB of copies took {written} MB, and {left} stay", sign=were_hedged)
+
+
+@open_bug("unmounted-disk-is-written-beneath")
+def test_nothing_is_written_beneath_a_disk_that_was_unmounted(lab: Lab) -> None:
+    names = ["storage-3", "key-3"]
+    lab.plan()
+    for name in names:
+        mount_disk(lab, name, 1024)
+    lab.up()
+    lab.bucket("acme").store(5)
+
+    for name in names:
+        run("umount", "--lazy", lab.data(name))
+    lab.order("key", "rotate", "acme")
+
+    def written() -> list[str]:
+        return [f"{name}/{path.name}" for name in names for path in lab.data(name).iterdir()]
+
+    expect(not within(10, written), f"the folders beneath have {written()}")
+
+
+@open_bug("healthy-node-evicted-for-audit")
+def test_a_storage_node_is_not_sick_because_the_audit_cannot_be_written(lab: Lab) -> None:
+    lab.plan(zones="abcde")
+    no_audit = failing(lab, "sync", "*/audit/*.chain", "error")
+    lab.up(no_audit.env)
+    lab.bucket("acme").store(50)
+    lab.settle()
+    lab.dev("stop", "storage-5")
+    lab.begin_job("acme")
+    require(within(20, lambda: lab.admin("status", "acme")["nodes_clean"] == 4), "a slow sweep")
+
+    no_audit.begin()
+    lab.start("storage-5")
+
+    is_sick = within(30, lambda: "sweep" in lab.member("storage-5")["troubles"])
+    expect(not is_sick, f"`evict_after` runs against it for {lab.member('storage-5')['troubles']}")
+
+
+@open_bug("rebuild-loses-last-writes")
+def test_a_rebuild_from_a_settled_node_loses_no_write(lab: Lab) -> None:
+    lab.found(zones="abcde")
+    bucket, names = lab.bucket("acme"), [f"storage-{n}" for n in range(1, 6)]
+
+    def logged_at(name: str) -> int:
+        return max(log.stat().st_mtime_ns for log in lab.data(name).glob("catalog/*/raft/*.log"))
+
+    prompt = Counter[str]()
+    for _ in range(30):
+        before = time.time_ns()
+        time.sleep(0.02)
+        bucket.must("PUT", "probe")
+        prompt.update(name for name in names if logged_at(name) > before)
+    lost = [name for name, _ in prompt.most_common(3)]
+    pids = [lab.process(name)["pid"] for name in lost]
+    survivor = bucket.through(next(name for name in names if name not in lost))
+    keys = survivor.store(50, 0)
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    for name in lost:
+        lab.kill(name)
+        shutil.rmtree(lab.data(name))
+    in_parallel(lab.start, lost)
+    require(within(30, lambda: "range-lost" in str(lab.admin("status"))), "no range was lost")
+
+    lab.order("node", "rebuild-ranges", "--yes")
+
+    require(within(30, lambda: survivor.must("HEAD", "probe")), "the range does not serve")
+    gone = sum(survivor.send("HEAD", key).status == 404 for key in keys)
+    expect(not gone, f"{gone} of 50 objects are gone, though two voters were up and settled")

@@ -1,0 +1,149 @@
+"""On full disks, reads, deletes and jobs go on, no node ends, and deleting makes room."""
+
+from __future__ import annotations
+
+import base64
+import os
+import time
+
+import pytest
+
+from cluster import MIB, run
+
+from .faults import found_on_small_disks, free_bytes, full_nodes, put_until_full, take_space
+from .lab import STORAGE, Bucket, Lab, in_parallel
+from .verdicts import expect, open_bug, require, within
+
+
+def put_metadata(bucket: Bucket, key: str) -> int:
+    """An empty object that takes about 8 kB of the catalog."""
+    noise = base64.b64encode(os.urandom(5700)).decode()
+    return bucket.send("PUT", key, headers={"x-amz-meta-noise": noise}).status
+
+
+@open_bug("interrupted-sweep-on-full-disk")
+@pytest.mark.parametrize("interruption", ["crash", "pause"])
+def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -> None:
+    found_on_small_disks(lab, 256)
+    lab.bucket("acme").store(240, 50_000)
+    time.sleep(3)  # The ballast follows what is stored.
+    take_space(lab, "storage-1")
+    time.sleep(3)
+    lab.order("sweep", "limit", "acme", "500kB")
+    lab.begin_job("acme")
+
+    def is_half_written() -> bool:
+        outputs = (path.read_bytes() for path in lab.data("storage-1").glob("segments/*-v2-*.seg"))
+        large = (output for output in outputs if len(output) > 3 * MIB)
+        return any(0.42 < len(output.rstrip(b"\0")) / len(output) < 0.56 for output in large)
+
+    require(within(40, is_half_written, every=0.05), "no output was seen half written")
+    if interruption == "crash":
+        lab.kill("storage-1")
+        lab.start("storage-1")
+    else:
+        lab.order("sweep", "pause", "acme")
+        time.sleep(3)
+        lab.order("sweep", "resume", "acme")
+    lab.order("sweep", "limit", "acme", "none")
+
+    ended = within(20, lambda: lab.is_done("acme"))
+    blockers = lab.blockers("acme")
+    expect(ended, f"the job stands: {blockers}", sign="disk is full" in blockers)
+
+
+@open_bug("damaged-copy-on-full-disk")
+def test_a_damaged_copy_is_mended_on_a_full_disk(lab: Lab) -> None:
+    found_on_small_disks(lab, 64)
+    lab.bucket("acme").store(8, 100_000)
+    lab.settle()
+    segment = max(lab.data("storage-1").glob("segments/*.seg"), key=os.path.getsize)
+    put_until_full(lab.bucket("filler"), 30_000)
+    with segment.open("r+b") as file:
+        sound = os.pread(file.fileno(), 1, 50_000)[0]
+        os.pwrite(file.fileno(), bytes([sound ^ 1]), 50_000)
+
+    lab.begin_job("acme")
+
+    ended = within(20, lambda: lab.is_done("acme"))
+    blockers = lab.blockers("acme")
+    expect(ended, f"two peers have the chunk, yet: {blockers}", sign="no-good-copy" in blockers)
+
+
+@open_bug("snapshot-on-full-disk")
+def test_a_snapshot_that_does_not_fit_ends_no_node(lab: Lab) -> None:
+    found_on_small_disks(lab, 200)
+    bucket = lab.bucket("acme")
+    in_parallel(lambda n: put_metadata(bucket, str(n)), range(3500))
+    lab.dev("stop", "storage-3")
+    take_space(lab, "storage-3", leave=30 * MIB)  # Over twice the headroom.
+    # The others' logs move on so far that the node needs a snapshot.
+    in_parallel(lambda _: put_metadata(bucket, "0"), range(4500))
+
+    lab.start("storage-3")
+
+    ended = within(20, lambda: "(os error 28); restarting" in lab.log("storage-3"))
+    expect(not ended, "the node ran out of space and restarted")
+
+
+@open_bug("full-catalog-never-shrinks")
+@pytest.mark.time_limit(180)
+def test_deleting_every_object_shrinks_a_catalog_that_filled_the_disk(lab: Lab) -> None:
+    found_on_small_disks(lab, 100, "delete_grace=1s")
+    bucket, keys = lab.bucket("acme"), list[str]()
+    while len(full_nodes(lab)) < 2:
+        batch = [str(len(keys) + n) for n in range(250)]
+        in_parallel(lambda key: put_metadata(bucket, key), batch)
+        keys += batch
+    s3 = bucket.tenant.client()
+    for first in range(0, len(keys), 250):
+        s3.delete_objects(
+            Bucket="data", Delete={"Objects": [{"Key": key} for key in keys[first : first + 250]]}
+        )
+    require(s3.list_objects_v2(Bucket="data")["KeyCount"] == 0, "objects are left")
+
+    has_room = within(30, lambda: not full_nodes(lab))
+    free = [free_bytes(lab, name) // MIB for name in STORAGE]
+    expect(has_room, f"with no object left, {full_nodes(lab)} are full; MiB free: {free}")
+
+
+@open_bug("job-on-full-disks-refuses-deletes")
+def test_a_delete_marker_is_taken_during_a_job_on_full_disks(lab: Lab) -> None:
+    found_on_small_disks(lab, 100)
+    bucket = lab.bucket("acme", locked=True)
+    keys = put_until_full(bucket, 20_000)
+    bucket.must("DELETE", keys.pop())
+    lab.order("sweep", "limit", "acme", "1MB")
+    lab.begin_job("acme")
+
+    refused = within(15, lambda: b"storage is full" in bucket.send("DELETE", keys.pop()).body)
+    expect(not refused, "a DELETE was told to delete objects")
+
+
+@open_bug("scattered-deletes-free-nothing")
+def test_deleting_a_quarter_of_the_objects_makes_room(lab: Lab) -> None:
+    found_on_small_disks(lab, 64, "delete_grace=1s")
+    bucket = lab.bucket("acme")
+    keys = put_until_full(bucket, 25_000)
+    in_parallel(lambda key: bucket.must("DELETE", key), keys[::4])
+
+    has_room = within(25, lambda: min(free_bytes(lab, name) for name in STORAGE) > 6 * MIB)
+    dropped = all((lab.data(name) / "segments/drops").exists() for name in STORAGE)
+    expect(has_room, "14 MiB were deleted, and under 2 MiB came free", sign=dropped)
+
+
+@open_bug("no-inodes-called-full")
+def test_a_disk_without_inodes_is_named_as_such(lab: Lab) -> None:
+    found_on_small_disks(lab, 256)
+    bucket = lab.bucket("acme")
+    for data in map(lab.data, STORAGE):
+        disk = os.statvfs(data)
+        run("mount", "-o", f"remount,nr_inodes={disk.f_files - disk.f_ffree}", data)
+
+    require(bucket.send("PUT", "first", bytes(9000)).status != 200, "a segment was made")
+
+    def report() -> str:
+        return lab.attempt("status").stdout + lab.attempt("node", "list").stdout
+
+    is_named = within(15, lambda: "inode" in report())
+    expect(is_named, f"nearly empty disks refuse a PUT, and the operator sees: {report()}")

@@ -1,0 +1,40 @@
+"""A tenant at its quota stores no more."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Iterator
+from contextlib import closing, suppress
+
+from cluster import MIB
+from raw import connect, sign
+
+from .lab import Bucket, Lab
+from .verdicts import expect, open_bug, require, within
+
+
+def is_refused(bucket: Bucket) -> bool:
+    return bucket.send("PUT", "probe").code == "QuotaExceeded"
+
+
+@open_bug("quota-passed-by-running-uploads")
+def test_a_running_upload_stops_at_the_quota(lab: Lab) -> None:
+    lab.found()
+    bucket = lab.bucket("acme")
+    lab.order("tenant", "quota", "acme", "--bytes", "1MiB")
+
+    def body() -> Iterator[bytes]:
+        yield bytes(8 * MIB)
+        bucket.must("PUT", "quick", bytes(2 * MIB))
+        require(within(15, lambda: is_refused(bucket)), "the quota was not enforced")
+        for _ in range(12):
+            time.sleep(1)
+            yield bytes(MIB)
+
+    headers = sign(bucket.tenant, "PUT", "/data/slow", {"Content-Length": str(20 * MIB)})
+    with closing(connect(bucket.tenant)) as connection, suppress(ConnectionError):
+        connection.request("PUT", "/data/slow", body(), headers)
+        connection.getresponse()
+
+    stored = bucket.send("HEAD", "slow").status == 200
+    expect(not stored, "20 MiB were taken 12 s after a quota of 1 MiB was reached")

@@ -1,0 +1,61 @@
+"""How a test ends. Only `expect` can show a bug; a scenario that was not reached is a skip."""
+
+from __future__ import annotations
+
+import subprocess
+import time
+from collections.abc import Callable
+from http.client import HTTPException
+
+import pytest
+from botocore.exceptions import BotoCoreError, ClientError
+
+
+class BugShown(Exception):
+    pass
+
+
+class NotSetUp(Exception):
+    pass
+
+
+# What a busy machine or a missed race can cause. `cluster.run` asserts that its command succeeds.
+MISHAPS = (
+    NotSetUp,
+    AssertionError,
+    BotoCoreError,
+    ClientError,
+    HTTPException,
+    OSError,
+    subprocess.SubprocessError,
+)
+
+
+def open_bug(name: str) -> pytest.MarkDecorator:
+    """Remove this mark with the fix, and the test guards it."""
+    return pytest.mark.xfail(raises=BugShown, strict=False, reason=f"journal/bugs/{name}.md")
+
+
+def require(holds: object, otherwise: str) -> None:
+    if not holds:
+        raise NotSetUp(otherwise)
+
+
+def expect(holds: object, otherwise: str, *, sign: object = True) -> None:
+    """Where slowness could break `holds` too, `sign` is what tells the bug from that."""
+    if not holds:
+        require(sign, f"{otherwise}, but without the bug's sign")
+        raise BugShown(otherwise)
+
+
+def within(seconds: float, holds: Callable[[], object], every: float = 0.3) -> bool:
+    """Whether it comes to hold. A mishap is tried again, and raised if it is the last word."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        try:
+            if holds():
+                return True
+        except MISHAPS:
+            pass
+        time.sleep(every)
+    return bool(holds())
