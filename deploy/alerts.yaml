@@ -8,7 +8,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is down or has no lease"
-          advice: It blocks every destruction until it returns or is evicted. See `keyfall node list`.
+          advice: A storage node blocks every destruction until it returns or is evicted. See `keyfall node list`.
       - alert: KeyfallControlDown
         expr: max(keyfall_ready) == 0 or absent(keyfall_ready)
         for: 30s
@@ -42,7 +42,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} tenants have a revoked key that has outlived its deadline"
-          advice: "`keyfall status` lists them, and `keyfall status TENANT` names the blockers."
+          advice: "`keyfall status` lists them, and `keyfall status TENANT` names the blockers, or the time that is set for the destruction."
       - alert: KeyfallSweepStuck
         expr: keyfall_sweeps_stuck > 0
         for: 5m

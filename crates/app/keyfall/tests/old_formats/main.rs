@@ -89,12 +89,12 @@ async fn upload_a_part(client: &Client, key: &str) -> (Upload, String) {
     (upload, etag)
 }
 
-/// Every version of every tenant. Checks on the way that held ones refuse deletion.
 /// Listings gave milliseconds until format 4.
 fn whole_seconds(ms: i64) -> i64 {
     ms / 1000 * 1000
 }
 
+/// Every version of every tenant. Checks on the way that held ones refuse deletion.
 async fn read_objects(cluster: &Cluster) -> Value {
     let mut versions = Vec::new();
     for tenant in TENANTS {
