@@ -17,5 +17,6 @@ the lost key, so that keeps the strict rule (`may_erase_keys`).
 
 **Cost.** None.
 
-**Test.** `a_key_that_every_voter_lacks_unsettles_none_but_lets_no_key_be_destroyed_or_erased` failed with the fix switched off, and passes.
-The fault run's `--backups` again waits for every node to settle before it runs a job past the lost version.
+**Test.** `a_key_that_every_voter_lacks_unsettles_none_but_lets_no_key_be_destroyed_or_erased` failed with the fix switched off, and passes. The script holds.
+The fault run's `--backups` again waits for every node to settle before it runs a job past the lost version. At first it also demanded
+that each serve S3, which failed on seed 451498: that probe writes for the tenant whose active key is lost.

@@ -19,3 +19,4 @@ Script: `repro/cases/leads-old_voters_undo_refounded_control.py`.
 
 **Tests.** `voters_that_were_taken_for_lost_give_way_to_the_restored_control` and
 `rule_14_no_disk_that_has_run_under_a_restored_control_starts_under_an_earlier_one`.
+Seen to fail with the fix switched off, and to pass with it. The script holds.

@@ -22,3 +22,4 @@ after it. So the view keeps the ids of keys that were never revoked, but whose s
 
 **Tests.** The seeded `rule_14_a_restore_after_random_orders_loses_revives_and_reuses_nothing`, the cases in control's `tests/state/restore/recall.rs`, and
 `orders_that_one_storage_node_alone_has_stored_hold_after_a_restore`. The test of an older backup again demands the revocation at once.
+Seen to fail with the fix switched off, and to pass with it. The scripts hold.

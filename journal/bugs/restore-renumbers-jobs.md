@@ -14,3 +14,4 @@ Later jobs and certificates get numbers beyond all earlier ones.
 **Cost.** Those numbers have 13 digits after a restore.
 
 **Test.** `a_job_that_runs_again_keeps_its_number_or_has_no_list_of_exposed_objects`.
+Seen to fail with the fix switched off, and to pass with it. The script holds.

@@ -17,3 +17,4 @@ a newer backup's keys gives control the fingerprint. A damaged or stale memory i
 
 **Tests.** `a_version_that_only_segments_show_keeps_its_number_until_a_backup_brings_its_key`, `a_revocation_that_only_the_fences_show_comes_back`
 and `disks_with_no_stored_view_still_keep_a_number_from_a_second_key`.
+Seen to fail with the fix switched off, and to pass with it. The script holds. Its control had to wait for format 4 in place of 3.

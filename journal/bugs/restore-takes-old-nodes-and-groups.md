@@ -29,3 +29,4 @@ every member has answered, or an operator has given its disk up. A cluster that 
 **Tests.** `rule_14_a_restore_after_random_orders_loses_revives_and_reuses_nothing`, `groups_and_nodes_are_where_they_were_last_and_a_job_finds_every_object`,
 `a_node_that_is_evicted_in_the_backup_erases_no_copy_before_a_new_survey`, `nodes_that_joined_after_the_backup_hold_up_a_proof_or_are_named_in_its_certificate`
 and `a_node_that_moved_after_the_backup_starts_though_its_token_has_expired`.
+Seen to fail with the fix switched off, and to pass with it. The scripts hold.

@@ -130,8 +130,17 @@ pub async fn lose_every_voter(context: &Context<'_>) -> bool {
         context.is_restoring.store(true, Ordering::Relaxed);
         try_first_backup(context, &newest).await?;
         newest.restore_every_voter().await?;
-        // The old control made a version that no backup has. Nodes must settle all the same.
-        crate::nemesis::await_every_node(context).await?;
+        // The old control made a version that no backup has. Its tenant cannot write, but every node must settle.
+        for node in context.cluster.nodes() {
+            let settles = async || {
+                let member = context.cluster.membership(&node).await?;
+                ensure!(member.settled, "it is {member:?}");
+                Ok(())
+            };
+            context
+                .eventually(&format!("{} to settle without the lost key", node.name), settles)
+                .await?;
+        }
         let reprotect = async || context.cluster.cli.run(&reprotect_again()).await.map(drop);
         context.eventually("a job past the lost version", reprotect).await?;
         context.is_restoring.store(false, Ordering::Relaxed);
