@@ -1,9 +1,12 @@
-# A rebuild loses the last writes, though a settled voter was up
+# The runbook promised too much of a rebuild
 
 Script: `repro/cases/known-rebuild_loses_writes_of_live_node.py`. Found by a model-run test of the known issues.
 
-**How it shows.** Up to a third of the objects that were written just before the loss gave 404 after the rebuild. The runbook says that a node that was up and level loses none.
+**How it showed.** Three of a range's five voters lost their disks at once, which is beyond the promised faults. Objects that were written just before
+gave 404 after `rebuild-ranges`, though the runbook said that a node that was up and level loses none.
 
-**Cause.** A leader sends promptly only to the followers that its quorum needs (`raft/src/engine/followers.rs`). Closing the window would take waiting for all five, so the likely fix is to the runbook.
+**Cause.** A leader sends promptly only to the followers that its quorum needs (`raft/src/engine/followers.rs`).
 
-**Open.** `test_a_rebuild_from_a_settled_node_loses_no_write` in `tests/clients/known_issues` is expected to fail.
+**Fix.** The runbook now says that the last second's writes can be lost. The code is unchanged: to close that window, every write would have to wait for all five voters.
+
+**Test.** None. The script still shows the loss.

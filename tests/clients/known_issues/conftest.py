@@ -29,10 +29,11 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> Generator[None, object, o
     mark = pyfuncitem.get_closest_marker("time_limit")
     seconds = mark.args[0] if mark else TIME_LIMIT_S
     signal.signal(signal.SIGALRM, lambda *_: pytest.skip(f"{pyfuncitem.name}: over {seconds} s"))
-    signal.alarm(seconds)
+    # It repeats, in case the test hangs again as it cleans up.
+    signal.setitimer(signal.ITIMER_REAL, seconds, 10)
     try:
         return (yield)
     except MISHAPS as error:
         pytest.skip(f"{pyfuncitem.name}: not set up: {type(error).__name__}: {error}")
     finally:
-        signal.alarm(0)
+        signal.setitimer(signal.ITIMER_REAL, 0)

@@ -90,6 +90,10 @@ class Lab(Cluster):
     def scratch(self) -> Path:
         return self.directory.parent
 
+    @property
+    def token(self) -> str:
+        return str(tomllib.loads((self.directory / "admin.toml").read_text())["token"])
+
     # Starting and stopping
 
     def plan(self, *settings: str, zones: str = "abc", host: str = "127.0.0.1") -> None:
@@ -199,8 +203,7 @@ class Lab(Cluster):
         through: HTTPSConnection | None = None,
     ) -> Answer:
         """A POST, or with no body a GET."""
-        token = tomllib.loads((self.directory / "admin.toml").read_text())["token"]
-        usual = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        usual = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         method, text = ("GET", None) if body is None else ("POST", json.dumps(body))
         connection = through or self.connect("key-1")
         connection.request(method, f"/v1{route}", text, usual | (headers or {}))

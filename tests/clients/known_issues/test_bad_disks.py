@@ -3,10 +3,7 @@
 from __future__ import annotations
 
 import os
-import shutil
-import signal
 import time
-from collections import Counter
 
 from cluster import MIB, run
 
@@ -90,36 +87,3 @@ def test_a_storage_node_is_not_sick_because_the_audit_cannot_be_written(lab: Lab
 
     is_sick = within(30, lambda: "sweep" in lab.member("storage-5")["troubles"])
     expect(not is_sick, f"`evict_after` runs against it for {lab.member('storage-5')['troubles']}")
-
-
-@open_bug("rebuild-loses-last-writes")
-def test_a_rebuild_from_a_settled_node_loses_no_write(lab: Lab) -> None:
-    lab.found(zones="abcde")
-    bucket, names = lab.bucket("acme"), [f"storage-{n}" for n in range(1, 6)]
-
-    def logged_at(name: str) -> int:
-        return max(log.stat().st_mtime_ns for log in lab.data(name).glob("catalog/*/raft/*.log"))
-
-    prompt = Counter[str]()
-    for _ in range(30):
-        before = time.time_ns()
-        time.sleep(0.02)
-        bucket.must("PUT", "probe")
-        prompt.update(name for name in names if logged_at(name) > before)
-    lost = [name for name, _ in prompt.most_common(3)]
-    pids = [lab.process(name)["pid"] for name in lost]
-    survivor = bucket.through(next(name for name in names if name not in lost))
-    keys = survivor.store(50, 0)
-    for pid in pids:
-        os.kill(pid, signal.SIGKILL)
-    for name in lost:
-        lab.kill(name)
-        shutil.rmtree(lab.data(name))
-    in_parallel(lab.start, lost)
-    require(within(30, lambda: "range-lost" in str(lab.admin("status"))), "no range was lost")
-
-    lab.order("node", "rebuild-ranges", "--yes")
-
-    require(within(30, lambda: survivor.must("HEAD", "probe")), "the range does not serve")
-    gone = sum(survivor.send("HEAD", key).status == 404 for key in keys)
-    expect(not gone, f"{gone} of 50 objects are gone, though two voters were up and settled")

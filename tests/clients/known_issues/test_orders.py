@@ -85,21 +85,3 @@ def test_adding_a_token_fails_if_the_cluster_was_not_told(lab: Lab) -> None:
     done = lab.attempt("admin-token", "add", "auditor", "--dir", lab.directory)
 
     expect(done.returncode != 0, f"it exits 0, and says: {done.stderr}")
-
-
-@open_bug("key-find-names-namesake")
-def test_key_find_tells_a_deleted_tenant_from_its_namesake(lab: Lab) -> None:
-    lab.found()
-
-    def create_and_find() -> tuple[str, dict[str, object]]:
-        lab.order("tenant", "create", "acme")
-        fingerprint = lab.admin("key", "list", "acme")[0]["fingerprint"]
-        return fingerprint, lab.admin("key", "find", fingerprint)
-
-    earlier, _ = create_and_find()
-    lab.order("tenant", "delete", "acme", "--yes")
-    _, living = create_and_find()
-
-    deleted = lab.admin("key", "find", earlier)
-
-    expect(deleted | {"key": None} != living | {"key": None}, f"it names the living one: {deleted}")

@@ -5,13 +5,12 @@ from __future__ import annotations
 import os
 import signal
 import time
-
-import pytest
+from typing import Any
 
 from cluster import MIB
 
 from .faults import found_on_small_disks, full_nodes
-from .lab import Lab
+from .lab import STORAGE, Lab
 from .verdicts import expect, open_bug, require, within
 
 
@@ -30,35 +29,40 @@ def test_a_rebuild_leaves_room_for_clients(lab: Lab) -> None:
 
 
 @open_bug("pause-moves-data-off-node")
-@pytest.mark.time_limit(200)
 def test_a_pause_moves_no_groups(lab: Lab) -> None:
     lab.found("lease=30s", zones="abcd")
-    lab.bucket("acme").store(160, MIB)
-    before = lab.member("storage-4")["groups"]
+    bucket = lab.bucket("acme")
+    for name in (*STORAGE, "storage-4"):  # Each gateway writes to a few groups only.
+        bucket.through(name).store(160, MIB // 4, prefix=name)
 
-    def sweep_again() -> None:
-        lab.order("key", "revoke", "acme", "--yes")
+    def nodes() -> list[Any]:
+        """Those that have rewritten most come first."""
+        return sorted(lab.admin("status", "acme")["nodes"], key=lambda node: -node["bytes_done"])
 
-    def progress(field: str) -> list[int]:
-        return [node[field] for node in lab.admin("status", "acme")["nodes"]]
+    def await_clean(count: int) -> None:
+        reached = within(30, lambda: sum(node["clean"] for node in nodes()) == count, every=0.05)
+        require(reached, "a slow sweep")
 
     # Only a job of 1 GiB a node is timed, so this one rewrites the same data many times.
     began = time.monotonic()
-    while not lab.admin("status", "acme")["job"] or min(progress("bytes_done")) < 1024 * MIB:
-        sweep_again()
-        require(within(30, lambda: all(progress("clean")), every=0.05), "a slow sweep")
+    while True:
+        lab.order("key", "revoke", "acme", "--yes")
+        await_clean(4)
+        if nodes()[2]["bytes_done"] >= 1024 * MIB:
+            break
+    fastest = nodes()[0]["node"]
+    before, pid = lab.member(fastest)["groups"], lab.process(fastest)["pid"]
     lab.order("sweep", "pause", "acme")
-    sweep_again()
-    last = lab.process("storage-4")["pid"]
-    os.kill(last, signal.SIGSTOP)  # For a moment only, so that the others finish first.
+    lab.order("key", "revoke", "acme", "--yes")
+    os.kill(pid, signal.SIGSTOP)  # For a moment only, so that the others finish first.
     lab.order("sweep", "resume", "acme")
-    require(within(20, lambda: sum(progress("clean")) == 3, every=0.05), "a slow sweep")
+    await_clean(3)
     lab.order("sweep", "pause", "acme")
-    os.kill(last, signal.SIGCONT)
-    time.sleep(time.monotonic() - began)
-    require(not all(progress("clean")), "the last node had finished before the pause")
+    os.kill(pid, signal.SIGCONT)
+    time.sleep(2 * (time.monotonic() - began))
+    await_clean(3)
     lab.order("sweep", "resume", "acme")
     lab.order("key", "destroy", "acme", "--wait", "--yes")
 
-    moved = within(20, lambda: lab.member("storage-4")["groups"] < 0.8 * before)
-    expect(not moved, f"the node went from {before} to {lab.member('storage-4')['groups']} groups")
+    moved = within(20, lambda: lab.member(fastest)["groups"] < 0.8 * before)
+    expect(not moved, f"the fastest node has {lab.member(fastest)['groups']} of {before} groups")

@@ -25,7 +25,6 @@ def restore(lab: Lab, *backups: Path) -> None:
         shutil.rmtree(lab.data(name))
         key = ("--backup-key", folder.with_suffix(".key"))
         lab.order("backup", "restore", folder, "--control", "--node", lab.config(name), *key)
-    lab.dev("up")
 
 
 @open_bug("delivery-locks-out-copied-node")
@@ -64,6 +63,7 @@ def test_tenant_create_gives_no_empty_credentials_after_a_restore(lab: Lab) -> N
     backup = back_up(lab, "backup")
     lab.bucket("later").store(1)
     restore(lab, backup, backup, backup)
+    lab.dev("up")
     require(within(30, lambda: lab.admin("key", "list", "later")), "the tenant was not recalled")
     require(within(30, lambda: lab.admin("tenant", "create", "other")), "orders are still refused")
 
@@ -81,6 +81,9 @@ def test_the_newest_of_the_restored_backups_counts(lab: Lab) -> None:
     newer = back_up(lab, "newer")
 
     restore(lab, older, older, newer)
+    for name in VOTERS[:2]:
+        lab.start(name)
+    lab.dev("up")
 
     require(within(30, lambda: lab.admin("tenant", "create", "other")), "orders are still refused")
     serials = [certificate["serial"] for certificate in lab.admin("certificate", "list")]

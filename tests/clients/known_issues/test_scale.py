@@ -9,7 +9,7 @@ from pathlib import Path
 
 from cluster import MIB
 
-from .lab import Lab
+from .lab import STORAGE, Lab
 from .verdicts import expect, open_bug, require, within
 
 
@@ -35,9 +35,10 @@ def test_a_voters_memory_grows_in_step_with_key_versions(lab: Lab) -> None:
 
 @open_bug("view-outgrows-frame")
 def test_a_node_starts_with_a_view_of_over_32_mib(lab: Lab) -> None:
-    """That takes 165,000 tenants and 6 GB of memory, so enormous names of zones stand for them."""
+    """That takes 165,000 tenants and too much memory, so enormous names of zones stand for them."""
     lab.found()
-    lab.dev("stop", "storage-3")
+    for name in (*STORAGE, "key-3"):  # Each that runs would hold many copies of the view.
+        lab.dev("stop", name)
     for number in range(11):
         name = f"wide-{number}"
         host = f"{name}=127.0.0.1"

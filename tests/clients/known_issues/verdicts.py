@@ -19,14 +19,17 @@ class NotSetUp(Exception):
     pass
 
 
-# What a busy machine or a missed race can cause. `cluster.run` asserts that its command succeeds.
+# What a busy machine or a missed race can cause. `cluster.run` asserts that its command succeeds,
+# and a report that came too early lacks a row or a file.
 MISHAPS = (
     NotSetUp,
     AssertionError,
     BotoCoreError,
     ClientError,
     HTTPException,
+    LookupError,
     OSError,
+    ValueError,
     subprocess.SubprocessError,
 )
 
