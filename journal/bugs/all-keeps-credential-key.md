@@ -6,8 +6,10 @@ Script: `repro/cases/keys-all_keeps_credential_key.py`. Found by a model-run tes
 
 **Cause.** The command then named the other tenants, and control replaces that key only for an order about all.
 
-**Fix.** It sends the order for all, expects the refusal for the open jobs, and checks that every other tenant has a new version.
+**Fix.** It sends the order for all, and expects a refusal for just the open jobs that it asked about.
 
 **Cost.** None that was seen.
 
 **Test.** `an_answer_of_attach_for_some_of_all_tenants_still_replaces_the_credential_key`. It fails without the fix and passes with it, and the script holds.
+
+**What failed on the way.** The first fix took a tenant's changed version for its own revocation. A model-run test of the fix opened another job during the question, and got exit 0 with a key unrevoked. The refusal's blockers are now compared with those of the jobs in the question: `an_answer_of_attach_does_not_cover_a_job_that_opens_during_the_question`.

@@ -13,3 +13,5 @@ Script: `repro/cases/known-clock_jump_destroys_early.py`. Found by a model-run t
 **Cost.** A destruction is late by control's downtime during its wait, and by up to a second. With no `Date` header it is late by all downtime since the founding.
 
 **Test.** `no_jump_of_a_clock_brings_on_a_scheduled_destruction`. It fails without the fix and passes with it, and the script holds.
+
+A model-run test of the fix found that an upgrade put off earlier orders by all past downtime. The rise to format 4 now gives them their time on the steady clock: `the_rise_to_format_4_adds_no_earlier_downtime_to_a_scheduled_destruction`.

@@ -13,3 +13,5 @@ Script: `repro/cases/deploy-date_set_under_fast_clock_ends_early.py`. Found by a
 **Cost.** A date that a client gives now ends late by all of control's downtime since the founding, not only by that during the retention.
 
 **Test.** `a_date_that_is_set_while_every_clock_is_ahead_binds_until_it_comes`. It fails without the fix and passes with it, and the script holds.
+
+A model-run test of the fix holds that this cost widens the promise's limit. A way to narrow it is untried: credit an outage that some voter's machine has measured on its own boot clock.

@@ -24,11 +24,13 @@ pub struct RootKeyFile {
     reader: Arc<dyn Disk>,
     writer: Arc<dyn Disk>,
     name: String,
+    /// As it was given, since its links may come to point elsewhere.
+    given: Option<PathBuf>,
 }
 
 impl RootKeyFile {
     pub fn on(disk: Arc<dyn Disk>, name: &str) -> Self {
-        Self { reader: disk.clone(), writer: disk, name: name.into() }
+        Self { reader: disk.clone(), writer: disk, name: name.into(), given: None }
     }
 
     /// Follows links, so that a new key replaces the old one on its own volume.
@@ -41,6 +43,7 @@ impl RootKeyFile {
                 reader: Arc::new(RealDisk::read_only(&dir)?),
                 writer: Arc::new(RealDisk::new(&dir)?),
                 name: name.to_string_lossy().into(),
+                given: Some(std::path::absolute(path)?),
             })
         };
         open().map_err(|error| explain(path, "find", error))
@@ -56,6 +59,11 @@ impl RootKeyFile {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, text));
         }
         Ok(file)
+    }
+
+    /// The file that a start would find now.
+    fn present(&self) -> io::Result<Self> {
+        self.given.as_deref().map_or_else(|| Ok(self.clone()), Self::at)
     }
 
     /// Makes a key, unless the file exists.
@@ -149,7 +157,7 @@ impl RootKeys {
     /// Fails unless the next start would find the current key. The file is never written back
     /// unasked: its volume may be unmounted, or the operator may have put a new key there.
     pub(crate) fn check_saved(&self) -> io::Result<()> {
-        let file = &self.file;
+        let file = self.file.present()?;
         let uncached = file.reader.open(&file.name, Access::Cached).and_then(|it| it.drop_cache());
         uncached.map_err(|error| file.explain("read", error))?;
         let current = self.current().fingerprint();
@@ -170,7 +178,7 @@ impl RootKeys {
 
     /// Overwrites before it unlinks, so that the key does not linger in free blocks.
     pub(crate) fn erase(&self) -> io::Result<()> {
-        let RootKeyFile { writer, name, .. } = &self.file;
+        let RootKeyFile { writer, name, .. } = &self.file.present()?;
         let erase = || {
             let file = writer.open(name, Access::Cached)?;
             file.write_at(&vec![0; file.size()? as usize], 0)?;
@@ -182,8 +190,9 @@ impl RootKeys {
     }
 
     fn replaced_by(&self, materials: Vec<KeyMaterial>) -> io::Result<Self> {
-        self.file.save(&materials)?;
-        Ok(Self::new(self.file.clone(), materials))
+        let file = self.file.present()?;
+        file.save(&materials)?;
+        Ok(Self::new(file, materials))
     }
 }
 
@@ -206,4 +215,30 @@ fn not_a_key() -> io::Error {
 fn explain(path: &Path, verb: &str, error: io::Error) -> io::Error {
     let text = format!("cannot {verb} the root key file {}: {error}", path.display());
     io::Error::new(error.kind(), text)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn a_link_is_followed_anew_at_each_check_and_rotation() {
+        let volume = tempfile::tempdir().unwrap();
+        let path = |name| volume.path().join(name);
+        fs::create_dir(path("first")).unwrap();
+        symlink("first", path("data")).unwrap();
+        create_root_key(&path("data/root.key")).unwrap();
+        let keys = RootKeys::load(&path("data/root.key")).unwrap();
+
+        fs::rename(path("first"), path("second")).unwrap();
+        fs::remove_file(path("data")).unwrap();
+        assert!(keys.check_saved().is_err());
+        symlink("second", path("data")).unwrap();
+        keys.check_saved().unwrap();
+        keys.with_new_key().unwrap();
+        assert_eq!(RootKeys::load(&path("second/root.key")).unwrap().all().len(), 2);
+    }
 }

@@ -9,7 +9,7 @@ use keyfall_admin::bodies::{Destroy, Revoke, UnusedKeys, When, Which};
 use keyfall_proto::operator::{KeyChange, KeyInfo};
 use keyfall_types::Timestamp;
 
-use super::{TenantsArg, versions};
+use super::{TenantsArg, status, versions};
 use crate::client::{Api, tenant_path};
 use crate::output::{self, Output};
 
@@ -25,23 +25,24 @@ pub async fn run(api: &Api, tenants: &TenantsArg, yes: bool, out: Output) -> Res
         let whose = tenants.describe();
         output::confirm(yes, &format!("This destroys {count} unused key versions of {whose}."))?;
     }
-    if count > 0 && !yes {
-        // While the question was open, someone may have revoked one and put off its destruction.
-        let still: Vec<UnusedKeys> = api.get("/unused-keys").await?;
-        unused.retain(|keys| {
-            still.iter().any(|now| {
-                now.tenant == keys.tenant && keys.versions.iter().all(|v| now.versions.contains(v))
-            })
-        });
-    }
-    let order = async |UnusedKeys { tenant, versions }: &UnusedKeys| {
+    // A job may have opened since, with a time of its own for these versions.
+    let order = async |keys: UnusedKeys| {
+        let UnusedKeys { tenant, versions } = &keys;
+        if !status::of(api, tenant).await?.revoked_versions.is_empty() {
+            return Ok(None);
+        }
         let tenants = Which::Named(vec![tenant.clone()]);
         let revoke = Revoke { tenants, versions: versions.clone() };
-        api.post::<Vec<KeyChange>>("/revoke", &revoke).await?;
+        let changes: Vec<KeyChange> = api.post("/revoke", &revoke).await?;
+        if changes.iter().any(|change| change.attached) {
+            return Ok(None);
+        }
         let destroy = Destroy { versions: versions.clone(), when: When::At(Timestamp(0)) };
-        api.post::<Vec<KeyInfo>>(&tenant_path(tenant, "/destroy"), &destroy).await.map(drop)
+        api.post::<Vec<KeyInfo>>(&tenant_path(tenant, "/destroy"), &destroy).await?;
+        anyhow::Ok(Some(keys))
     };
-    stream::iter(&unused).map(order).buffer_unordered(TENANTS_AT_ONCE).try_collect::<()>().await?;
+    let ordered = stream::iter(unused).map(order).buffered(TENANTS_AT_ONCE);
+    let unused: Vec<_> = ordered.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
     out.report(&unused, || {
         let line = |keys: &UnusedKeys| {
             format!("{}: revoked {}\n", output::plain(&keys.tenant), versions(&keys.versions))

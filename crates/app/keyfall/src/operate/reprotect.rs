@@ -1,6 +1,6 @@
 //! `keyfall reprotect`: the whole answer to a leak. The job is the cluster's; this only follows it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -98,9 +98,7 @@ async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
     );
     match &*output::ask(&question, "--yes with --again, or --attach")? {
         "again" => start(api, tenants.which(), true).await,
-        "attach" if matches!(tenants.which(), Which::All) => {
-            start_all_but_busy(api, &summaries).await
-        }
+        "attach" if matches!(tenants.which(), Which::All) => start_all_but(api, &busy).await,
         "attach" => {
             let started = start(api, Which::Named(free), false).await?;
             Ok([started, attach(api, Which::Named(busy)).await?].concat())
@@ -110,24 +108,15 @@ async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
 }
 
 /// The order must be for all tenants, since only that one replaces the credential key too.
-async fn start_all_but_busy(api: &Api, before: &[TenantSummary]) -> Result<Vec<KeyChange>> {
+async fn start_all_but(api: &Api, busy: &[String]) -> Result<Vec<KeyChange>> {
     let started = start(api, Which::All, false).await;
-    if not_safe_yet(&started).is_none() {
-        return started;
-    }
-    let before: BTreeMap<_, _> = before.iter().map(|was| (&was.tenant, was)).collect();
+    let Some(refusal) = not_safe_yet(&started) else { return started };
     let mut changes = attach(api, Which::All).await?;
-    for change in &mut changes {
-        let was = before.get(&change.tenant);
-        change.attached = was.is_some_and(|was| was.active_version == change.active_version);
-        // Its job is one that the operator was not asked about.
-        if change.attached
-            && was.is_some_and(|was| was.revoked_versions.is_empty() && was.deletion.is_none())
-        {
-            return started;
-        }
-    }
-    Ok(changes)
+    changes.iter_mut().for_each(|change| change.attached = busy.contains(&change.tenant));
+    // Any other blocker is a job that the operator was not asked about.
+    let expected = ApiError::unless_all_revoked(&changes).err().map(|error| error.blockers);
+    let expected = expected.unwrap_or_default();
+    if refusal.blockers.iter().all(|one| expected.contains(one)) { Ok(changes) } else { started }
 }
 
 fn announce(changes: &[KeyChange]) {

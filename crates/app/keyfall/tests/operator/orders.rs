@@ -1,10 +1,47 @@
 //! Orders that wait or ask, while other orders are given.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::process::Stdio;
 
 use crate::common::{Cluster, eventually};
 use crate::{audited, fill};
+
+/// Runs `meanwhile` while the command's question is open. Returns its exit code.
+fn answer_late(cluster: &Cluster, line: &str, answer: &str, meanwhile: impl FnOnce()) -> i32 {
+    let mut command = cluster.command(line);
+    let mut command = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(command.stderr.take().unwrap());
+    said.read_line(&mut String::new()).unwrap();
+    meanwhile();
+    writeln!(command.stdin.take().unwrap(), "{answer}").unwrap();
+    said.read_to_end(&mut Vec::new()).unwrap();
+    command.wait().unwrap().code().unwrap()
+}
+
+#[test]
+fn an_answer_of_attach_does_not_cover_a_job_that_opens_during_the_question() {
+    let cluster = Cluster::up(3);
+    for line in ["tenant create busy free", "key rotate free", "key revoke busy --yes"] {
+        cluster.run(line);
+    }
+    let revoke = || drop(cluster.run("key revoke free --version 1 --yes"));
+    assert_eq!(answer_late(&cluster, "reprotect --all --no-wait", "attach", revoke), 3);
+}
+
+#[test]
+fn a_prune_leaves_alone_a_version_whose_destruction_was_put_off_since_it_looked() {
+    let cluster = Cluster::up(3);
+    cluster.run("tenant create acme");
+    cluster.run("key rotate acme");
+    let is_unused = || cluster.try_run("key prune acme").1.contains("1 unused").then_some(());
+    eventually("version 1 to be unused", is_unused);
+    let put_off = || {
+        cluster.run("key revoke acme --yes");
+        cluster.run("key destroy acme --at 2099-01-01T00:00:00Z --yes");
+    };
+    assert_eq!(answer_late(&cluster, "key prune acme", "yes", put_off), 0);
+    assert!(cluster.json("key list acme")[0]["destroy_at"].as_str().unwrap().starts_with("2099"));
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_waiting_destruction_gives_way_to_a_later_order_and_takes_no_later_version() {

@@ -112,7 +112,8 @@ impl Reporter {
         };
         Some(format!(
             "No key node that is up has version {version} of the key of {name}, so data under it \
-             cannot be read. Start any key node that is down. Otherwise find {file}, stop one \
+             cannot be read. If key nodes name their root key files as their trouble, they still \
+             have the key in memory: mend that, and stop none. Start any key node that is down. Otherwise find {file}, stop one \
              voter, and run `keyfall backup restore` there, without --control."
         ))
     }

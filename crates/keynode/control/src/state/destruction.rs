@@ -182,6 +182,21 @@ impl State {
         if is_later { self.now.plus(left) } else { date }
     }
 
+    /// As the format rises to 4. The steady clock lags by all downtime, which must not put them off.
+    pub(super) fn time_open_destructions(&mut self) {
+        let (now, steady) = (self.now, self.steady_now());
+        for id in self.jobs.keys().copied().collect::<Vec<_>>() {
+            for version in self.view.tenants[&id].revoked_versions().collect::<Vec<_>>() {
+                // A cluster of format 1 has no reading yet, and takes its first from the wall.
+                if let Some(order) = &mut self.record_mut(id).versions[&version].destroy
+                    && steady > Timestamp(0)
+                {
+                    order.steady_not_before = Some(steady.plus(order.not_before.since(now)));
+                }
+            }
+        }
+    }
+
     fn steady_wait(&self, order: &DestroyOrder) -> Duration {
         if self.format() < FormatVersion::V4 {
             return Duration::ZERO;

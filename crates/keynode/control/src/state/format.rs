@@ -49,6 +49,7 @@ impl State {
             self.audit(CLUSTER_ACTOR, "format-raise", About::Cluster, format!("to {}", raise.to));
             if raise.to >= FormatVersion::V4 {
                 self.close_starts_except(&raise.readers);
+                self.time_open_destructions();
             }
         }
     }

@@ -224,3 +224,23 @@ fn attaching_to_a_job_undoes_neither_a_cancellation_nor_a_schedule_and_says_so()
         );
     }
 }
+
+#[test]
+fn the_rise_to_format_4_adds_no_earlier_downtime_to_a_scheduled_destruction() {
+    use keyfall_types::FormatVersion;
+    let (mut world, hour) = (World::in_format(3, 3, FormatVersion::V3), Duration::from_hours(1));
+    world.pass(hour);
+    world.now = world.now.plus(hour * 24);
+    world.revoke();
+    world.destroy(Destruction::At(world.now.plus(hour))).unwrap();
+    world.prove();
+    let readers = world.state.view.nodes.iter().map(|(id, node)| (*id, node.start)).collect();
+    let raise = keyfall_control::state::RaiseFormat { to: FormatVersion::V4, readers };
+    world.apply(Command::RaiseFormat(raise)).unwrap();
+    assert_eq!(world.state.format(), FormatVersion::V4);
+    for expected in [Revoked, Destroyed] {
+        world.pass(hour / 2);
+        world.apply(Command::Advance(vec![TENANT])).unwrap();
+        assert_eq!(world.key_states(), [expected, Active]);
+    }
+}

@@ -90,8 +90,12 @@ impl Catalog {
         let ListExposed { tenant, exposure, cursor } = call;
         let from = Position(cursor).max(Span::of_tenant(tenant).start);
         let (now, steady) = (Timestamp::now(), self.0.member.steady_clock());
-        let query =
-            Query::Exposed((tenant, exposure, from, Clock { now, retention_now: now, steady }));
+        let query = Query::Exposed((
+            tenant,
+            exposure,
+            from,
+            Clock { now, retention_now: self.0.member.retention_clock(), steady },
+        ));
         let answer = self.read(query).await.map_err(|error| error.to_string())?;
         answer.ok().and_then(|page| page.try_into().ok()).ok_or("the catalog gave no list".into())
     }

@@ -220,7 +220,7 @@ impl Surveyor<'_> {
         enough: usize,
     ) -> Result<(), Declined> {
         let (now, steady) = (Timestamp::now(), self.server.member.steady_clock());
-        let clock = Clock { now, retention_now: now, steady };
+        let clock = Clock { now, retention_now: self.server.member.retention_clock(), steady };
         let view = self.server.member.view();
         let tenant =
             self.survey.span.start.0.first_chunk().map(|id| TenantId(u64::from_be_bytes(*id)));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_control::state::{Command, DeletionStep};
-use keyfall_proto::operator::{EmptyTenant, Order, RevokeAccessKey};
+use keyfall_proto::operator::{DeleteTenant, EmptyTenant, Order, RevokeAccessKey};
 use keyfall_s3_client::Method;
 use keyfall_sim::clients::request;
 use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET};
@@ -57,6 +57,20 @@ fn a_lock_that_the_orders_count_missed_ends_the_deletion_with_nothing_lost() {
             .await;
         sleep(Duration::from_secs(1)).await;
         send(&scene, request(Method::GET, &object)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_deletion_counts_a_retention_by_the_clocks_that_its_deletes_go_by() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        retain(&scene, "kept", Duration::from_secs(5)).await;
+        scene.cluster.key_nodes().iter().for_each(|node| node.wall.set_ahead_ms(-600_000));
+        sleep(Duration::from_secs(10)).await;
+        let tenant = scene.cluster.tenant(tenant()).name.clone();
+        let delete = DeleteTenant { order: Order::by("sim"), tenant };
+        let refusal = operator::ask(&scene.cluster, delete).await.unwrap_err();
+        assert!(format!("{refusal:?}").contains("held or retained"), "{refusal:?}");
     });
 }
 
