@@ -19,12 +19,14 @@ def mount_disk(lab: Lab, name: str, mib: int) -> None:
     run("mount", "-t", "tmpfs", "-o", f"size={mib}m,mode=700", "tmpfs", lab.data(name))
 
 
-def found_on_small_disks(lab: Lab, mib: int, *settings: str, zones: str = "abc") -> None:
+def found_on_small_disks(
+    lab: Lab, mib: int, *settings: str, zones: str = "abc", env: Env | None = None
+) -> None:
     """A segment is a 64th of a storage node's disk, and the headroom a 16th."""
     lab.plan(*settings, zones=zones)
     for number in range(1, len(zones) + 1):
         mount_disk(lab, f"storage-{number}", mib)
-    lab.up()
+    lab.up(env)
 
 
 def free_bytes(lab: Lab, name: str) -> int:

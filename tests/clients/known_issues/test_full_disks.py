@@ -10,7 +10,14 @@ import pytest
 
 from cluster import MIB, run
 
-from .faults import found_on_small_disks, free_bytes, full_nodes, put_until_full, take_space
+from .faults import (
+    failing,
+    found_on_small_disks,
+    free_bytes,
+    full_nodes,
+    put_until_full,
+    take_space,
+)
 from .lab import STORAGE, Bucket, Lab, in_parallel
 from .verdicts import expect, open_bug, require, within
 
@@ -109,11 +116,11 @@ def test_deleting_every_object_shrinks_a_catalog_that_filled_the_disk(lab: Lab) 
 
 @open_bug("job-on-full-disks-refuses-deletes")
 def test_a_delete_marker_is_taken_during_a_job_on_full_disks(lab: Lab) -> None:
-    found_on_small_disks(lab, 100)
+    slow_syncs = failing(lab, "sync", "*-v2-*.seg", "stall").begin()  # So that the job lasts.
+    found_on_small_disks(lab, 100, env=slow_syncs.env)
     bucket = lab.bucket("acme", locked=True)
     keys = put_until_full(bucket, 20_000)
     bucket.must("DELETE", keys.pop())
-    lab.order("sweep", "limit", "acme", "1MB")
     lab.begin_job("acme")
 
     refused = within(15, lambda: b"storage is full" in bucket.send("DELETE", keys.pop()).body)
