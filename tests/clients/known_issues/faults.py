@@ -11,7 +11,7 @@ from typing import Literal
 from cluster import run
 
 from .lab import Bucket, Env, Lab, in_parallel
-from .verdicts import require
+from .verdicts import require, within
 
 
 def mount_disk(lab: Lab, name: str, mib: int) -> None:
@@ -35,8 +35,13 @@ def free_bytes(lab: Lab, name: str) -> int:
 
 def take_space(lab: Lab, name: str, leave: int = 0) -> None:
     """As another program's file would."""
-    with (lab.data(name) / "foreign").open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, max(1, free_bytes(lab, name) - leave))
+
+    def allocate() -> bool:
+        with (lab.data(name) / "foreign").open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, max(1, free_bytes(lab, name) - leave))
+        return True
+
+    within(5, allocate)  # It fails if the node writes between the measuring and the taking.
 
 
 def put_until_full(bucket: Bucket, size: int, prefix: str = "") -> list[str]:
