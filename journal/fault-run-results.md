@@ -1,5 +1,27 @@
 # The fault run's results
 
+## On b5f862c
+
+An optimised build without LTO, each round run once with a fresh seed, at 600 requests a second on a machine that other work kept full. **Five of six rounds passed.**
+No client got a wrong answer, and no node ended by itself.
+
+| Run | Seeds | Passed | Faults | Jobs | Checked operations |
+|---|---|---|---|---|---|
+| Every family | 277023-4 | 2 of 2 | 43 | 43 | 307,445 |
+| `--backups` | 569899 | 1 of 1 | 14 | 15 | 121,672 |
+| `--single` | 615217 | 1 of 1 | 24 | 13 | 105,372 |
+| `--upgrade` from 7524ba6 | 408205 | 1 of 1 | 38 | 36 | 210,329 |
+| `--upgrade` from 021fbf0 | 674718 | 0 of 1 | 33 | 36 | 295,714 |
+
+Seed 674718 gave `BadEvidence`: a `reprotect --again` for version 6 ended with a newest certificate for version 7. Control's leader was put back to 021fbf0 while that command ran.
+That fits an order that is repeated on key nodes of both releases and applies twice, which is a stated limit. The disks were not kept, so this is not confirmed, and the round was not run again.
+
+On 171a1e5, the simulation's seeds 3100000 to 3102999 passed. On 89ac157, the recorded load of `repro/history` with `--null-self-copies` held for seeds 73101 and 73102.
+With 73103 the loser of two racing deletes got 404, which has its file in `bugs/`.
+
+On b5f862c, 60 of the 61 scripts for lost data, wrong answers, backups and upgrades held; those that wait for format 3 were given 4.
+`known-restore_from_before_rejoin` reads through a node that is now rightly evicted. A variant that reads through every member holds, and shows the fault on 7524ba6; a model-run test checked it.
+
 ## On 3383ef1
 
 An optimised build without a profile, each round run once, with fresh seeds but for one. **25 of 28 rounds passed.** Two missed a time limit, and one was a
