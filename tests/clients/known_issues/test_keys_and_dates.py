@@ -1,0 +1,189 @@
+"""Restores, destructions, dates and signatures."""
+
+from __future__ import annotations
+
+import json
+import os
+import shutil
+import subprocess
+import time
+from dataclasses import replace
+from pathlib import Path
+
+from cluster import run
+
+from .lab import STORAGE, VOTERS, Bucket, Lab
+from .test_procedures import back_up, restore
+from .verdicts import expect, open_bug, require, within
+
+FIXTURES = Path(__file__).parents[3] / "crates/app/keyfall/tests/fixtures"
+OUTAGE_S = 40
+
+
+def first_version(lab: Lab) -> str:
+    return str(lab.admin("key", "list", "acme")[0]["state"])
+
+
+def await_proof(lab: Lab) -> None:
+    require(within(30, lambda: lab.admin("status", "acme")["phase"] == "proven"), "no proof")
+
+
+def begin(lab: Lab, *arguments: str) -> subprocess.Popen[bytes]:
+    command = [os.environ["KEYFALL"], *arguments, "--config", str(lab.directory / "admin.toml")]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+
+
+def soon() -> str:
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 4))
+
+
+def have_an_outage(lab: Lab) -> None:
+    lab.dev("down")
+    time.sleep(OUTAGE_S)
+    lab.up()
+
+
+@open_bug("restore-before-format-4")
+def test_a_restore_before_format_4_revives_no_access_key(lab: Lab) -> None:
+    voters = (*VOTERS, "key-4")
+    lab.directory.mkdir()
+    run("tar", "xf", FIXTURES / "format-3.tar.xz", "-C", lab.directory)
+    for name in (*voters, *STORAGE[:2]):  # The third node holds the format back.
+        lab.dev("start", name, "--no-wait")
+    require(within(30, lambda: lab.is_ready("storage-1")), "the stored cluster does not serve")
+    bucket = lab.bucket("acme")
+    keys = lab.admin("access-key", "add", "acme")
+    tenant = replace(bucket.tenant, access_key=keys["access_key"], secret_key=keys["secret_key"])
+    leaked = Bucket(lab, tenant)
+    backup = back_up(lab, "backup")
+    lab.order("access-key", "revoke", "acme", tenant.access_key, "--yes")
+    require(leaked.send("GET").status == 403, "the access key was not revoked")
+    require(lab.admin("status")["format"] == 3, "the format has risen")
+
+    restore(lab, backup, backup, backup)
+    shutil.rmtree(lab.data("key-4"))
+    key = ("--backup-key", backup.with_suffix(".key"))
+    lab.order("backup", "restore", backup, "--control", "--node", lab.config("key-4"), *key)
+    lab.dev("up")
+
+    require(within(30, lambda: bucket.send("GET").status == 200), "the tenant is not served")
+    expect(leaked.send("GET").status != 200, "a revoked access key lists the bucket")
+
+
+@open_bug("lost-key-makes-nodes-sick")
+def test_a_lost_active_key_makes_no_storage_node_sick(lab: Lab) -> None:
+    lab.found()
+    lab.bucket("acme").store(20)
+    lab.settle()
+    backup = back_up(lab, "backup")
+    lab.order("sweep", "pause", "acme")
+    lab.begin_job("acme")
+    restore(lab, backup, backup, backup)
+    lab.dev("up")
+
+    require(within(30, lambda: lab.order("sweep", "resume", "acme")), "orders are still refused")
+
+    is_sick = within(40, lambda: all("sweep" in lab.member(n)["troubles"] for n in STORAGE))
+    expect(not is_sick, f"no disk is at fault, yet: {lab.admin('status')['problems']}")
+
+
+@open_bug("earlier-outage-delays-dates")
+def test_an_earlier_outage_does_not_lengthen_a_retention(lab: Lab) -> None:
+    lab.found()
+    have_an_outage(lab)
+    bucket = lab.bucket("acme", locked=True)
+    lock = {"x-amz-object-lock-mode": "COMPLIANCE", "x-amz-object-lock-retain-until-date": soon()}
+
+    version = bucket.must("PUT", "x", b"x", lock).headers["x-amz-version-id"]
+
+    def delete() -> int:
+        return bucket.send("DELETE", f"x?versionId={version}").status
+
+    ended = within(OUTAGE_S / 2, lambda: delete() == 204)
+    expect(ended, "it still binds 16 s after its date", sign=delete() == 403)
+
+
+@open_bug("earlier-outage-delays-dates")
+def test_an_earlier_outage_does_not_delay_a_destruction(lab: Lab) -> None:
+    lab.found()
+    have_an_outage(lab)
+    lab.order("tenant", "create", "acme")
+    lab.order("key", "revoke", "acme", "--yes")
+    await_proof(lab)
+
+    require(lab.api("/tenants/acme/destroy", {"when": soon()}).status == 200, "it was refused")
+
+    destroyed = within(OUTAGE_S / 2, lambda: first_version(lab) == "destroyed")
+    expect(destroyed, "the key is still there 16 s after its time")
+
+
+@open_bug("destruction-races-other-orders")
+def test_a_running_prune_gives_way_to_an_order_that_puts_its_destruction_off(lab: Lab) -> None:
+    lab.found("lease=10s")
+    lab.order("tenant", "create", "acme")
+    lab.order("key", "rotate", "acme")
+    require(within(20, lambda: json.loads(lab.api("/unused-keys").body)), "no version is unused")
+    # The revocation waits for a dead node's lease, which holds the moment open.
+    silent = "key-2" if lab.admin("status")["leader"] == "key-3" else "key-3"
+    lab.kill(silent)
+
+    with begin(lab, "key", "prune", "acme", "--yes") as prune:
+        require(within(10, lambda: first_version(lab) == "revoked"), "nothing was revoked")
+        ordered = lab.admin("key", "destroy", "acme", "--after", "7d", "--yes")[0]["destroy_at"]
+        require(prune.poll() is None, "the prune had already ended")
+        prune.communicate()
+
+    stands = lab.admin("key", "list", "acme")[0]["destroy_at"]
+    expect(stands == ordered, f"it was put off until {ordered}, and is now due at {stands}")
+
+
+@open_bug("destruction-races-other-orders")
+def test_a_destruction_takes_no_version_that_was_revoked_during_its_question(lab: Lab) -> None:
+    lab.found()
+    lab.order("tenant", "create", "acme")
+
+    with begin(lab, "key", "destroy", "acme") as destroy:
+        assert destroy.stderr is not None
+        destroy.stderr.readline()  # The question, or a refusal.
+        lab.order("key", "revoke", "acme", "--yes")
+        await_proof(lab)
+        destroy.communicate(b"yes\n")
+
+    expect(first_version(lab) == "revoked", "a version that was active at the question is gone")
+
+
+@open_bug("evicted-nodes-keep-some-trust")
+def test_voters_that_were_evicted_while_down_cannot_sign_a_certificate(lab: Lab) -> None:
+    lab.found()
+    lab.order("tenant", "create", "acme")
+    lab.order("reprotect", "acme", "--yes")
+    contents = lab.admin("certificate", "show", "acme")
+
+    def retire(name: str) -> None:
+        def is_settled() -> bool:
+            return all(n["settled"] for n in lab.admin("node", "list") if n["state"] == "member")
+
+        lab.dev("add", "--role", "key")
+        require(within(30, is_settled), "the new voter did not settle")
+        lab.kill(name)
+        require(within(30, lambda: lab.order("node", "evict", name, "--wait", "--yes")), "refused")
+
+    def signature(name: str) -> dict[str, str]:
+        identity, value = lab.home(name) / "identity/node.pem", lab.scratch / "signature"
+        run("openssl", "dgst", "-sha256", "-sign", identity, "-out", value, message)
+        certificate = run("openssl", "x509", "-in", identity)
+        return {"certificate": certificate, "value": value.read_bytes().hex()}
+
+    for name in VOTERS[1:]:
+        retire(name)
+    del contents["signature"]
+    contents["tenant"] = "another"
+    message, made_up = lab.scratch / "message", lab.scratch / "made-up.json"
+    text = json.dumps(contents, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
+    message.write_text(f"keyfall signature v1\0keyfall certificate of destruction\n{text}")
+    contents["signature"] = {**signature("key-2"), "cosignatures": [signature("key-3")]}
+    made_up.write_text(json.dumps(contents))
+
+    done = lab.attempt("certificate", "verify", made_up, "--ca", lab.directory / "ca.pem")
+
+    expect(done.returncode != 0, "a made-up certificate verifies")
