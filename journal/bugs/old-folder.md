@@ -17,7 +17,7 @@ emptied `segments/`, the node also takes its counter back, so control keeps the 
 
 **Cost.** Four small syncs a minute, and as many at a start and a stop.
 
-**Left.** A folder alone that goes back by under a minute, before a crash, is not noticed. Its Raft replicas then recover as after any crash, and repair fetches the copies.
+**Left.** A folder alone that goes back by under a minute, before a crash and across no disk proof, is not noticed. Its Raft replicas then recover as after any crash, and repair fetches the copies.
 
 **Tests.** `an_old_raft_log_beside_a_current_mark_makes_a_new_incarnation`, `old_segments_beside_a_current_mark_make_a_new_incarnation` and
 `the_device_that_an_emptied_folder_of_segments_replaced_stays_on_record`, each seen to fail without the fix and pass with it. Both scripts held.

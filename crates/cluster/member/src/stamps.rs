@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use keyfall_disk::{Access, Disk, Format, Queue};
@@ -17,7 +18,7 @@ use crate::member::{Member, Shared};
 
 /// In each folder that is stamped.
 pub const STAMP_FILE: &str = "stamp";
-/// Besides at each start and each clean stop.
+/// Besides at each start, each clean stop and each disk proof.
 const STAMP_EVERY: Duration = Duration::from_mins(1);
 
 /// Of a fixed length, so that it is written in place, on a full disk too.
@@ -54,6 +55,9 @@ pub(crate) struct StampedFolder {
     note: String,
     folder: Arc<dyn Disk>,
     count: Mutex<u64>,
+    /// Stampings are numbered, so that all who wait for the next can share it.
+    begun: AtomicU64,
+    synced: tokio::sync::Mutex<u64>,
 }
 
 impl StampedFolder {
@@ -61,11 +65,14 @@ impl StampedFolder {
     fn recall(&self, incarnation: Incarnation) -> bool {
         let noted = self.data_dir.load::<Stamp>(&self.note).ok().flatten();
         let found = self.folder.load::<Stamp>(STAMP_FILE).ok();
-        let found = found.map(|stamp| stamp.map_or(0, |stamp| stamp.count()));
-        *self.count.lock() = found.max(noted.as_ref().map(Stamp::count)).unwrap_or(0);
+        let counts = found.iter().flatten().chain(&noted).map(Stamp::count);
+        *self.count.lock() = counts.max().unwrap_or(0);
         // A new incarnation relies on nothing that the folder should have.
         let noted = noted.filter(|it| it.incarnation == Stamp::new(incarnation, 0).incarnation);
-        noted.zip(found).is_some_and(|(noted, found)| found < noted.count())
+        noted.zip(found).is_some_and(|(noted, found)| {
+            // Each disk counts from zero, so the count of another incarnation says nothing.
+            found.is_none_or(|it| it.incarnation != noted.incarnation || it.count() < noted.count())
+        })
     }
 
     fn advance(&self, incarnation: Incarnation) -> io::Result<()> {
@@ -87,7 +94,8 @@ impl Member {
         folder: Arc<dyn Disk>,
     ) -> io::Result<()> {
         let (note, count) = (format!("{name}.{STAMP_FILE}"), Mutex::default());
-        let stamped = Arc::new(StampedFolder { data_dir, note, folder, count });
+        let (begun, synced) = Default::default();
+        let stamped = Arc::new(StampedFolder { data_dir, note, folder, count, begun, synced });
         let (member, checked) = (self.clone(), stamped.clone());
         let check = move || {
             if !checked.recall(member.incarnation()) {
@@ -109,17 +117,35 @@ impl Member {
         });
         Ok(())
     }
+
+    /// Once this succeeds, a start notices any folder from before the call.
+    pub async fn stamp_folders_now(&self) -> io::Result<()> {
+        let all = self.shared.stamped.lock().clone();
+        for stamped in &all {
+            self.shared.try_stamp(stamped).await?;
+        }
+        Ok(())
+    }
 }
 
 impl Shared {
-    async fn stamp(&self, stamped: &Arc<StampedFolder>) {
+    async fn try_stamp(&self, stamped: &Arc<StampedFolder>) -> io::Result<()> {
         if self.view.load().format < FormatVersion::V4 {
-            return;
+            return Ok(());
         }
-        let (incarnation, job) = (self.incarnation, stamped.clone());
-        if let Err(error) =
-            stamped.folder.run(Queue::Writes, move || job.advance(incarnation)).await
-        {
+        let begun_before = stamped.begun.load(Ordering::SeqCst);
+        let mut synced = stamped.synced.lock().await;
+        if *synced <= begun_before {
+            let number = stamped.begun.fetch_add(1, Ordering::SeqCst) + 1;
+            let (incarnation, job) = (self.incarnation, stamped.clone());
+            stamped.folder.run(Queue::Writes, move || job.advance(incarnation)).await?;
+            *synced = number;
+        }
+        Ok(())
+    }
+
+    async fn stamp(&self, stamped: &Arc<StampedFolder>) {
+        if let Err(error) = self.try_stamp(stamped).await {
             tracing::warn!(%error, folder = %stamped.folder.path().display(), "cannot stamp");
         }
     }
@@ -128,6 +154,23 @@ impl Shared {
         let all = std::mem::take(&mut *self.stamped.lock());
         for stamped in &all {
             self.stamp(stamped).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_stamp_that_is_written_in_place_outlasts_a_power_cut() {
+        let disk = MemoryDisk::new(1 << 20);
+        for count in 1..=2 {
+            Stamp::new(Incarnation::FIRST, count).write(&disk, STAMP_FILE).unwrap();
+            let image: &dyn Disk = &disk.synced_image();
+            assert_eq!(image.load::<Stamp>(STAMP_FILE).unwrap().unwrap().count(), count);
         }
     }
 }

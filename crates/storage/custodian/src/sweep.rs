@@ -287,13 +287,17 @@ impl Sweep {
         let keys = revoked.iter().map(|&version| SegmentKey { tenant: self.tenant, version });
         let found = self.all.walks.fresh(self.store()).await;
         match found.map(|found| keys.filter_map(|key| found.get(&key).cloned()).next()) {
-            Ok(None) => {
-                let totals = self.totals();
-                tracing::info!(tenant = %self.tenant, ?totals, "nothing revoked is left on disk");
-                self.all.reports.hide(&self.opener().member, self.tenant);
-                self.opener().member.report_clean(self.tenant, revoked.clone(), totals);
-                return true;
-            }
+            // The report must not outlive the folder that it describes.
+            Ok(None) => match self.opener().member.stamp_folders_now().await {
+                Ok(()) => {
+                    let totals = self.totals();
+                    tracing::info!(tenant = %self.tenant, ?totals, "nothing revoked is left on disk");
+                    self.all.reports.hide(&self.opener().member, self.tenant);
+                    self.opener().member.report_clean(self.tenant, revoked.clone(), totals);
+                    return true;
+                }
+                Err(error) => self.note_trouble(format_args!("cannot stamp its folders: {error}")),
+            },
             Ok(Some(file)) => self.note_trouble(format_args!(
                 "the file {file:?} is under a revoked key, but this node did not put it among its \
                  segments; remove it"

@@ -1,6 +1,7 @@
 //! Hosts this node's replicas: opens the database and the Raft log, and follows each replica from
 //! its birth to its removal.
 
+mod absences;
 mod calls;
 mod earlier;
 mod exposure;
@@ -23,7 +24,6 @@ use keyfall_disk::{Disk, Format, Queue as DiskQueue};
 use keyfall_member::Member;
 use keyfall_net::{Net, Queue, Role};
 use keyfall_proto::catalog::RangeDescriptor;
-use keyfall_proto::view::Membership;
 use keyfall_raft::{
     Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError, ReplicaId, Status,
 };
@@ -116,12 +116,8 @@ impl Ranges {
         let (log, rows, replicas, arrivals) = data_dir.run(DiskQueue::Writes, open).await?;
         let mut config = HostConfig::new(log.clone(), member.incarnation(), Role::Storage);
         config.format = member.view().format;
-        let views = member.watch();
-        config.is_given_up = Arc::new(move |id| {
-            let view = views.borrow();
-            let leaves = view.nodes.get(&id).is_some_and(|it| it.membership != Membership::Member);
-            leaves && !view.is_fit(id)
-        });
+        let absences = absences::Absences::watch(&member);
+        config.is_given_up = Arc::new(move |id| absences.is_given_up(id));
         config.clean_stop = member.stopped_cleanly();
         config.log_must_exist = !replicas.is_empty();
         config.log_key = member.sealing_key().cloned().map(sealing::log_key);

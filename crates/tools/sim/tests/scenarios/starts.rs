@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_disk::{Disk, MemoryDisk};
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::catalog::Span;
+use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_sim::cluster::{Crash, Drive, Node, PLAIN_BUCKET};
 use keyfall_sim::simulate;
 use keyfall_types::{Incarnation, Revision, Start};
 use tokio::time::sleep;
 
-use crate::scene::{LONG, Scene, eventually, has, lose, name};
+use crate::scene::{LONG, Scene, eventually, has, lose, name, tenant};
 
 #[test]
 fn a_voter_whose_log_fails_while_it_waits_for_the_others_starts_again() {
@@ -96,32 +97,46 @@ fn a4_a_stand_in_that_has_the_last_copy_of_a_write_is_not_displaced() {
     });
 }
 
+/// Kills the first node, and starts it with `old`, or nothing, in one of its folders.
+async fn expect_new_incarnation_with(scene: &Scene, path: &str, old: Option<MemoryDisk>) {
+    let (cluster, node) = (&scene.cluster, &scene.nodes[0]);
+    let incarnation = || cluster.control.view().nodes[&node.id].incarnation;
+    let before = incarnation();
+    node.crash(cluster, Crash::Kill);
+    let drive = node.drive.lock().image();
+    let folder: MemoryDisk = drive.whole().at(path);
+    let folder: &dyn Disk = &folder;
+    folder.list().unwrap().iter().for_each(|file| folder.remove(file).unwrap());
+    for (file, bytes) in &old.map(|old| old.files()).unwrap_or_default() {
+        folder.replace_file(file, bytes).unwrap();
+    }
+    node.swap_drive(cluster, drive);
+    node.start(cluster);
+    eventually("a new incarnation", || incarnation() > before).await;
+    let former_disks = cluster.state().nodes[&node.id].former_disks.clone();
+    assert!(former_disks.any_since(Revision(0)), "certificates would omit the other device");
+    scene.come_to_rest().await;
+}
+
+async fn restart_cleanly(scene: &Scene, node: &Node) {
+    let start = || scene.cluster.control.view().nodes[&node.id].start;
+    let before = start();
+    node.stop_cleanly();
+    eventually("its next start", || start() > before && node.has_lease()).await;
+}
+
 /// Puts one folder of a node back to what it held before a restart, or to nothing.
 fn replace_folder(path: &'static str, is_emptied: bool) {
     simulate(async move {
         let scene = Scene::of(3).await;
         let (cluster, node) = (&scene.cluster, &scene.nodes[0]);
         let listed = || cluster.control.view().nodes[&node.id].clone();
-        let (before, start) = (node.drive.lock().image().whole().at(path), listed().start);
-        node.stop_cleanly();
-        eventually("its next start", || listed().start > start && node.has_lease()).await;
+        let before = node.drive.lock().image().whole().at(path);
+        restart_cleanly(&scene, node).await;
         scene.put(&name(PLAIN_BUCKET, "later")).await;
         assert_eq!(listed().incarnation, Incarnation::FIRST);
 
-        node.crash(cluster, Crash::Kill);
-        let drive = node.drive.lock().image();
-        let folder: MemoryDisk = drive.whole().at(path);
-        let folder: &dyn Disk = &folder;
-        folder.list().unwrap().iter().for_each(|file| folder.remove(file).unwrap());
-        for (file, bytes) in before.files().iter().filter(|_| !is_emptied) {
-            folder.replace_file(file, bytes).unwrap();
-        }
-        node.swap_drive(cluster, drive);
-        node.start(cluster);
-        eventually("a new incarnation", || listed().incarnation > Incarnation::FIRST).await;
-        let former_disks = cluster.state().nodes[&node.id].former_disks.clone();
-        assert!(former_disks.any_since(Revision(0)), "certificates would omit the other device");
-        scene.come_to_rest().await;
+        expect_new_incarnation_with(&scene, path, Some(before).filter(|_| !is_emptied)).await;
     });
 }
 
@@ -133,6 +148,40 @@ fn an_old_raft_log_beside_a_current_mark_makes_a_new_incarnation() {
 #[test]
 fn old_segments_beside_a_current_mark_make_a_new_incarnation() {
     replace_folder("segments", false);
+}
+
+#[test]
+fn the_segments_of_a_former_disk_that_ran_for_longer_make_a_new_incarnation() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (cluster, node) = (&scene.cluster, &scene.nodes[0]);
+        for _ in 0..10 {
+            restart_cleanly(&scene, node).await;
+        }
+        node.crash(cluster, Crash::Kill);
+        let former = node.drive.lock().image().whole().at("segments");
+        node.swap_drive(cluster, Drive::default());
+        node.start(cluster);
+        let incarnation = || cluster.control.view().nodes[&node.id].incarnation;
+        eventually("its new disk", || incarnation() > Incarnation::FIRST).await;
+        scene.come_to_rest().await;
+        expect_new_incarnation_with(&scene, "segments", Some(former)).await;
+    });
+}
+
+#[test]
+fn segments_from_just_before_a_disk_proof_make_a_new_incarnation() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let node = &scene.nodes[0];
+        scene.put(&name(PLAIN_BUCKET, "before")).await;
+        // So that the stamp of each minute does not fall in between.
+        restart_cleanly(&scene, node).await;
+        let before = node.drive.lock().image().whole().at("segments");
+        scene.reprotect().await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+        expect_new_incarnation_with(&scene, "segments", Some(before)).await;
+    });
 }
 
 #[test]
@@ -150,6 +199,32 @@ fn the_ranges_serve_unaided_after_a_power_cut_that_one_node_does_not_survive() {
         scene.nodes.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
         scene.nodes[1..].iter().for_each(|node| node.start(cluster));
         eventually("its eviction", || cluster.control.view().is_evicted(scene.nodes[0].id)).await;
+        assert_eq!(scene.chunks_of(&object).await, [chunk]);
+    });
+}
+
+#[test]
+fn the_ranges_serve_unaided_after_a_power_cut_though_the_dead_node_cannot_be_evicted() {
+    simulate(async {
+        let scene = Scene::of(6).await;
+        let (cluster, object) = (&scene.cluster, name(PLAIN_BUCKET, "before"));
+        let chunk = scene.put(&object).await;
+        scene.come_to_rest().await;
+        let (state, view) = (cluster.state(), cluster.control.view());
+        let first_key = Span::of_tenant(tenant()).start;
+        let voters = &state.directory.onward_from(&first_key).next().unwrap().voters;
+        // Two that share a group, of which only the second is a voter.
+        let idle = scene.nodes.iter().find(|node| !voters.contains(&node.id)).unwrap().id;
+        let mut groups = view.groups.values().map(|group| group.members.map(|it| it.node));
+        let shared = groups.find(|group| group.contains(&idle)).unwrap();
+        let dead = [idle, shared.into_iter().find(|id| *id != idle).unwrap()];
+
+        scene.nodes.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
+        let survivors = scene.nodes.iter().filter(|node| !dead.contains(&node.id));
+        survivors.for_each(|node| node.start(cluster));
+        sleep(view.settings.evict_after + LONG).await;
+        let membership = cluster.control.view().nodes[&dead[1]].membership;
+        assert_eq!(membership, Membership::Member, "its eviction was not held back");
         assert_eq!(scene.chunks_of(&object).await, [chunk]);
     });
 }
