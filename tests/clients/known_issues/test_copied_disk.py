@@ -1,0 +1,69 @@
+"""Two processes run with one node's identity and disk."""
+
+from __future__ import annotations
+
+import os
+import re
+import signal
+import subprocess
+import time
+import tomllib
+
+from cluster import run
+
+from .faults import drop_packets
+from .lab import STORAGE, VOTERS, Lab
+from .verdicts import expect, open_bug, require, within
+
+# The firewall tells processes apart by the group that they run in.
+OLD_SIDE, COPY = 4242, 4343
+
+
+@open_bug("copied-disk-makes-two-majorities")
+def test_a_copy_of_a_running_nodes_disk_causes_no_old_answer(lab: Lab) -> None:
+    original, follower, writer = STORAGE
+    lab.plan("lease=60s")
+    for name in (*VOTERS, *STORAGE):
+        command = [os.environ["KEYFALL"], "dev", "start", name, "--no-wait"]
+        group = OLD_SIDE if name in (original, follower) else None
+        subprocess.run([*command, "--dir", lab.directory], group=group, check=True)
+    lab.up()
+    bucket = lab.bucket("acme")
+    old_side, new_side = bucket.through(original), bucket.through(writer)
+    old_side.must("PUT", "x", headers={"x-amz-meta-value": "old"})
+    new_side.must("HEAD", "x")
+
+    def ports(*names: str) -> str:
+        configs = (tomllib.loads(lab.config(name).read_text()) for name in names)
+        return ", ".join(config["listen"].split(":")[1] for config in configs)
+
+    copy, pid = lab.scratch / "copy", lab.process(original)["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    run("cp", "-a", "--sparse=always", lab.home(original), copy)
+    os.kill(pid, signal.SIGCONT)
+    config = copy / "keyfall.toml"
+    own_address = re.compile(r'^((?:listen|advertise) = ".*:)(\d+)', re.MULTILINE)
+    config.write_text(own_address.sub(lambda at: f"{at[1]}{int(at[2]) + 100}", config.read_text()))
+    copys_port = tomllib.loads(config.read_text())["listen"].split(":")[1]
+    drop_packets(f"meta skgid {OLD_SIDE} tcp dport {{ {ports(writer, *VOTERS)}, {copys_port} }}")
+    drop_packets(f"meta skgid 0 tcp dport {{ {ports(original, follower)} }}")
+
+    def is_written() -> bool:
+        return new_side.send("PUT", "x", headers={"x-amz-meta-value": "new"}).status == 200
+
+    command = [os.environ["KEYFALL"], "server", "--config", str(config)]
+    with subprocess.Popen(command, group=COPY, stderr=subprocess.DEVNULL) as node:
+        try:
+            is_in = within(20, lambda: lab.member(original)["address"].endswith(copys_port))
+            require(is_in, "the copy was not let in")
+            time.sleep(5)  # It votes only once both peers have answered it.
+            drop_packets(f"meta skgid {COPY} tcp dport {ports(follower)}")
+            require(within(25, is_written), "the copy made no majority")
+
+            within(15, lambda: old_side.send("HEAD", "x").status == 200)
+            answer = old_side.send("HEAD", "x")
+        finally:
+            node.kill()
+
+    require(answer.status == 200, f"the old side answered {answer.status}")
+    expect(answer.headers["x-amz-meta-value"] == "new", "a read missed an earlier overwrite")
