@@ -8,6 +8,6 @@ Script: `repro/cases/known-download_outlasts_revocation.py`. Found by a model-ru
 
 **Fix.** The key and the lease are checked before each chunk. What is in the socket's buffers still arrives.
 
-**Cost.** A look at the view for each chunk. A download breaks off on a node that has had no lease for three seconds.
+**Cost.** A look at the view for each chunk. A download breaks off on a node that has had no lease for a minute.
 
 **Test.** `test_a_download_ends_with_its_access_key`. It fails without the fix and passes with it, and the script holds.

@@ -6,8 +6,10 @@ Found by a model-run test of the S3 clients.
 
 **Cause.** s3s decodes only percent signs in that header.
 
-**Fix.** The gateway turns each plus into `%20` once the signature holds.
+**What failed.** Reading each plus as a space did the same harm to minio-js, which leaves a plus unescaped.
 
-**Cost.** A client that leaves a real plus unescaped there must now write `%2B`.
+**Fix.** Both readings are looked up. The one that exists is copied, and if both do the copy is refused.
 
-**Test.** `test_a_plus_in_a_copys_source_is_a_space`. It fails without the fix and passes with it.
+**Cost.** Two more reads for such a source. If the key that was meant is missing and the other exists, the other is copied.
+
+**Test.** `test_a_plus_in_a_copys_source_names_the_key_that_exists`. Seen to fail before the fix and to pass with it.

@@ -1,9 +1,11 @@
-# `UploadPart` ignores `Content-Range`
+# `UploadPart` ignored `Content-Range`
 
 Found by a model-run test of the S3 clients.
 
-**How it shows.** The request got 200. `PutObject` refuses the same header.
+**How it showed.** A piece was stored as the whole part.
 
-**Cause.** Only `PutObject` checks that header (`gateway/src/api/put.rs`).
+**Cause.** Only `PutObject` checked that header.
 
-**Open.** `test_a_part_with_a_partial_content_range_is_refused` in `tests/clients/known_issues` is expected to fail.
+**Fix.** Both share the check.
+
+**Test.** `test_what_an_uploads_requests_say_is_checked`. Seen to fail before the fix and to pass with it.

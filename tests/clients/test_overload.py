@@ -6,6 +6,7 @@ import http.client
 import os
 import re
 import shutil
+import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
@@ -157,3 +158,24 @@ def test_a_node_without_a_lease_serves_nobody(tenant: Tenant) -> None:
     finally:
         cluster.restart()
     assert raw.send_signed(tenant, "GET", "/data").status == 200
+
+
+def test_a_download_waits_out_a_gap_in_the_lease(tenant: Tenant, s3: S3Client) -> None:
+    body = os.urandom(24 * MIB)
+    s3.put_object(Bucket="data", Key="key", Body=body)
+    voters = [node["pid"] for node in tenant.cluster.nodes() if node["role"] == "key"]
+    with closing(raw.connect(tenant)) as connection, ThreadPoolExecutor(1) as pool:
+        connection.request("GET", "/data/key", headers=raw.sign(tenant, "GET", "/data/key"))
+        response, start = connection.getresponse(), b""
+        try:
+            for pid in voters:
+                os.kill(pid, signal.SIGSTOP)
+            while raw.send_signed(tenant, "GET", "/data").status == 200:
+                start += response.read(MIB // 4)
+                time.sleep(0.5)
+            rest = pool.submit(response.read)
+            time.sleep(5)
+        finally:
+            for pid in voters:
+                os.kill(pid, signal.SIGCONT)
+        assert start + rest.result() == body

@@ -6,6 +6,8 @@ import base64
 import hashlib
 import http.client
 import os
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
@@ -52,6 +54,9 @@ def upload_in_parts(s3: S3Client, key: str, bodies: dict[int, bytes], **asked: A
         (f"POST {KEY}?uploads=", EVENT_HOLD, b""),
         (f"POST {KEY}?uploads=", {"If-None-Match": "*"}, b""),
         (f"POST {KEY}?uploads=", WRONG_ETAG, b""),
+        (f"POST {KEY}?uploads=", {"x-amz-checksum-sha256": encoded("sha256", b"a")}, b""),
+        (f"POST {KEY}?uploads=", {"Content-MD5": encoded("md5", b"a")}, b""),
+        (f"PUT {KEY}", {"x-amz-checksum-algorithm": "SHA512"}, b"new"),
         ("POST /data?delete=", WRONG_ETAG, DELETE),
         ("POST /data?delete=", {"x-amz-if-match-size": "99"}, DELETE),
         ("POST /data?delete=", {}, DELETE.replace(b"</Delete>", b"<DryRun/></Delete>")),
@@ -96,12 +101,60 @@ def test_headers_that_ask_for_nothing_pass(tenant: Tenant, s3: S3Client) -> None
     )
 
 
-def test_a_plus_in_a_copys_source_is_a_space(tenant: Tenant, s3: S3Client) -> None:
-    for key in ("a b", "a+b"):
+def test_a_plus_in_a_copys_source_names_the_key_that_exists(tenant: Tenant, s3: S3Client) -> None:
+    def copy(source: str) -> str:
+        answer = raw.send_signed(tenant, "PUT", KEY, {"x-amz-copy-source": f"data/{source}"})
+        return answer.code or raw.send_signed(tenant, "GET", KEY).body.decode()
+
+    for key in ("a b", "a+b", "c++", "d e"):
         s3.put_object(Bucket="data", Key=key, Body=key.encode())
-    for source, body in [("a+b", b"a b"), ("a%20b", b"a b"), ("a%2Bb", b"a+b")]:
-        raw.send_signed(tenant, "PUT", KEY, {"x-amz-copy-source": f"data/{source}"})
-        assert raw.send_signed(tenant, "GET", KEY).body == body
+    assert [copy(it) for it in ("a%20b", "a%2Bb", "c++", "d+e")] == ["a b", "a+b", "c++", "d e"]
+    assert [copy("a+b"), copy("f+g")] == ["InvalidArgument", "NoSuchKey"]
+    s3.delete_object(Bucket="data", Key="a b")
+    assert copy("a+b") == "a+b"
+
+
+def test_what_an_uploads_requests_say_is_checked(tenant: Tenant, s3: S3Client) -> None:
+    kind = {"x-amz-checksum-algorithm": "CRC32", "x-amz-checksum-type": "full_object"}
+    assert raw.send_signed(tenant, "POST", f"{KEY}?uploads=", kind).status == 200
+    upload = s3.list_multipart_uploads(Bucket="data")["Uploads"][0]["UploadId"]
+    part = f"{KEY}?partNumber=1&uploadId={upload}"
+    etag = raw.send_signed(tenant, "PUT", part, body=b"body").headers["etag"]
+    for headers in ({"Content-Range": "bytes 5-7/8"}, {"x-amz-copy-source": KEY}):
+        assert raw.send_signed(tenant, "PUT", part, headers, b"<a>").code == "InvalidRequest"
+    listed = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
+    body = f"<CompleteMultipartUpload>{listed}</CompleteMultipartUpload>".encode()
+    for name, value, code in [
+        ("x-amz-mp-object-size", "-4", "InvalidRequest"),
+        ("x-amz-checksum-type", "COMPOSITE", "BadDigest"),
+        ("x-amz-checksum-type", "full_object", None),
+    ]:
+        answer = raw.send_signed(tenant, "POST", f"{KEY}?uploadId={upload}", {name: value}, body)
+        assert answer.code == code
+
+
+@pytest.mark.usefixtures("s3")
+def test_mfa_delete_may_be_off_in_either_spelling(tenant: Tenant) -> None:
+    for value, status in [(b"Disabled", 200), (b"Enabled", 501)]:
+        inner = b"<Status>Enabled</Status><MFADelete>%s</MFADelete>" % value
+        body = b"<VersioningConfiguration>%s</VersioningConfiguration>" % inner
+        assert raw.send_signed(tenant, "PUT", "/data?versioning=", body=body).status == status
+
+
+@pytest.mark.usefixtures("s3")
+def test_racing_deletes_with_a_bypass_all_succeed(tenant: Tenant) -> None:
+    until = "2099-01-01T00:00:00Z"
+    lock = {"x-amz-object-lock-mode": "GOVERNANCE", "x-amz-object-lock-retain-until-date": until}
+
+    def delete(version: str, turn: int) -> int:
+        time.sleep(turn / 500)
+        bypass = {"x-amz-bypass-governance-retention": "true"}
+        return raw.send_signed(tenant, "DELETE", f"{KEY}?versionId={version}", bypass).status
+
+    with ThreadPoolExecutor(8) as pool:
+        for _ in range(30):
+            version = raw.send_signed(tenant, "PUT", KEY, lock).headers["x-amz-version-id"]
+            assert set(pool.map(delete, [version] * 8, range(8))) == {204}
 
 
 @pytest.mark.usefixtures("s3")
@@ -112,6 +165,7 @@ def test_a_checksum_in_the_query_is_checked(tenant: Tenant) -> None:
 
     assert [put(b"other"), put(b""), put(b"body")] == ["BadDigest", "BadDigest", None]
     assert put(b"", "&x-amz-sdk-checksum-algorithm=SHA256") is None
+    assert put(b"", "&X-Amz-Sdk-Checksum-Algorithm=SHA256") is None
 
 
 @pytest.mark.usefixtures("s3")
@@ -131,11 +185,13 @@ def test_framing_with_no_decoded_length_is_not_stored(tenant: Tenant) -> None:
     assert raw.send_signed(tenant, "GET", KEY).code == "NoSuchKey"
 
 
-def test_xml_may_refer_to_any_character(tenant: Tenant, s3: S3Client) -> None:
+@pytest.mark.parametrize("mark", [b"", b"\xef\xbb\xbf"])
+def test_xml_may_refer_to_any_character(tenant: Tenant, s3: S3Client, mark: bytes) -> None:
     for key in ("\U0001f511 & \U00020bb7", "plain"):
         s3.put_object(Bucket="data", Key=key)
     keys = (b"&#x1F511; &amp; &#134071;", b"plain")
     body = b"<Delete>%s</Delete>" % b"".join(b"<Object><Key>%s</Key></Object>" % k for k in keys)
+    body = mark + body
     md5 = {"Content-MD5": encoded("md5", body)}
     assert raw.send_signed(tenant, "POST", "/data?delete=", md5, body).status == 200
     assert s3.list_objects_v2(Bucket="data")["KeyCount"] == 0

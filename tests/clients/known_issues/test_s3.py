@@ -2,6 +2,12 @@
 
 from __future__ import annotations
 
+import time
+from contextlib import closing, suppress
+from http.client import IncompleteRead
+
+import raw
+
 from .lab import Lab
 from .verdicts import expect, open_bug, require
 
@@ -9,16 +15,21 @@ BODY = b"123456789"
 ITS_CRC64NVME = "rosUhgp5mIg="
 
 
-@open_bug("upload-part-ignores-content-range")
-def test_a_part_with_a_partial_content_range_is_refused(lab: Lab) -> None:
+@open_bug("very-slow-download-is-cut")
+def test_a_download_at_3_kib_a_second_is_not_cut(lab: Lab) -> None:
     lab.found()
-    bucket = lab.bucket("acme")
-    upload = bucket.tenant.client().create_multipart_upload(Bucket="data", Key="key")["UploadId"]
-    part = f"key?partNumber=1&uploadId={upload}"
+    bucket, body, got = lab.bucket("acme"), bytes(8 << 20), b""
+    bucket.must("PUT", "key", body)
 
-    answer = bucket.send("PUT", part, BODY, {"Content-Range": "bytes 100-108/1000"})
+    with closing(raw.connect(bucket.tenant)) as connection, suppress(IncompleteRead, OSError):
+        connection.request("GET", "/data/key", headers=raw.sign(bucket.tenant, "GET", "/data/key"))
+        response = connection.getresponse()
+        for _ in range(60):
+            got += response.read(3072)
+            time.sleep(1)
+        got += response.read()
 
-    expect(answer.status != 200, "a piece was stored as the whole part")
+    expect(got == body, "the download was cut", sign=got)
 
 
 @open_bug("right-checksum-of-other-algorithm-refused")

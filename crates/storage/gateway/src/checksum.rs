@@ -15,6 +15,7 @@ use crate::error::lacking;
 pub(crate) const DEFAULT: Algorithm = Algorithm::Crc64Nvme;
 
 pub(crate) const HEADER_PREFIX: &str = "x-amz-checksum-";
+pub(crate) const ALGORITHM_HEADER: &str = "x-amz-checksum-algorithm";
 
 /// Each algorithm's name and header, in the order of the enum.
 const NAMES: [(Algorithm, &str, &str); 5] = [
@@ -190,6 +191,15 @@ impl Claims {
             _ => return Err(s3_error!(InvalidRequest, "Send only one x-amz-checksum- value.")),
         };
         Ok(Self { md5: md5.transpose()?, checksum })
+    }
+
+    /// For a request that carries none of the object's bytes, so that no sum of them is checked.
+    pub fn refuse_in(request: &str, headers: &HeaderMap) -> S3Result {
+        let Self { md5, checksum } = Self::from_headers(headers)?;
+        if checksum.is_some() || md5.is_some_and(|md5| md5 != <[u8; 16]>::from(Md5::digest(b""))) {
+            return Err(lacking(format_args!("a checksum's value or Content-MD5 in {request}")));
+        }
+        Ok(())
     }
 
     pub fn algorithm(&self) -> Option<Algorithm> {

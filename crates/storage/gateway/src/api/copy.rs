@@ -13,9 +13,9 @@ use s3s::dto::{
 use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::conditions::{ReadConditions, Verdict};
-use super::convert::{self, text_header, with_checksum};
+use super::convert::{self, number_header, text_header, with_checksum};
 use super::put::check_body_size;
-use super::{Caller, Reply, attributes};
+use super::{Caller, Reply, attributes, is_no_object};
 use crate::checksum::{self, Claims};
 use crate::data::{self, RACE_RETRIES, Staged};
 use crate::error::{lacking, raced, refused};
@@ -34,9 +34,11 @@ impl Caller {
         self,
         request: S3Request<CopyObjectInput>,
     ) -> Reply<CopyObjectOutput> {
-        refuse_claims(&request.headers)?;
+        let S3Request { mut input, headers, .. } = request;
+        refuse_body(&headers)?;
+        input.copy_source = self.meant_source(input.copy_source, &headers).await?;
         for _ in 0..RACE_RETRIES {
-            if let Some(reply) = self.try_copy(request.input.clone(), &request.headers).await? {
+            if let Some(reply) = self.try_copy(input.clone(), &headers).await? {
                 return Ok(reply);
             }
         }
@@ -145,16 +147,16 @@ impl Caller {
         self,
         request: S3Request<UploadPartCopyInput>,
     ) -> Reply<UploadPartCopyOutput> {
-        refuse_claims(&request.headers)?;
+        refuse_body(&request.headers)?;
         let input = request.input;
         let number = convert::parse_part_number(input.part_number)?;
         let upload = convert::parse_upload(&input.upload_id)?;
         let range = input.copy_source_range.as_deref().map(parse_range).transpose()?;
         let name = self.object(&input.bucket, &input.key);
         let started = self.read_upload(&name, upload, 0, 0).await?.upload;
-        let source = self
-            .source(input.copy_source, ReadConditions::of_copy_source(&request.headers), range)
-            .await?;
+        let source = self.meant_source(input.copy_source, &request.headers).await?;
+        let source =
+            self.source(source, ReadConditions::of_copy_source(&request.headers), range).await?;
         let copy_source_version_id = source.shown_version.clone();
         let staged = self.copy(source, name, started.checksum.map(|kind| kind.algorithm)).await?;
 
@@ -172,6 +174,37 @@ impl Caller {
         Ok(S3Response::with_headers(output, attributes::encryption_headers(&started.attributes)))
     }
 
+    /// Some clients write a space in the source as a plus, and others leave a plus unescaped. s3s
+    /// gives the second reading. The one that exists is meant.
+    async fn meant_source(&self, literal: CopySource, headers: &HeaderMap) -> S3Result<CopySource> {
+        let text = text_header(headers, "x-amz-copy-source").filter(|text| text.contains('+'));
+        let spaced = text.and_then(|text| CopySource::parse(&text.replace('+', "%20")).ok());
+        let Some(spaced) = spaced else { return Ok(literal) };
+        match (self.exists(&literal).await?, self.exists(&spaced).await?) {
+            (true, true) => Err(s3_error!(
+                InvalidArgument,
+                "The source names two objects, since + may be a space. Write %2B or %20 for it."
+            )),
+            (true, false) => Ok(literal),
+            (false, _) => Ok(spaced),
+        }
+    }
+
+    async fn exists(&self, source: &CopySource) -> S3Result<bool> {
+        let (name, version) = self.named_by(source)?;
+        match self.find(name, version, Wanted::Nothing).await {
+            Err(error) if is_no_object(&error) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
+    fn named_by<'a>(&self, source: &'a CopySource) -> S3Result<(ObjectName, Option<&'a str>)> {
+        let CopySource::Bucket { bucket, key, version_id } = source else {
+            return Err(lacking("access points"));
+        };
+        Ok((self.object(bucket, key), version_id.as_deref()))
+    }
+
     /// `range` is the first and the last byte.
     async fn source(
         &self,
@@ -179,14 +212,10 @@ impl Caller {
         conditions: ReadConditions,
         range: Option<(u64, u64)>,
     ) -> S3Result<Source> {
-        let CopySource::Bucket { bucket, key, version_id } = source else {
-            return Err(lacking("access points"));
-        };
-        let name = self.object(&bucket, &key);
+        let (name, version) = self.named_by(&source)?;
         let selection = range
             .map_or(Selection::All, |(first, last)| Selection::Range { first, last: Some(last) });
-        let (object, found) =
-            self.find(name.clone(), version_id.as_deref(), Wanted::Chunks(selection)).await?;
+        let (object, found) = self.find(name.clone(), version, Wanted::Chunks(selection)).await?;
         if conditions.judge(object.etag, found.version.modified) != Verdict::Proceed {
             return Err(refused(Refusal::PreconditionFailed));
         }
@@ -196,7 +225,7 @@ impl Caller {
                 .ok_or_else(|| s3_error!(InvalidRange, "The range lies outside the source."))?;
         Ok(Source {
             name,
-            named_version: convert::parse_version(version_id.as_deref())?,
+            named_version: convert::parse_version(version)?,
             shown_version,
             object,
             modified,
@@ -223,11 +252,11 @@ impl Caller {
     }
 }
 
-fn refuse_claims(headers: &HeaderMap) -> S3Result {
-    match Claims::from_headers(headers)?.checksum {
-        Some(_) => Err(lacking("a checksum's value in a copy")),
-        None => Ok(()),
+fn refuse_body(headers: &HeaderMap) -> S3Result {
+    if number_header(headers, "content-length").is_some_and(|bytes| bytes > 0) {
+        return Err(s3_error!(InvalidRequest, "A copy has no body."));
     }
+    Claims::refuse_in("a copy", headers)
 }
 
 fn replaces(headers: &HeaderMap, directive: &str) -> S3Result<bool> {

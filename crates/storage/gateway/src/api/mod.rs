@@ -17,6 +17,7 @@ mod release;
 mod tags;
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use http::HeaderMap;
@@ -26,7 +27,7 @@ use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::{AccessKey, Rights};
 use keyfall_types::{TenantId, Timestamp};
 use s3s::dto::*;
-use s3s::{S3, S3Request, S3Response, S3Result};
+use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
 
 pub(crate) use self::amend::{amend_error, amend_response};
 pub(crate) use self::attributes::DESCRIPTIVE;
@@ -35,6 +36,7 @@ pub(crate) use self::convert::number_header;
 use crate::budget::Share;
 use crate::data::{Backend, Failure};
 use crate::error::unknown_key;
+use crate::front::{LEASE_PATIENCE, await_lease};
 
 type Reply<T> = S3Result<S3Response<T>>;
 
@@ -78,8 +80,13 @@ impl Caller {
 
     /// A body may take any time, and the access key may have been revoked meanwhile.
     async fn confirm_access(&self) -> S3Result {
+        self.confirm_access_within(LEASE_PATIENCE).await
+    }
+
+    /// `patience` is how long to wait for a lease.
+    async fn confirm_access_within(&self, patience: Duration) -> S3Result {
         let (member, (id, key)) = (&self.backend.member, &self.access_key);
-        crate::front::await_lease(member).await?;
+        await_lease(member, patience).await?;
         if member.view().usable_access_key(id) == Some(key) { Ok(()) } else { Err(unknown_key()) }
     }
 
@@ -124,6 +131,12 @@ impl Caller {
             version.is_some(),
         )
     }
+}
+
+/// Whether [`Caller::find`] failed because it found nothing, or a delete marker.
+fn is_no_object(error: &S3Error) -> bool {
+    use S3ErrorCode::{MethodNotAllowed, NoSuchKey, NoSuchVersion};
+    matches!(error.code(), NoSuchKey | NoSuchVersion | MethodNotAllowed)
 }
 
 fn object_in(

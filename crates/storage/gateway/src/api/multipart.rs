@@ -15,7 +15,7 @@ use s3s::dto::{
 };
 use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
-use super::convert::{self, checksum_field, number_header, text_header, with_checksum};
+use super::convert::{self, checksum_field, text_header, with_checksum};
 use super::{Caller, Reply, attributes};
 use crate::checksum::{self, Claims};
 use crate::config::{MAX_OBJECT_BYTES, MAX_PARTS, MIN_PART_BYTES};
@@ -38,6 +38,7 @@ impl Caller {
     ) -> Reply<CreateMultipartUploadOutput> {
         let S3Request { input, headers, .. } = request;
         let attributes = attributes::from_headers(&headers, &self)?;
+        Claims::refuse_in("the start of an upload", &headers)?;
         let checksum = checksum_kind(&headers)?;
         let answer = attributes::encryption_headers(&attributes);
         // Starts with the time, so that a key's uploads are listed in the order they began.
@@ -199,14 +200,24 @@ impl Caller {
     }
 }
 
+/// Whether the request calls the checksum composite, if it names a type.
+fn says_composite(headers: &HeaderMap) -> S3Result<Option<bool>> {
+    match text_header(headers, "x-amz-checksum-type").map(str::to_ascii_uppercase).as_deref() {
+        None => Ok(None),
+        Some("COMPOSITE") => Ok(Some(true)),
+        Some("FULL_OBJECT") => Ok(Some(false)),
+        Some(_) => Err(s3_error!(InvalidRequest, "A checksum's type is COMPOSITE or FULL_OBJECT.")),
+    }
+}
+
 fn checksum_kind(headers: &HeaderMap) -> S3Result<Option<ChecksumKind>> {
     let algorithm =
-        text_header(headers, "x-amz-checksum-algorithm").map(checksum::parse).transpose()?;
-    let composite = match (algorithm, text_header(headers, "x-amz-checksum-type")) {
+        text_header(headers, checksum::ALGORITHM_HEADER).map(checksum::parse).transpose()?;
+    let composite = match (algorithm, says_composite(headers)?) {
         (None, None) => return Ok(None),
-        (Some(Algorithm::Crc64Nvme), None | Some("FULL_OBJECT"))
-        | (Some(Algorithm::Crc32 | Algorithm::Crc32c), Some("FULL_OBJECT")) => false,
-        (Some(algorithm), None | Some("COMPOSITE")) if algorithm != Algorithm::Crc64Nvme => true,
+        (Some(Algorithm::Crc64Nvme), None | Some(false))
+        | (Some(Algorithm::Crc32 | Algorithm::Crc32c), Some(false)) => false,
+        (Some(algorithm), None | Some(true)) if algorithm != Algorithm::Crc64Nvme => true,
         _ => {
             return Err(s3_error!(
                 InvalidRequest,
@@ -265,7 +276,7 @@ fn total_size(parts: &[&Part]) -> S3Result<u64> {
 }
 
 fn check_announced_size(size: u64, headers: &HeaderMap) -> S3Result {
-    if number_header(headers, "x-amz-mp-object-size").is_some_and(|announced| announced != size) {
+    if text_header(headers, "x-amz-mp-object-size").is_some_and(|text| text.parse() != Ok(size)) {
         return Err(s3_error!(
             InvalidRequest,
             "The parts add up to {size} bytes, not the announced size."
@@ -281,7 +292,7 @@ fn object_checksum(
     headers: &HeaderMap,
 ) -> S3Result<Option<Checksum>> {
     let claimed = Claims::from_headers(headers)?.checksum;
-    let kind = chosen_at_start.unwrap_or_else(|| match &claimed {
+    let mut kind = chosen_at_start.unwrap_or_else(|| match &claimed {
         Some((algorithm, value)) => {
             let composite = value.as_ref().is_some_and(|value| value.contains('-'));
             ChecksumKind { algorithm: *algorithm, composite }
@@ -294,12 +305,20 @@ fn object_checksum(
             ChecksumKind { algorithm, composite }
         }
     });
+    // Only these two can be of either type.
+    if chosen_at_start.is_none() && matches!(kind.algorithm, Algorithm::Crc32 | Algorithm::Crc32c) {
+        kind.composite = says_composite(headers)?.unwrap_or(kind.composite);
+    }
     let computed = checksum::combine(kind, parts);
     check_claim(computed.as_ref(), parts.len() as u16, headers)?;
     Ok(computed)
 }
 
 fn check_claim(computed: Option<&Checksum>, parts: u16, headers: &HeaderMap) -> S3Result {
+    let is_composite = computed.map(|sum| sum.kind.composite);
+    if says_composite(headers)?.zip(is_composite).is_some_and(|(said, is)| said != is) {
+        return Err(s3_error!(BadDigest, "The upload's checksum is of the other type."));
+    }
     let Some((algorithm, value)) = Claims::from_headers(headers)?.checksum else { return Ok(()) };
     let Some(computed) = computed else {
         let name = checksum::name(algorithm);

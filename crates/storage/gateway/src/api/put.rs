@@ -28,6 +28,7 @@ impl Offered {
             s3_error!(MissingContentLength, "The Content-Length header is missing.")
         })?;
         check_body_size(size)?;
+        check_is_whole(headers, size)?;
         Ok(Self { size, claims: Claims::from_headers(headers)?, body })
     }
 }
@@ -39,11 +40,14 @@ pub(super) fn check_body_size(size: u64) -> S3Result {
     Ok(())
 }
 
-/// A client that resumes an upload sends only the rest, which must not replace the object.
+/// A client that resumes an upload sends only the rest, which must not replace the object or part.
 fn check_is_whole(headers: &HeaderMap, size: u64) -> S3Result {
     let whole = || format!("bytes 0-{}/{size}", size.saturating_sub(1));
     if headers.get("content-range").is_some_and(|range| *range != whole()) {
-        return Err(s3_error!(InvalidRequest, "A PUT replaces the whole object. Use parts."));
+        return Err(s3_error!(
+            InvalidRequest,
+            "A PUT replaces a whole object or part, not a range of one."
+        ));
     }
     Ok(())
 }
@@ -55,13 +59,14 @@ impl Caller {
     ) -> Reply<PutObjectOutput> {
         let S3Request { input, headers, .. } = request;
         let offered = Offered::new(&headers, input.body)?;
-        check_is_whole(&headers, offered.size)?;
         let attributes = attributes::from_headers(&headers, &self)?;
         if offered.size > MAX_CHUNK_BYTES as u64 {
             // Worth a call, to spare the client a long upload to no bucket.
             self.backend.home(&self.bucket(&input.bucket)).await?;
         }
-        let named = text_header(&headers, "x-amz-sdk-checksum-algorithm").map(checksum::parse);
+        let named = text_header(&headers, "x-amz-sdk-checksum-algorithm")
+            .or(text_header(&headers, checksum::ALGORITHM_HEADER))
+            .map(checksum::parse);
         let algorithm = offered.claims.algorithm().or(named.transpose()?);
         let staged =
             self.receive(self.object(&input.bucket, &input.key), offered, algorithm).await?;

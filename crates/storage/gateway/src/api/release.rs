@@ -8,9 +8,9 @@ use keyfall_proto::operator::RecordLockRelease;
 use keyfall_types::{FormatVersion, VersionId};
 use s3s::S3Result;
 
-use super::{Caller, convert};
-use crate::data::Failure;
-use crate::error::unavailable;
+use super::{Caller, convert, is_no_object};
+use crate::data::{Failure, RACE_RETRIES};
+use crate::error::{raced, unavailable};
 use crate::panics::uncontained;
 
 impl Caller {
@@ -42,15 +42,20 @@ impl Caller {
         asked: Option<bool>,
         change: impl Fn(Option<VersionId>, bool) -> ObjectChange,
     ) -> S3Result<Changed> {
-        let plain = change(convert::parse_version(version)?, false);
-        match self.backend.change(self.warrant(), name.clone(), plain).await {
-            Err(Failure::Refused(Refusal::Locked))
-                if asked == Some(true) && self.rights.release_locks =>
-            {
-                let version = self.record_release(&name, version, true).await?;
-                Ok(self.backend.change(self.warrant(), name, change(Some(version), true)).await?)
+        for _ in 0..RACE_RETRIES {
+            let plain = change(convert::parse_version(version)?, false);
+            match self.backend.change(self.warrant(), name.clone(), plain).await {
+                Err(Failure::Refused(Refusal::Locked))
+                    if asked == Some(true) && self.rights.release_locks => {}
+                outcome => return Ok(outcome?),
             }
-            outcome => Ok(outcome?),
+            let bypassing = match self.record_release(&name, version, true).await {
+                // It was deleted meanwhile, which the plain change has its own answer to.
+                Err(error) if is_no_object(&error) => continue,
+                recorded => change(Some(recorded?), true),
+            };
+            return Ok(self.backend.change(self.warrant(), name, bypassing).await?);
         }
+        Err(raced())
     }
 }

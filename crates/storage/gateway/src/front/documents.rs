@@ -17,6 +17,7 @@ use crate::error::lacking;
 /// Far more than either kind of document needs.
 pub(super) const MAX_MENDED_BYTES: usize = 16 << 10;
 const MAX_DEPTH: usize = 8;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// A client that sent a part twice may list it twice.
 const MAX_LISTED_PARTS: usize = 2 * MAX_PARTS as usize;
 /// A document is held as it came, as s3s gets it, and parsed.
@@ -128,6 +129,8 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
     let (mut reader, mut path) = (Reader::from_reader(xml), Vec::<Open>::new());
     reader.config_mut().expand_empty_elements = true;
     let (mut references, mut unknown) = (Vec::new(), None);
+    // The reader skips the mark, and counts its positions from behind it.
+    let skipped = if xml.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
     loop {
         match reader.read_event().map_err(|_| malformed("is not well formed"))? {
             Event::Start(_) if path.len() == MAX_DEPTH => return Err(malformed("is too deep")),
@@ -136,7 +139,12 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
                 if let Some(parent) = path.last_mut() {
                     let room = parent.room.checked_sub(1);
                     parent.room = room.ok_or_else(|| malformed("has too many entries"))?;
-                    if !parent.children.split(' ').any(|known| known.as_bytes() == name) {
+                    // minio-py's spelling, which s3s skips. With this value it asks for nothing.
+                    let rest = xml.get(skipped + reader.buffer_position() as usize..);
+                    let is_idle = name == b"MFADelete"
+                        && rest.is_some_and(|rest| rest.starts_with(b"Disabled</"));
+                    if !is_idle && !parent.children.split(' ').any(|known| known.as_bytes() == name)
+                    {
                         unknown.get_or_insert_with(|| {
                             format!("{:.64}", name.escape_ascii().to_string())
                         });
@@ -151,8 +159,12 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
             Event::CData(_) => return Err(lacking("CDATA sections; escape the text instead")),
             Event::GeneralRef(name) => {
                 if let Ok(Some(character @ '\u{10000}'..)) = name.resolve_char_ref() {
-                    let end = reader.buffer_position() as usize;
-                    references.push((end - name.len() - "&;".len()..end, character));
+                    let end = skipped + reader.buffer_position() as usize;
+                    let reference = [b"&", &*name, b";"].concat();
+                    // A replacement in any other place would name another key.
+                    let before = xml.get(..end).and_then(|read| read.strip_suffix(&*reference));
+                    let before = before.ok_or_else(|| malformed("is not in UTF-8"))?;
+                    references.push((before.len()..end, character));
                 }
             }
             Event::Eof if !path.is_empty() => return Err(malformed("is cut short")),

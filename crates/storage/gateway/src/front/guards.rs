@@ -40,7 +40,6 @@ pub(super) fn prepare(head: &mut Parts, parameters: &Parameters) -> S3Result<Hea
     adopt_query_headers(head, parameters)?;
     refuse_misplaced(head)?;
     head.headers.remove(AUTHORIZATION);
-    escape_spaces_in_copy_source(&mut head.headers);
     let mut withheld = HeaderMap::new();
     let names = head.headers.keys().filter(|name| api::parses_header(name.as_str()));
     for name in names.cloned().collect::<Vec<_>>() {
@@ -105,7 +104,9 @@ fn is_content_header(name: &str) -> bool {
 fn is_placeholder(name: &str, value: &str, parameters: &Parameters) -> bool {
     let is_by_sdk = |algorithm| {
         algorithm == Algorithm::Crc32
-            || parameters.iter().any(|(name, _)| name == "x-amz-sdk-checksum-algorithm")
+            || parameters
+                .iter()
+                .any(|(name, _)| name.eq_ignore_ascii_case("x-amz-sdk-checksum-algorithm"))
     };
     let algorithm = name.strip_prefix(checksum::HEADER_PREFIX).map(checksum::parse);
     matches!(algorithm, Some(Ok(it)) if is_by_sdk(it) && value == checksum::of_nothing(it))
@@ -137,14 +138,6 @@ fn adopt_query_headers(head: &mut Parts, parameters: &Parameters) -> S3Result {
         }
     }
     Ok(())
-}
-
-/// S3 reads a plus there as a space, and some clients write one so. s3s would copy another object.
-fn escape_spaces_in_copy_source(headers: &mut HeaderMap) {
-    if let Some(source) = headers.get_mut("x-amz-copy-source") {
-        let pieces: Vec<_> = source.as_bytes().split(|byte| *byte == b'+').collect();
-        *source = HeaderValue::from_bytes(&pieces.join(&b"%20"[..])).expect("it was a header");
-    }
 }
 
 fn refuse_misplaced(head: &Parts) -> S3Result {

@@ -43,7 +43,7 @@ use crate::data::Backend;
 use crate::error::slow_down;
 use crate::panics::contain;
 
-const LEASE_PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const LEASE_PATIENCE: Duration = Duration::from_secs(3);
 /// Requests up to this size are the foreground whose latency paces the sweep (rule 12).
 const SMALL_BYTES: u64 = 1 << 20;
 /// Little beside what any connection takes.
@@ -138,7 +138,7 @@ impl Front {
                 return Err(s3_error!(ServiceUnavailable, "This node was evicted. Use another."));
             }
         }
-        await_lease(&self.member).await?;
+        await_lease(&self.member, LEASE_PATIENCE).await?;
         if self.member.view().restoration.awaits_disks {
             return Err(s3_error!(
                 ServiceUnavailable,
@@ -217,13 +217,13 @@ impl Front {
     }
 }
 
-pub(crate) async fn await_lease(member: &Member) -> S3Result {
+pub(crate) async fn await_lease(member: &Member, patience: Duration) -> S3Result {
     if member.has_lease() {
         return Ok(());
     }
     let cut_off =
         |_| s3_error!(ServiceUnavailable, "This node is cut off from its cluster. Use another.");
-    tokio::time::timeout(LEASE_PATIENCE, member.wait_for_lease()).await.map_err(cut_off)
+    tokio::time::timeout(patience, member.wait_for_lease()).await.map_err(cut_off)
 }
 
 /// Gives the answer an id, under which the log has it. The log names no bucket or object.

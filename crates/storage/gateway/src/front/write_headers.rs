@@ -4,6 +4,7 @@
 use http::{HeaderName, HeaderValue};
 use s3s::S3Result;
 
+use crate::checksum;
 use crate::error::lacking;
 
 // A name that ends in a dash stands for all that start with it.
@@ -64,6 +65,9 @@ pub(super) fn check(operation: &str, name: &HeaderName, value: &HeaderValue) -> 
     let is_it = |taken: &str| taken == name || taken.ends_with('-') && name.starts_with(taken);
     if !lists.flat_map(|list| list.split(' ')).any(is_it) {
         return Err(lacking(format_args!("the header {name} in {operation}")));
+    }
+    if name == checksum::ALGORITHM_HEADER {
+        checksum::parse(&String::from_utf8_lossy(value.as_bytes()))?;
     }
     match ONLY_VALUES.iter().find(|(limited, _)| *limited == name) {
         Some((_, values)) if !values.iter().any(|taken| value == taken) => {
