@@ -8,6 +8,6 @@ Script: `repro/cases/store-drain_crowds_zone.py`. Found by a model-run test of t
 
 **Fix.** A copy or a voter that still works where it is waits for a staying node that keeps the zones apart, and the blocker names that node. So does a slow refill. The copies of a node that is down or sick still go wherever there is room.
 
-**Cost.** Such a drain, or the eviction of a working node, lasts until the awaited node is back, has room, or is evicted.
+**Cost.** Such a drain lasts until the awaited node is back, has room, or is evicted. The eviction of a working node did too, [at first](evicted-node-waits-for-full-zone.md).
 
 **Test.** `a_drain_waits_for_the_node_that_keeps_the_zones_apart_and_names_it` and `a_draining_voter_is_not_replaced_by_a_third_in_one_zone` failed without the fix and pass with it. The script holds.

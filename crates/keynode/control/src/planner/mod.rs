@@ -39,6 +39,12 @@ pub fn plan(state: &State, ages: &impl Ages) -> Vec<Step> {
     if steps.is_empty() { moves::plan_moves(state, &awaited_by_jobs(state, ages)) } else { steps }
 }
 
+/// Whether a leaving node still does its work. A barred one takes no copies and cannot sweep, so a
+/// job would wait with it.
+fn can_wait(state: &State, node: NodeId) -> bool {
+    state.view.is_fit(node) && !state.view.condition(node).barred
+}
+
 /// A node may be sound, and yet unable to reach one source. Another target may fare better.
 fn can_fill(state: &State, node: NodeId) -> bool {
     let standing = state.nodes[&node].standing.as_ref();

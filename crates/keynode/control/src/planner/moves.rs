@@ -7,8 +7,8 @@ use keyfall_proto::view::{COPIES, Group, GroupMember, MAJORITY, Membership, Move
 use keyfall_types::{FormatVersion, GroupId, NodeId};
 
 use super::balance::{Balance, cohort_of};
-use super::can_fill;
 use super::zones::{Zones, shuffle, without};
+use super::{can_fill, can_wait};
 use crate::state::{State, Step};
 
 /// Moves that one node may receive at once, when they restore copies and when they only even out.
@@ -127,7 +127,8 @@ impl<'a> Mover<'a> {
             // Only a copy that is of no use where it is goes to a crowded zone rather than wait.
             let stays = view.nodes[&from].membership == Membership::Member;
             let fits = |node| self.zones.fits(&staying, node);
-            let can_keep_apart = match serves(&member) || (stays && can_fill(state, from)) {
+            let is_of_use = member.filled && can_wait(state, from);
+            let can_keep_apart = match is_of_use || (stays && can_fill(state, from)) {
                 true => state.staying_storage().any(|(node, _)| fits(node)),
                 false => self.ready.iter().copied().any(fits),
             };

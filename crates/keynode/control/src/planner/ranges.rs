@@ -3,6 +3,7 @@
 use keyfall_proto::view::Membership;
 use keyfall_types::NodeId;
 
+use super::can_wait;
 use super::zones::{Zones, shuffle, voters_wanted, without};
 use crate::state::State;
 
@@ -32,7 +33,7 @@ pub fn place_range(
     voters.truncate(wanted);
     let is_settled = voters.len() == wanted && current.len() == wanted;
     let leaving = current.iter().copied().filter(|node| !stays(node));
-    let (working, failed): (Vec<_>, Vec<_>) = leaving.partition(|node| state.view.is_fit(*node));
+    let (working, failed): (Vec<_>, Vec<_>) = leaving.partition(|node| can_wait(state, *node));
     while voters.len() < wanted {
         // A leaving voter that works can wait for a node that keeps the zones apart.
         let waits = voters.len() + working.len() >= wanted
@@ -43,7 +44,7 @@ pub fn place_range(
     }
     if voters.len() < wanted {
         // Rather keep a leaving voter than leave the range short of one. But one that has failed
-        // adds nothing, and its eviction waits for this.
+        // or is barred adds nothing, and its eviction waits for this.
         voters.extend(working.into_iter().take(wanted - voters.len()));
         if failed.is_empty() || voters.len() < FEWEST_VOTERS {
             return current.to_vec();

@@ -168,6 +168,13 @@ impl Reporter {
         if self.seems_down(node) {
             return vec![self.node_down(node)];
         }
+        if self.state.view.condition(node).barred {
+            // It gets no keys, so the job waits for its eviction.
+            let blockers = self.departure_blockers(node);
+            if !blockers.is_empty() {
+                return blockers;
+            }
+        }
         let progress = self.progress(node, tenant).cloned().unwrap_or_default();
         let stuck =
             progress.stuck.into_iter().map(|chunk| LackingChunk { good_copies: 0, ..chunk });

@@ -10,7 +10,7 @@ use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::Membership;
 use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId};
 
-use crate::world::World;
+use crate::world::{TENANT, World};
 
 /// The largest difference between two staying nodes in their groups of any one cohort.
 fn unevenness(world: &World) -> usize {
@@ -249,6 +249,39 @@ fn a_drain_waits_for_the_node_that_keeps_the_zones_apart_and_names_it() {
     world.finish_departures();
     assert_zones_apart(&world);
     assert_eq!(world.state.groups_kept_on(NodeId(11)).count(), 0);
+}
+
+#[test]
+fn a_barred_node_waits_for_no_full_one() {
+    for zones in [3, 6] {
+        let mut world = World::in_zones(6, zones);
+        let voters = world.ranges().remove(0).voters;
+        let full = (11..17).find(|id| !voters.contains(&NodeId(*id))).unwrap();
+        // With three zones, these two share one.
+        let barred = if full < 14 { full + 3 } else { full - 3 };
+        fill_disk(&mut world, full);
+        world.change_node(barred, NodeChange::Evict).unwrap();
+        world.settle_groups();
+        assert_eq!(world.state.groups_kept_on(NodeId(barred)).count(), 0, "{zones} zones");
+        assert!(!place_ranges(&mut world).contains(&NodeId(barred)), "{zones} zones");
+        world.pass_surveys();
+        assert_eq!(world.membership(barred), Membership::Evicted);
+    }
+}
+
+#[test]
+fn a_job_names_what_the_eviction_of_a_barred_node_waits_for() {
+    let mut world = World::new(4);
+    world.reprotect();
+    world.report_clean(&[12, 13, 14]);
+    fill_disk(&mut world, 14);
+    world.change_node(11, NodeChange::Evict).unwrap();
+    world.settle_groups();
+    let blockers = world.reporter().destruction_blockers(TENANT);
+    let has = |kind: &str, node: &str| {
+        blockers.iter().any(|it| it.kind == kind && it.node.as_deref() == Some(node))
+    };
+    assert!(has("node-trouble", "node-14") && !has("sweeping", "node-11"), "{blockers:?}");
 }
 
 #[test]
