@@ -59,7 +59,7 @@ Each is guarded against now, and was checked in the same way.
 | An eviction while a key spreads leaves it on a minority | `d15_d26_a_key_is_not_used_if_a_key_node_changed_its_disk_or_left_while_it_spread` | `d26-holders` | A new key is used though a disk that stored it was replaced meanwhile |
 | A start uses a root key that is not synced | `a_start_syncs_the_root_key_and_the_files_that_it_finds` | `root-key-unsynced` | A start uses a root key that may not be synced |
 | A group counts as filled with one copy left | `a_group_that_moved_in_doubt_is_not_settled_until_its_chunks_are_confirmed` | `doubt-settled` | A group that was filled in doubt is settled with no survey |
-| The same, after two disks went at once | `a4_a_write_that_only_two_stand_ins_have_is_missed_and_comes_back_with_either` | `doubt-last-witness` | A refill from a group's last witness leaves no doubt |
+| The same, after two disks went at once | `a4_a_write_that_only_two_replaced_disks_have_is_missed_and_comes_back_with_one` | `doubt-last-witness` | A refill from a group's last witness leaves no doubt |
 | A reload buries a sound record | `of_a_late_record_and_a_later_copy_a_reload_keeps_a_sound_one` | `reload-buries` | A reload keeps the newer of two records, sound or not |
 | Diverging images keep a stale clean report | `rule_11_an_image_that_counted_on_alone_does_not_pass_for_a_later_start` | `images-diverge` | A start counts on from its disk's counter |
 | A node that loses `segments/` stays a witness | `rule_11_a_witness_that_has_lost_only_its_segments_does_not_start_as_one` | `lost-segments` | A witness whose folder of segments is gone starts as if it were empty |
