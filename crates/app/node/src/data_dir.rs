@@ -62,7 +62,9 @@ fn check_owner(dir: &Path, name: &str) -> Result<()> {
         Ok(Some(Owner(owner, _))) => {
             bail!("it holds the data of {owner}; mount the disk of {name} there, or an empty one")
         }
-        Err(error) if error.kind() != ErrorKind::InvalidData => Err(error.into()),
+        Err(error) if error.kind() != ErrorKind::InvalidData => {
+            Err(error).with_context(|| path.display().to_string())
+        }
         Ok(None) | Err(_) => Ok(Owner(name.into(), FormatVersion::V1).save(&path)?),
     }
 }

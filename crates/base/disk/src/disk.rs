@@ -152,7 +152,8 @@ impl dyn Disk {
 
     /// `None` if there is no such file; `InvalidData` if it is damaged.
     pub fn load<T: Format>(&self, name: &str) -> io::Result<Option<T>> {
-        Ok(self.read_file(name)?.map(|bytes| T::decode(&bytes)).transpose()?)
+        let bytes = self.read_file(name).map_err(self.naming(name))?;
+        Ok(bytes.map(|bytes| T::decode(&bytes)).transpose()?)
     }
 
     /// After a crash the file holds the old value or the new.

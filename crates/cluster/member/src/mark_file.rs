@@ -51,7 +51,8 @@ pub(crate) fn read_steady_clock(disk: &dyn Disk) -> io::Result<Option<Timestamp>
 
 fn newest_slot(disk: &dyn Disk) -> io::Result<Option<Slot>> {
     let mut marks = Vec::new();
-    for slot in disk.read_file(FILE_NAME)?.unwrap_or_default().chunks(SLOT_BYTES) {
+    let bytes = disk.read_file(FILE_NAME).map_err(disk.naming(FILE_NAME))?;
+    for slot in bytes.unwrap_or_default().chunks(SLOT_BYTES) {
         match decode_slot(slot) {
             Ok(mark) => marks.push(mark),
             Err(FormatError::Damaged) => {}
@@ -197,6 +198,16 @@ mod tests {
         assert_eq!(read_disk_mark(&disk).unwrap().unwrap().counter, DiskCounter(3));
         disk.flip_bit(FILE_NAME, SLOT_BYTES + 8, 0);
         assert_eq!(read_disk_mark(&disk).unwrap().unwrap().counter, DiskCounter(2));
+    }
+
+    #[tokio::test]
+    async fn a_small_file_that_cannot_be_read_is_named() {
+        let (disk, _file) = marked_disk().await;
+        disk.fail_next_reads(2);
+        let disk: &dyn Disk = &disk;
+        for error in [read_disk_mark(disk).err(), disk.load::<Slot>(FILE_NAME).err()] {
+            assert!(error.unwrap().to_string().contains("member: "));
+        }
     }
 
     #[tokio::test]
