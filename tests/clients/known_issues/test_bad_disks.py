@@ -12,6 +12,17 @@ from .lab import STORAGE, Lab, in_parallel
 from .verdicts import expect, open_bug, require, within
 
 
+@open_bug("bad-block-in-small-file-stops-start")
+def test_a_node_starts_with_a_bad_block_in_one_slot_of_its_mark(lab: Lab) -> None:
+    lab.found()
+    lab.dev("stop", "storage-3")
+    fault = failing(lab, "read", lab.data("storage-3") / "member", "error").begin()
+
+    started = lab.start("storage-3", fault.env).returncode == 0
+
+    expect(started, "the node exits", sign="Input/output error" in lab.log("storage-3"))
+
+
 @open_bug("bad-block-stops-job")
 def test_a_job_ends_beside_a_bad_block_in_an_open_segment(lab: Lab) -> None:
     lab.found()

@@ -15,6 +15,7 @@ from .faults import (
     found_on_small_disks,
     free_bytes,
     full_nodes,
+    mount_disk,
     put_until_full,
     take_space,
 )
@@ -137,6 +138,44 @@ def test_deleting_a_quarter_of_the_objects_makes_room(lab: Lab) -> None:
     has_room = within(25, lambda: min(free_bytes(lab, name) for name in STORAGE) > 6 * MIB)
     dropped = all((lab.data(name) / "segments/drops").exists() for name in STORAGE)
     expect(has_room, "14 MiB were deleted, and under 2 MiB came free", sign=dropped)
+
+
+@open_bug("added-node-frees-little")
+@pytest.mark.time_limit(180)
+def test_a_fourth_node_makes_room_on_three_full_ones(lab: Lab) -> None:
+    found_on_small_disks(lab, 64)
+    put_until_full(lab.bucket("acme"), 25_000)
+    lab.home("storage-4").mkdir()
+    mount_disk(lab, "storage-4", 64)
+
+    lab.dev("add")
+
+    require(within(45, lambda: lab.member("storage-4")["groups"] >= 22), "no groups moved")
+    lab.settle()
+    has_room = within(25, lambda: min(free_bytes(lab, name) for name in STORAGE) > 13 * MIB)
+    free = [free_bytes(lab, name) // MIB for name in STORAGE]
+    dropped = all((lab.data(name) / "segments/drops").exists() for name in STORAGE)
+    expect(has_room, f"each gave 14 MiB away, beside 4 of headroom; MiB free: {free}", sign=dropped)
+
+
+@open_bug("capped-jobs-hold-free-space")
+@pytest.mark.time_limit(180)
+def test_capped_jobs_leave_room_for_one_without_a_cap(lab: Lab) -> None:
+    found_on_small_disks(lab, 256)
+    capped = [f"slow{n}" for n in range(8)]
+    for tenant in [*capped, "leaked"]:
+        lab.bucket(tenant).store(40, 250_000)
+    put_until_full(lab.bucket("filler"), 500_000)
+    for tenant in capped:
+        lab.order("sweep", "limit", tenant, "10kB")
+        lab.begin_job(tenant)
+    time.sleep(4)  # Each takes the space for its output.
+
+    lab.begin_job("leaked")
+
+    ended = within(20, lambda: lab.is_done("leaked"))
+    blockers = lab.blockers("leaked")
+    expect(ended, f"the job stands: {blockers}", sign="disk is full" in blockers)
 
 
 @open_bug("no-inodes-called-full")
