@@ -80,9 +80,12 @@ test("a wrong token shows nothing of the cluster", async () => {
 test("a job is shown from its sweep, through a blocker, to its certificate", async (t) => {
   keyfall("reprotect acme --yes");
   writeFileSync(join(dir, "acme.json"), keyfall("tenant create acme --json"));
-  const target = `--endpoint ${nodes[0]?.s3_url} --credentials acme.json --objects 600`;
-  keyfall(`bench preload ${target}`);
-  const load = spawn(binary, `bench run ${target} --reads 60 --writes 5 --duration 10m`.split(" "), {
+  /** @param {string} node */
+  const target = (node) =>
+    `--endpoint ${nodes.find(({ name }) => name === node)?.s3_url} --credentials acme.json --objects 600`;
+  // A gateway favours its own disk, and another node may get so little that it is clean before it is killed.
+  keyfall(`bench preload ${target("storage-7")}`);
+  const load = spawn(binary, `bench run ${target("storage-1")} --reads 60 --writes 5 --duration 10m`.split(" "), {
     cwd: dir,
     stdio: "ignore",
   });
