@@ -3,13 +3,21 @@
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
-/// Holds `path` for as long as the returned file is open.
-pub fn claim(path: &Path) -> Result<File> {
+/// The pid of a process that has its lock from before it restarted.
+const HELD_BY: &str = "KEYFALL_PID_FILE_HELD_BY";
+
+/// Holds `path` for as long as the returned file is open. `None` if this process holds it already.
+pub fn claim(path: &Path) -> Result<Option<File>> {
+    if std::env::var(HELD_BY) == Ok(std::process::id().to_string()) {
+        return Ok(None);
+    }
     let mut file = (File::options().write(true).create(true).truncate(false).open(path))
         .with_context(|| format!("cannot write {}", path.display()))?;
     fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive).with_context(|| {
@@ -17,7 +25,14 @@ pub fn claim(path: &Path) -> Result<File> {
     })?;
     file.set_len(0)?;
     writeln!(file, "{}", std::process::id())?;
-    Ok(file)
+    Ok(Some(file))
+}
+
+/// Keeps the lock while this process turns into `command`. In a gap the node would count as stopped,
+/// so a second one could start, and a stop would miss it.
+pub fn hand_over(file: &File, command: &mut Command) -> std::io::Result<()> {
+    command.env(HELD_BY, std::process::id().to_string());
+    Ok(fcntl_setfd(file, FdFlags::empty())?)
 }
 
 /// The process that holds `path`, if any. Asking takes no lock.

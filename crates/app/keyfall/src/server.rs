@@ -1,5 +1,6 @@
 //! `keyfall server`: one node, as a process.
 
+use std::fs::File;
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -50,13 +51,15 @@ pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
     };
     SigSet::from(Signal::SIGHUP).thread_unblock()?;
     let config = NodeConfig::load(&path)?;
-    let _pid_file = args.pid_file.as_deref().map(pid_file::claim).transpose()?;
+    let held = args.pid_file.as_deref().map(pid_file::claim).transpose()?.flatten();
     let log = start_logging()?;
     let exit = runtime.block_on(keyfall_node::run(config, stop));
     runtime.shutdown_background();
     match exit? {
         Exit::Stopped => Ok(()),
-        Exit::Restart => Err(restart(log)).context("cannot restart; start the node again"),
+        Exit::Restart => {
+            Err(restart(log, held.as_ref())).context("cannot restart; start the node again")
+        }
     }
 }
 
@@ -108,7 +111,7 @@ pub fn stop_signal() -> Result<CancellationToken> {
 }
 
 /// Starts afresh under the same pid, so that no supervisor is needed. Returns only on failure.
-fn restart(log: WorkerGuard) -> std::io::Error {
+fn restart(log: WorkerGuard, held: Option<&File>) -> std::io::Error {
     tracing::info!("restarting");
     drop(log);
     // The new program has no handler at first, so a SIGHUP must wait until `run` unblocks it.
@@ -118,5 +121,8 @@ fn restart(log: WorkerGuard) -> std::io::Error {
     let mut arguments = std::env::args_os();
     // This names the running binary even after an upgrade has replaced its file.
     let mut command = std::process::Command::new("/proc/self/exe");
+    if let Some(Err(error)) = held.map(|file| pid_file::hand_over(file, &mut command)) {
+        return error;
+    }
     command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
 }

@@ -125,7 +125,7 @@ impl Process {
         self.gone(pid).await
     }
 
-    /// A node that restarts itself lets go of its pid file for a moment, so this looks twice.
+    /// A node of an earlier release lets go of its pid file while it restarts, so this looks twice.
     pub async fn has_ended(&self) -> Result<bool> {
         if self.pid()?.is_some() {
             return Ok(false);
