@@ -3,11 +3,13 @@
 mod common;
 
 use std::fs;
+use std::thread;
+use std::time::Duration;
 
 use common::{Cluster, Node, eventually, read, write};
 use keyfall_s3_client::Client;
 use keyfall_testing::files_under;
-use rustix::process::Signal;
+use rustix::process::{Flock, FlockType, Signal, fcntl_getlk};
 use serde_json::Value;
 
 async fn with_an_object(nodes: u16) -> (Cluster, Vec<Client>) {
@@ -40,6 +42,14 @@ fn restore(cluster: &Cluster, nodes: &[Node]) {
 
 fn start(cluster: &Cluster, nodes: &[Node]) {
     nodes.iter().for_each(|node| _ = cluster.dev(&format!("start {} --no-wait", node.name)));
+}
+
+/// As a service manager does. A voter that gives way exits, perhaps before `dev start` has seen it listen.
+fn revive(cluster: &Cluster, nodes: &[Node]) {
+    for node in nodes {
+        let (code, said) = cluster.try_run(&format!("dev start {} --no-wait --dir .", node.name));
+        assert!(code == 0 || said.contains("has set its own state aside"), "{said}");
+    }
 }
 
 fn await_advice(cluster: &Cluster, advice: &str) {
@@ -201,7 +211,7 @@ async fn voters_that_were_taken_for_lost_give_way_to_the_restored_control() {
 
     voters[1..].iter().for_each(|node| cluster.signal(&node.name, Signal::CONT));
     eventually("the old voters to join", || {
-        start(&cluster, &voters[1..]);
+        revive(&cluster, &voters[1..]);
         let nodes: Value = serde_json::from_str(&cluster.try_run("node list --json").1).ok()?;
         let nodes = nodes.as_array().filter(|nodes| nodes.len() == 8)?;
         nodes.iter().all(|node| node["settled"] == true).then_some(())
@@ -209,4 +219,69 @@ async fn voters_that_were_taken_for_lost_give_way_to_the_restored_control() {
     assert_eq!(cluster.json("key list acme"), revoked);
     write(&s3[0], "second").await;
     read(&s3[1], "first").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_restarts_itself_never_lets_go_of_its_pid_file() {
+    let (cluster, _) = with_an_object(3).await;
+    back_up(&cluster, "old");
+    let (voters, home) = (cluster.key_nodes(), cluster.dir().join("nodes/storage-1"));
+    voters.iter().for_each(|node| _ = cluster.dev(&format!("stop {} --kill", node.name)));
+    let pid_file = fs::File::open(home.join("keyfall.pid")).unwrap();
+    let log = || fs::read_to_string(home.join("keyfall.log")).unwrap();
+    let starts = || log().matches(r#""message":"started""#).count();
+    let before = starts();
+    thread::scope(|scope| {
+        let restart = scope.spawn(|| {
+            restore(&cluster, &voters);
+            eventually("the restart", || (starts() > before).then_some(()));
+        });
+        while !restart.is_finished() {
+            assert!(fcntl_getlk(&pid_file, &Flock::from(FlockType::WriteLock)).unwrap().is_some());
+            thread::sleep(Duration::from_micros(200));
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_voter_that_is_back_before_control_is_founded_does_not_stop_the_restore() {
+    let (cluster, s3) = with_an_object(3).await;
+    cluster.wait_until_settled();
+    back_up(&cluster, "old");
+    let voters = cluster.key_nodes();
+    cluster.dev("down");
+    start(&cluster, &voters[2..]);
+    restore(&cluster, &voters[..2]);
+    await_advice(&cluster, "it has a restored backup, whose voters include key-3.");
+    cluster.run("node skip-recovery key-1 --yes");
+    start(&cluster, &cluster.storage_nodes());
+    eventually("the old voter to join", || {
+        revive(&cluster, &voters[2..]);
+        let nodes: Value = serde_json::from_str(&cluster.try_run("node list --json").1).ok()?;
+        nodes.as_array()?.iter().all(|node| node["settled"] == true).then_some(())
+    });
+    read(&s3[0], "first").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_token_is_refused_before_any_storage_node_is_back() {
+    let (cluster, _) = with_an_object(3).await;
+    cluster.run("admin-token add leaver --dir .");
+    fs::copy(cluster.dir().join("admin-leaver.toml"), cluster.dir().join("kept.toml")).unwrap();
+    back_up(&cluster, "old");
+    cluster.run("admin-token remove leaver --dir .");
+    let voters = cluster.key_nodes();
+    for voter in &voters {
+        let file = voter.config_path().with_file_name("admins.toml");
+        let is_noted = || fs::read_to_string(&file).unwrap().contains(r#"leaver = """#);
+        eventually("the removal", || is_noted().then_some(()));
+    }
+    cluster.dev("down");
+    restore(&cluster, &voters);
+    await_advice(&cluster, "keyfall node resume storage-1");
+    let (code, said) = eventually("an answer", || {
+        let (code, said) = cluster.try_run("--config kept.toml node resume storage-1");
+        (code == 0 || said.contains("token is unknown")).then_some((code, said))
+    });
+    assert_eq!(code, 1, "{said}");
 }

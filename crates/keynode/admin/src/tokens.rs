@@ -47,6 +47,10 @@ impl Admins {
         self
     }
 
+    pub fn withdrawn(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str).filter(|name| self.hash_of(name).is_none())
+    }
+
     pub fn hash_of(&self, name: &str) -> Option<&str> {
         self.0.get(name).map(String::as_str).filter(|hash| !hash.is_empty())
     }

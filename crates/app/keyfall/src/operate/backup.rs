@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use keyfall_admin::Admins;
 use keyfall_admin::bodies::{BeginBackup, ControlBackup, Done, EndBackup};
 use keyfall_audit::{Copied, copy_chains, update_chains, wait_for_heads};
 use keyfall_control::state::Backup;
@@ -324,6 +325,12 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     }
     // A node that runs would go on writing to the same audit files.
     let _port = ensure_stopped(&config)?;
+    // Storage nodes tell of later removals too, but control takes some orders before they are up.
+    if let Some(tokens) = config.admin.tokens.as_ref().filter(|path| control && path.exists()) {
+        for name in Admins::load(tokens)?.withdrawn() {
+            backup.0.view.admins.insert(name.to_owned(), None);
+        }
+    }
     let live = Some(live_keys(&backup.0.view));
     let keys = restore_keys(places.backup(), keys_of(&config), live, &destroyed(&backup)).await?;
     let audit = copy_chains(&places.dir, &data_dir)?;

@@ -153,7 +153,7 @@ impl Control {
         let join = async {
             if let Some(genesis) = &shared.config.genesis {
                 let configured = &shared.config.member.key_nodes;
-                service.found_if_new(genesis, configured, shared.staged.is_some()).await?;
+                service.found_if_new(genesis, configured, shared.staged.as_deref()).await?;
             }
             Ok::<_, StartError>(shared.applicant.join().await?)
         };

@@ -23,7 +23,7 @@ impl Service {
     /// Returns once the node may register, or has waited for a while.
     pub async fn hear(self: &Arc<Self>, node: NodeId, request: &Register) -> ControlResult<()> {
         let wanted = || self.replica.with(|state| state.wants_memory(node, request));
-        if request.kind != NodeKind::Storage {
+        if request.kind == NodeKind::KeyVoter {
             return Ok(());
         }
         let may_go_on = self.replica.wait_until(|state| {

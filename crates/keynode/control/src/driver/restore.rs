@@ -15,7 +15,7 @@ use keyfall_types::{FormatVersion, Incarnation};
 use super::directories::Directories;
 use super::replica::Replica;
 use super::service::{GROUP, Service};
-use crate::state::{Backup, BackupPiece, Command};
+use crate::state::{Backup, BackupPiece, Command, Era};
 
 const STAGED: &str = "control.restore";
 const PIECE_BYTES: usize = 1 << 20;
@@ -67,6 +67,10 @@ impl Staged {
         let folder = disk.clone();
         let discard = move || folder.remove(STAGED).and_then(|()| folder.sync_dir());
         disk.run(Queue::Writes, discard).await
+    }
+
+    pub fn era(&self) -> Option<Era> {
+        self.0.0.era()
     }
 
     /// The voters at the time of the backup, who need not be those that first founded the cluster.

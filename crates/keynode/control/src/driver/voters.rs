@@ -18,8 +18,9 @@ use tokio::time::{sleep, timeout};
 
 use super::eras::{WhichEra, era_of};
 use super::orders::override_action;
+use super::restore::Staged;
 use super::service::{GROUP, Service, redirect};
-use crate::state::{Command, Without};
+use crate::state::{Command, Era, Without};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const ASK_EVERY: Duration = Duration::from_millis(50);
@@ -31,6 +32,10 @@ const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 /// Has the node that is asked ever seen the cluster run?
 #[derive(Serialize, Deserialize)]
 struct IsFounded;
+
+/// Has an operator told the node that is asked to found control alone?
+#[derive(Serialize, Deserialize)]
+struct FoundsAlone;
 
 /// The incarnation with which the node that is asked founds control.
 #[derive(Serialize, Deserialize)]
@@ -47,6 +52,7 @@ struct RecordOverride(Order);
 requests! {
     // A voter that joined after a restored backup is not in the view.
     IsFounded => bool, "control.is-founded", Consensus, [Key], OPEN_TO_EVICTED;
+    FoundsAlone => bool, "control.founds-alone", Consensus, [Key], OPEN_TO_EVICTED;
     FoundsAs => Incarnation, "control.founds-as", Consensus, [Key], OPEN_TO_EVICTED;
     IsVoter => ControlResult<bool>, "control.is-voter", Consensus, [Key];
     RecordOverride => ControlResult<()>, "control.record-override", Consensus, [Key];
@@ -64,6 +70,7 @@ impl Service {
                 || service.founds_alone.is_cancelled() && service.group().is_ok()
                 || service.replica.with(|state| state.cluster.is_some())
         });
+        self.handle(|service, _, FoundsAlone| async move { service.founds_alone.is_cancelled() });
         self.handle(|service, _, FoundsAs| async move { service.incarnation });
         self.handle(|service, _, WhichEra| async move { service.replica.with(era_of) });
         self.handle(|service, peer, IsVoter(incarnation)| async move {
@@ -124,12 +131,13 @@ impl Service {
     ///
     /// A backup may name voters that have left since. On an operator's order one restored node founds
     /// control alone, and the others join it as they would with empty disks.
-    pub async fn found_if_new(
+    pub(super) async fn found_if_new(
         &self,
         genesis: &Genesis,
         configured: &[(NodeId, String)],
-        is_restored: bool,
+        staged: Option<&Staged>,
     ) -> io::Result<()> {
+        let (is_restored, restored_era) = (staged.is_some(), staged.and_then(Staged::era));
         let voters = genesis.nodes.iter().filter(|node| node.kind == NodeKind::KeyVoter);
         let voters: BTreeMap<_, _> = voters.map(|node| (node.id, &node.name)).collect();
         let me = self.net.me();
@@ -142,10 +150,10 @@ impl Service {
         let members = loop {
             let is_alone = self.founds_alone.is_cancelled();
             let answers =
-                join_all(asked.iter().map(|id| self.net.call(**id, IsFounded, ASK_TIMEOUT))).await;
-            let silent = voters.values().zip(&answers).filter(|(_, answer)| answer.is_err());
+                join_all(asked.iter().map(|id| self.ask_if_founded(**id, restored_era))).await;
+            let silent = voters.values().zip(&answers).filter(|(_, answer)| answer.is_none());
             let awaited: Vec<_> = silent.map(|(name, _)| name.to_string()).collect();
-            if answers.contains(&Ok(true)) || awaited.is_empty() && !voters.contains_key(&me) {
+            if answers.contains(&Some(true)) || awaited.is_empty() && !voters.contains_key(&me) {
                 break Vec::new();
             } else if awaited.is_empty() {
                 if let Some(founders) = self.founding_replicas(voters.keys()).await {
@@ -164,6 +172,23 @@ impl Service {
         }
         self.founding_wait.send_replace(None);
         Ok(())
+    }
+
+    /// `None` if the node is silent. To a restored voter, so is one that is left over from the backup's
+    /// control, unless it leads that: there may never be a leader to join again.
+    async fn ask_if_founded(&self, node: NodeId, restored: Option<Era>) -> Option<bool> {
+        let is_founded = self.net.call(node, IsFounded, ASK_TIMEOUT).await.ok()?;
+        let Some(restored) = restored.filter(|_| is_founded) else { return Some(is_founded) };
+        let era = self.net.call(node, WhichEra, ASK_TIMEOUT).await.ok()?;
+        // One that has just founded control has no era, and nor has one that has yet to replay its log.
+        if era.is_some_and(|(_, era)| restored.is_before(era))
+            || self.net.call(node, FoundsAlone, ASK_TIMEOUT).await == Ok(true)
+        {
+            return Some(true);
+        }
+        // Only a leader with a majority answers this.
+        let answer = self.net.call(node, IsVoter(self.incarnation), ASK_TIMEOUT).await;
+        matches!(answer, Ok(Ok(_))).then_some(true)
     }
 
     /// `None` if one of them does not answer.

@@ -118,10 +118,11 @@ impl State {
         }
     }
 
-    /// One that has started since the restore is there by the operator's will.
+    /// A voter that has started since the restore is there by the operator's will.
     fn take_former_key_node(&mut self, id: NodeId) {
-        let has_started = |id: NodeId| self.view.nodes[&id].start > self.least_start;
-        if !self.view.is_evicted(id) && !has_started(id) && self.view.key_voters().any(has_started)
+        if !self.view.is_evicted(id)
+            && !self.has_started_since_restore(id)
+            && self.has_a_started_voter()
         {
             self.evict(CLUSTER_ACTOR, id);
         }

@@ -5,7 +5,7 @@
 //!
 //! | Until | Control |
 //! |---|---|
-//! | Every member has answered | Lets no storage node start, and takes nodes and groups from the newest view |
+//! | Every member has answered | Lets only voters start, and takes nodes and groups from the newest view |
 //! | Each has done so from its own disk | Takes no order, moves nothing, and has gateways refuse clients |
 //! | For good | Takes revocations from any disk that turns up |
 //!
@@ -110,12 +110,22 @@ impl State {
         let recall = self.recall.as_ref().filter(|_| request.kind == NodeKind::Storage)?;
         let has_answered = recall.answers.get(&node).is_some_and(|it| it.0 == request.nonce);
         let is_wanted = match request.disk {
+            // Only the first disk with the newest view is read, and its evictions of key nodes need a voter.
+            _ if recall.is_gathering && !self.has_a_started_voter() => false,
             // The next view may show that it is a member again.
             _ if recall.is_gathering => self.is_believed(node),
             Some(mark) => mark.era != self.least_start,
             None => recall.awaited.contains_key(&node),
         };
         (is_wanted && !has_answered).then_some(recall.newest)
+    }
+
+    pub(super) fn has_started_since_restore(&self, node: NodeId) -> bool {
+        self.view.nodes[&node].start > self.least_start
+    }
+
+    pub(super) fn has_a_started_voter(&self) -> bool {
+        self.view.key_voters().any(|id| self.has_started_since_restore(id))
     }
 
     /// A node that an operator sent away has no say, unless no other is left to ask.
@@ -125,9 +135,9 @@ impl State {
             || self.recall.as_ref().is_some_and(is_last_resort)
     }
 
-    /// No storage node starts under a view that may be outdated, and no node under an earlier control.
+    /// Only voters start under a view that may be outdated, and no node under an earlier control.
     pub fn check_era(&self, request: &Register) -> ControlResult<()> {
-        if request.kind == NodeKind::Storage && self.is_gathering() {
+        if request.kind != NodeKind::KeyVoter && self.is_gathering() {
             let why = "it was restored, and waits for other storage nodes; see `keyfall status`";
             return Err(ControlError::Unavailable(why.into()));
         }

@@ -1,6 +1,7 @@
 //! What a restored control takes from the storage nodes' disks, and what it does until then (rule 14).
 
-use keyfall_control::state::{Command, DeletionStep, Gap, State};
+use keyfall_control::state::{Backup, BackupPiece, Command, DeletionStep, Gap, State};
+use keyfall_disk::Format;
 use keyfall_member::{KeyTraces, Memory};
 use keyfall_proto::control::{ControlError, KeyGaps, KeyReport};
 use keyfall_proto::lease::{DiskMark, Register, TokenUse};
@@ -291,4 +292,37 @@ fn a_node_that_moved_after_the_backup_starts_though_its_token_has_expired() {
     world.restore(&world.state.clone());
     start_on(&mut world, 2, 3000).unwrap();
     assert!(start_on(&mut world, 3, 3000).is_err(), "a token still admits one host");
+}
+
+#[test]
+fn rule_14_a_learner_that_was_evicted_after_the_backup_stays_out_though_it_starts_first() {
+    let mut world = World::new(3);
+    let start = |world: &mut World| {
+        let learner = Register { kind: NodeKind::KeyLearner, ..world.registration(4) };
+        world.apply(Command::Register(NodeId(4), learner))
+    };
+    start(&mut world).unwrap();
+    let (backup, mut last) = (world.state.clone(), world.state.view.clone());
+    last.nodes[&NodeId(4)].membership = Membership::Evicted;
+    last.revision = Revision(last.revision.0 + 1);
+    world.lose_control(&backup);
+    let early = start(&mut world);
+    assert!(matches!(early, Err(ControlError::Unavailable(_))), "{early:?}");
+    (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+    assert_eq!(world.membership(4), Membership::Evicted);
+}
+
+#[test]
+fn rule_14_no_disk_is_read_before_a_voter_has_started() {
+    let mut world = World::new(3);
+    let bytes = Backup(world.state.clone()).encode();
+    let (mut state, piece) =
+        (State::default(), BackupPiece { is_first: true, is_last: true, bytes });
+    state.apply(world.now, Command::Restore(piece)).unwrap();
+    let request = world.registration(11);
+    assert_eq!(state.wants_memory(NodeId(11), &request), None);
+    world.disks.remove(&1);
+    let voter = Register { follows: None, ..world.registration(1) };
+    state.apply(world.now, Command::Register(NodeId(1), voter)).unwrap();
+    assert!(state.wants_memory(NodeId(11), &request).is_some());
 }
