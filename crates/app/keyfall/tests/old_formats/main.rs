@@ -16,6 +16,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use aging::{BUSY_ADMIN, RANGE_SPLIT_BYTES};
 use bytes::Bytes;
@@ -55,8 +56,15 @@ fn fixtures_dir() -> PathBuf {
 }
 
 fn empty_cluster() -> Cluster {
-    let turn = eventually("the fixtures' ports", || TcpListener::bind((HOST, FIRST_PORT - 1)).ok());
-    Cluster::empty(turn)
+    // A test may have to wait for all the others, each of which has its own limits.
+    let deadline = Instant::now() + Duration::from_mins(20);
+    loop {
+        if let Ok(turn) = TcpListener::bind((HOST, FIRST_PORT - 1)) {
+            return Cluster::empty(turn);
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for the fixtures' ports");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }
 
 fn tar(cluster: &Cluster, mode: &str, archive: &Path, arguments: &[&str]) {
