@@ -70,7 +70,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has under a tenth of its disk free"
-          advice: Add storage nodes with `keyfall node add`.
+          advice: Add storage nodes with `keyfall node add`. For a key node, run `keyfall audit archive`.
       - alert: KeyfallS3CertificateExpiring
         expr: keyfall_s3_certificate_seconds_left < 14 * 86400
         labels: { severity: warning }

@@ -1,8 +1,8 @@
-# Commands and the API differ from their description in small ways
+# Commands and the API differed from their description in small ways
 
 Found by a model-run test on real processes, with no script.
 
-**How it shows.** While following the manual:
+**How it showed.** While following the manual:
 
 - A storage node starts with another's `custodian.pem`, and its unwraps are audited under that node.
 - An admin token may be named `cluster`, like the cluster's own entries in the audit.
@@ -12,6 +12,10 @@ Found by a model-run test on real processes, with no script.
 - The API takes a `limit` outside the range that `openapi.yaml` gives.
 - `POST /v1/backups` and `/v1/audit/archived` need a body that `openapi.yaml` calls optional.
 
-**Cause.** Each seems to be a missing check or line of its own. None was traced.
+**Cause.** Each was a missing check or line of its own.
 
-**Open.** The tests of `test_interfaces.py` in `tests/clients/known_issues` are expected to fail.
+**Fix.** The node, the commands and the API refuse those inputs. A cell doubles its backslashes, key nodes export their space, and the description calls the two bodies required, and `lease` read-only.
+
+**Cost.** A reader of the CSV must undo the doubling, which the changelog says.
+
+**Tests.** The seven of `test_interfaces.py` in `tests/clients/known_issues`, seen to fail without the fix and pass with it.

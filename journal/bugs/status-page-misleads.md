@@ -1,8 +1,8 @@
-# The status page misleads in small ways
+# The status page misled in small ways
 
 Found by a model-run test on real processes, with no script.
 
-**How it shows.** In Chromium:
+**How it showed.** In Chromium:
 
 - Five jobs are chosen before they are sorted, so proven ones can hide one that is blocked.
 - A search of the audit does not look at an entry's purpose, which the rows show (`AuditFilter::passes`).
@@ -17,6 +17,11 @@ Found by a model-run test on real processes, with no script.
 - A pause hides that a deadline is at risk.
 - With only a dead node left, it still says "Rewriting the data".
 
-**Cause.** Most are in `main.js` and `views.js` of `admin/page`. The rest were not traced.
+**Cause.** Slips in `main.js` and `views.js` of `admin/page`, and in `report/tenants.rs`.
 
-**Open.** The tests of `test_status_page.py` in `tests/clients/known_issues` are expected to fail.
+**Fix.** Each is mended where it arose. Asking about every open job each second would be too much, so the page asks about the five that it shows and five others in turn, and remembers which were blocked.
+A paused sweep never ends by itself, so control calls its deadline at risk. With several revoked versions, the page and `status` speak of the first destruction.
+
+**Cost.** Up to five more questions a second from an open page.
+
+**Tests.** The twelve of `test_status_page.py` in `tests/clients/known_issues`, seen to fail without the fix and pass with it.

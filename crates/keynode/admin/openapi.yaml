@@ -370,7 +370,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       summary: Record that a backup is finished, or with `null` forget it
-      requestBody: { content: { application/json: { schema: { type: object, required: [place, finished_at_revision], properties: { place: { type: string }, finished_at_revision: { type: [integer, "null"] } } } } } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [place, finished_at_revision], properties: { place: { type: string }, finished_at_revision: { type: [integer, "null"] } } } } } }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
@@ -407,7 +407,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       summary: Record that chains are in an archive. The key nodes then erase them
-      requestBody: { content: { application/json: { schema: { type: object, required: [place, heads], properties: { place: { type: string }, heads: { type: array, items: { type: object } } } } } } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [place, heads], properties: { place: { type: string }, heads: { type: array, items: { type: object } } } } } } }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
@@ -510,7 +510,7 @@ components:
       type: object
       description: Times are such as `90s`, `30m` or `7days`
       properties:
-        lease: { type: string }
+        lease: { type: string, readOnly: true }
         evict_after: { type: string }
         job_deadline: { type: string }
         delete_grace: { type: string }

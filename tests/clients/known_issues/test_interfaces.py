@@ -1,4 +1,4 @@
-"""Where the commands, the API and the metrics differ from their description."""
+"""The commands, the API and the metrics keep to their description."""
 
 from __future__ import annotations
 
@@ -6,9 +6,7 @@ import shutil
 from contextlib import closing
 
 from .lab import Lab
-from .verdicts import expect, open_bug, within
-
-pytestmark = open_bug("interfaces-differ-from-manual")
+from .verdicts import expect, within
 
 
 def test_two_names_give_two_cells_in_the_list_of_exposed_objects(lab: Lab) -> None:

@@ -65,23 +65,3 @@ def test_a_refused_deletion_of_a_tenant_is_audited(lab: Lab) -> None:
 
     audited = within(5, lambda: any("delet" in entry["action"] for entry in lab.audit("acme")))
     expect(audited, "the audit has no entry for the attempt")
-
-
-@open_bug("exit-0-when-not-reached")
-def test_audit_verify_fails_if_a_voter_went_unchecked(lab: Lab) -> None:
-    lab.found()
-    lab.dev("stop", "key-3")
-
-    done = lab.attempt("audit", "verify")
-
-    expect(done.returncode != 0, f"it exits 0, and says: {done.stdout}")
-
-
-@open_bug("exit-0-when-not-reached")
-def test_adding_a_token_fails_if_the_cluster_was_not_told(lab: Lab) -> None:
-    lab.found()
-    lab.dev("down")
-
-    done = lab.attempt("admin-token", "add", "auditor", "--dir", lab.directory)
-
-    expect(done.returncode != 0, f"it exits 0, and says: {done.stderr}")

@@ -11,9 +11,7 @@ from urllib.parse import quote
 from playwright.sync_api import Error, Page, sync_playwright
 
 from .lab import Lab
-from .verdicts import NotSetUp, expect, open_bug, require, within
-
-pytestmark = open_bug("status-page-misleads")
+from .verdicts import NotSetUp, expect, require, within
 
 
 @contextmanager
@@ -27,7 +25,7 @@ def page_of(lab: Lab, tenant: str) -> Iterator[Page]:
             page.goto(f"{lab.process('key-1')['admin_url']}/#tenant={quote(tenant)}")
             page.get_by_label("Admin token").fill(lab.token)
             page.get_by_role("button", name="Sign in").click()
-            page.locator("#audit code").wait_for()
+            page.locator("#audit code").first.wait_for()
             yield page
     except Error as error:
         raise NotSetUp(error.message) from error

@@ -23,6 +23,8 @@ pub const TRUST_FILE: &str = "ca.pem";
 /// Stands where a key node that has left had its identity.
 pub const LEFT_FILE: &str = "has-left";
 
+const ADVICE: &str = "install the node's identity with `keyfall join`";
+
 pub const fn identity_file(role: Role) -> &'static str {
     match role {
         Role::Storage | Role::Key => "node.pem",
@@ -56,6 +58,11 @@ impl Identities {
         }
         let identity = load(&dir, if stores { Role::Storage } else { Role::Key })?;
         let custodian = stores.then(|| load(&dir, Role::Custodian)).transpose()?;
+        ensure!(
+            custodian.as_ref().is_none_or(|it| it.peer().node == identity.peer().node),
+            "{} is another node's; {ADVICE}",
+            dir.join(identity_file(Role::Custodian)).display()
+        );
         let listener = TcpListener::bind(config.listen).await.with_context(|| {
             format!("cannot listen on {}; stop what uses it, or change `listen`", config.listen)
         })?;
@@ -116,7 +123,6 @@ fn load_for_s3(path: &Path) -> Result<HttpsCertificate> {
 }
 
 fn load(dir: &Path, role: Role) -> Result<Identity> {
-    const ADVICE: &str = "install the node's identity with `keyfall join`";
     let path = dir.join(identity_file(role));
     let identity = Identity::load(&path, &dir.join(TRUST_FILE))
         .map_err(|cause| anyhow::anyhow!("{cause}; {ADVICE}"))?;

@@ -27,6 +27,19 @@ pub struct OperatorAction {
     pub detail: String,
 }
 
+/// The actor of whatever the cluster does by itself.
+pub const CLUSTER_ACTOR: &str = "cluster";
+
+/// Refuses a name under which the cluster or a node is audited, such as `custodian:s3`.
+pub fn check_admin_name(name: &str) -> Result<(), String> {
+    if name == CLUSTER_ACTOR || name.contains(':') {
+        return Err(format!(
+            "the audit keeps {name:?} for the cluster itself; choose another name"
+        ));
+    }
+    Ok(())
+}
+
 /// The newest entry of each audit chain that most voters hold, for a certificate.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AuditHeads;
@@ -66,7 +79,7 @@ pub struct NewestAudit {
 pub struct AuditFilter {
     /// Leaves out the uses of keys, and their refusals.
     pub orders_only: bool,
-    /// Found in the actor, the action or the detail, in any case.
+    /// Found in the actor, the action, the purpose or the detail, in any case.
     pub text: String,
     /// Only entries with a lower [`AuditLine::rank`].
     pub before: Option<(Timestamp, u64, String)>,
@@ -76,9 +89,10 @@ impl AuditFilter {
     pub fn passes(&self, line: &AuditLine) -> bool {
         let is_use = line.action.ends_with("-unwrap") || line.action == "refused";
         let has_text = |field: &&String| field.to_lowercase().contains(&self.text.to_lowercase());
+        let purpose = line.purpose.map(|purpose| format!("{purpose:?}")).unwrap_or_default();
         !(self.orders_only && is_use)
             && self.before.as_ref().is_none_or(|before| line.rank() < *before)
-            && [&line.actor, &line.action, &line.detail].iter().any(has_text)
+            && [&line.actor, &line.action, &purpose, &line.detail].iter().any(has_text)
     }
 }
 

@@ -31,8 +31,13 @@ let audit = { cursors: [] };
 let shown = { keyNodes: [] };
 /** @type {unknown} */
 let trouble;
-/** @type {{tenant?: string, rate: Sample[], latency: Sample[]}} */
+/** @type {{tenant?: string, job?: number | null, rate: Sample[], latency: Sample[]}} */
 let history = { rate: [], latency: [] };
+/**
+ * Asking about every open job would be too much, so each refresh looks at a few more.
+ * @type {{blocked: Set<string>, next: number}}
+ */
+const patrol = { blocked: new Set(), next: 0 };
 /** Counts refreshes, so that one that was overtaken shows nothing. */
 let round = 0;
 let timer = 0;
@@ -104,11 +109,11 @@ async function saveExposure(tenant) {
  * @param {(tenant: string) => Promise<string>} question
  */
 async function askOnce(question) {
-  const { tenant } = history;
+  const { tenant, job } = history;
   if (tenant === undefined) return;
   show("data", "Asking the catalog…");
   const answer = await question(tenant).catch((/** @type {Error} */ error) => error.message);
-  if (history.tenant === tenant) show("data", element("p", {}, ...withCommands(answer)));
+  if (history.tenant === tenant && history.job === job) show("data", element("p", {}, ...withCommands(answer)));
 }
 
 /** @param {TenantStatus} job */
@@ -116,7 +121,11 @@ function chart(job) {
   if (history.tenant !== job.tenant) {
     history = { tenant: job.tenant, rate: [], latency: [] };
     show("data");
+    show("audit", element("p", { className: "muted" }, "Reading the audit…"));
+    audit.asked = undefined;
   }
+  if (history.job !== job.job) show("data");
+  history.job = job.job;
   const timeMs = Date.now();
   /** @type {(samples: Sample[], value: number) => Sample[]} */
   const extend = (samples, value) => [...samples.filter((s) => timeMs - s.timeMs < WINDOW_MS), { timeMs, value }];
@@ -137,6 +146,35 @@ function chart(job) {
 
 /** @type {(tenant: string) => Promise<TenantStatus>} */
 const getJob = (tenant) => get(`/tenants/${encodeURIComponent(tenant)}`);
+
+/**
+ * The open jobs that most need an operator.
+ * @param {TenantSummary[]} open
+ */
+async function urgentJobs(open) {
+  /** @type {(tenant: string, phase: Phase, paused: boolean) => number} */
+  const urgency = (tenant, phase, paused) => (patrol.blocked.has(tenant) ? 3 : paused ? 2 : Number(phase !== "proven"));
+  const ranked = open.toSorted((a, b) => urgency(b.tenant, b.phase, b.paused) - urgency(a.tenant, a.phase, a.paused));
+  const others = ranked.slice(JOBS_SHOWN);
+  const from = patrol.next < others.length ? patrol.next : 0;
+  patrol.next = from + JOBS_SHOWN;
+  const asked = [...ranked.slice(0, JOBS_SHOWN), ...others.slice(from, patrol.next)];
+  const jobs = await Promise.all(asked.map(({ tenant }) => getJob(tenant)));
+  for (const job of jobs) patrol.blocked[views.isBlocked(job) ? "add" : "delete"](job.tenant);
+  return jobs
+    .toSorted((a, b) => urgency(b.tenant, b.phase, b.steering.paused) - urgency(a.tenant, a.phase, a.steering.paused))
+    .slice(0, JOBS_SHOWN);
+}
+
+/**
+ * The list of tenants leaves out those that are deleted.
+ * @type {(name: string, listed: TenantSummary[]) => Promise<TenantSummary[]>}
+ */
+async function unlisted(name, listed) {
+  if (name === "" || listed.some(({ tenant }) => tenant === name)) return [];
+  const found = await getJob(name).catch(() => undefined);
+  return found?.deletion ? [{ ...found, paused: false }] : [];
+}
 
 /**
  * Gives nothing if there is no such tenant.
@@ -167,13 +205,16 @@ async function loadAudit({ tenant, phase, active_version, steering }) {
   const asked = JSON.stringify([String(query), phase, active_version, steering]);
   if (asked === audit.asked && Date.now() - (audit.askedMs ?? 0) < AUDIT_REFRESH_MS) return;
   Object.assign(audit, { asked, askedMs: Date.now() });
-  /** @type {AuditPage | Error} */
-  const page = await get(`/audit/newest?${query}`).catch((error) => error);
+  /** @type {[AuditPage | Error, unknown[]]} */
+  const [page, archived] = await Promise.all([
+    get(`/audit/newest?${query}`).catch((error) => error),
+    get("/audit/archived").catch(() => []),
+  ]);
   if (asked !== audit.asked) return;
   if (page instanceof Error) return show("audit", element("p", { className: "alert" }, page.message));
   audit.next = page.next;
   [newer.disabled, older.disabled] = [audit.cursors.length === 0, page.next === null];
-  views.showAudit(page.entries, tenant);
+  views.showAudit(page.entries, tenant, archived.length > 0);
 }
 
 /** @param {() => boolean} overtaken */
@@ -181,19 +222,20 @@ async function load(overtaken) {
   /** @type {[ClusterStatus, TenantSummary[], NodeInfo[]]} */
   const [cluster, tenants, nodes] = await Promise.all([get("/status"), get("/tenants"), get("/nodes")]);
   tenants.sort((a, b) => Number(views.isBusy(b)) - Number(views.isBusy(a)));
-  const open = tenants.filter(views.isBusy).sort((a, b) => Number(b.paused) - Number(a.paused));
+  const open = tenants.filter(views.isBusy);
   const chosen = new URLSearchParams(location.hash.slice(1)).get("tenant") ?? history.tenant ?? tenants[0]?.tenant;
   const fingerprint = filterInput.value.trim().match(/^[\da-f]{32}$/i)?.[0];
-  const [jobs, details, foundKey] = await Promise.all([
-    Promise.all(open.slice(0, JOBS_SHOWN).map(({ tenant }) => getJob(tenant))),
+  const [jobs, details, foundKey, deleted] = await Promise.all([
+    urgentJobs(open),
     chosen ? askAbout(chosen) : undefined,
     fingerprint && get(`/keys/${fingerprint}`).catch(unlessNotFound),
+    unlisted(filterInput.value.trim(), tenants),
   ]);
   if (overtaken()) return;
 
   views.showAttention(cluster, jobs, open.length);
   views.showCluster(cluster);
-  views.showTenants(tenants, filterInput.value, chosen);
+  views.showTenants([...tenants, ...deleted], filterInput.value, chosen, Boolean(foundKey));
   views.showFoundKey(foundKey || undefined);
   views.showNodes(nodes, details?.[0]);
   if (details) {

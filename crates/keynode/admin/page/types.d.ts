@@ -38,6 +38,7 @@ interface TenantSummary {
 interface TenantStatus {
   tenant: string;
   phase: Phase;
+  job: number | null;
   active_version: number;
   revoked_versions: number[];
   steering: { paused: boolean; limit_bytes_per_s: number | null };

@@ -23,6 +23,9 @@ export const isOpen = (phase) => phase !== "idle" && phase !== "done";
 /** @param {{phase: Phase, deletion: Deletion}} tenant */
 export const isBusy = ({ phase, deletion }) => isOpen(phase) || deletion === "emptying";
 
+/** @param {TenantStatus} job */
+export const isBlocked = ({ blockers }) => blockers.some(({ kind }) => !ROUTINE_BLOCKERS.includes(kind));
+
 /** @type {(tenant: {phase: Phase, deletion: Deletion}, paused: boolean) => HTMLElement} */
 function phaseBadge(tenant, paused) {
   if (tenant.deletion) return isBusy(tenant) ? badge("being deleted", "bad") : badge("deleted", "muted");
@@ -114,13 +117,14 @@ export function showCluster(s) {
   );
 }
 
-/** @type {(tenants: TenantSummary[], filter: string, chosen: string | undefined) => void} */
-export function showTenants(tenants, filter, chosen) {
+/** @type {(tenants: TenantSummary[], filter: string, chosen: string | undefined, isKeyFound: boolean) => void} */
+export function showTenants(tenants, filter, chosen, isKeyFound) {
   const wanted = filter.trim().toLowerCase();
   const isExact = (/** @type {TenantSummary} */ { tenant }) => Number(tenant.toLowerCase() === wanted);
   const found = tenants
     .filter(({ tenant }) => tenant.toLowerCase().includes(wanted))
     .sort((a, b) => isExact(b) - isExact(a));
+  if (isKeyFound && found.length === 0) return show("tenants");
   const rows = found
     .slice(0, TENANTS_SHOWN)
     .map((one) => [tenantLink(one.tenant, chosen), String(one.active_version || ""), phaseBadge(one, one.paused)]);
@@ -163,16 +167,21 @@ function jobSentence(s) {
   if (s.deletion && s.phase === "done") return "This tenant is deleted, and all its keys are destroyed.";
   const revoked = `version${s.revoked_versions.length === 1 ? "" : "s"} ${s.revoked_versions.join(", ")}`;
   const toGo = s.seconds_left === null ? "" : `, about ${duration(s.seconds_left)} to go`;
+  const onlyWaits = s.blockers.length > 0 && s.blockers.every(({ kind }) => kind === "node-down");
+  const doing = onlyWaits ? "Waiting for nodes that are down, which may hold" : "Rewriting";
+  const destruction =
+    s.revoked_versions.length === 1
+      ? `Destruction is set for ${time(s.destroy_at ?? "")} UTC.`
+      : `The first destruction is set for ${time(s.destroy_at ?? "")} UTC. See \`keyfall key list ${name}\``;
   return {
     idle: `No key has been revoked. After a leak: \`keyfall reprotect ${name}\``,
     sweeping:
-      `${s.steering.paused ? "Paused in rewriting" : "Rewriting"} the data under ${revoked}. ` +
+      `${s.steering.paused ? "Paused in rewriting" : doing} the data under ${revoked}. ` +
       `Done: ${bytes(s.bytes_done)}. Left: ${left}${toGo}. ` +
       `${s.nodes_clean} of ${s.nodes_total} nodes are clean.`,
     verifying: "The disks are clean. The catalog is confirming every chunk.",
     proven:
-      `Nothing needs ${revoked} any more. ` +
-      (s.destroy_at ? `Destruction is set for ${time(s.destroy_at)} UTC.` : `Next: \`keyfall key destroy ${name}\``),
+      `Nothing needs ${revoked} any more. ` + (s.destroy_at ? destruction : `Next: \`keyfall key destroy ${name}\``),
     erasing: "Destroyed. The key nodes are confirming their erasure.",
     done: `The last job is done. Version ${s.active_version} is active, and is not revoked.`,
   }[s.phase];
@@ -205,13 +214,14 @@ export function showJob(s, now, isShownAbove) {
 /** @param {KeyInfo[]} keys */
 export function showKeys(keys) {
   const rows = keys
-    .toReversed()
-    .map((key) => [
+    .map((key, index) => [
       String(key.version),
       badge(key.state, KEY_TONES[key.state]),
-      time(key.destroyed_at ?? key.revoked_at ?? key.created_at),
+      // A version retires when the next is made.
+      time(key.destroyed_at ?? key.revoked_at ?? (keys[index + 1] ?? key).created_at),
       key.revoked_at ? [time(key.revoked_at), key.revoked_by ?? []].flat().join(" by ") : "",
-    ]);
+    ])
+    .toReversed();
   show("keys", table(["Version", "State", "Since (UTC)", "Revoked (UTC)"], rows, "None."));
 }
 
@@ -237,8 +247,12 @@ export function showCertificates(all, save) {
   show("certificates", table(["No.", "Versions", "Destroyed (UTC)", "Save"], rows, "No key has been destroyed."));
 }
 
-/** @type {(newest: AuditEntry[], tenant: string) => void} */
-export function showAudit(newest, tenant) {
+/** @type {(newest: AuditEntry[], tenant: string, hasArchive: boolean) => void} */
+export function showAudit(newest, tenant, hasArchive) {
+  const command = `keyfall audit list ${quoted(tenant)}`;
+  const advice = hasArchive
+    ? `For all that the cluster has: \`${command}\`. Older entries are in the archive: add \`--archive DIR\``
+    : `For all of it: \`${command}\``;
   const rows = newest.map((entry) => [
     time(entry.time),
     entry.actor,
@@ -249,8 +263,8 @@ export function showAudit(newest, tenant) {
   ]);
   show(
     "audit",
-    table(["Time (UTC)", "Actor", "Action", "Key", "", "Detail"], rows, "No entries."),
-    element("p", { className: "muted" }, ...withCommands(`For all of it: \`keyfall audit list ${quoted(tenant)}\``)),
+    table(["Time (UTC)", "Actor", "Action", "Key", "", "Detail"], rows, "No entries in the cluster."),
+    element("p", { className: "muted" }, ...withCommands(advice)),
   );
 }
 

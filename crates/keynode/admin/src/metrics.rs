@@ -32,6 +32,7 @@ pub(crate) fn encode(node: &Node) -> Result<String, fmt::Error> {
             now.register("foreground_p99_seconds", "Of recent requests", p99);
             member.update_load(|load| describe_load(&mut now, load));
         }
+        member.update_load(|load| describe_space(&mut now, load));
         describe_troubles(&mut now, &member.troubles());
         encode_registry(&mut text, &member.metrics().lock())?;
     }
@@ -86,9 +87,12 @@ fn describe_troubles(registry: &mut Registry, troubles: &BTreeMap<Work, String>)
     registry.register("trouble", "Whether the node cannot do this work; /readyz says why", family);
 }
 
-fn describe_load(registry: &mut Registry, load: &NodeLoad) {
-    gauge(registry, "stored_bytes", "In segment files", load.stored_bytes);
+fn describe_space(registry: &mut Registry, load: &NodeLoad) {
+    gauge(registry, "stored_bytes", "In segment files, or on a key node's disk", load.stored_bytes);
     gauge(registry, "free_bytes", "On the data directory's disk", load.free_bytes);
+}
+
+fn describe_load(registry: &mut Registry, load: &NodeLoad) {
     gauge(
         registry,
         "sweep_bytes_per_second",

@@ -8,7 +8,7 @@ use keyfall_proto::audit::{AuditLine, AuditReport};
 
 use super::{Session, audit_archive};
 use crate::client::{Api, escaped};
-use crate::output;
+use crate::{exit, output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -82,6 +82,12 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 "the audit is damaged. Keep a copy of those nodes' data directories as evidence; \
                  `keyfall audit verify --repair` then restores what another voter still has"
             );
+            if !report.unreachable.is_empty() {
+                let unchecked = output::list(&report.unreachable);
+                return Err(exit::not_safe_yet(format!(
+                    "the copies on {unchecked} were not checked; run this again once they can be"
+                )));
+            }
             Ok(())
         }
     }

@@ -65,5 +65,6 @@ fn csv(Line { version, read }: &Line) -> String {
 /// A name is a tenant's text, which neither a terminal nor a spreadsheet may run.
 fn cell(text: &str) -> String {
     let guard = if text.trim_start().starts_with(['=', '+', '-', '@', '\'']) { "'" } else { "" };
-    format!("\"{guard}{}\"", output::plain(text).replace('"', "\"\""))
+    let text = output::plain(&text.replace('\\', r"\\"));
+    format!("\"{guard}{}\"", text.replace('"', "\"\""))
 }

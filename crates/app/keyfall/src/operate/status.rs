@@ -163,6 +163,10 @@ pub fn details(s: &TenantStatus) -> Vec<String> {
             s.active_version
         )],
         (Phase::Proven, None) => vec![format!("Next: keyfall key destroy {tenant}")],
+        (Phase::Proven, Some(time)) if s.revoked_versions.len() > 1 => vec![
+            format!("The first destruction is set for {time}. See: keyfall key list {tenant}"),
+            format!("To stop it: keyfall key destroy {tenant} --cancel"),
+        ],
         (Phase::Proven, Some(time)) => vec![format!(
             "Destruction is set for {time}. To stop it: keyfall key destroy {tenant} --cancel"
         )],

@@ -12,7 +12,7 @@ use rustix::process::{Uid, geteuid};
 use serde_json::json;
 
 use super::bundle::Bundle;
-use super::inventory::Placement;
+use super::inventory::{Placement, check_host};
 use super::{CONFIG_FILE, ClusterDir, DirArg, Inventory, NewNode, NodeEntry, settings_with};
 use crate::output::{self, Output};
 
@@ -73,6 +73,7 @@ pub struct Init {
 
 pub fn init(args: Init, out: Output) -> Result<()> {
     let mut inventory = Inventory::new(settings_with(&args.set)?, !args.no_s3_tls);
+    args.s3_host.iter().try_for_each(|name| check_host(name.strip_prefix("*.").unwrap_or(name)))?;
     inventory.s3_hosts = args.s3_host;
     inventory.placement = args.placement.clone();
     let kinds = [NodeKind::Storage, NodeKind::KeyVoter, NodeKind::KeyLearner];

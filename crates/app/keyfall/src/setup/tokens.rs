@@ -4,13 +4,14 @@
 use anyhow::{Context, Result, bail, ensure};
 use keyfall_admin::bodies::{Done, ErrorCode, NewAdmin};
 use keyfall_node::read_toml;
+use keyfall_proto::audit::check_admin_name;
 use serde_json::json;
 
 use super::inventory::check_name;
 use super::{ClusterDir, DirArg};
 use crate::client::{Api, ClientConfig, Refused, escaped};
 use crate::operate::Session;
-use crate::output;
+use crate::{exit, output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -35,23 +36,27 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     match command {
         Command::Add { name, at } => {
             check_name(&name)?;
+            check_admin_name(&name).map_err(exit::usage)?;
             let mut cluster = ClusterDir::open_to_change(&at.dir)?;
+            let path = cluster.path().join(format!("admin-{name}.toml"));
             let token = (cluster.inventory.admins.add(&name)).with_context(|| {
                 format!("{name} has a token; choose another name, or remove it")
             })?;
             let sha256 = cluster.inventory.admins.hash_of(&name).unwrap_or_default().into();
             let admin = NewAdmin { name: name.clone(), sha256 };
-            let told = cluster.tell(session, async |api| api.post("/admin-tokens", &admin).await);
-            if let Some(why) = told.await? {
-                eprintln!(
-                    "The cluster was not told: {why}\nA key node accepts the token once it has its new \
-                     files, unless a token of this name was removed before:\n  {}",
+            let untold =
+                cluster.tell(session, async |api| api.post("/admin-tokens", &admin).await).await?;
+            cluster.write_client_config(&path, token)?;
+            save(&cluster)?;
+            if let Some(why) = untold {
+                bail!(
+                    "the token is in {}, but the cluster was not told: {why}\nOnce that has passed, remove the \
+                     token and add it again. Meanwhile a key node accepts the token once it has its new files, \
+                     unless a token of this name was removed before:\n  {}",
+                    path.display(),
                     cluster.delivery()
                 );
             }
-            let path = cluster.path().join(format!("admin-{name}.toml"));
-            cluster.write_client_config(&path, token)?;
-            save(&cluster)?;
             out.report(&json!({ "name": name, "config": path }), || {
                 format!("Wrote {}", path.display())
             })

@@ -205,3 +205,18 @@ fn a_delivery_does_not_bring_back_a_token_that_the_api_removed() {
     eventually("key-1", || cluster.run("pki status --dir .").contains("current").then_some(()));
     assert_eq!(http.send("POST", "/v1/nodes/key-1/skip-recovery", "").0, 401);
 }
+
+#[test]
+fn a_command_that_did_not_reach_the_key_nodes_does_not_exit_0() {
+    let cluster = Cluster::up(3);
+    cluster.dev("stop key-3");
+    assert_says(cluster.try_run("audit verify"), 3, &["intact", "key-3 were not checked"]);
+
+    cluster.dev("down");
+    assert_says(cluster.try_run("admin-token add dana --dir ."), 1, &["was not told"]);
+    cluster.dev("up");
+    cluster.run("status --config admin-dana.toml");
+    cluster.run("admin-token remove dana --dir .");
+    cluster.run("admin-token add dana --dir .");
+    assert_eq!(audited(&cluster, "admin", "add-admin-token"), "dana");
+}

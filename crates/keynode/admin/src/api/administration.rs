@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::Path;
+use keyfall_proto::audit::check_admin_name;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::{Administer, Administration, Blocker};
 use keyfall_proto::settings::{Settings, SettingsChange};
@@ -57,6 +58,7 @@ pub async fn add_admin(
     caller: Caller,
     Json(NewAdmin { name, sha256 }): Json<NewAdmin>,
 ) -> Answer<Done> {
+    check_admin_name(&name).map_err(ControlError::Invalid)?;
     let sha256 = sha256.to_ascii_lowercase();
     let why = if hex::decode_to_slice(&sha256, &mut [0; 32]).is_err() {
         "`sha256` must be the token's SHA-256, in hexadecimal".into()

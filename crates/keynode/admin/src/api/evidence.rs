@@ -155,7 +155,11 @@ pub async fn newest_audit(caller: Caller, Query(search): Query<Search>) -> Answe
 
 impl Page {
     async fn scope(self, caller: &Caller) -> Result<(Option<TenantId>, u32), ApiError> {
-        let limit = self.limit.unwrap_or(MAX_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
+        let limit = self.limit.unwrap_or(MAX_PAGE_ENTRIES);
+        if !(1..=MAX_PAGE_ENTRIES).contains(&limit) {
+            let why = format!("`limit` must be from 1 to {MAX_PAGE_ENTRIES}");
+            return Err(ApiError::new(ErrorCode::Invalid, why));
+        }
         match self.tenant {
             Some(name) => Ok((Some(tenant_id(caller, name).await?), limit)),
             None => Ok((None, limit)),

@@ -141,6 +141,7 @@ impl Reporter {
         let end = self.now.plus(Duration::from_secs(seconds_left.unwrap_or(0)));
         let revoked = keys(state, id).into_iter().filter(|key| key.state == KeyState::Revoked);
         let phase = phase(state, id);
+        let never_ends = phase == Phase::Sweeping && tenant.steering.paused;
         TenantStatus {
             tenant: tenant.name.clone(),
             phase,
@@ -160,7 +161,7 @@ impl Reporter {
             bytes_per_s: nodes.iter().filter(|node| !node.clean).map(|node| node.bytes_per_s).sum(),
             seconds_left,
             deadline_at_risk: phase < Phase::Proven
-                && tenant.job.is_some_and(|job| end > job.deadline),
+                && tenant.job.is_some_and(|job| never_ends || end > job.deadline),
             foreground_p99_us: self.worst_p99_us(),
             nodes_clean: count(reports.iter()),
             nodes_total: count(nodes.iter()),

@@ -36,6 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet, Vector};
+pub use keyfall_proto::audit::CLUSTER_ACTOR;
 use keyfall_proto::audit::{ChainHead, OperatorAction};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::ClusterId;
@@ -242,9 +243,6 @@ impl State {
         }
     }
 }
-
-/// The actor of whatever the cluster does by itself.
-pub const CLUSTER_ACTOR: &str = "cluster";
 
 #[derive(Clone, Copy)]
 enum About {
