@@ -10,14 +10,13 @@ from cluster import MIB
 from raw import connect, sign
 
 from .lab import Bucket, Lab
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def is_refused(bucket: Bucket) -> bool:
     return bucket.send("PUT", "probe").code == "QuotaExceeded"
 
 
-@open_bug("quota-passed-by-running-uploads")
 def test_a_running_upload_stops_at_the_quota(lab: Lab) -> None:
     lab.found()
     bucket = lab.bucket("acme")

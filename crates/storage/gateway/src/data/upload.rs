@@ -62,6 +62,7 @@ pub(crate) async fn stage(
     let mut digests = Digests::new(algorithm);
     chunks.receive(size, body, &mut digests).await?;
     chunks.wait_until_storing(0).await?;
+    backend.check_quota(chunks.owner.object.tenant)?;
     let (md5, checksum) = digests.finish();
     Ok(Staged { md5, checksum, chunks })
 }
@@ -119,6 +120,7 @@ impl Chunks {
     /// Sends the chunk on its way first, and hashes it while the replicas sync.
     async fn store(&mut self, chunk: Bytes, digests: &mut Digests) -> S3Result {
         self.wait_until_storing(CHUNKS_IN_FLIGHT - 1).await?;
+        self.backend.check_quota(self.owner.object.tenant)?;
         let (backend, owner, plain) = (self.backend.clone(), self.owner.clone(), chunk.clone());
         self.storing.push_back(tokio::spawn(async move {
             backend.replicas.write(&owner, plain).await.map_err(not_stored)
