@@ -5,6 +5,7 @@
 //! A [`Net`] runs over mutual TLS ([`Net::listen`]) or, in tests, over a `memory::Network`.
 
 mod ask;
+mod connect;
 mod frame;
 mod handlers;
 mod links;
@@ -19,6 +20,7 @@ mod shed;
 mod tls;
 
 pub use ask::{Ask, Candidate, Miss};
+pub use connect::connect_to_any;
 pub use frame::MAX_FRAME_BYTES;
 pub use net::Net;
 pub use peers::Score;

@@ -322,6 +322,11 @@ impl Net {
         self.score(node) == Score::Silent
     }
 
+    /// Has `node` probed when it is next judged, unless it answers a call before that.
+    pub fn check_on(&self, node: NodeId) {
+        self.host.peers.asked(node);
+    }
+
     /// `node` answered, but would not do the work.
     pub fn note_refusal(&self, node: NodeId) {
         self.host.peers.refused(node);

@@ -109,7 +109,8 @@ impl Shared {
             return Ok(());
         }
         match reply?.map_err(io::Error::other)? {
-            Grant::Lease { revision, time, steady } => {
+            Grant::Lease { revision, time, steady, common_time } => {
+                self.check_clock(common_time);
                 *self.steady_clock.lock() = steady.into();
                 self.want(revision);
                 *self.control_clock.lock() = Some((time, Instant::now()));
@@ -161,6 +162,7 @@ impl Shared {
         let activity = std::mem::take(&mut self.load.lock().activity);
         let mut load = NodeLoad { activity, ..self.load.lock().clone() };
         load.time = Timestamp::now();
+        load.wrong_clock = self.trouble(Work::Clock);
         let recent = self.foreground.recent(Duration::from_secs(3));
         [load.foreground_p90_us, load.foreground_p99_us] =
             [recent.p90, recent.p99].map(|time| time.as_micros().try_into().unwrap_or(u32::MAX));

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use keyfall_proto::control::NodeLoad;
 use keyfall_proto::standing::{Standing, Work};
-use keyfall_proto::view::{ClusterView, Steering};
-use keyfall_types::{GroupId, NodeId, Revision};
+use keyfall_proto::view::{ClusterView, NodeKind, Steering};
+use keyfall_types::{GroupId, NodeId, Revision, Timestamp};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -16,6 +16,12 @@ use crate::member::{Member, Shared};
 /// Every renewal repeats each cause, and control commits them all.
 const MAX_CAUSE_CHARS: usize = 300;
 const MAX_PEERS_NAMED: usize = 5;
+/// A storage node without groups goes by the members of so many.
+const GROUPS_SAMPLED: usize = 3;
+/// Past this, S3 refuses a signature.
+const MAX_CLOCK_ERROR: Duration = Duration::from_mins(15);
+/// A new leader has not heard from most nodes at first.
+const CLOCK_CHECK_LAPSES: Duration = Duration::from_secs(30);
 /// Work that gets nowhere for this long is named to the operator.
 const STALL: Duration = Duration::from_secs(30);
 /// Control gives up the move, and should try other targets before this one again.
@@ -35,6 +41,7 @@ pub(crate) struct Reports {
     replicas_waiting: bool,
     empty_at: Option<Revision>,
     cut_off_since: Option<Instant>,
+    clock_checked: Option<Instant>,
 }
 
 struct FillFailure {
@@ -63,6 +70,10 @@ impl Member {
 
     pub fn troubles(&self) -> BTreeMap<Work, String> {
         self.shared.reports.lock().troubles.clone()
+    }
+
+    pub fn is_storage(&self) -> bool {
+        self.shared.is_storage(&self.view())
     }
 
     /// Since when the node has been able to take every write. `None` while it is not.
@@ -120,6 +131,31 @@ impl Shared {
         self.note_attendance();
     }
 
+    pub fn trouble(&self, work: Work) -> Option<String> {
+        self.reports.lock().troubles.get(&work).cloned()
+    }
+
+    fn is_storage(&self, view: &ClusterView) -> bool {
+        view.nodes.get(&self.me).is_some_and(|node| node.kind == NodeKind::Storage)
+    }
+
+    /// Compares the wall clock with those of most storage nodes.
+    pub fn check_clock(&self, common_time: Option<Timestamp>) {
+        let Some(common) = common_time else {
+            let checked = self.reports.lock().clock_checked;
+            if checked.is_some_and(|at| at.elapsed() > CLOCK_CHECK_LAPSES) {
+                self.report_trouble(Work::Clock, None);
+            }
+            return;
+        };
+        self.reports.lock().clock_checked = Some(Instant::now());
+        let now = Timestamp::now();
+        let (error, way) = (now.since(common), "ahead of").max((common.since(now), "behind"));
+        let minutes = error.as_secs() / 60;
+        let cause = || format!("its clock is {minutes} minutes {way} those of most storage nodes");
+        self.report_trouble(Work::Clock, (error > MAX_CLOCK_ERROR).then(cause));
+    }
+
     /// Call this just before and after each grant, so that no gap between leases goes unseen.
     pub fn note_attendance(&self) {
         let misses_writes = |work: &Work| matches!(work, Work::Store | Work::Space | Work::Peers);
@@ -152,6 +188,8 @@ impl Shared {
             fill_failure: failure.map(|(id, failure)| format!("group {id}: {}", failure.cause)),
             ..Standing::default()
         };
+        // It harms no data, so it must not get the node evicted.
+        standing.troubles.remove(&Work::Clock);
         let lapse =
             view.settings.compare_every.saturating_mul(PERIODS_COMPARED).max(LEAST_TIME_COMPARED);
         for (id, _) in view.groups.iter().filter(|(_, group)| group.has_member(self.me)) {
@@ -166,29 +204,48 @@ impl Shared {
         standing
     }
 
-    /// A sweep that hangs reports no error, so its figures are watched too.
+    /// A sweep that hangs reports no error, so its figures are watched too. One that gets no keys
+    /// says nothing of this node, and may keep the others from their turns.
     fn sweep_trouble(&self, view: &ClusterView, load: &NodeLoad) -> Option<String> {
         let is_unsteered =
             |id| view.tenants.get(id).is_some_and(|tenant| tenant.steering == Steering::default());
         let sweeps = || load.sweeps.iter().map(|(_, sweep)| sweep);
         let should_move = self.lease.borrow().is_held(lease::now())
             && !view.is_denied_keys(self.me)
+            && !sweeps().any(|sweep| sweep.lacks_keys)
             && load.sweeps.iter().any(|(id, sweep)| is_unsteered(id) && sweep.stuck.is_empty());
         let figures = (sweeps().map(|s| s.bytes_done).sum(), sweeps().map(|s| s.bytes_left).sum());
         let stand = &mut self.reports.lock().sweeps_stand;
         let unchanged = stand.filter(|(earlier, _)| *earlier == figures);
         *stand = should_move.then(|| unchanged.unwrap_or((figures, Instant::now())));
-        let stalled = stand.filter(|(_, since)| since.elapsed() >= STALL).map(|_| {
-            "its sweep has got nowhere for half a minute; its disk or the key nodes may hang".into()
-        });
-        sweeps().find_map(|sweep| sweep.trouble.clone()).or(stalled)
+        let stalled = stand
+            .filter(|(_, since)| since.elapsed() >= STALL)
+            .map(|_| "its sweep has got nowhere for half a minute; its disk may hang".into());
+        sweeps().filter(|s| !s.lacks_keys).find_map(|sweep| sweep.trouble.clone()).or(stalled)
+    }
+
+    /// The nodes that are up and share its groups. One without groups needs others just as much, to
+    /// serve clients, but may never have called them.
+    fn partners(&self, view: &ClusterView) -> BTreeSet<NodeId> {
+        let mut groups: Vec<_> =
+            view.groups.values().filter(|group| group.has_member(self.me)).collect();
+        let samples = groups.is_empty() && self.is_storage(view) && !view.is_evicted(self.me);
+        if samples {
+            let stride = view.groups.len().div_ceil(GROUPS_SAMPLED).max(1);
+            let first = self.me.0 as usize % stride;
+            groups.extend(view.groups.values().skip(first).step_by(stride));
+        }
+        let nodes = groups.into_iter().flat_map(|group| group.nodes());
+        let partners: BTreeSet<_> = nodes.filter(|n| *n != self.me && view.is_up(*n)).collect();
+        if samples {
+            partners.iter().for_each(|node| self.finder().net().check_on(*node));
+        }
+        partners
     }
 
     /// Whether most of the node's partners have been silent for longer than dead ones could stay up.
     fn cut_off(&self, view: &ClusterView) -> Option<String> {
-        let shared = view.groups.values().filter(|group| group.has_member(self.me));
-        let partners = shared.flat_map(|group| group.nodes());
-        let partners: BTreeSet<_> = partners.filter(|n| *n != self.me && view.is_up(*n)).collect();
+        let partners = self.partners(view);
         let is_silent = |node: &&NodeId| self.finder().net().is_silent(**node);
         let silent: Vec<_> = partners.iter().filter(is_silent).collect();
         let since = &mut self.reports.lock().cut_off_since;

@@ -186,6 +186,9 @@ pub struct SweepProgress {
     pub stuck: Vec<LackingChunk>,
     /// Why the sweep cannot go on, such as a disk error.
     pub trouble: Option<String>,
+    /// That trouble lies with the keys, and not with the node.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub lacks_keys: bool,
 }
 
 /// What one node rewrote for a job, as far as it remembers. For the certificate.
@@ -270,6 +273,9 @@ pub struct NodeLoad {
     /// Steadier than the p99, so it tells a slow machine from an unlucky one.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub foreground_p90_us: u32,
+    /// How its wall clock is wrong, if it is.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub wrong_clock: Option<String>,
 }
 
 /// Answered once no gateway can take a lone answer that `leader` gives in that pairing (rule 13).

@@ -134,6 +134,9 @@ pub enum Grant {
         time: Timestamp,
         #[serde(default, with = "keyfall_types::since_v2")]
         steady: Option<Timestamp>,
+        /// What the wall clocks of most storage nodes show, if they agree.
+        #[serde(default, with = "keyfall_types::since_v4")]
+        common_time: Option<Timestamp>,
     },
     /// The node was evicted, has started again since, or is behind its own counter.
     Superseded,

@@ -25,10 +25,12 @@ pub enum Work {
     Keys,
     /// Keep its copy of the audit.
     Audit,
+    /// Tell the time, by which it judges clients' signatures. Never part of a [`Standing`].
+    Clock,
 }
 
 impl Work {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Store,
         Self::Space,
         Self::Sweep,
@@ -37,6 +39,7 @@ impl Work {
         Self::Fences,
         Self::Keys,
         Self::Audit,
+        Self::Clock,
     ];
 
     pub const fn name(self) -> &'static str {
@@ -49,13 +52,14 @@ impl Work {
             Self::Fences => "fences",
             Self::Keys => "keys",
             Self::Audit => "audit",
+            Self::Clock => "clock",
         }
     }
 
     /// Whether clients should go to another node. A full disk or a stuck sweep fails no read, and
-    /// may well strike every node at once.
+    /// may well strike every node at once. A wrong clock fails only S3's clients.
     pub const fn turns_clients_away(self) -> bool {
-        !matches!(self, Self::Space | Self::Sweep)
+        !matches!(self, Self::Space | Self::Sweep | Self::Clock)
     }
 }
 

@@ -12,6 +12,7 @@ use axum::{Json, Router};
 use keyfall_member::Member;
 use keyfall_net::pki::Trust;
 use keyfall_proto::operator::{NoVote, WhyNoVote, quoted};
+use keyfall_proto::standing::Work;
 use keyfall_types::{FormatVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +57,7 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
 
 impl Node {
     pub(crate) async fn trouble(&self) -> Option<String> {
-        let reason = self.readiness().err();
+        let reason = self.readiness().err().or_else(|| self.wrong_clock());
         // A voter may get its lease before its vote, and a rolling restart must wait for both.
         if reason.is_none() && !self.member.get().is_some_and(Member::is_key_voter) {
             return None;
@@ -81,6 +82,12 @@ impl Node {
             ),
             Ok(None) | Err(_) => reason?,
         })
+    }
+
+    /// A storage node would refuse every signature.
+    fn wrong_clock(&self) -> Option<String> {
+        let member = self.member.get().filter(|member| member.is_storage())?;
+        member.troubles().get(&Work::Clock).map(|why| format!("{}: {why}", Work::Clock.name()))
     }
 
     pub(crate) fn readiness(&self) -> Result<(), String> {

@@ -14,7 +14,7 @@ use keyfall_proto::view::ClusterView;
 use keyfall_types::{Backoff, FormatVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::copy::{CANNOT_GROW, CHAIN_SUFFIX, ChainCopy};
 use crate::frame::Tip;
@@ -26,12 +26,16 @@ const FETCH_EVERY: Duration = Duration::from_secs(10);
 const RETRY: Backoff = Backoff::between(Duration::from_millis(100), FETCH_EVERY);
 const TIPS_TIMEOUT: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// By then, a chain that still lacks entries has been tried again.
+const FAILURE_LAPSES: Duration = Duration::from_secs(30);
 
 pub(crate) struct Library {
     pub net: Net,
     pub member: Member,
     pub disk: Arc<dyn Disk>,
     copies: Mutex<BTreeMap<String, Arc<ChainCopy>>>,
+    /// The chains whose last append failed: why, and when.
+    failures: Mutex<BTreeMap<String, (String, Instant)>>,
     pub fetching: tokio::sync::Mutex<()>,
     gap_found: Notify,
     /// The voters whose copies this start had in full when each last answered.
@@ -60,6 +64,7 @@ impl Library {
             member,
             disk,
             copies,
+            failures: Mutex::default(),
             fetching: Default::default(),
             gap_found: Notify::new(),
             level_with: watch::Sender::default(),
@@ -118,12 +123,27 @@ impl Library {
         let length = self.with_copy(&chain, Queue::Writes, append).await;
         // A damaged copy does not keep the node from its work: the chain's author begins another.
         let trouble = length.clone().err().filter(|cause| !cause.contains(CANNOT_GROW));
-        self.member.report_trouble(Work::Audit, trouble);
+        self.note_append(chain, trouble);
         let length = length?;
         if length < offset {
             self.gap_found.notify_one();
         }
         Ok(length)
+    }
+
+    /// That one chain grows does not show that another can.
+    fn note_append(&self, chain: String, failure: Option<String>) {
+        let mut failures = self.failures.lock();
+        if let Some(cause) = failure {
+            failures.insert(chain, (cause, Instant::now()));
+        } else {
+            if failures.remove(&chain).is_some() && !failures.is_empty() {
+                self.gap_found.notify_one();
+            }
+            failures.retain(|_, (_, at)| at.elapsed() < FAILURE_LAPSES);
+        }
+        let cause = failures.values().next().map(|(cause, _)| cause.clone());
+        self.member.report_trouble(Work::Audit, cause);
     }
 
     pub async fn keep_fetching(&self) {

@@ -93,7 +93,7 @@ impl ProgressReports {
         }
         member.scheduler().set_need(Class::Sweep, need);
         sweeps.sort_by_key(|(_, p)| {
-            (p.stuck.is_empty() && p.trouble.is_none(), Reverse(p.bytes_left))
+            (p.stuck.is_empty() && p.trouble.is_none(), p.lacks_keys, Reverse(p.bytes_left))
         });
         sweeps.truncate(MAX_SWEEPS_SHOWN);
         let is_busy = !sweeps.is_empty();

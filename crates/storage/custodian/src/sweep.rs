@@ -47,6 +47,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(3);
 const ORDER_HOLDS_FOR: Duration = Duration::from_secs(2);
 /// Under a limit the next run may take hours. One that fails too does so sooner than this, or stalls.
 const FAILURE_LAPSES: Duration = Duration::from_secs(15);
+/// Longer than the pauses and the key call of the next try.
+const LACK_LAPSES: Duration = Duration::from_secs(25);
 const MAX_STUCK_SHOWN: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,10 +108,17 @@ struct State {
     trouble: Option<String>,
     /// The last run that failed, and when.
     failed_run: Option<(String, Instant)>,
+    /// The last time that it lacked a key, which is no fault of this node.
+    missing_key: Option<(String, Instant)>,
 }
 
 impl State {
     fn trouble(&self) -> Option<String> {
+        let missing_key = self.missing_key.as_ref().filter(|(_, at)| at.elapsed() < LACK_LAPSES);
+        self.own_trouble().or_else(|| missing_key.map(|(cause, _)| cause.clone()))
+    }
+
+    fn own_trouble(&self) -> Option<String> {
         let failed_run = self.failed_run.as_ref().filter(|(_, at)| at.elapsed() < FAILURE_LAPSES);
         self.trouble.clone().or_else(|| failed_run.map(|(cause, _)| cause.clone()))
     }
@@ -247,6 +256,7 @@ impl Sweep {
             key_calls: totals.key_calls,
             stuck: state.stuck.clone(),
             trouble: state.trouble(),
+            lacks_keys: state.own_trouble().is_none() && state.trouble().is_some(),
         }
     }
 
@@ -257,29 +267,28 @@ impl Sweep {
         }
     }
 
-    /// A further order may overtake a run, and a node that was cut off meanwhile could get no keys.
-    fn is_at_fault(&self, error: &RewriteError, began: Instant) -> bool {
-        match error {
+    fn note_failed_run(&self, error: &RewriteError) {
+        let mut state = self.state.lock();
+        let last = match error {
+            // A further order, or the end of a lease, has overtaken the run.
             RewriteError::Rotated
-            | RewriteError::Store(StoreError::Fenced(_) | StoreError::NoLease) => false,
-            RewriteError::Keys(_) => {
-                self.opener().member.watch_attendance().borrow().is_some_and(|since| since <= began)
-            }
-            _ => true,
-        }
+            | RewriteError::Store(StoreError::Fenced(_) | StoreError::NoLease) => return,
+            RewriteError::Keys(_) => &mut state.missing_key,
+            _ => &mut state.failed_run,
+        };
+        self.note_failure(last, error.to_string());
     }
 
-    fn note_failed_run(&self, error: &RewriteError) {
-        let cause = error.to_string();
-        let earlier = self.state.lock().failed_run.replace((cause.clone(), Instant::now()));
-        if earlier.is_none_or(|(earlier, _)| earlier != cause) {
+    fn note_failure(&self, last: &mut Option<(String, Instant)>, cause: String) {
+        if last.replace((cause.clone(), Instant::now())).is_none_or(|(earlier, _)| earlier != cause)
+        {
             tracing::warn!(tenant = %self.tenant, trouble = cause, "the sweep is held up; trying again");
         }
     }
 
     fn forget_trouble(&self) {
         let mut state = self.state.lock();
-        (state.trouble, state.failed_run) = (None, None);
+        (state.trouble, state.failed_run, state.missing_key) = (None, None, None);
     }
 
     /// The disk proof (rule 4). Returns whether it could be given.
@@ -323,9 +332,10 @@ impl Sweep {
         for segment in self.segments_left() {
             let file = segment.name.file_name();
             if segment.name.is_foreign(&self.opener().member.view()) {
-                self.note_trouble(format_args!(
+                let cause = format!(
                     "{file} is under another key than control has for that version; restore the newest backup"
-                ));
+                );
+                self.note_failure(&mut self.state.lock().missing_key, cause);
             } else if segment.phase == Phase::Unread
                 && let Err(error) = self.store().reload(segment.name.id).await
             {
@@ -375,7 +385,6 @@ impl Sweep {
                 () = self.steered.pass_ended() => return,
                 turn = runs.acquire() => turn,
             };
-            let began = Instant::now();
             let outcome = self.rewrite_run(steps, is_small).await;
             drop(turn);
             match outcome {
@@ -385,9 +394,7 @@ impl Sweep {
                 }
                 Err(RewriteError::Paused) => return,
                 Err(error) => {
-                    if self.is_at_fault(&error, began) {
-                        self.note_failed_run(&error);
-                    }
+                    self.note_failed_run(&error);
                     sleep(retry.next_pause()).await;
                 }
             }

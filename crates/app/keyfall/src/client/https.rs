@@ -12,7 +12,7 @@ use hyper_util::rt::TokioIo;
 use keyfall_admin::Health;
 use keyfall_net::pki::Trust;
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
+use tokio::net::lookup_host;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
@@ -41,7 +41,8 @@ impl Https {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
         let connect = async {
-            let tcp = TcpStream::connect(address).await?;
+            let addresses: Vec<_> = lookup_host(address).await?.collect();
+            let tcp = keyfall_net::connect_to_any(&addresses).await?;
             tcp.set_nodelay(true)?;
             self.0.connect(name, tcp).await
         };

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -199,7 +198,7 @@ impl Link {
         identity: Identity,
     ) -> io::Result<TlsStream<Socket>> {
         let addresses = resolver.resolve(self.route.address.clone()).await?;
-        let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&addresses[..])).await??;
+        let tcp = timeout(CONNECT_TIMEOUT, crate::connect_to_any(&addresses)).await??;
         let socket = Socket::new(tcp, self.pulse.clone())?;
         let handshake = async {
             let connector = TlsConnector::from(identity.client_config());

@@ -14,6 +14,7 @@ use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use super::clocks::Clocks;
 use super::relay::RELAY_TIMEOUT;
 use super::replica::Renewals;
 use super::service::Service;
@@ -159,6 +160,7 @@ impl Service {
 
     /// Commits as one command whatever has queued up during the last.
     pub async fn commit_renewals(self: Arc<Self>, mut queue: mpsc::Receiver<QueuedRenewal>) {
+        let mut clocks = Clocks::default();
         while let Some(first) = queue.recv().await {
             let mut reports = first.0.1.clean.len();
             let mut batch = vec![first];
@@ -169,7 +171,14 @@ impl Service {
                 batch.push(next);
             }
             let (renewals, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            for (node, _) in &renewals {
+                self.loads.lock().get(node).inspect(|load| clocks.note(*node, load.time));
+            }
             let outcome = self.propose(Command::Renew(renewals)).await;
+            let serving: Vec<_> = self.replica.with(|state| {
+                state.storage_members().filter(|(_, node)| node.up).map(|(id, _)| id).collect()
+            });
+            let common_time = clocks.common_time(&serving);
             for (index, reply) in replies.into_iter().enumerate() {
                 _ = reply.send(match &outcome {
                     Ok(Outcome::Renewed { revision, granted }) if granted[index] => {
@@ -177,6 +186,7 @@ impl Service {
                             revision: *revision,
                             time: Timestamp::now(),
                             steady: self.replica.steady_clock(),
+                            common_time,
                         })
                     }
                     Ok(_) => Ok(Grant::Superseded),

@@ -5,6 +5,7 @@
 //! afterwards. If the disk turns out to be old, the replica makes way for an empty one.
 
 mod chores;
+mod clocks;
 mod cluster_check;
 mod deletion;
 mod directories;

@@ -180,6 +180,13 @@ impl Reporter {
             progress.stuck.into_iter().map(|chunk| LackingChunk { good_copies: 0, ..chunk });
         let mut blockers: Vec<_> = stuck.map(|chunk| lacking(&chunk)).collect();
         let of_sweep = progress.trouble.map(|trouble| {
+            if progress.lacks_keys {
+                let advice = format!(
+                    "Its sweep gets no keys: {trouble}. See `keyfall status` for the key nodes' \
+                     problems. If they have none, check this node's `custodian.pem` and its links."
+                );
+                return self.on_node(node, "no-keys", advice);
+            }
             let name = quoted(self.name(node));
             let advice = format!("{trouble}. Mend that, or run `keyfall node evict {name}`.");
             self.on_node(node, "node-trouble", advice)

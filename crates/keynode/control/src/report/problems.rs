@@ -21,11 +21,13 @@ impl Reporter {
         let troubles = up.iter().filter_map(|node| self.trouble(*node));
         let stand_ins = up.iter().filter_map(|node| self.lost_group(*node));
         let failures = up.iter().filter_map(|node| self.failing_requests(*node));
+        let clocks = up.iter().filter_map(|node| self.wrong_clock(*node));
         self.ranges_without_quorum()
             .into_iter()
             .chain(self.waiting_voters())
             .chain(stand_ins)
             .chain(troubles)
+            .chain(clocks)
             .chain(failures)
             .collect()
     }
@@ -79,6 +81,12 @@ impl Reporter {
             )
         };
         self.state.awaits_disk_for_group(node).then(|| self.on_node(node, "other-disk", advice()))
+    }
+
+    fn wrong_clock(&self, node: NodeId) -> Option<Blocker> {
+        let cause = self.loads.get(&node)?.wrong_clock.as_ref()?;
+        let advice = format!("It has the wrong time: {cause}. Set its clock.");
+        Some(self.on_node(node, "wrong-clock", advice))
     }
 
     fn failing_requests(&self, node: NodeId) -> Option<Blocker> {

@@ -103,6 +103,13 @@ impl State {
     /// Compares the nodes that ran through the whole of a large job, for placement.
     pub(super) fn time_sweeps(&mut self, tenant: TenantId) {
         let job = &self.jobs[&tenant];
+        // A pause, or a wait for keys, would count against the nodes that had yet to finish.
+        let was_unfit = |id| self.nodes[&id].interrupted_at >= job.started_at;
+        if self.format() >= FormatVersion::V4
+            && (job.held_back || self.view.key_voters().any(was_unfit))
+        {
+            return;
+        }
         let timed = job.reports.iter().filter(|(id, report)| {
             self.format() >= FormatVersion::V2
                 && report.totals.bytes >= LEAST_BYTES_TO_TIME

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_control::planner;
+use keyfall_control::state::Command;
 use keyfall_proto::control::{NodeLoad, SweepProgress, SweepTotals};
 use keyfall_proto::lease::CleanReport;
-use keyfall_proto::operator::{Blocker, NodeChange};
+use keyfall_proto::operator::{Blocker, NodeChange, Steer};
 use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::Membership::{Evicted, Leaving, Member};
 use keyfall_types::NodeId;
 
-use crate::world::{KEY_NODES, TENANT, World};
+use crate::world::{KEY_NODES, TENANT, World, order};
 
 const MINUTE: Duration = Duration::from_mins(1);
 
@@ -182,6 +183,34 @@ fn after_a_job_a_slow_node_holds_less_but_one_that_was_down_does_not() {
     world.pass_surveys();
     world.settle_groups();
     assert!((15..=16).contains(&groups_on(&world, 11)) && groups_on(&world, 12) >= 31);
+}
+
+#[test]
+fn a_job_that_was_paused_or_waited_for_the_key_nodes_moves_no_groups() {
+    let steer = |steer| Command::Steer { order: order(), tenants: vec![TENANT], steer };
+    for is_paused in [true, false] {
+        let mut world = World::new(12);
+        world.now = world.now.plus(MINUTE);
+        world.reprotect();
+        world.report_keys(&KEY_NODES);
+        let totals = SweepTotals { bytes: 10 << 30, ..SweepTotals::default() };
+        let report = CleanReport { totals, ..world.clean_report() };
+        world.pass(MINUTE);
+        (12..23).for_each(|id| _ = world.renew(id, vec![report.clone()], None));
+        if is_paused {
+            world.apply(steer(Steer::Pause)).unwrap();
+            world.pass(MINUTE);
+            world.apply(steer(Steer::Resume)).unwrap();
+        } else {
+            [1, 2].into_iter().for_each(|id| world.stand(id, troubled(Work::Audit)));
+            world.pass(MINUTE);
+            [1, 2].into_iter().for_each(|id| world.stand(id, Standing::default()));
+        }
+        world.renew(11, vec![report], None);
+        world.pass_surveys();
+        assert!(world.state.jobs.is_empty());
+        assert_eq!(world.settle_groups(), 0, "paused: {is_paused}");
+    }
 }
 
 #[test]

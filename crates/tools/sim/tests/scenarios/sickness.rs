@@ -296,6 +296,49 @@ fn a_second_revocation_makes_no_sweeping_node_sick() {
 }
 
 #[test]
+fn a_sweep_that_gets_no_keys_blocks_its_job_and_makes_no_storage_node_sick() {
+    simulate(async {
+        let scene = Scene::of(4).await;
+        scene.put(&name(PLAIN_BUCKET, "0")).await;
+        operator::steer(&scene.cluster, Steer::Pause).await.unwrap();
+        scene.reprotect().await;
+        let audits: Vec<_> = scene
+            .cluster
+            .key_nodes()
+            .iter()
+            .map(|it| it.drive.lock().whole().at("audit"))
+            .collect();
+        audits.iter().for_each(|audit| audit.fail_syncs(u32::MAX));
+        operator::steer(&scene.cluster, Steer::Resume).await.unwrap();
+        for _ in 0..120 {
+            let view = scene.cluster.control.view();
+            assert!(scene.nodes.iter().all(|node| view.is_fit(node.id)));
+            sleep(Duration::from_secs(1)).await;
+        }
+        let status = GetTenantStatus { tenant: scene.cluster.tenant(tenant()).name.clone() };
+        let blockers = operator::ask(&scene.cluster, status).await.unwrap().blockers;
+        assert!(blockers.iter().any(|blocker| blocker.kind == "no-keys"), "{blockers:?}");
+        audits.iter().for_each(|audit| audit.end_failures());
+        eventually("the destruction", || scene.is_destroyed()).await;
+    });
+}
+
+#[test]
+fn a_new_node_that_reaches_only_the_key_nodes_is_in_trouble() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        scene.cluster.join(NodeKind::Storage);
+        let new = scene.cluster.storage_nodes().pop().unwrap();
+        scene.nodes.iter().for_each(|other| scene.cluster.network.cut(new.id, other.id));
+        eventually("its lease", || new.has_lease()).await;
+        listed(&scene, &new, "in trouble", |info| !info.troubles.is_empty()).await;
+        assert!(scene.nodes.iter().all(|node| scene.cluster.control.view().is_fit(node.id)));
+        scene.cluster.network.heal();
+        listed(&scene, &new, "well", |info| info.troubles.is_empty() && info.groups > 0).await;
+    });
+}
+
+#[test]
 fn a_node_that_was_cut_off_is_not_sick_for_that_though_its_sweep_is_slow_or_paused() {
     for steer in [Steer::Pause, Steer::Resume] {
         simulate(async {
