@@ -4,6 +4,11 @@ Found by a model-run test of `restore --control` on real processes, with no scri
 
 **How it shows.** A version is made after one backup, saved in a second, and destroyed. Control is restored from the first. `backup create` then refuses the second folder for good, and neither `backup list` nor `status` says that it holds a destroyed key.
 
-**Cause.** Control recalls no fingerprint for such a version, and a backup's key is erased only by its fingerprint. Going by the number would be simple, but could erase the last copy of a live key whose number a restored control used again.
+**Cause.** Control recalls no fingerprint for such a version, and a backup's key was erased only by its fingerprint.
 
-**Open.** `test_a_backup_gives_up_a_key_that_was_made_and_destroyed_after_the_restored_one` in `tests/clients/known_issues` is expected to fail.
+**Fix.** A number counts where control has no fingerprint for a destroyed version. Its destruction proved that no object needs any key of that number, and key nodes already erase by number.
+A version that control knows under another fingerprint still spares the backup's key. Known backups are named as holding a destroyed key once such a version is recalled.
+
+**Left.** No storage node knows of backups, so a folder that was first used after the restored backup is named only once `backup create` has run on it.
+
+**Test.** `a_backup_gives_up_a_key_that_was_made_and_destroyed_after_the_restored_one`.

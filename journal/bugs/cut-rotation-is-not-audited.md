@@ -6,4 +6,6 @@ Script: `repro/cases/power-cut_in_rotation_is_never_audited.py`. Found by a mode
 
 **Cause.** The node that serves the order records it only after all have answered (`admin/src/api/key_nodes.rs`).
 
-**Open.** `test_a_rotation_of_root_keys_that_was_cut_is_audited` in `tests/clients/known_issues` is expected to fail.
+**Fix.** The order goes into control's log as `begin-root-key-rotation`, with the admin and the nodes, before any node is called. A rotation that was cut still has no entry with its new fingerprint.
+
+**Test.** `test_a_rotation_of_root_keys_that_was_cut_is_audited` in `tests/clients/known_issues`.

@@ -6,4 +6,6 @@ Script: `repro/cases/power-cut_in_rotation_leaves_root_key.py`. Found by a model
 
 **Cause.** Only the next save removes a draft. Loading and erasing ignore it (`keys/src/root.rs`).
 
-**Open.** `test_a_key_node_that_leaves_keeps_no_draft_of_its_root_key` in `tests/clients/known_issues` is expected to fail.
+**Fix.** A node that leaves overwrites and removes the draft first. Loading still leaves it alone, since `backup create` loads the key beside a rotation that may be running.
+
+**Test.** `an_erasure_leaves_no_draft_of_a_rotation_that_was_cut_short`.

@@ -6,4 +6,6 @@ Script: `repro/cases/operator-delivery_locks_out_copied_node.py`. Found by a mod
 
 **Cause.** Control ignores a start that has no token, and so keeps the first host on record (`state/tokens.rs`). The delivery then looks like a third host's first use.
 
-**Open.** `test_a_node_that_was_set_up_by_copying_restarts_after_a_delivery` in `tests/clients/known_issues` is expected to fail.
+**Fix.** From format 4 such a start is noted as a host with no number, as an earlier release's is, so the next token counts as its renewal.
+
+**Test.** `a_node_that_was_set_up_by_copying_restarts_after_a_delivery`.

@@ -4,6 +4,11 @@ Found by a model-run test on real processes, with no script.
 
 **How it shows.** With two voters restored from before a job and one from after it, the job's certificate was missing, and `status` did not name the third voter.
 
-**Cause.** Not traced. The restored voters seem to elect a leader without comparing their backups.
+**Cause.** The founders never compared their backups, and the first leader committed its own.
 
-**Open.** `test_the_newest_of_the_restored_backups_counts` in `tests/clients/known_issues` is expected to fail.
+**Fix.** Each says how far its backup goes. If they differ, one with the newest founds control alone, and the others join it. `skip-recovery` for a node with an older backup passes to that one.
+A voter that was started empty, with no backup, counts as the oldest.
+
+**Left.** A backup on a voter that is still down when `skip-recovery` is given does not count.
+
+**Tests.** `the_newest_of_the_restored_backups_counts`, and those in control's `driver/voters/founding.rs`.

@@ -6,4 +6,6 @@ Found by a model-run test on real processes, with no script.
 
 **Cause.** A recalled tenant has no access key, and the command shows an existing tenant's oldest one.
 
-**Open.** `test_tenant_create_gives_no_empty_credentials_after_a_restore` in `tests/clients/known_issues` is expected to fail.
+**Fix.** The command exits 1 if a tenant has no access key to show. Making one would let a script that repeats the command undo a revocation of them all.
+
+**Test.** The end of `a_backup_from_before_the_first_tenant_is_said_to_lack_the_key_that_seals_the_disks`.

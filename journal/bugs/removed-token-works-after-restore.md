@@ -6,6 +6,11 @@ Found by a model-run test of `restore --control` on real processes, with no scri
 
 **Cause.** The backup's admins overruled the removal that each voter's `admins.toml` had noted.
 
-**Fix.** `backup restore --control` takes the removals over from that file. It leaves a different hash alone, since the file may be the older of the two. The manual states that limit.
+**Fix.** `backup restore --control` takes the removals over from that file.
 
-**Test.** `a_removed_token_is_refused_before_any_storage_node_is_back`.
+That left a token that was replaced, and one whose removal the file had missed. So until control has heard the disks, a token counts only if the backup and the file agree on it, and the file is not updated.
+Even then it only serves to see the status and to go on without a node.
+
+**Cost.** No audit or key list in that time. With an outdated file on a key node, a removed token can still see the status there, and give a disk up, which is audited. Nothing that is up knows better.
+
+**Tests.** `a_removed_token_is_refused_before_any_storage_node_is_back` and `a_token_that_may_have_been_withdrawn_only_helps_the_restore_on`.

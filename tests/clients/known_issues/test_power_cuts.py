@@ -53,7 +53,6 @@ def test_a_certificate_counts_what_was_rewritten_before_a_cut(lab: Lab) -> None:
     expect(min(counts) >= 180, f"each node rewrote 200 copies, and the certificate has {counts}")
 
 
-@open_bug("cut-rotation-is-not-audited")
 def test_a_rotation_of_root_keys_that_was_cut_is_audited(lab: Lab) -> None:
     lab.plan()
     cut = failing(lab, "unlink", "*/keys/*.key", "kill")
@@ -71,25 +70,3 @@ def test_a_rotation_of_root_keys_that_was_cut_is_audited(lab: Lab) -> None:
     require(within(15, lambda: old not in root_key.read_text()), "the rotation did not end")
     audited = within(8, lambda: any("root" in entry["action"] for entry in lab.audit()))
     expect(audited, "a root key was replaced, and the audit has no entry for it")
-
-
-@open_bug("cut-rotation-leaves-root-key")
-def test_a_key_node_that_leaves_keeps_no_draft_of_its_root_key(lab: Lab) -> None:
-    lab.found()
-    home = lab.home("key-3")
-    lab.restart_with("key-3", failing(lab, "rename", "*/root.key", "kill").begin().env)
-    lab.settle()
-    lab.attempt("root-key", "rotate")
-    await_end(lab, "key-3")
-    lab.start("key-3")
-    lab.settle()
-    secret = (home / "root.key").read_text().split()[1]
-
-    lab.order("node", "drain", "key-3", "--wait", "--yes")
-
-    require(within(20, lambda: not (home / "root.key").exists()), "the root key was not erased")
-
-    def copies() -> list[str]:
-        return [path.name for path in home.glob("root.key*") if secret in path.read_text()]
-
-    expect(within(5, lambda: not copies()), f"the root key is still in {copies()}")

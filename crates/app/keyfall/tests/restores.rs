@@ -33,9 +33,13 @@ fn back_up(cluster: &Cluster, dir: &str) {
 }
 
 fn restore(cluster: &Cluster, nodes: &[Node]) {
+    restore_from(cluster, "old", nodes);
+}
+
+fn restore_from(cluster: &Cluster, dir: &str, nodes: &[Node]) {
     for node in nodes {
         fs::remove_dir_all(&node.data_dir).unwrap();
-        cluster.run(&backup("restore --control", "old", node));
+        cluster.run(&backup("restore --control", dir, node));
         cluster.dev(&format!("start {} --no-wait", node.name));
     }
 }
@@ -284,4 +288,129 @@ async fn a_removed_token_is_refused_before_any_storage_node_is_back() {
         (code == 0 || said.contains("token is unknown")).then_some((code, said))
     });
     assert_eq!(code, 1, "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_may_have_been_withdrawn_only_helps_the_restore_on() {
+    let (cluster, _) = with_an_object(3).await;
+    for name in ["replaced", "removed"] {
+        cluster.run(&format!("admin-token add {name} --dir ."));
+        let [own, kept] =
+            ["admin", "kept"].map(|it| cluster.dir().join(format!("{it}-{name}.toml")));
+        fs::copy(own, kept).unwrap();
+    }
+    back_up(&cluster, "old");
+    let voters = cluster.key_nodes();
+    let file = |voter: &Node| voter.dir().join("admins.toml");
+    let old_file = fs::read_to_string(file(&voters[0])).unwrap();
+    cluster.run("admin-token remove removed --dir .");
+    cluster.run("admin-token remove replaced --dir .");
+    cluster.run("admin-token add replaced --dir .");
+    cluster.dev("down");
+    // Each file knows of the replacement, but not of the removal.
+    let outdated = old_file.replace(r#"replaced = ""#, r#"replaced = "0"#);
+    voters.iter().for_each(|voter| fs::write(file(voter), &outdated).unwrap());
+    restore(&cluster, &voters);
+    await_advice(&cluster, "keyfall node resume storage-1");
+
+    let answer = |line: &str| {
+        eventually("an answer", || {
+            let (code, said) = cluster.try_run(line);
+            (code != 1 || said.contains("token is unknown")).then_some(code)
+        })
+    };
+    assert_eq!(answer("--config kept-replaced.toml node list"), 1);
+    for line in ["tenant create acme", "audit list", "node evict key-3 --yes"] {
+        assert_eq!(answer(&format!("--config kept-removed.toml {line}")), 3, "{line}");
+    }
+    cluster.dev("up");
+    insist(&cluster, "audit list");
+    assert_eq!(answer("--config kept-removed.toml node list"), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_was_evicted_after_the_backup_is_evicted_again_though_it_was_restored() {
+    let (cluster, s3) = with_an_object(3).await;
+    back_up(&cluster, "old");
+    let voters = cluster.key_nodes();
+    cluster.dev("stop key-3 --kill");
+    insist(&cluster, "node evict key-3 --yes");
+    cluster.dev("down");
+    restore(&cluster, &voters);
+    eventually("the three voters", || {
+        (cluster.try_run("status --json").1.contains(r#""key_nodes_up":3"#)).then_some(())
+    });
+    start(&cluster, &cluster.storage_nodes());
+    insist(&cluster, "key rotate acme");
+    assert_eq!(state_of(&cluster, "key-3"), "evicted");
+    read(&s3[0], "first").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_newest_of_the_restored_backups_counts() {
+    let (cluster, s3) = with_an_object(3).await;
+    back_up(&cluster, "old");
+    cluster.run("reprotect acme --yes");
+    back_up(&cluster, "new");
+    cluster.dev("down");
+    let voters = cluster.key_nodes();
+    restore(&cluster, &voters[..2]);
+    restore_from(&cluster, "new", &voters[2..]);
+    cluster.dev("up");
+    insist(&cluster, "key rotate acme");
+    assert_eq!(cluster.json("certificate list")[0]["serial"], 1);
+    cluster.wait_until_settled();
+    read(&s3[0], "first").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_gives_up_a_key_that_was_made_and_destroyed_after_the_restored_one() {
+    let (cluster, _) = with_an_object(3).await;
+    back_up(&cluster, "between");
+    back_up(&cluster, "old");
+    cluster.run("reprotect acme --yes");
+    let second = cluster.json("key list acme")[1]["fingerprint"].as_str().unwrap().to_owned();
+    back_up(&cluster, "between");
+    cluster.run("reprotect acme --again --yes");
+    back_up(&cluster, "new");
+    cluster.dev("down");
+    let voters = cluster.key_nodes();
+    restore(&cluster, &voters);
+    cluster.dev("up");
+    insist(&cluster, "backup list");
+    assert_eq!(cluster.json("backup list")[0]["holds_destroyed_keys"], true);
+
+    cluster.dev("stop key-1");
+    cluster.run(&backup("restore", "new", &voters[0]));
+    cluster.dev("start key-1");
+    let has_second = || {
+        let files = files_under(&cluster.dir().join("between"));
+        files.iter().any(|file| file.to_str().unwrap().contains(&second))
+    };
+    assert!(has_second());
+    back_up(&cluster, "between");
+    assert!(!has_second());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_before_the_first_tenant_is_said_to_lack_the_key_that_seals_the_disks() {
+    let cluster = Cluster::up(3);
+    back_up(&cluster, "old");
+    let s3 = cluster.tenant("acme");
+    s3[0].create_bucket("data").await.unwrap();
+    back_up(&cluster, "new");
+    cluster.dev("down");
+    let voters = cluster.key_nodes();
+    restore(&cluster, &voters);
+    start(&cluster, &cluster.storage_nodes());
+    await_advice(&cluster, "key that seals the storage nodes' disks");
+
+    cluster.dev("stop key-1");
+    cluster.run(&backup("restore", "new", &voters[0]));
+    cluster.dev("up");
+    cluster.wait_until_settled();
+    let (code, said) = cluster.try_run("tenant create acme");
+    assert!(code == 1 && said.contains("no access key"), "{code}: {said}");
+    cluster.run("access-key add acme");
+    write(&cluster.tenant("acme")[0], "first").await;
 }

@@ -32,10 +32,12 @@ impl Admins {
         Some(token)
     }
 
-    /// The file's admins, overruled by what the cluster has been told.
+    /// The file's admins, overruled by what the cluster has been told. While a restored control may be
+    /// the older of the two, a token counts only if both have it.
     pub(crate) fn under(mut self, view: &ClusterView) -> Self {
         for (name, hash) in &view.admins {
-            self.0.insert(name.clone(), hash.clone().unwrap_or_default());
+            let is_doubted = view.restoration.awaits_disks && self.0.get(name) != hash.as_ref();
+            self.0.insert(name.clone(), hash.clone().filter(|_| !is_doubted).unwrap_or_default());
         }
         self
     }
@@ -77,6 +79,7 @@ fn hash(token: &str) -> String {
 /// Copies the cluster's admins to the file, which is all that a start without a leader can go by.
 pub(crate) async fn keep_file_current(path: PathBuf, member: Member) {
     let mut views = member.watch();
+    _ = views.wait_for(|view| !view.restoration.awaits_disks).await;
     loop {
         let (view, path) = (views.borrow_and_update().clone(), path.clone());
         let admins = view.admins.clone();

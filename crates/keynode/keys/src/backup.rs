@@ -1,17 +1,16 @@
 //! Copying key files between a key node and a backup. A backup is laid out like a data directory,
 //! with a backup key in the place of the root key.
 //!
-//! A backup may be older or newer than control, so version numbers say nothing here. A key is erased
-//! only if control has destroyed that very fingerprint.
+//! A backup may be older or newer than control, so a key that is not live need not be dead. It is erased
+//! only if control says that it has destroyed it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use keyfall_disk::RealDisk;
 use keyfall_proto::keys::KeyMaterial;
-use keyfall_types::Fingerprint;
 
 use crate::files::{Contents, FOLDER, KeyFiles, Reading, RootId};
 use crate::root::{RootKeyFile, RootKeys};
@@ -69,7 +68,7 @@ pub async fn back_up_keys(
     node: KeyPlace<'_>,
     backup: KeyPlace<'_>,
     live: &[KeyName],
-    destroyed: &BTreeSet<Fingerprint>,
+    is_destroyed: impl Fn(&KeyName) -> bool,
     may_be_newer: bool,
 ) -> io::Result<Vec<KeyName>> {
     let mut theirs = node.read().await?;
@@ -88,8 +87,7 @@ pub async fn back_up_keys(
         loaded => Arc::new(loaded?),
     };
     let ours = backup.check_opened(read(&files, roots.clone(), Reading::Synced).await?)?;
-    let is_only_here =
-        |name: &&KeyName| !theirs.contains_key(name) && !destroyed.contains(&name.fingerprint);
+    let is_only_here = |name: &&KeyName| !theirs.contains_key(name) && !is_destroyed(name);
     if let Some(KeyName { fingerprint, .. }) =
         ours.keys().find(is_only_here).filter(|_| may_be_newer)
     {
@@ -111,10 +109,13 @@ pub async fn back_up_keys(
 }
 
 /// Returns how many files of destroyed keys the backup had.
-pub async fn erase_from_backup(dir: &Path, destroyed: &BTreeSet<Fingerprint>) -> io::Result<usize> {
+pub async fn erase_from_backup(
+    dir: &Path,
+    is_destroyed: impl Fn(&KeyName) -> bool,
+) -> io::Result<usize> {
     let files = KeyFiles::open(Arc::new(RealDisk::new(dir)?)).await?;
     let mut dead = files.list().await?;
-    dead.retain(|file| destroyed.contains(&file.key.fingerprint));
+    dead.retain(|file| is_destroyed(&file.key));
     let erased = dead.len();
     files.erase(dead).await?.check()?;
     Ok(erased)
@@ -134,7 +135,7 @@ pub async fn restore_keys(
     backup: KeyPlace<'_>,
     node: KeyPlace<'_>,
     live: Option<Vec<KeyName>>,
-    destroyed: &BTreeSet<Fingerprint>,
+    is_destroyed: impl Fn(&KeyName) -> bool,
 ) -> io::Result<Restored> {
     let theirs = backup.read().await?;
     let root_key = RootKeyFile::at(node.sealing_key)?;
@@ -153,8 +154,8 @@ pub async fn restore_keys(
     let is_there =
         |name| theirs.contains_key(name) || ours.contains_key(name) || roster.is_dead(name);
     let lacking = live.iter().filter(|name| !is_there(name)).copied().collect();
-    let (dead, mut new): (Vec<_>, Vec<_>) = (theirs.into_iter())
-        .partition(|(name, _)| roster.is_dead(name) || destroyed.contains(&name.fingerprint));
+    let (dead, mut new): (Vec<_>, Vec<_>) =
+        (theirs.into_iter()).partition(|(name, _)| roster.is_dead(name) || is_destroyed(name));
     let keys = new.len();
     new.retain(|(name, _)| !ours.contains_key(name));
     files.write(&new, roots.current()).await?.check()?;

@@ -179,14 +179,19 @@ impl RootKeys {
     /// Overwrites before it unlinks, so that the key does not linger in free blocks.
     pub(crate) fn erase(&self) -> io::Result<()> {
         let RootKeyFile { writer, name, .. } = &self.file.present()?;
-        let erase = || {
+        let erase = |name: &str| {
             let file = writer.open(name, Access::Cached)?;
             file.write_at(&vec![0; file.size()? as usize], 0)?;
             file.sync()?;
             writer.remove(name)?;
             writer.sync_dir()
         };
-        erase().map_err(|error| self.file.explain("erase", error))
+        // A rotation that was cut short leaves a draft, which has the present key too.
+        let erased = match erase(&format!("{name}.draft")) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => erase(name),
+        };
+        erased.map_err(|error| self.file.explain("erase", error))
     }
 
     fn replaced_by(&self, materials: Vec<KeyMaterial>) -> io::Result<Self> {
@@ -223,6 +228,17 @@ mod tests {
     use std::os::unix::fs::symlink;
 
     use super::*;
+
+    #[test]
+    fn an_erasure_leaves_no_draft_of_a_rotation_that_was_cut_short() {
+        let (volume, name) = (keyfall_disk::MemoryDisk::new(1 << 20), "root.key");
+        let file = RootKeyFile::on(Arc::new(volume.clone()), name);
+        file.create().unwrap();
+        let draft = file.writer.create("root.key.draft", Access::Cached).unwrap();
+        draft.write_at(&file.read_text().unwrap().unwrap(), 0).unwrap();
+        file.load().unwrap().erase().unwrap();
+        assert_eq!(Vec::from_iter(volume.synced_image().files().into_keys()), [""; 0]);
+    }
 
     #[test]
     fn a_link_is_followed_anew_at_each_check_and_rotation() {

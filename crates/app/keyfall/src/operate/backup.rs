@@ -2,7 +2,6 @@
 //!
 //! Keys are read from the node's own files, so an admin token alone never yields them.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -22,7 +21,6 @@ use keyfall_node::NodeConfig;
 use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::operator::{BackupInfo, BackupStep};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::Fingerprint;
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -256,9 +254,9 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     })
 }
 
-fn destroyed(backup: &Backup) -> BTreeSet<Fingerprint> {
-    let versions = backup.0.tenants.values().flat_map(|tenant| tenant.versions.values());
-    versions.filter(|key| key.destroyed_at.is_some()).map(|key| key.fingerprint).collect()
+fn destroyed(Backup(state): &Backup) -> impl Fn(&KeyName) -> bool + use<> {
+    let state = state.clone();
+    move |key| state.has_destroyed(key.tenant, key.version, key.fingerprint)
 }
 
 fn certified_heads(Backup(state): &Backup) -> impl Iterator<Item = &ChainHead> {
@@ -300,8 +298,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         }
         Err(error) if is_damage(&error) => {
             let _port = ensure_stopped(&config)?;
-            let keys =
-                restore_keys(places.backup(), keys_of(&config), None, &BTreeSet::new()).await?;
+            let keys = restore_keys(places.backup(), keys_of(&config), None, |_| false).await?;
             let lacking = lacking_keys(&keys.lacking).unwrap_or_default();
             bail!(
                 "{error:#}. Its {} keys are restored, but not its audit. Start the node, and run \

@@ -1,6 +1,6 @@
 //! `keyfall tenant` and `keyfall access-key`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use keyfall_admin::bodies::{Done, NewAccessKey, NewTenants, TenantCredentials};
 use keyfall_proto::operator::{AccessKeyInfo, TenantStatus, TenantSummary, quoted};
 use keyfall_proto::quota::{Quota, TenantUsage};
@@ -96,9 +96,14 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 );
             }
             match &tenants[..] {
-                [tenant] => out.report(tenant, || credentials(&tenants)),
-                _ => out.report(&tenants, || credentials(&tenants)),
+                [tenant] => out.report(tenant, || credentials(&tenants))?,
+                _ => out.report(&tenants, || credentials(&tenants))?,
             }
+            let bare = tenants.iter().filter(|tenant| tenant.access_key.is_none());
+            let bare = output::list(bare.map(|tenant| quoted(&tenant.tenant)));
+            let has_all = tenants.iter().all(|tenant| tenant.access_key.is_some());
+            ensure!(has_all, "there is no access key to show for {bare}");
+            Ok(())
         }
         Command::Usage { mut names } => {
             if names.is_empty() {

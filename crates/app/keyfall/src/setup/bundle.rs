@@ -13,7 +13,9 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use keyfall_admin::{AdminConfig, Admins};
 use keyfall_net::Role;
 use keyfall_net::pki::{Identity, Trust};
-use keyfall_node::{KeyNode, NodeConfig, S3Config, TRUST_FILE, identity_file, read_toml};
+use keyfall_node::{
+    KeyNode, LEFT_FILE, NodeConfig, S3Config, TRUST_FILE, identity_file, read_toml,
+};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
@@ -97,11 +99,12 @@ impl Bundle {
     /// Writes the node's files. A config that is already there is kept, so the same
     /// step also brings a running node its renewed certificates, and the addresses of new voters.
     pub fn install(&self, dir: &Path) -> Result<()> {
-        let config_path = dir.join(CONFIG_FILE);
+        let (config_path, left) = (dir.join(CONFIG_FILE), dir.join(IDENTITY_DIR).join(LEFT_FILE));
         if config_path.exists() {
             let name = read_toml::<NodeConfig>(&config_path)?.name;
             let (dir, new) = (dir.display(), &self.config.name);
             ensure!(name == *new, "{dir} belongs to the node {name}; give {new} another --dir");
+            ensure!(!left.exists(), "{name} has left the cluster; add a new node");
         }
         let trust = Trust::from_pem(&self.trust)?;
         let identities = self.identities.iter().map(|pem| Identity::from_pem(pem, trust.clone()));
@@ -109,6 +112,8 @@ impl Bundle {
 
         let identity_dir = dir.join(IDENTITY_DIR);
         create_private_dir(&identity_dir)?;
+        // The host's earlier node has left, and this one would take that for its own fate.
+        keyfall_disk::remove(&left)?;
         trust.save(&identity_dir.join(TRUST_FILE))?;
         for identity in identities {
             identity.save(&identity_dir.join(identity_file(identity.peer().role)))?;
@@ -232,6 +237,25 @@ mod tests {
         let node =
             inventory.add(NewNode { kind, host, name: None, zone: None, placement }).unwrap();
         assert_eq!(node_config(&inventory, &node, false).s3.unwrap().domain.unwrap(), "s3.test");
+    }
+
+    #[test]
+    fn a_host_whose_node_has_left_takes_a_new_node_but_not_that_one() {
+        let mut inventory = Inventory::new(Default::default(), true);
+        let (kind, host, placement) = (NodeKind::KeyVoter, "k1.test".into(), Default::default());
+        let node =
+            inventory.add(NewNode { kind, host, name: None, zone: None, placement }).unwrap();
+        let trust = keyfall_net::pki::Authority::generate().unwrap().trust().to_pem();
+        let config = node_config(&inventory, &node, false);
+        let bundle = Bundle { config, trust, identities: Vec::new(), admins: None, genesis: None };
+        let host = tempfile::tempdir().unwrap();
+        let left = host.path().join(IDENTITY_DIR).join(LEFT_FILE);
+        bundle.install(host.path()).unwrap();
+        std::fs::write(&left, "").unwrap();
+        assert!(bundle.install(host.path()).unwrap_err().to_string().contains("has left"));
+        std::fs::remove_file(host.path().join(CONFIG_FILE)).unwrap();
+        bundle.install(host.path()).unwrap();
+        assert!(!left.exists());
     }
 
     #[test]

@@ -68,6 +68,10 @@ pub struct ArchiveAudit {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListArchived;
 
+/// Refused, with the way on, while a restored control has yet to learn what came after its backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckCurrent;
+
 /// Destroyed keys are found too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindKey {
@@ -124,5 +128,6 @@ requests! {
     ListBackups => ControlResult<Vec<BackupInfo>>, "operator.backups", Background, [Key];
     ArchiveAudit => ControlResult<()>, "operator.archive-audit", Background, [Key];
     ListArchived => ControlResult<Vec<ChainHead>>, "operator.archived", Background, [Key];
+    CheckCurrent => ControlResult<()>, "operator.check-current", Background, [Key];
     FindKey => ControlResult<FoundKey>, "operator.find-key", Background, [Key];
 }

@@ -7,14 +7,14 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{self, FromRequest, FromRequestParts, State};
-use axum::http::{HeaderMap, header, request::Parts};
+use axum::http::{HeaderMap, Method, header, request::Parts};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use keyfall_member::Member;
 use keyfall_net::Request;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::keys::KeyError;
-use keyfall_proto::operator::{Administer, Administration, Order};
+use keyfall_proto::operator::{Administer, Administration, CheckCurrent, Order};
 use keyfall_types::FormatVersion;
 use tokio::time::timeout;
 
@@ -59,6 +59,9 @@ pub(super) async fn authenticate(
     };
     // No stranger's body is read, and no token that was withdrawn while its body came counts.
     check().await?;
+    if !is_needed_for_restore(&head.method, path) {
+        node.refuse_while_restoring().await?;
+    }
     let body = Bytes::from_request(extract::Request::from_parts(head.clone(), body), &());
     let body = match timeout(BODY_PATIENCE, body).await {
         Ok(Ok(body)) => body,
@@ -80,6 +83,12 @@ pub(super) async fn authenticate(
     }
     head.extensions.insert(caller);
     Ok(next.run(extract::Request::from_parts(head, body.into())).await)
+}
+
+/// What `keyfall status` shows, and the ways to go on without a node.
+fn is_needed_for_restore(method: &Method, path: &str) -> bool {
+    let is_overview = method == Method::GET && ["/status", "/tenants", "/nodes"].contains(&path);
+    is_overview || path.starts_with("/nodes/") || path == "/rebuild-ranges"
 }
 
 async fn load_admins(path: Arc<PathBuf>) -> Result<Admins, ApiError> {
@@ -111,6 +120,19 @@ fn unknown_token() -> ApiError {
 }
 
 impl Node {
+    /// A disk that a restored control has not heard may know that the caller's token was withdrawn.
+    pub(super) async fn refuse_while_restoring(&self) -> Result<(), ApiError> {
+        let Some(member) = self.member.get().filter(|it| it.view().restoration.awaits_disks) else {
+            return Ok(());
+        };
+        member.call_control(CheckCurrent).await?;
+        let mut views = member.watch();
+        let is_current = views.wait_for(|view| !view.restoration.awaits_disks);
+        timeout(LEASE_PATIENCE, is_current).await.map(drop).map_err(|_| {
+            ApiError::new(ErrorCode::Unavailable, format!("{} is behind control", self.name))
+        })
+    }
+
     fn overruling(&self, admins: Admins) -> Admins {
         match self.member.get() {
             Some(member) => admins.under(&member.view()),

@@ -31,6 +31,9 @@ pub async fn rotate_root_keys(caller: Caller) -> Answer<Vec<RootKeyRotation>> {
 
 async fn rotate_and_record(caller: Caller) -> Answer<Vec<RootKeyRotation>> {
     let view = caller.member()?.view();
+    // First, since a node that crashes finishes by itself.
+    let up = view.key_nodes().filter(|(_, node)| node.up).map(|(_, node)| node.name.as_str());
+    note(&caller, "begin-root-key-rotation", Vec::from_iter(up).join(", ")).await?;
     let net = &caller.node.net;
     let rotate = async |id, node: Node| {
         let rotated = match node.up {
@@ -76,12 +79,7 @@ pub async fn back_up_control(caller: Caller, body: axum::body::Bytes) -> Answer<
         caller.control(BackUpControl).await?.0.into()
     };
     let registered = place.is_some();
-    // A full audit disk must not stand in the way of backing up the keys.
-    let note = Administration::Note { action: "backup".into(), detail: place.unwrap_or_default() };
-    match is_upgraded {
-        true => caller.control(Administer { order: caller.order(), change: note }).await?.0,
-        false => record(&caller, "backup", vec![String::new()]).await?,
-    }
+    note(&caller, "backup", place.unwrap_or_default()).await?;
     Ok(Json(ControlBackup { control: BASE64_STANDARD.encode(state), registered }))
 }
 
@@ -164,6 +162,15 @@ pub async fn archive_audit(caller: Caller, Json(body): Json<bodies::ArchiveAudit
     let bodies::ArchiveAudit { place, heads } = body;
     let Json(()) = caller.control(ArchiveAudit { order: caller.order(), place, heads }).await?;
     Ok(Json(Done {}))
+}
+
+/// Through control where it can, so that a full audit disk does not stand in the way.
+async fn note(caller: &Caller, action: &str, detail: String) -> Result<(), ApiError> {
+    if caller.member()?.view().format < FormatVersion::V2 {
+        return record(caller, action, vec![detail]).await;
+    }
+    let change = Administration::Note { action: action.into(), detail };
+    caller.control(Administer { order: caller.order(), change }).await.map(drop)
 }
 
 async fn record(caller: &Caller, action: &str, details: Vec<String>) -> Result<(), ApiError> {

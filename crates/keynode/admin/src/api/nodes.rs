@@ -58,6 +58,9 @@ pub async fn change(
         NodeAction::Evict => NodeChange::Evict,
         NodeAction::Resume => NodeChange::Resume,
     };
+    if change != NodeChange::Resume {
+        caller.node.refuse_while_restoring().await?;
+    }
     caller.control(ChangeNode { order: caller.order(), node, change }).await
 }
 

@@ -9,7 +9,7 @@ use keyfall_net::Peer;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::{KeyHolder, MustEraseKeys, PrepareKeys, ReportKnownKeys};
 use keyfall_proto::operator::{
-    ArchiveAudit, FindKey, ListArchived, ListBackups, ReadControlState, RecordBackup,
+    ArchiveAudit, CheckCurrent, FindKey, ListArchived, ListBackups, ReadControlState, RecordBackup,
     SignCertificate, StatePiece,
 };
 use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, Revision, TenantId};
@@ -55,6 +55,9 @@ impl Service {
         self.handle(|service, _, ListArchived| async move {
             Ok(service.read().await?.view.archived_chains.values().cloned().collect())
         });
+        self.handle(
+            |service, _, CheckCurrent| async move { service.read().await?.check_current() },
+        );
         self.handle(|service, _, FindKey { fingerprint }| async move {
             report::find_key(&service.read().await?, fingerprint)
         });
@@ -84,9 +87,7 @@ impl Service {
         if versions.is_empty() {
             return Ok(Prepared { fingerprints: Vec::new(), holders });
         }
-        if state.awaits_disks() {
-            return Err(ControlError::Blocked(state.awaited_disks()));
-        }
+        state.check_current()?;
         let unheard = state.nodes_with_unheard_keys();
         let follows_others = |(tenant, _): &(TenantId, _)| state.tenants.contains_key(tenant);
         if self.has_format_2() && !unheard.is_empty() && versions.iter().any(follows_others) {

@@ -10,7 +10,7 @@ use keyfall_proto::control::ControlResult;
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::view::Node;
 use keyfall_raft::{Entry, HostConfig, Machine};
-use keyfall_types::{FormatVersion, Incarnation};
+use keyfall_types::{FormatVersion, Incarnation, Revision};
 
 use super::directories::Directories;
 use super::replica::Replica;
@@ -67,6 +67,10 @@ impl Staged {
         let folder = disk.clone();
         let discard = move || folder.remove(STAGED).and_then(|()| folder.sync_dir());
         disk.run(Queue::Writes, discard).await
+    }
+
+    pub fn progress(&self) -> (Revision, u64) {
+        self.0.0.progress()
     }
 
     pub fn era(&self) -> Option<Era> {

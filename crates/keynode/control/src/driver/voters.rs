@@ -1,5 +1,7 @@
 //! Control's own members: founding the group, and keeping its voters in step with the key nodes.
 
+mod founding;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -8,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_net::{RpcError, requests};
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{NoVote, Order, SkipRecovery, WhyNoVote};
+use keyfall_proto::operator::{NoVote, NodeChange, Order, SkipRecovery, WhyNoVote};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_raft::{Applied, Founding, Group, ReplicaId};
@@ -16,11 +18,13 @@ use keyfall_types::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+pub(super) use self::founding::tell_backup;
+use self::founding::{Candidate, Step, WhichBackup, next_step};
 use super::eras::{WhichEra, era_of};
 use super::orders::override_action;
 use super::restore::Staged;
 use super::service::{GROUP, Service, redirect};
-use crate::state::{Command, Era, Without};
+use crate::state::{CLUSTER_ACTOR, Command, Era, Without};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const ASK_EVERY: Duration = Duration::from_millis(50);
@@ -130,13 +134,15 @@ impl Service {
     /// name, can say that it has run when the founders are gone.
     ///
     /// A backup may name voters that have left since. On an operator's order one restored node founds
-    /// control alone, and the others join it as they would with empty disks.
+    /// control alone, and the others join it as they would with empty disks. So does the one with the
+    /// newest backup, if theirs differ.
     pub(super) async fn found_if_new(
         &self,
         genesis: &Genesis,
         configured: &[(NodeId, String)],
         staged: Option<&Staged>,
     ) -> io::Result<()> {
+        tell_backup(&self.net, staged);
         let (is_restored, restored_era) = (staged.is_some(), staged.and_then(Staged::era));
         let voters = genesis.nodes.iter().filter(|node| node.kind == NodeKind::KeyVoter);
         let voters: BTreeMap<_, _> = voters.map(|node| (node.id, &node.name)).collect();
@@ -145,23 +151,28 @@ impl Service {
         {
             return Ok(());
         }
-        let later = configured.iter().map(|(id, _)| id).filter(|id| !voters.contains_key(id));
-        let asked: Vec<_> = voters.keys().chain(later).collect();
+        let founders: BTreeSet<_> = voters.keys().copied().collect();
+        let known = configured.iter().map(|(id, _)| *id).chain([me]);
+        let asked: BTreeSet<_> = founders.iter().copied().chain(known).collect();
         let members = loop {
-            let is_alone = self.founds_alone.is_cancelled();
-            let answers =
-                join_all(asked.iter().map(|id| self.ask_if_founded(**id, restored_era))).await;
-            let silent = voters.values().zip(&answers).filter(|(_, answer)| answer.is_none());
-            let awaited: Vec<_> = silent.map(|(name, _)| name.to_string()).collect();
-            if answers.contains(&Some(true)) || awaited.is_empty() && !voters.contains_key(&me) {
-                break Vec::new();
-            } else if awaited.is_empty() {
-                if let Some(founders) = self.founding_replicas(voters.keys()).await {
-                    break founders;
+            let ask = async |id: &NodeId| Some((*id, self.ask_candidate(*id, restored_era).await?));
+            let heard: BTreeMap<_, _> =
+                join_all(asked.iter().map(ask)).await.into_iter().flatten().collect();
+            match next_step(me, &founders, &heard) {
+                Step::Wait => {}
+                Step::Join => break Vec::new(),
+                Step::FoundTogether => {
+                    if let Some(founders) = self.founding_replicas(founders.iter()).await {
+                        break founders;
+                    }
                 }
-            } else if is_alone {
-                break vec![ReplicaId::founder(me, self.incarnation)];
+                Step::FoundAlone => {
+                    self.founds_alone.cancel();
+                    break vec![ReplicaId::founder(me, self.incarnation)];
+                }
             }
+            let silent = voters.iter().filter(|(id, _)| !heard.contains_key(id));
+            let awaited = silent.map(|(_, name)| name.to_string()).collect();
             self.founding_wait.send_replace(Some(NoVote::Unfounded { awaited, is_restored }));
             sleep(ASK_EVERY).await;
         };
@@ -172,6 +183,20 @@ impl Service {
         }
         self.founding_wait.send_replace(None);
         Ok(())
+    }
+
+    /// `None` if the node is silent.
+    async fn ask_candidate(&self, node: NodeId, restored: Option<Era>) -> Option<Candidate> {
+        if self.ask_if_founded(node, restored).await? {
+            return Some(Candidate { is_founded: true, ..Candidate::default() });
+        }
+        let backup = match self.net.call(node, WhichBackup, ASK_TIMEOUT).await {
+            // It runs an earlier release, which takes no part in a restore.
+            Err(RpcError::NotServed) => return Some(Candidate::default()),
+            answer => answer.ok()?,
+        };
+        let is_told_to_found = self.net.call(node, FoundsAlone, ASK_TIMEOUT).await.ok()?;
+        Some(Candidate { is_founded: false, backup, is_told_to_found })
     }
 
     /// `None` if the node is silent. To a restored voter, so is one that is left over from the backup's
@@ -229,6 +254,14 @@ impl Service {
     pub async fn adjust_voters(&self) -> ControlResult<()> {
         sleep(CHECK_EVERY).await;
         let _turn = self.changing_voters.lock().await;
+        let state = self.replica.state();
+        let returned = state.returned_voters().find(|id| state.is_safe(Without::Member(*id)));
+        if let Some(node) = returned
+            && self.take_vote(node).await.is_ok_and(|is_taken| is_taken)
+        {
+            let (order, change) = (Order::by(CLUSTER_ACTOR), NodeChange::Evict);
+            return self.commit(Command::ChangeNode { order, node, change }).await;
+        }
         let (group, state) = (self.group()?, self.replica.state());
         let (status, view) = (group.status(), &state.view);
         if let Some(stale) = status.learners.iter().find(|learner| !is_wanted(view, learner)) {

@@ -1,6 +1,7 @@
 //! Keys that no key node has or that control has forgotten, and keys that turn up elsewhere.
 
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
+use keyfall_proto::keys::{CREDENTIAL_KEY, UNUSED_KEY};
 use keyfall_proto::operator::{Blocker, FoundKey, quoted};
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, TenantId};
 
@@ -36,6 +37,7 @@ impl Reporter {
     pub(super) fn key_problems(&self) -> Vec<Blocker> {
         let (state, view) = (&self.state, &self.state.view);
         let lost = view.tenants.keys().filter_map(|tenant| self.lost_key(*tenant));
+        let lost = self.lost_cluster_keys().chain(lost);
         let mut problems = state.awaited_disks();
         problems.extend(lost.take(MAX_LOST).map(|advice| Blocker::new("key-lost", advice)));
         problems.extend(state.undecided_destructions().iter().take(MAX_LOST).map(|id| {
@@ -91,30 +93,49 @@ impl Reporter {
         nodes.iter().map(blocker).collect()
     }
 
-    /// Advice, if the tenant has a live key that every voter that is up has looked for in vain.
-    pub(super) fn lost_key(&self, tenant: TenantId) -> Option<String> {
+    /// Whether every voter that is up has looked for this key in vain.
+    fn is_lost(&self, owner: TenantId, version: KeyVersion) -> bool {
         let state = &self.state;
-        let voters = state.view.key_voters().filter(|voter| state.is_up(*voter));
-        let reports: Vec<_> = voters.map(|voter| &state.nodes[&voter].keys).collect();
-        let is_lost = |version: &&KeyVersion| {
-            !reports.is_empty() && reports.iter().all(|report| report.lacks(tenant, **version))
-        };
-        let facts = &state.view.tenants[&tenant];
-        let version = facts.live_keys.keys().rfind(is_lost)?;
-        let (name, fingerprint) = (quoted(&facts.name), facts.live_keys[version].fingerprint);
-        let file = match fingerprint {
-            Fingerprint::UNKNOWN => {
-                "a later backup than the one that control was restored from".into()
-            }
-            _ => format!(
-                "the backup that has {fingerprint} in the name of a file in its `keys` folder"
-            ),
-        };
+        let mut up = state.view.key_voters().filter(|voter| state.is_up(*voter)).peekable();
+        up.peek().is_some() && up.all(|voter| state.nodes[&voter].keys.lacks(owner, version))
+    }
+
+    /// Advice, if the tenant has a live key that is lost.
+    pub(super) fn lost_key(&self, tenant: TenantId) -> Option<String> {
+        let facts = &self.state.view.tenants[&tenant];
+        let (version, key) = facts.live_keys.iter().rfind(|(it, _)| self.is_lost(tenant, **it))?;
+        let (name, way_back) = (quoted(&facts.name), way_back(key.fingerprint));
         Some(format!(
             "No key node that is up has version {version} of the key of {name}, so data under it \
-             cannot be read. If key nodes name their root key files as their trouble, they still \
-             have the key in memory: mend that, and stop none. Start any key node that is down. Otherwise find {file}, stop one \
-             voter, and run `keyfall backup restore` there, without --control."
+             cannot be read. {way_back}"
         ))
     }
+
+    fn lost_cluster_keys(&self) -> impl Iterator<Item = String> {
+        let view = &self.state.view;
+        let first = view.credential_key.map(|key| (CREDENTIAL_KEY, key));
+        let later = view.cluster_keys.iter().map(|(name, key)| (*name, *key));
+        let keys = first.into_iter().chain(later.filter(|(name, _)| *name != UNUSED_KEY));
+        keys.filter(|((owner, version), _)| self.is_lost(*owner, *version)).map(|(name, key)| {
+            let effect = match name {
+                CREDENTIAL_KEY => "seals the storage nodes' disks, so none of them can start",
+                _ => "some S3 secrets derive from, so those access keys fail",
+            };
+            format!("No key node that is up has the cluster's key that {effect}. {}", way_back(key))
+        })
+    }
+}
+
+fn way_back(fingerprint: Fingerprint) -> String {
+    let file = match fingerprint {
+        Fingerprint::UNKNOWN => "a later backup than the one that control was restored from".into(),
+        _ => {
+            format!("the backup that has {fingerprint} in the name of a file in its `keys` folder")
+        }
+    };
+    format!(
+        "If key nodes name their root key files as their trouble, they still have the key in memory: \
+         mend that, and stop none. Start any key node that is down. Otherwise find {file}, stop one \
+         voter, and run `keyfall backup restore` there, without --control."
+    )
 }

@@ -2,7 +2,7 @@
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{BackupInfo, BackupStep, Order, RecordBackup};
-use keyfall_types::{Revision, Timestamp};
+use keyfall_types::{Fingerprint, KeyVersion, Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, State, invalid};
@@ -33,10 +33,25 @@ impl State {
         self.backups.iter().map(info).collect()
     }
 
-    /// Not every order makes a new revision of the view, but each is audited.
+    /// Orders states by age. Not every order makes a new revision of the view, but each is audited.
+    pub fn progress(&self) -> (Revision, u64) {
+        (self.view.revision, self.recorded + self.unrecorded.len() as u64)
+    }
+
     pub fn is_later_than(&self, other: &Self) -> bool {
-        let progress = |it: &Self| (it.view.revision, it.recorded + it.unrecorded.len() as u64);
-        progress(self) > progress(other)
+        self.progress() > other.progress()
+    }
+
+    /// Whether this key is destroyed. A number alone counts only if a restore has left control no
+    /// fingerprint for it: the destruction proved that no object needs any key of that number.
+    pub fn has_destroyed(&self, tenant: TenantId, version: KeyVersion, key: Fingerprint) -> bool {
+        match self.tenants.get(&tenant).and_then(|record| record.versions.get(&version)) {
+            Some(record) => {
+                record.destroyed_at.is_some()
+                    && [key, Fingerprint::UNKNOWN].contains(&record.fingerprint)
+            }
+            None => self.view.tenants.get(&tenant).is_some_and(|it| version < it.active),
+        }
     }
 
     /// For the copy of the state that goes into that backup, which no command reaches.

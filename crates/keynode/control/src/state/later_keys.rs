@@ -120,6 +120,11 @@ impl State {
             let tenant = self.tenant_mut(id);
             tenant.active = tenant.active.max(known.active);
         }
+        let (active, versions) = (self.view.tenants[&id].active, &self.tenants[&id].versions);
+        if versions.range(before.active..active).count() < (active.0 - before.active.0) as usize {
+            // The numbers that have no record were made and destroyed after the backup.
+            self.note_destruction_in_backups(self.next_revision());
+        }
         if !revoked.is_empty() {
             // Only a view knows under which number the catalog has noted the versions deleted since.
             self.tenant_mut(id).exposure = None;
@@ -144,6 +149,9 @@ impl State {
         let (version, fingerprint) =
             known.live.first_key_value().map_or(last, |(version, key)| (*version, key.fingerprint));
         self.add_version(&by_cluster(), id, FreshKey { version, fingerprint });
+        if version > KeyVersion::FIRST || known.live.is_empty() {
+            self.note_destruction_in_backups(self.next_revision());
+        }
         if known.live.is_empty() {
             // Its entry stays for good, so that an old disk still learns of the deletion.
             let (act, now) = (self.act(&by_cluster()), self.now);

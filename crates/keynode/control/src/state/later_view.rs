@@ -118,12 +118,14 @@ impl State {
         }
     }
 
-    /// A voter that has started since the restore is there by the operator's will.
+    /// A voter that has started since the restore may be needed for a majority, so Raft drops it first.
     fn take_former_key_node(&mut self, id: NodeId) {
-        if !self.view.is_evicted(id)
-            && !self.has_started_since_restore(id)
-            && self.has_a_started_voter()
-        {
+        if self.view.is_evicted(id) {
+            return;
+        }
+        if self.has_started_since_restore(id) || !self.has_a_started_voter() {
+            self.nodes[&id].stays_out = true;
+        } else {
             self.evict(CLUSTER_ACTOR, id);
         }
     }

@@ -132,6 +132,10 @@ impl State {
         self.lapse_with_start(id, disk);
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
         record.tokens.note(token, self.now);
+        if token.join_by.is_none() && token.host.is_none() && self.view.format >= FormatVersion::V4
+        {
+            record.tokens.note_unnumbered_host(self.now);
+        }
         (node.address, node.zone, node.start) =
             (address, zone, node.start.max(self.least_start).next());
         let answer = Registered {

@@ -6,7 +6,7 @@
 //! | Until | Control |
 //! |---|---|
 //! | Every member has answered | Lets only voters start, and takes nodes and groups from the newest view |
-//! | Each has done so from its own disk | Takes no order, moves nothing, and has gateways refuse clients |
+//! | Each has done so from its own disk, and evicted voters are out again | Takes no order, moves nothing, and has gateways refuse clients |
 //! | For good | Takes revocations from any disk that turns up |
 //!
 //! An operator may give a node's disk up, which stands in for its answer.
@@ -80,6 +80,10 @@ impl State {
         self.view.restoration.awaits_disks
     }
 
+    pub fn check_current(&self) -> ControlResult<()> {
+        if self.awaits_disks() { Err(ControlError::Blocked(self.awaited_disks())) } else { Ok(()) }
+    }
+
     pub fn is_gathering(&self) -> bool {
         self.recall.as_ref().is_some_and(|recall| recall.is_gathering)
     }
@@ -126,6 +130,11 @@ impl State {
 
     pub(super) fn has_a_started_voter(&self) -> bool {
         self.view.key_voters().any(|id| self.has_started_since_restore(id))
+    }
+
+    /// The voters that were evicted after the backup, and had started before control learned of that.
+    pub fn returned_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.view.key_voters().filter(|id| self.awaits_disks() && self.nodes[id].stays_out)
     }
 
     /// A node that an operator sent away has no say, unless no other is left to ask.
@@ -213,7 +222,8 @@ impl State {
         } else {
             recall.awaited = recall.awaited.into_iter().filter(|(id, _)| !is_excused(id)).collect();
         }
-        if self.awaits_disks() && !recall.is_gathering && recall.awaited.is_empty() {
+        let has_heard_all = !recall.is_gathering && recall.awaited.is_empty();
+        if self.awaits_disks() && has_heard_all && self.returned_voters().next().is_none() {
             recall.access_keys = self.view.access_keys.keys().cloned().collect();
             recall.admins = self.view.admins.clone();
             self.view.restoration.awaits_disks = false;
@@ -229,10 +239,14 @@ impl State {
         let is_key_node =
             |id| self.view.nodes.get(id).is_some_and(|node| node.kind != NodeKind::Storage);
         match command {
+            Command::ChangeNode { order, node, change } if is_key_node(node) => {
+                self.change_node(order, *node, *change)?;
+                self.count_answers();
+                return Ok(true);
+            }
             Command::ChangeNode { order, node, change: NodeChange::Resume } => {
                 self.give_up_on(&order.actor, &[*node]);
             }
-            Command::ChangeNode { node, .. } if is_key_node(node) => {}
             Command::Administer(Administer {
                 change: Administration::AdoptAdmin { .. }, ..
             }) => {}
@@ -243,9 +257,7 @@ impl State {
                 self.give_up_on(&order.actor, &Vec::from_iter(nodes.iter().copied()));
             }
             Command::Plan(_) if self.awaits_disks() => return Ok(true),
-            _ if self.awaits_disks() && command.order().is_some() => {
-                return Err(ControlError::Blocked(self.awaited_disks()));
-            }
+            _ if self.awaits_disks() && command.order().is_some() => self.check_current()?,
             Command::Destroy { tenant, versions, .. } => {
                 let is_meant = |(id, version): &(TenantId, KeyVersion)| {
                     id == tenant && (versions.is_empty() || versions.contains(version))
@@ -300,9 +312,18 @@ impl State {
             );
             Blocker::new(kind, advice).on(name)
         };
-        match recall.awaited.is_empty() {
-            true => vec![Blocker::new("node-down", format!("{why} Start any storage node."))],
-            false => recall.awaited.keys().map(blocker).collect(),
-        }
+        let returned = self.returned_voters().map(|id| {
+            let name = &self.view.nodes[&id].name;
+            let advice = format!(
+                "This voter was evicted after the backup. Control serves no client and takes no order until it \
+                 has evicted it again, which needs two other voters, and most of them up. Start or add those. \
+                 To keep it instead, run `keyfall node resume {}`.",
+                quoted(name)
+            );
+            Blocker::new("evicted-voter", advice).on(name)
+        });
+        let any = (recall.is_gathering && recall.awaited.is_empty())
+            .then(|| Blocker::new("node-down", format!("{why} Start any storage node.")));
+        recall.awaited.keys().map(blocker).chain(any).chain(returned).collect()
     }
 }

@@ -35,6 +35,13 @@ impl UsedTokens {
         }
     }
 
+    /// A start with no token is on a host that has no number yet, as after a folder was copied.
+    pub fn note_unnumbered_host(&mut self, now: Timestamp) {
+        if !self.0.is_empty() {
+            self.note(TokenUse { join_by: Some(Timestamp(0)), host: None }, now);
+        }
+    }
+
     pub fn note(&mut self, TokenUse { join_by, host }: TokenUse, now: Timestamp) {
         if let Some(deadline) = join_by {
             self.0.retain(|other, _| *other >= now);

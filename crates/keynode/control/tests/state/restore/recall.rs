@@ -326,3 +326,37 @@ fn rule_14_no_disk_is_read_before_a_voter_has_started() {
     state.apply(world.now, Command::Register(NodeId(1), voter)).unwrap();
     assert!(state.wants_memory(NodeId(11), &request).is_some());
 }
+
+#[test]
+fn a_node_that_was_set_up_by_copying_restarts_after_a_delivery() {
+    let mut world = World::new(3);
+    let mut start_with = |deadline: Option<u64>, host, now| {
+        let token = TokenUse { join_by: deadline.map(Timestamp), host };
+        world.now = Timestamp(now);
+        world.apply(Command::Register(NodeId(11), Register { token, ..world.registration(11) }))
+    };
+    start_with(Some(2000), Some(1), 1500).unwrap();
+    start_with(None, None, 2500).unwrap();
+    start_with(Some(3000), Some(2), 3500).unwrap();
+    assert!(start_with(Some(2000), Some(1), 4000).is_err(), "the host that it has left");
+}
+
+#[test]
+fn rule_14_a_voter_that_was_evicted_after_the_backup_holds_orders_back_until_it_is_out_or_kept() {
+    for (change, end) in
+        [(NodeChange::Evict, Membership::Evicted), (NodeChange::Resume, Membership::Member)]
+    {
+        let mut world = World::new(3);
+        let (backup, mut last) = (world.state.clone(), world.state.view.clone());
+        last.nodes[&NodeId(3)].membership = Membership::Evicted;
+        last.revision = last.revision.next();
+        world.lose_control(&backup);
+        (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+        assert!(matches!(world.add_access_key(TENANT, "NEW"), Err(ControlError::Blocked(_))));
+        assert!(has_problem(&world, "evicted-voter", "node-3"));
+        world.report_keys(&KEY_NODES);
+        world.change_node(3, change).unwrap();
+        assert_eq!(world.membership(3), end);
+        world.add_access_key(TENANT, "NEW").unwrap();
+    }
+}
