@@ -1,9 +1,11 @@
-# An interrupted prune leaves jobs open
+# An interrupted prune left jobs open
 
 Script: `repro/cases/keys-interrupted_prune_leaves_jobs.py`. Found by a model-run test of the keys.
 
-**How it shows.** Some tenants kept a revoked version with no destruction ordered, and a second prune passed them over.
+**How it showed.** Some tenants kept a revoked version with no destruction ordered, and a second prune passed them over.
 
-**Cause.** The command sends the revocation and the destruction as two orders (`operate/prune.rs`).
+**Cause.** The command sent the revocation and the destruction as two orders.
 
-**Open.** `test_a_prune_that_is_interrupted_and_repeated_leaves_no_job_open` in `tests/clients/known_issues` is expected to fail.
+**Fix.** They are [one order](destruction-races-other-orders.md).
+
+**Test.** `test_a_prune_that_is_interrupted_and_repeated_leaves_no_job_open` failed before the fix and passes with it. The script holds.

@@ -1,9 +1,11 @@
-# A second leak inherits the open job's deadline
+# A second leak inherited the open job's deadline
 
 Found by a model-run test on real processes, with no script.
 
-**How it shows.** After `reprotect --again`, the job was overdue from the start.
+**How it showed.** After `reprotect --again`, the job was overdue from the start.
 
-**Cause.** `open_job` in `state/jobs.rs` sets a deadline only for a new job.
+**Cause.** Only a new job got a deadline.
 
-**Open.** `test_a_second_leak_gets_a_deadline_of_its_own` in `tests/clients/known_issues` is expected to fail.
+**Fix.** From format 4 each revocation sets it anew, as the work starts anew, and a changed `job_deadline` counts from the latest.
+
+**Test.** `a_second_leak_gets_a_deadline_of_its_own` fails without the fix and passes with it.

@@ -100,6 +100,22 @@ paths:
       responses:
         "200": { description: The estimate, content: { application/json: { schema: { $ref: "#/components/schemas/DryRun" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/tenants/{tenant}/prune:
+    parameters: [{ $ref: "#/components/parameters/Tenant" }]
+    post:
+      summary: Revoke those of these versions that are retired, to be destroyed on proof. Irreversible
+      description: A tenant with an open job is left as it is, and reported as `attached`. Answers 409 before format 4
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [versions]
+              properties:
+                versions: { $ref: "#/components/schemas/Versions" }
+      responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
   /v1/tenants/{tenant}/destroy:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     post:
@@ -130,7 +146,7 @@ paths:
   /v1/tenants/{tenant}/exposure:
     parameters: [{ $ref: "#/components/parameters/Tenant" }, { name: cursor, in: query, schema: { type: string } }]
     get:
-      summary: The object versions that had a copy under a key that the newest job revoked
+      summary: The object versions that had a copy under a key that the newest job revoked, prunes aside
       responses:
         "200":
           description: A page, which may be empty. Ask again with `next` until that is null
@@ -154,6 +170,7 @@ paths:
                         modified: { $ref: "#/components/schemas/Time" }
                         deleted: { type: boolean }
                         certain: { type: boolean }
+                        late: { type: boolean, description: "Its upload ended after the job's count, so the certificate leaves it out" }
                         chunks:
                           description: Ids, as in the audit's entries for reads. Null once collected, or above 65,536
                           type: [array, "null"]

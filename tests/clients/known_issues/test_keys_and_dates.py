@@ -117,7 +117,6 @@ def test_an_earlier_outage_does_not_delay_a_destruction(lab: Lab) -> None:
     expect(destroyed, "the key is still there 16 s after its time")
 
 
-@open_bug("destruction-races-other-orders")
 def test_a_running_prune_gives_way_to_an_order_that_puts_its_destruction_off(lab: Lab) -> None:
     lab.found("lease=10s")
     lab.order("tenant", "create", "acme")
@@ -135,21 +134,6 @@ def test_a_running_prune_gives_way_to_an_order_that_puts_its_destruction_off(lab
 
     stands = lab.admin("key", "list", "acme")[0]["destroy_at"]
     expect(stands == ordered, f"it was put off until {ordered}, and is now due at {stands}")
-
-
-@open_bug("destruction-races-other-orders")
-def test_a_destruction_takes_no_version_that_was_revoked_during_its_question(lab: Lab) -> None:
-    lab.found()
-    lab.order("tenant", "create", "acme")
-
-    with begin(lab, "key", "destroy", "acme") as destroy:
-        assert destroy.stderr is not None
-        destroy.stderr.readline()  # The question, or a refusal.
-        lab.order("key", "revoke", "acme", "--yes")
-        await_proof(lab)
-        destroy.communicate(b"yes\n")
-
-    expect(first_version(lab) == "revoked", "a version that was active at the question is gone")
 
 
 @open_bug("evicted-nodes-keep-some-trust")

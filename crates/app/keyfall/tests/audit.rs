@@ -110,3 +110,22 @@ fn an_archive_whose_names_are_changed_or_gone_is_not_intact() {
     fs::remove_file(file).unwrap();
     assert!(is_refused());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_whose_read_is_in_an_archive_is_not_listed_as_unread() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(0);
+    client.create_bucket("files").await.unwrap();
+    client.put("files", "key", vec![7; 9000].into()).await.unwrap();
+    let read = || cluster.json_lines("exposure acme")[0]["read"].clone();
+    cluster.run("sweep pause acme");
+    cluster.run("key revoke acme --yes");
+    assert_eq!(read(), false);
+    client.get("files", "key", None).await.unwrap();
+    assert_eq!(read(), true);
+    cluster.run(&archive(&cluster.key_nodes()[0]));
+    assert_eq!(
+        common::eventually("the erasure", || Some(read()).filter(|it| it != true)),
+        Value::Null
+    );
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use keyfall_net::requests;
-use keyfall_types::{JobId, KeyVersion, TenantId, Timestamp};
+use keyfall_types::{JobId, KeyVersion, Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// A copy keeps its key version until a job rewrites it. So the version that an object was written
@@ -19,9 +19,15 @@ pub struct Exposure {
     /// Included versions whose copies an earlier job spread over several, not all of which are exposed.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub doubtful: BTreeSet<KeyVersion>,
+    /// The revision that began the job's latest count, or [`Self::UNCOUNTED`]. `None` before format 4,
+    /// where no version is marked as late.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub counted_at: Option<Revision>,
 }
 
 impl Exposure {
+    pub const UNCOUNTED: Revision = Revision(u64::MAX);
+
     pub fn includes(&self, written_under: KeyVersion) -> bool {
         written_under <= self.through && !self.except.contains(&written_under)
     }
@@ -32,14 +38,15 @@ impl Exposure {
 
     /// A later job's is greater, and so is that of the same job after a further revocation.
     pub fn recency(&self) -> impl Ord + use<> {
-        (self.job, self.through, std::cmp::Reverse(self.except.len()))
+        (self.job, self.through, std::cmp::Reverse(self.except.len()), self.counted_at.is_some())
     }
 }
 
 impl crate::view::ClusterView {
-    /// What a commit that removes a version must name. A tenant that is being deleted leaves no names.
+    /// What a commit that removes a version must name. That holds for a tenant's deletion too, which may
+    /// end a leak's job.
     pub fn exposure_to_note(&self, tenant: TenantId) -> Option<&Exposure> {
-        self.tenants.get(&tenant).filter(|it| it.deletion.is_none())?.exposure.as_ref()
+        self.tenants.get(&tenant)?.exposure.as_ref()
     }
 }
 
@@ -60,6 +67,9 @@ pub struct ExposedVersion {
     /// are too many for a page.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub chunks: Option<Vec<String>>,
+    /// Its upload ended after the job's count, so the certificate leaves it out.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub late: bool,
 }
 
 /// From a key node to any storage node.

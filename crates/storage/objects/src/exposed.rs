@@ -1,12 +1,13 @@
 //! The versions that a job exposed: those that are still there, and a row for each that has gone.
 //!
-//! So the list costs a job no write, and stays the same until the tenant's next job.
+//! So the list costs a job no write, and what the job has counted of it stays the same until
+//! the tenant's next job.
 
 use bytes::Bytes;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::control::SurveyCounts;
 use keyfall_proto::exposure::{ExposedPage, ExposedVersion, Exposure};
-use keyfall_types::{Digest, JobId, TenantId, VersionId, to_marked};
+use keyfall_types::{Digest, JobId, Revision, TenantId, VersionId, to_marked};
 
 use crate::history::history_key;
 use crate::rows::{decode, name_of, scan_span, store};
@@ -22,11 +23,24 @@ const CHUNKS_PER_PAGE: usize = 1 << 16;
 type Row = (JobId, Version);
 
 /// An empty object has no copies.
+fn is_exposed(exposure: &Exposure, Object { size, key_versions, .. }: &Object) -> bool {
+    *size > 0 && (key_versions.is_empty() || key_versions.iter().any(|one| exposure.includes(*one)))
+}
+
 fn exposed_object<'a>(exposure: &Exposure, version: &'a Version) -> Option<&'a Object> {
-    version.object.as_ref().filter(|Object { size, key_versions, .. }| {
-        *size > 0
-            && (key_versions.is_empty() || key_versions.iter().any(|one| exposure.includes(*one)))
-    })
+    version.object.as_ref().filter(|object| is_exposed(exposure, object))
+}
+
+/// An upload that spans the fence may end at any time. A range logs the start of each survey, so that
+/// tells the versions that a job's count has seen from those that came too late for it.
+pub(crate) fn mark(object: &mut Object, exposure: &Exposure, surveyed: Revision) {
+    if exposure.counted_at.is_some() && is_exposed(exposure, object) {
+        object.after_survey = Some(surveyed);
+    }
+}
+
+fn is_late(exposure: &Exposure, object: &Object) -> bool {
+    exposure.counted_at.is_some_and(|count| object.after_survey >= Some(count))
 }
 
 impl ObjectChange {
@@ -154,6 +168,7 @@ pub(crate) fn page(
                     && exposure.except.is_empty()
                     && exposure.doubtful.is_empty(),
             chunks: chunk_ids(rows, &split_point(&one.place)?, object.layout),
+            late: is_late(exposure, object),
         })
     };
     let (mut versions, mut chunks) = (Vec::<ExposedVersion>::new(), 0);
@@ -206,7 +221,8 @@ pub(crate) fn count(
                 (counts.held_versions, counts.held_bytes) = (1, object.size);
             }
         }
-        if let Some(object) = exposure.and_then(|exposure| one.exposed_object(exposure)) {
+        let counted = |exposure| one.exposed_object(exposure).filter(|it| !is_late(exposure, it));
+        if let Some(object) = exposure.and_then(counted) {
             let ObjectName { bucket, key, .. } = name_of(&one.place).0;
             let parts = [
                 bucket.as_bytes(),

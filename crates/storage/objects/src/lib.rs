@@ -28,9 +28,17 @@ pub use model::*;
 pub use rows::{Rows, RowsMut, Scan, Table, split_point};
 
 use keyfall_proto::catalog::Span;
+use keyfall_types::Revision;
 
 /// Applies a committed command whose position lies in `bounds`. A refusal changes no row.
-pub fn apply(rows: &mut dyn RowsMut, bounds: &Span, clock: Clock, command: Command) -> Reply {
+/// `surveyed` is the revision of the latest survey that the range has begun.
+pub fn apply(
+    rows: &mut dyn RowsMut,
+    bounds: &Span,
+    clock: Clock,
+    surveyed: Revision,
+    command: Command,
+) -> Reply {
     match command {
         Command::Home(bucket, change) => buckets::change_home(rows, clock, &bucket, change),
         Command::Install { bucket, state, .. } => {
@@ -38,7 +46,7 @@ pub fn apply(rows: &mut dyn RowsMut, bounds: &Span, clock: Clock, command: Comma
         }
         Command::Object(name, change) => {
             let config = buckets::config_for_write(rows, bounds, &name)?;
-            writes::Writer::new(rows, clock, &config, &name).apply(change)
+            writes::Writer::new(rows, clock, surveyed, &config, &name).apply(change)
         }
         Command::Discard(name, written) => {
             extents::discard(rows, &name.position(), written, clock.release_time());

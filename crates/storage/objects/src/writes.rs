@@ -1,7 +1,7 @@
 //! Applies changes to one object. Each checks everything before it writes anything.
 
 use keyfall_proto::catalog::{ObjectName, Position};
-use keyfall_types::{Timestamp, UploadId, VersionId};
+use keyfall_types::{Revision, Timestamp, UploadId, VersionId};
 
 use crate::{
     Amendment, Assembly, Attributes, Body, BucketConfig, Changed, Clock, Commit, Condition, Etag,
@@ -12,6 +12,7 @@ use crate::{
 pub(crate) struct Writer<'a> {
     rows: &'a mut dyn RowsMut,
     clock: Clock,
+    surveyed: Revision,
     bucket: &'a BucketConfig,
     at: Position,
 }
@@ -20,10 +21,11 @@ impl<'a> Writer<'a> {
     pub fn new(
         rows: &'a mut dyn RowsMut,
         clock: Clock,
+        surveyed: Revision,
         bucket: &'a BucketConfig,
         name: &ObjectName,
     ) -> Self {
-        Self { rows, clock, bucket, at: name.position() }
+        Self { rows, clock, surveyed, bucket, at: name.position() }
     }
 
     pub fn apply(mut self, change: ObjectChange) -> Reply {
@@ -69,6 +71,7 @@ impl<'a> Writer<'a> {
             checksum: body.checksum,
             layout: Layout::Whole(body.written.write),
             key_versions: body.key_versions,
+            after_survey: None,
             attributes,
         };
         Ok(self.push(current, Some(object), commit))
@@ -83,6 +86,7 @@ impl<'a> Writer<'a> {
         let key_versions = parts.iter().filter(|_| is_known).flat_map(|part| &part.key_versions);
         let object = Object {
             key_versions: key_versions.copied().collect(),
+            after_survey: None,
             size: parts.iter().map(|part| part.size).sum(),
             etag: Etag { md5: assembly.md5, parts: parts.len() as u16 },
             checksum: assembly.checksum,
@@ -196,6 +200,9 @@ impl<'a> Writer<'a> {
         if let (Some(object), Some(default)) = (&mut object, self.bucket.default_retention) {
             let start = Clock { now: self.clock.now.max(commit.sent), ..self.clock };
             object.attributes.lock.retention.get_or_insert(default.starting(start));
+        }
+        if let (Some(object), Some(exposure)) = (&mut object, &commit.exposure) {
+            exposed::mark(object, exposure, self.surveyed);
         }
         let version = Version { sequence, id, modified: self.clock.now, object };
         history::push(self.rows, &self.at, current.as_ref(), &version);

@@ -119,6 +119,7 @@ pub async fn change_keys(
         }
         KeyOrder::Revoke(versions) => ask(cluster, RevokeKeys { order, tenants, versions }).await?,
         KeyOrder::Reprotect { again } => ask(cluster, Reprotect { order, tenants, again }).await?,
+        KeyOrder::Prune(_) => unreachable!("the simulation orders no prune"),
     };
     let revoked = &changes[0].revoked_versions;
     cluster.trace.note(event, (tenant, revoked));

@@ -4,12 +4,14 @@ use std::collections::HashSet;
 
 use anyhow::Result;
 use keyfall_admin::bodies::ExposedVersions;
+use keyfall_proto::audit::{AuditLine, ChainHead};
 use keyfall_proto::exposure::ExposedVersion;
-use keyfall_types::ChunkId;
+use keyfall_proto::operator::KeyInfo;
+use keyfall_types::{ChunkId, JobId, KeyVersion};
 use serde::Serialize;
 
-use super::{Session, audit};
-use crate::client::escaped;
+use super::{Session, audit, keys, status};
+use crate::client::{Api, escaped};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -21,15 +23,17 @@ pub struct Args {
 struct Line {
     #[serde(flatten)]
     version: ExposedVersion,
-    /// Whether the audit has a read of it through the custodian. `None` if its chunks are unknown.
+    /// Whether the audit has a read of it through the custodian. `None` if its chunks are unknown,
+    /// or the entry may be in an archive.
     read: Option<bool>,
 }
 
 /// CSV, or with `--json` one object a line.
 pub async fn run(args: Args, session: &Session) -> Result<()> {
     let (api, out) = (session.api()?, session.out);
-    let mut read = HashSet::<ChunkId>::new();
-    let note_reads = |entry: keyfall_proto::audit::AuditLine| {
+    let (mut read, mut revocations) = (HashSet::<ChunkId>::new(), HashSet::new());
+    let note_reads = |entry: AuditLine| {
+        revocations.extend(entry.version.filter(|_| entry.action == "revoke"));
         read.extend(entry.chunks.iter().filter_map(|id| id.parse::<ChunkId>().ok()));
         Ok(())
     };
@@ -37,21 +41,48 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     let was_read =
         |ids: &Vec<String>| ids.iter().any(|id| id.parse().is_ok_and(|id| read.contains(&id)));
     let (mut next, mut count) = (Some(String::new()), 0_u64);
+    let mut lacks_entries = false;
     while let Some(cursor) = next.filter(|_| !output::is_reader_gone()) {
         let path = format!("/tenants/{}/exposure?cursor={cursor}", escaped(&args.tenant));
         let page: ExposedVersions = api.get(&path).await?;
+        if cursor.is_empty() {
+            lacks_entries = is_partly_archived(&api, &args.tenant, page.job, &revocations).await?;
+        }
         if cursor.is_empty() && !out.json {
-            output::print("bucket,key,version_id,size,held,modified,deleted,certain,read")?;
+            output::print("bucket,key,version_id,size,held,modified,deleted,certain,read,late")?;
         }
         (next, count) = (page.next, count + page.versions.len() as u64);
         for version in page.versions {
             let read = version.chunks.as_ref().map(was_read).or(read.is_empty().then_some(false));
-            let line = Line { version, read };
+            let line = Line { version, read: read.filter(|read| *read || !lacks_entries) };
             out.report(&line, || csv(&line))?;
         }
     }
+    if lacks_entries {
+        eprintln!(
+            "The job's reads may be in an archive of the audit; see `keyfall audit list --archive`."
+        );
+    }
     eprintln!("{count} object version(s)");
     Ok(())
+}
+
+/// Whether an archive was made since the job began. It then took the entry of a revocation.
+async fn is_partly_archived(
+    api: &Api,
+    tenant: &str,
+    job: JobId,
+    revocations: &HashSet<KeyVersion>,
+) -> Result<bool> {
+    if api.get::<Vec<ChainHead>>("/audit/archived").await?.is_empty() {
+        return Ok(false);
+    }
+    let status = status::of(api, tenant).await?;
+    // After a prune, it is not known which of the earlier revocations were the job's.
+    let began = status.started_at.filter(|_| status.job == Some(job)).unwrap_or_default();
+    let is_archived =
+        |key: &KeyInfo| key.revoked_at >= Some(began) && !revocations.contains(&key.version);
+    Ok(keys(api, tenant).await?.iter().any(is_archived))
 }
 
 fn csv(Line { version, read }: &Line) -> String {
@@ -59,7 +90,10 @@ fn csv(Line { version, read }: &Line) -> String {
         version;
     let [bucket, key, version_id] = [bucket, key, version_id].map(|text| cell(text));
     let read = read.map(|read| read.to_string()).unwrap_or_default();
-    format!("{bucket},{key},{version_id},{size},{held},{modified},{deleted},{certain},{read}")
+    format!(
+        "{bucket},{key},{version_id},{size},{held},{modified},{deleted},{certain},{read},{}",
+        version.late
+    )
 }
 
 /// A name is a tenant's text, which neither a terminal nor a spreadsheet may run.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use keyfall_admin::bodies::{Destroy, Done, Revoke, Rotate, Schedule, When};
 use keyfall_proto::operator::{KeyChange, KeyInfo, Phase, quoted};
 use keyfall_proto::view::KeyState;
@@ -148,15 +148,18 @@ async fn destroy(api: &Api, args: DestroyArgs, session: &Session) -> Result<()> 
     if !args.cancel {
         // The order names its versions, so that it takes none that is revoked later.
         let listed = keys(api, tenant).await?;
+        let in_state = |state| listed.iter().filter(move |key| key.state == state);
         if order.versions.is_empty() {
-            let revoked = listed.iter().filter(|key| key.state == KeyState::Revoked);
-            order.versions = revoked.map(|key| key.version).collect();
+            order.versions = in_state(KeyState::Revoked).map(|key| key.version).collect();
         }
-        let what = if order.versions.is_empty() {
-            "the revoked key versions".into()
-        } else {
-            versions(&order.versions)
-        };
+        if order.versions.is_empty() {
+            // A repeat is no error. An empty list would mean whatever is revoked by then.
+            let Some(gone) = in_state(KeyState::Destroyed).next_back() else {
+                bail!("no version is revoked; run `keyfall key revoke` first");
+            };
+            order.versions.push(gone.version);
+        }
+        let what = versions(&order.versions);
         output::confirm(
             args.yes,
             &format!("This destroys {what} of {tenant}, once no data needs them."),

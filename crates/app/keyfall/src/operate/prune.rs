@@ -5,11 +5,10 @@
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_admin::bodies::{Destroy, Revoke, UnusedKeys, When, Which};
-use keyfall_proto::operator::{KeyChange, KeyInfo};
-use keyfall_types::Timestamp;
+use keyfall_admin::bodies::{Prune, UnusedKeys};
+use keyfall_proto::operator::KeyChange;
 
-use super::{TenantsArg, status, versions};
+use super::{TenantsArg, versions};
 use crate::client::{Api, tenant_path};
 use crate::output::{self, Output};
 
@@ -25,21 +24,12 @@ pub async fn run(api: &Api, tenants: &TenantsArg, yes: bool, out: Output) -> Res
         let whose = tenants.describe();
         output::confirm(yes, &format!("This destroys {count} unused key versions of {whose}."))?;
     }
-    // A job may have opened since, with a time of its own for these versions.
+    // Control passes over a tenant whose job has opened since.
     let order = async |keys: UnusedKeys| {
-        let UnusedKeys { tenant, versions } = &keys;
-        if !status::of(api, tenant).await?.revoked_versions.is_empty() {
-            return Ok(None);
-        }
-        let tenants = Which::Named(vec![tenant.clone()]);
-        let revoke = Revoke { tenants, versions: versions.clone() };
-        let changes: Vec<KeyChange> = api.post("/revoke", &revoke).await?;
-        if changes.iter().any(|change| change.attached) {
-            return Ok(None);
-        }
-        let destroy = Destroy { versions: versions.clone(), when: When::At(Timestamp(0)) };
-        api.post::<Vec<KeyInfo>>(&tenant_path(tenant, "/destroy"), &destroy).await?;
-        anyhow::Ok(Some(keys))
+        let prune = Prune { versions: keys.versions.clone() };
+        let changes: Vec<KeyChange> =
+            api.post(&tenant_path(&keys.tenant, "/prune"), &prune).await?;
+        anyhow::Ok(changes.iter().all(|change| !change.attached).then_some(keys))
     };
     let ordered = stream::iter(unused).map(order).buffered(TENANTS_AT_ONCE);
     let unused: Vec<_> = ordered.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();

@@ -59,6 +59,12 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     let changes = session.naming_blockers("reprotect", order(&api, &args).await)?;
     announce(&changes);
     changes.iter().for_each(warn_of_kept_versions);
+    if matches!(tenants.which(), Which::All) && !args.attach {
+        eprintln!(
+            "If a key node was read, so were the secrets of all access keys made until now. They still \
+             work: replace each that `keyfall access-key list TENANT` shows."
+        );
+    }
     match (tenants.single(), args.no_wait) {
         (_, true) => key::report_changes(tenants, &changes, out, |change| {
             format!("To follow the job: keyfall reprotect {} --attach", quoted(&change.tenant))

@@ -191,6 +191,7 @@ async fn answers_match_the_description() {
     check("POST", "/v1/sweep", json!({ "tenants": ["acme"], "action": "pause" }), 200);
     check("POST", "/v1/revoke", acme.clone(), 200);
     check("GET", "/v1/tenants/{tenant}", Value::Null, 200);
+    check("POST", "/v1/tenants/{tenant}/prune", json!({ "versions": [1] }), 200);
     check("POST", "/v1/tenants/{tenant}/destroy", json!({}), 409);
     check("POST", "/v1/tenants/{tenant}/destroy", json!({ "when": "2099-01-01T00:00:00Z" }), 200);
     check("POST", "/v1/sweep", json!({ "tenants": ["acme"], "action": "resume" }), 200);

@@ -23,6 +23,7 @@ async fn a_tenant_is_deleted_on_proof_and_only_when_nothing_is_held() {
         3,
         &[&format!("{OBJECTS} object version")],
     );
+    audited(&cluster, "admin", "delete-tenant-refused");
     doomed.get("more", "key", None).await.unwrap();
     for version in doomed.versions(BUCKET, "").await.unwrap() {
         // The delete marker has no hold.
@@ -54,6 +55,7 @@ async fn a_tenant_is_deleted_on_proof_and_only_when_nothing_is_held() {
     cluster.dev("start storage-4");
 
     let certificate = cluster.json("tenant delete acme --yes");
+    assert!(certificate["fenced_at"].is_string());
     assert_eq!(
         (&certificate["active_version"], &certificate["verified"]["versions"]),
         (&json!(0), &json!(0))

@@ -83,3 +83,49 @@ async fn the_list_has_what_existed_at_the_fence_under_a_revoked_key_and_outlasts
     first.retain(|line| !["=1+1", "0", "1"].contains(&&*line.1));
     assert_exposed(&cluster, first.iter().chain(&second).chain(&third));
 }
+
+#[tokio::test]
+async fn an_upload_that_ends_after_the_count_is_listed_as_late_and_the_rest_is_as_certified() {
+    let cluster = Cluster::up(3);
+    let client = &cluster.tenant("acme").remove(0);
+    client.create_bucket("plain").await.unwrap();
+    let mut uploads = Vec::new();
+    for key in ["after", "during"] {
+        let upload = client.start_upload("plain", key).await.unwrap();
+        let part = client.send(upload.part(1).body(vec![7; 9000].into())).await.unwrap();
+        uploads.push((upload, [part.meta().etag]));
+    }
+    let lateness =
+        || Vec::from_iter(cluster.json_lines("exposure acme").iter().map(|it| it["late"] == true));
+    cluster.run("sweep pause acme");
+    cluster.run("key revoke acme --yes");
+    client.complete_upload(&uploads[1].0, &uploads[1].1).await.unwrap();
+    cluster.run("sweep resume acme");
+    cluster.run("key destroy acme --wait --yes");
+    assert_eq!(cluster.json("certificate show acme")["verified"]["exposed_versions"], 1);
+
+    client.complete_upload(&uploads[0].0, &uploads[0].1).await.unwrap();
+    assert_eq!(lateness(), [true, false]);
+    let again = cluster.json("reprotect acme --yes");
+    assert_eq!(again["verified"]["exposed_versions"], 2);
+    client.delete("plain", "after", None).await.unwrap();
+    assert_eq!(lateness(), [false, false]);
+}
+
+#[tokio::test]
+async fn a_deletion_that_ends_a_leaks_job_keeps_its_list_and_any_other_leaves_none() {
+    let cluster = Cluster::up(3);
+    for (order, listed) in [("key revoke", 2), ("reprotect", 0)] {
+        let client = &cluster.tenant("acme").remove(0);
+        client.create_bucket("plain").await.unwrap();
+        for key in ["a", "b"] {
+            put(client, "plain", key, 9, false).await;
+        }
+        cluster.run(&format!("{order} acme --yes"));
+        client.delete("plain", "a", None).await.unwrap();
+        put(client, "plain", "later", 9, false).await;
+        let certificate = cluster.json("tenant delete acme --yes");
+        assert_eq!(certificate["verified"]["exposed_versions"], listed);
+        assert_eq!(cluster.json_lines("exposure acme").len(), listed);
+    }
+}

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::process::Stdio;
 
 use crate::common::{Cluster, eventually};
-use crate::{audited, fill};
+use crate::{assert_says, audited, fill};
 
 /// Runs `meanwhile` while the command's question is open. Returns its exit code.
 fn answer_late(cluster: &Cluster, line: &str, answer: &str, meanwhile: impl FnOnce()) -> i32 {
@@ -80,4 +80,20 @@ fn an_answer_of_attach_for_some_of_all_tenants_still_replaces_the_credential_key
     }
     let is_replacement = |entry: &serde_json::Value| entry["action"] == "replace-credential-key";
     eventually("the new key", || cluster.json_lines("audit list").into_iter().find(is_replacement));
+}
+
+#[test]
+fn a_destruction_takes_no_version_that_is_revoked_during_its_question() {
+    let cluster = Cluster::up(3);
+    cluster.run("tenant create acme");
+    let revoke = || {
+        cluster.run("key revoke acme --yes");
+        let is_proven = || (cluster.json("status acme")["phase"] == "proven").then_some(());
+        eventually("the proof", is_proven);
+    };
+    // With nothing to ask about, it ends before it reads the answer.
+    assert_says(cluster.try_run("key destroy acme"), 1, &["no version is revoked"]);
+    cluster.run("reprotect acme --yes");
+    assert_eq!(answer_late(&cluster, "key destroy acme", "yes", revoke), 0);
+    assert_eq!(cluster.key_states("acme"), ["destroyed", "revoked", "active"]);
 }

@@ -59,6 +59,15 @@ pub struct Reprotect {
     pub again: bool,
 }
 
+/// Revokes those of `versions` that are retired, and has the cluster destroy them on proof. A tenant
+/// that has an open job is left as it is, and reported as `attached`. From format 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PruneKeys {
+    pub order: Order,
+    pub tenant: String,
+    pub versions: Vec<KeyVersion>,
+}
+
 /// What a rotation or a revocation did for one tenant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyChange {
@@ -124,6 +133,7 @@ requests! {
     ScheduleRotation => ControlResult<()>, "operator.schedule-rotation", Background, [Key];
     RevokeKeys => ControlResult<Vec<KeyChange>>, "operator.revoke", Background, [Key];
     Reprotect => ControlResult<Vec<KeyChange>>, "operator.reprotect", Background, [Key];
+    PruneKeys => ControlResult<Vec<KeyChange>>, "operator.prune", Background, [Key];
     DestroyKeys => ControlResult<Vec<KeyInfo>>, "operator.destroy", Background, [Key];
     SteerSweep => ControlResult<()>, "operator.steer", Background, [Key];
 }

@@ -18,7 +18,11 @@ const VIEW_WAIT: Duration = Duration::from_secs(2);
 
 impl Caller {
     pub(super) fn refuse_while_upgrading(&self) -> Result<(), ApiError> {
-        if self.member()?.view().format < FormatVersion::V2 {
+        self.refuse_before(FormatVersion::V2)
+    }
+
+    pub(super) fn refuse_before(&self, format: FormatVersion) -> Result<(), ApiError> {
+        if self.member()?.view().format < format {
             let advice =
                 "Some nodes run an older release. Upgrade them, or evict those that are gone.";
             let refusal = ApiError::new(ErrorCode::NotSafeYet, "not possible during the upgrade");

@@ -98,6 +98,12 @@ pub struct Reprotect {
     pub attach: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Prune {
+    pub versions: Vec<KeyVersion>,
+}
+
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 #[serde(
     rename_all = "kebab-case",

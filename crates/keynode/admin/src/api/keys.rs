@@ -37,6 +37,15 @@ pub async fn revoke(caller: Caller, Json(body): Json<bodies::Revoke>) -> Answer<
     caller.control(RevokeKeys { order, tenants, versions: body.versions }).await
 }
 
+pub async fn prune(
+    caller: Caller,
+    Path(tenant): Path<String>,
+    Json(bodies::Prune { versions }): Json<bodies::Prune>,
+) -> Answer<Vec<KeyChange>> {
+    caller.refuse_before(FormatVersion::V4)?;
+    caller.control(PruneKeys { order: caller.order(), tenant, versions }).await
+}
+
 pub async fn reprotect(
     caller: Caller,
     Json(bodies::Reprotect { tenants, again, attach }): Json<bodies::Reprotect>,

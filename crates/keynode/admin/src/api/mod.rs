@@ -35,6 +35,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/tenants/{tenant}/quota", post(tenants::set_quota))
         .route("/tenants/{tenant}/keys", get(keys::list))
         .route("/tenants/{tenant}/dry-run", get(keys::dry_run))
+        .route("/tenants/{tenant}/prune", post(keys::prune))
         .route("/tenants/{tenant}/destroy", post(keys::destroy))
         .route("/tenants/{tenant}/certificate", get(evidence::certificate))
         .route("/tenants/{tenant}/certificate.html", get(evidence::printable_certificate))

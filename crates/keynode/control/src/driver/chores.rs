@@ -9,10 +9,10 @@ use keyfall_proto::audit::{AuditHeads, RecordActions};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::KeyError;
 use keyfall_proto::lease::ClusterId;
-use keyfall_proto::operator::Order;
+use keyfall_proto::operator::{MAX_TENANTS_PER_CALL, Order};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{GroupEpoch, GroupId, NodeId, Timestamp};
+use keyfall_types::{GroupEpoch, GroupId, NodeId, Revision, TenantId, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -105,6 +105,7 @@ impl Service {
             repeat("format", || self.raise_format()),
             repeat("leases", || self.expire_leases()),
             repeat("audit", || self.record_actions()),
+            repeat("fences", || self.record_fences()),
             repeat("certificates", || self.issue_certificates()),
             repeat("cluster keys", || self.once_current(self.make_cluster_keys())),
             repeat("deletions", || self.once_current(self.empty_tenants())),
@@ -146,6 +147,16 @@ impl Service {
     pub async fn audit_caught_up(&self) {
         let count = self.replica.with(|state| state.recorded + state.unrecorded.len() as u64);
         self.replica.wait_until(|state| state.recorded >= count).await;
+    }
+
+    /// Whatever opened the job, and whoever led then.
+    async fn record_fences(&self) -> ControlResult<()> {
+        self.replica.wait_until(|state| unfenced(state).next().is_some()).await;
+        let jobs = self.replica.with(|state| unfenced(state).take(MAX_TENANTS_PER_CALL).unzip());
+        let (tenants, revisions): (Vec<_>, Vec<_>) = jobs;
+        let revision = revisions.into_iter().max().unwrap_or_default();
+        self.fence_up_to(revision).await;
+        self.commit(Command::Fenced { tenants, revision }).await
     }
 
     async fn issue_certificates(&self) -> ControlResult<()> {
@@ -222,6 +233,12 @@ impl Service {
         *planning.lock() = planned;
         Ok(())
     }
+}
+
+/// The jobs whose fence is not known to hold, each with the revision that made it.
+fn unfenced(state: &State) -> impl Iterator<Item = (TenantId, Revision)> {
+    let jobs = state.jobs.iter().filter(|(_, job)| job.fenced_at.is_none());
+    jobs.map(|(tenant, job)| (*tenant, job.revoked_revision))
 }
 
 /// The destructions whose erasure every live key node has confirmed, or had time to.

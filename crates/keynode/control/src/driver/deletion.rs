@@ -10,6 +10,7 @@ use keyfall_proto::view::Deletion;
 use keyfall_types::TenantId;
 use rand::seq::IteratorRandom;
 
+use super::orders::audit_entry;
 use super::service::Service;
 use crate::state::{Command, DeletionStep, State};
 
@@ -32,7 +33,13 @@ impl Service {
         let tenant = state.tenant_meant(&request.order, &request.tenant)?;
         if state.view.tenants[&tenant].deletion.is_none() {
             let (data, counted_all) = self.count(tenant, COUNT_WAIT).await?;
-            let refusal = |kind, advice| ControlError::Blocked(vec![Blocker::new(kind, advice)]);
+            let refuse = async |kind, why: &str, advice| {
+                let actor = request.order.actor.clone();
+                let entry = audit_entry(actor, "delete-tenant-refused", Some(tenant), why.into());
+                self.commit(entry).await?;
+                self.await_audit().await;
+                Err(ControlError::Blocked(vec![Blocker::new(kind, advice)]))
+            };
             if data.held_versions > 0 {
                 let advice =
                     "Lift the holds and wait for the retention to end, or delete such versions";
@@ -40,10 +47,10 @@ impl Service {
                     "{} object version(s) are held or retained. {advice}.",
                     data.held_versions
                 );
-                return Err(refusal("held", advice));
+                return refuse("held", "a version is locked", advice).await;
             } else if !counted_all {
                 let advice = "Part of the catalog did not say whether anything is held. See `keyfall status`.";
-                return Err(refusal("surveying", advice.into()));
+                return refuse("surveying", "the count is incomplete", advice.into()).await;
             }
         }
         // Also if it changes nothing, so that a repeat of this order means the same tenant.

@@ -104,6 +104,9 @@ impl Service {
         self.handle(|service, _, Reprotect { order, tenants, again }| async move {
             service.change_keys(order, &tenants, KeyOrder::Reprotect { again }).await
         });
+        self.handle(|service, _, PruneKeys { order, tenant, versions }| async move {
+            service.change_keys(order, &Tenants::one(tenant), KeyOrder::Prune(versions)).await
+        });
         self.handle(|service, _, ScheduleRotation { order, tenants, every_s }| async move {
             let tenants = tenant_ids(&service.read().await?, Some(&order), &tenants)?;
             service.commit(Command::ScheduleRotation { order, tenants, every_s }).await?;
@@ -145,6 +148,11 @@ impl Service {
         _ = timeout(AUDIT_WAIT, self.audit_caught_up()).await;
     }
 
+    async fn commit_all(&self, commands: Vec<Command>) -> ControlResult<()> {
+        let commits = stream::iter(commands).map(|command| self.commit(command));
+        commits.buffer_unordered(COMMITS_AT_ONCE).try_collect().await
+    }
+
     async fn await_spread(&self) {
         _ = tokio::join!(timeout(SPREAD_WAIT, self.fence()), self.await_audit());
     }
@@ -166,6 +174,7 @@ impl Service {
         let keys = self.prepare(versions).await?;
         let fingerprints = keys.fingerprints.clone();
         let credential_key = fingerprints.get(ids.len()).copied();
+        let made: BTreeSet<_> = ids.iter().copied().collect();
         let tenants =
             new.into_iter().zip(ids).zip(fingerprints).map(|((name, id), fingerprint)| NewTenant {
                 id,
@@ -188,7 +197,8 @@ impl Service {
             let record = &state.tenants[&id];
             let access_key = record.access_keys.first().map(|(id, _)| id.clone());
             let (created, revision) = (record.has_obeyed(&order), state.view.revision);
-            if let Some(key) = access_key.clone().filter(|_| !created) {
+            // A repeat of the order that made the tenant shows a secret again, and maybe a later one.
+            if let Some(key) = access_key.clone().filter(|_| !made.contains(&id)) {
                 shown_again.push(audit_entry(
                     order.actor.clone(),
                     "show-access-key",
@@ -199,8 +209,7 @@ impl Service {
             Ok(CreatedTenant { tenant, created, access_key, revision })
         };
         let created = names.into_iter().map(created).collect::<ControlResult<_>>()?;
-        let recorded = stream::iter(shown_again).map(|entry| self.commit(entry));
-        recorded.buffer_unordered(COMMITS_AT_ONCE).try_collect::<()>().await?;
+        self.commit_all(shown_again).await?;
         self.await_spread().await;
         Ok(created)
     }
@@ -211,8 +220,13 @@ impl Service {
         request: AddAccessKey,
     ) -> ControlResult<AccessKeyInfo> {
         let AddAccessKey { order, tenant, rights } = request;
-        let tenant = self.read().await?.tenant_meant(&order, &tenant)?;
+        let state = self.read().await?;
+        let tenant = state.tenant_meant(&order, &tenant)?;
         let id = access_key_id(tenant, &order);
+        if state.view.access_keys.contains_key(&id) {
+            let actor = order.actor.clone();
+            self.commit(audit_entry(actor, "show-access-key", Some(tenant), id.clone())).await?;
+        }
         self.commit(Command::AddAccessKey {
             order,
             tenant,
@@ -273,23 +287,22 @@ impl Service {
         self.commit_key_change(&order, &tenants, &change).await?;
         let state = self.replica.state();
         let changes = tenants.iter().map(|id| report::key_change(&state, &order, *id)).collect();
+        if change == (KeyOrder::Reprotect { again: false }) {
+            let refused = tenants.iter().filter(|id| !state.tenants[*id].has_obeyed(&order));
+            let entry = |id: &TenantId| {
+                let why = "a job is open".into();
+                audit_entry(order.actor.clone(), "reprotect-refused", Some(*id), why)
+            };
+            self.commit_all(refused.map(entry).collect()).await?;
+        }
         if change == KeyOrder::Rotate {
             self.await_spread().await;
         } else {
-            let fence = async {
-                // A repeated order must not wait for a node that has stored its fence, and died since.
-                let revoked = |id| {
-                    state.jobs.get(id).map_or(state.fence_revision, |job| job.revoked_revision)
-                };
-                let (revision, service) =
-                    (tenants.iter().map(revoked).max().unwrap_or_default(), self.clone());
-                self.fence_up_to(revision).await;
-                // Only for the certificate, so the operator need not wait for it.
-                self.spawn(async move {
-                    _ = service.commit(Command::Fenced { tenants, revision }).await
-                });
-            };
-            tokio::join!(fence, self.await_audit());
+            // A repeated order must not wait for a node that has stored its fence, and died since.
+            let revoked =
+                |id| state.jobs.get(id).map_or(state.fence_revision, |job| job.revoked_revision);
+            let revision = tenants.iter().map(revoked).max().unwrap_or_default();
+            tokio::join!(self.fence_up_to(revision), self.await_audit());
         }
         if is_incident {
             self.replace_credential_key().await?;

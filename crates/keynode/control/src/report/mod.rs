@@ -33,6 +33,13 @@ pub struct Reporter {
     pub voters: BTreeSet<(NodeId, Incarnation)>,
 }
 
+/// A job's bytes on the nodes that have told of it.
+#[derive(Default)]
+struct WorkLeft {
+    bytes: u64,
+    nodes: usize,
+}
+
 impl Reporter {
     fn name(&self, node: NodeId) -> &str {
         &self.state.view.nodes[&node].name
@@ -61,8 +68,8 @@ impl Reporter {
     }
 
     /// By tenant, on the member nodes that have yet to report a clean disk.
-    fn bytes_left(&self) -> BTreeMap<TenantId, u64> {
-        let mut left = BTreeMap::new();
+    fn work_left(&self) -> BTreeMap<TenantId, WorkLeft> {
+        let mut left = BTreeMap::<_, WorkLeft>::new();
         for (id, node) in self.state.storage_members() {
             for (tenant, progress) in self.loads.get(&id).iter().flat_map(|load| &load.sweeps) {
                 if self
@@ -71,7 +78,8 @@ impl Reporter {
                     .get(tenant)
                     .is_some_and(|job| !job.has_report(id, node.incarnation))
                 {
-                    *left.entry(*tenant).or_default() += progress.bytes_left;
+                    let left = left.entry(*tenant).or_default();
+                    (left.bytes, left.nodes) = (left.bytes + progress.bytes_left, left.nodes + 1);
                 }
             }
         }

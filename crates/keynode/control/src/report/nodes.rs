@@ -115,7 +115,7 @@ impl Reporter {
             tenants: count(view.tenants.keys().filter(|id| !state.is_deleted(**id))),
             jobs_open: (state.jobs.len() + state.uncertified.len()) as u32,
             jobs_past_deadline: count(deadlines.filter(|deadline| *deadline < self.now)),
-            bytes_left: self.bytes_left().values().sum(),
+            bytes_left: self.work_left().values().map(|left| left.bytes).sum(),
             sweep_bytes_per_s: self.live_loads().map(|load| load.sweep_bytes_per_s).sum(),
             foreground_p99_us: self.worst_p99_us(),
             format: view.format,

@@ -94,15 +94,16 @@ fn mean_rate(report: &DiskReport, started_at: Timestamp) -> u64 {
 
 impl Reporter {
     pub fn tenants(&self) -> Vec<TenantSummary> {
-        let bytes_left = self.bytes_left();
-        let down: Vec<_> =
-            self.state.storage_members().filter(|(node, _)| self.seems_down(*node)).collect();
+        let left = self.work_left();
+        let members = count(self.state.storage_members());
+        let gone: Vec<_> =
+            self.state.nodes.keys().filter(|node| self.state.view.is_evicted(**node)).collect();
+        // A node reports only so many sweeps. Counting spares a walk over all nodes for each job.
         let nodes_unknown = |id: &TenantId| {
-            let job = self.state.jobs.get(id);
-            let owe = down
-                .iter()
-                .filter(|(node, at)| job.is_some_and(|job| !job.has_report(*node, at.incarnation)));
-            count(owe.filter(|(node, _)| self.progress(*node, *id).is_none()))
+            let Some(job) = self.state.jobs.get(id) else { return 0 };
+            let void = gone.iter().filter(|node| job.reports.contains_key(**node)).count();
+            let known = job.reports.len() - void + left.get(id).map_or(0, |left| left.nodes);
+            members.saturating_sub(known as u32)
         };
         let summary = |(name, id): (&String, &TenantId)| {
             let tenant = &self.state.view.tenants[id];
@@ -112,7 +113,7 @@ impl Reporter {
                 active_version: tenant.shown_active(),
                 revoked_versions: tenant.revoked_versions().collect(),
                 paused: tenant.steering.paused,
-                bytes_left: bytes_left.get(id).copied().unwrap_or(0),
+                bytes_left: left.get(id).map_or(0, |left| left.bytes),
                 certificate: newest_certificate(&self.state, *id),
                 nodes_unknown: nodes_unknown(id),
                 deletion: tenant.deletion,

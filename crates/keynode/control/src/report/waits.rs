@@ -110,6 +110,14 @@ impl Reporter {
 
     /// Empty unless a destruction has had no certificate for long.
     pub(super) fn certificate_waits(&self, tenant: TenantId) -> Vec<Blocker> {
+        if let Some(job) = self.state.jobs.get(&tenant)
+            && self.state.awaits_fence(job)
+            && self.state.unreported(job).next().is_none()
+        {
+            let advice = "The disks are clean. The catalog is asked once every node has stored \
+                          the fence or lost its lease, which takes a lease at most.";
+            return vec![Blocker::new("surveying", advice)];
+        }
         let serials = self.state.tenants[&tenant].destructions.iter();
         let mut waiting = serials.filter(|serial| self.state.uncertified.contains(*serial));
         let is_late =

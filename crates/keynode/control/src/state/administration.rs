@@ -70,9 +70,10 @@ impl State {
             return invalid("name a setting to change");
         }
         settings.check_logged().map_err(ControlError::Invalid)?;
-        for (tenant, job) in self.jobs.clone().iter().filter(|_| change.job_deadline.is_some()) {
+        for tenant in self.jobs.clone().keys().filter(|_| change.job_deadline.is_some()) {
+            let deadline = self.job_timed_from(*tenant).plus(settings.job_deadline);
             if let Some(open) = &mut self.tenant_mut(*tenant).job {
-                open.deadline = job.started_at.plus(settings.job_deadline);
+                open.deadline = deadline;
             }
         }
         self.view.settings = settings;

@@ -167,6 +167,10 @@ pub enum KeyOrder {
     Reprotect {
         again: bool,
     },
+    /// Revokes those of these versions that are retired, and has them destroyed on proof. Leaves a
+    /// tenant with an open job as it is.
+    #[serde(with = "keyfall_types::only_v4")]
+    Prune(Vec<KeyVersion>),
 }
 
 /// What the planner proposes. A step that no longer fits the state is skipped.

@@ -144,7 +144,7 @@ impl State {
 
     pub(super) fn destroy_on_proof(&mut self, order: &Order, id: TenantId) {
         for version in self.view.tenants[&id].revoked_versions().collect::<Vec<_>>() {
-            self.destroy_version_on_proof(order, id, version);
+            self.destroy_version_on_proof(order, "reprotect", id, version);
         }
     }
 
@@ -152,11 +152,12 @@ impl State {
     pub(super) fn destroy_version_on_proof(
         &mut self,
         order: &Order,
+        action: &str,
         id: TenantId,
         version: KeyVersion,
     ) {
         if self.tenants[&id].versions[&version].destroy.is_none() {
-            self.audit(&order.actor, "reprotect", About::Key(id, version), "destroy on proof");
+            self.audit(&order.actor, action, About::Key(id, version), "destroy on proof");
             let destroy = DestroyOrder::on_proof(self.act(order));
             self.record_mut(id).versions[&version].destroy = Some(destroy);
         }
@@ -266,9 +267,13 @@ impl State {
         self.destructions.insert(serial, Arc::new(facts));
         self.uncertified.insert(serial);
         let is_full = self.destructions.len() * self.jobs[&id].reports.len() > MAX_REPORTS_KEPT;
+        let is_unissued = |oldest| self.uncertified.contains(oldest);
+        let spares_oldest = self.format() >= FormatVersion::V4
+            && self.tenants[&id].destructions.first().is_some_and(is_unissued);
         let serials = &mut self.record_mut(id).destructions;
         serials.push(serial);
-        if serials.len() > if is_full { 1 } else { CERTIFICATES_KEPT_PER_TENANT } {
+        if !spares_oldest && serials.len() > if is_full { 1 } else { CERTIFICATES_KEPT_PER_TENANT }
+        {
             let oldest = serials.remove(0);
             self.destructions.remove(&oldest);
             self.uncertified.remove(&oldest);

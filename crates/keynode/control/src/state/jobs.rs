@@ -61,13 +61,16 @@ impl JobRecord {
 impl State {
     /// A further revocation joins the open job, whose evidence then starts afresh.
     pub(super) fn open_job(&mut self, tenant: TenantId) {
+        let deadline = self.now.plus(self.view.settings.job_deadline);
         let (id, started_at) = if let Some(job) = self.jobs.get(&tenant) {
             let earlier = (job.id, job.started_at);
             self.void_catalog_proof(tenant);
+            if self.format() >= FormatVersion::V4 {
+                self.tenant_mut(tenant).job = Some(Job { id: earlier.0, deadline });
+            }
             earlier
         } else {
             self.last_job += 1;
-            let deadline = self.now.plus(self.view.settings.job_deadline);
             self.tenant_mut(tenant).job = Some(Job { id: JobId(self.last_job), deadline });
             (JobId(self.last_job), self.now)
         };
@@ -90,6 +93,20 @@ impl State {
         if self.format() >= FormatVersion::V2 {
             self.tenant_mut(tenant).exposure = Some(self.exposure(tenant, id));
         }
+    }
+
+    /// When the open job's time began to run: from format 4, at its latest revocation.
+    pub(super) fn job_timed_from(&self, id: TenantId) -> Timestamp {
+        let revoked = self.tenants[&id].versions.values().filter_map(|it| it.revoked.as_ref());
+        let times = revoked.map(|act| act.time).filter(|_| self.format() >= FormatVersion::V4);
+        times.fold(self.jobs[&id].started_at, Timestamp::max)
+    }
+
+    /// False while a prune runs beside the list of an earlier leak.
+    fn is_exposure_of_job(&self, id: TenantId) -> bool {
+        let tenant = &self.view.tenants[&id];
+        let covers = |it: &Exposure| tenant.revoked_versions().all(|version| it.includes(version));
+        tenant.exposure.as_ref().is_some_and(covers)
     }
 
     /// Copies under the revoked versions may have been rewritten until now.
@@ -152,7 +169,8 @@ impl State {
             .range(..through)
             .map(|(version, _)| *version)
             .filter(|version| !exposed.contains(version));
-        Exposure { job, through, except: except.collect(), doubtful }
+        let counted_at = (self.format() >= FormatVersion::V4).then_some(Exposure::UNCOUNTED);
+        Exposure { job, through, except: except.collect(), doubtful, counted_at }
     }
 
     pub(super) fn note_held_back(&mut self, tenant: TenantId) {
@@ -170,6 +188,16 @@ impl State {
                 job.fenced_at.get_or_insert(self.now);
             }
         }
+        if self.format() >= FormatVersion::V4 {
+            self.advance_jobs(tenants.iter().copied());
+        }
+    }
+
+    /// From format 4 no job goes on to its second proof before the fence is known to hold.
+    pub fn awaits_fence(&self, job: &JobRecord) -> bool {
+        self.format() >= FormatVersion::V4
+            && job.stage == Stage::Sweeping
+            && job.fenced_at.is_none()
     }
 
     pub(super) fn accept_disk_report(&mut self, node: NodeId, report: &CleanReport) -> bool {
@@ -200,7 +228,7 @@ impl State {
         }
     }
 
-    fn void_catalog_proof(&mut self, tenant: TenantId) {
+    pub(super) fn void_catalog_proof(&mut self, tenant: TenantId) {
         let stage = std::mem::replace(&mut self.jobs[&tenant].stage, Stage::Sweeping);
         if let Stage::Verifying(survey) = stage {
             self.end_survey(survey);
@@ -209,7 +237,10 @@ impl State {
 
     pub(super) fn job_verified(&mut self, tenant: TenantId, survey: SurveyId) {
         if let Some(survey) = self.end_survey(survey) {
-            let (counts, ranges) = (survey.counts(), survey.range_count());
+            let (mut counts, ranges) = (survey.counts(), survey.range_count());
+            if self.format() >= FormatVersion::V4 && !self.is_exposure_of_job(tenant) {
+                (counts.exposed_versions, counts.exposed_digest) = Default::default();
+            }
             self.jobs[&tenant].stage =
                 Stage::Proven(Proof { verified_at: self.now, counts, ranges });
             self.note_heir(tenant);
@@ -235,7 +266,7 @@ impl State {
             // Counting first spares a walk over all nodes for each report but the last.
             let members = *members.get_or_insert_with(|| self.storage_members().count());
             match job.stage {
-                _ if job.reports.len() < members => {}
+                _ if job.reports.len() < members || self.awaits_fence(job) => {}
                 Stage::Sweeping if self.unreported(job).next().is_none() => self.verify(tenant),
                 Stage::Proven(_) => self.destroy_due_versions(tenant),
                 Stage::Sweeping | Stage::Verifying(_) => {}
@@ -252,5 +283,9 @@ impl State {
         };
         let survey = self.start_survey(SurveyPurpose::Destruction(tenant), survey);
         self.jobs[&tenant].stage = Stage::Verifying(survey);
+        if self.format() >= FormatVersion::V4 && self.is_exposure_of_job(tenant) {
+            let revision = Some(self.next_revision());
+            self.tenant_mut(tenant).exposure.iter_mut().for_each(|it| it.counted_at = revision);
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::Order;
-use keyfall_proto::view::LiveKey;
+use keyfall_proto::view::{KeyState, LiveKey};
 use keyfall_types::{FormatVersion, KeyVersion, TenantId};
 
 use super::{About, FreshKey, KeyOrder, State, VersionRecord, invalid};
@@ -29,8 +29,17 @@ impl State {
                 record.clean_start != Some(tenant.active)
                     || !(record.reprotected || tenant.job.is_some())
             }
+            KeyOrder::Prune(versions) => {
+                self.check_versions(id, versions)?;
+                tenant.job.is_none() && !self.retired_among(id, versions).is_empty()
+            }
         };
         Ok(acts.then(|| tenant.active.next()))
+    }
+
+    fn retired_among(&self, id: TenantId, versions: &[KeyVersion]) -> Vec<KeyVersion> {
+        let is_retired = |it: &KeyVersion| self.view.key_state(id, *it) == Some(KeyState::Retired);
+        versions.iter().copied().filter(is_retired).collect()
     }
 
     pub(super) fn check_versions(
@@ -71,6 +80,7 @@ impl State {
                 (KeyOrder::Revoke(versions), Some(fresh)) => {
                     self.revoke(order, *id, versions, fresh)
                 }
+                (KeyOrder::Prune(versions), Some(fresh)) => self.prune(order, *id, versions, fresh),
                 (_, Some(fresh)) => self.revoke(order, *id, &[], fresh),
                 // A late copy must not order the destruction of what was revoked since.
                 (_, None) if self.format() >= FormatVersion::V2 => continue,
@@ -122,6 +132,19 @@ impl State {
             (spared.is_empty().then_some(fresh.version), false);
         self.add_version(order, id, fresh);
         self.open_job(id);
+    }
+
+    fn prune(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {
+        let versions = self.retired_among(id, chosen);
+        let earlier = self.view.tenants[&id].exposure.clone();
+        self.revoke(order, id, &versions, fresh);
+        for version in versions {
+            self.destroy_version_on_proof(order, "prune", id, version);
+        }
+        // Nothing has leaked, so the list of what the last leak exposed stays.
+        if earlier.is_some() {
+            self.tenant_mut(id).exposure = earlier;
+        }
     }
 
     pub(super) fn mark_revoked(

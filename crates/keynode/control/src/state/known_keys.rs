@@ -99,7 +99,7 @@ impl State {
         let revoked: Vec<_> = self.view.tenants[&id].revoked_versions().collect();
         for version in revoked {
             if version < known.active && !known.live.contains_key(&version) {
-                self.destroy_version_on_proof(&order, id, version);
+                self.destroy_version_on_proof(&order, "reprotect", id, version);
             }
         }
     }

@@ -5,7 +5,7 @@ use imbl::Vector;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::Administration::GiveUpDisks;
 use keyfall_proto::operator::{Administer, Destruction};
-use keyfall_types::{FormatVersion, to_marked};
+use keyfall_types::{FormatVersion, TenantId, to_marked};
 use serde::{Deserialize, Serialize};
 
 use super::{CLUSTER_ACTOR, Command, Outcome, State, invalid};
@@ -96,10 +96,21 @@ impl State {
         let (format, new_key) = (self.format(), key.filter(|_| earlier.is_none()));
         let (digest, tenants) = (OrderDigest::of(&command, format), command.tenants());
         let order = command.order().map(|order| order.id).filter(|_| format >= FormatVersion::V3);
-        let outcome = self.dispatch(command)?;
-        if let Some(order) = order {
+        let destroys = format >= FormatVersion::V4 && matches!(command, Command::Destroy { .. });
+        let is_overtaken = |tenant: &TenantId| {
+            self.tenants.get(tenant).zip(order).is_some_and(|(it, id)| it.is_overtaken(id))
+        };
+        if destroys && tenants.iter().any(is_overtaken) {
+            return invalid(
+                "this order was given before, and a later one about the tenant has overtaken it; nothing was done, so give it anew if it still stands",
+            );
+        }
+        let outcome = self.dispatch(command);
+        // A copy of a refused destruction may arrive when nothing else would refuse it.
+        if let Some(order) = order.filter(|_| outcome.is_ok() || destroys) {
             tenants.into_iter().for_each(|tenant| self.note_order(tenant, order));
         }
+        let outcome = outcome?;
         remember(&mut self.obeyed.0, digest);
         remember(&mut self.keys_used.0, new_key);
         Ok(outcome)

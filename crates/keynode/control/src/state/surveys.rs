@@ -84,6 +84,12 @@ impl SurveyRecord {
         reached == self.span.end.as_ref()
     }
 
+    /// Then [`Self::counts`] has some rows twice.
+    fn has_overlap(&self) -> bool {
+        let spans = || self.findings.values().map(|finding| &finding.span);
+        spans().zip(spans().skip(1)).any(|(left, right)| left.intersect(right).is_some())
+    }
+
     /// Whether a range has reported on `position`.
     pub fn has_heard_of(&self, position: &Position) -> bool {
         let finding = self.findings.get_prev(position);
@@ -169,7 +175,7 @@ impl State {
     }
 
     pub(super) fn report_findings(&mut self, findings: Vec<SurveyFinding>) {
-        let mut proven = Vec::new();
+        let (mut advanced, counts_exactly) = (Vec::new(), self.format() >= FormatVersion::V4);
         for finding in findings {
             let id = finding.survey;
             let Some(record) = self.surveys.get_mut(&id) else { continue };
@@ -179,9 +185,14 @@ impl State {
             record.add(finding);
             match record.purpose {
                 _ if !record.has_passed() => {}
+                // The counts go into the certificate, so the job surveys again.
+                SurveyPurpose::Destruction(tenant) if counts_exactly && record.has_overlap() => {
+                    self.void_catalog_proof(tenant);
+                    advanced.push(tenant);
+                }
                 SurveyPurpose::Destruction(tenant) => {
                     self.job_verified(tenant, id);
-                    proven.push(tenant);
+                    advanced.push(tenant);
                 }
                 SurveyPurpose::Departure(node) => self.departure_verified(node, id),
                 SurveyPurpose::Count { .. } => {}
@@ -191,6 +202,6 @@ impl State {
                 }
             }
         }
-        self.advance_jobs(proven);
+        self.advance_jobs(advanced);
     }
 }

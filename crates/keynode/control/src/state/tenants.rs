@@ -84,6 +84,11 @@ impl TenantRecord {
         &self.versions.get_max().expect("a tenant is made with a key").1
     }
 
+    /// Whether the order with this id has come before, and another since.
+    pub(super) fn is_overtaken(&self, order: u64) -> bool {
+        self.orders.contains(&order) && self.orders.last() != Some(&order)
+    }
+
     /// Whether `order` made one of the versions.
     pub fn has_obeyed(&self, order: &Order) -> bool {
         self.versions.values().rev().take(REMEMBERED_ORDERS).any(|key| key.order == order.id)

@@ -211,3 +211,21 @@ async fn a_nodes_call_ends_though_control_shows_signs_of_life_and_never_answers_
     member.call_control(FindRanges { from: Default::default(), limit: 1 }).await.unwrap_err();
     assert!(began.elapsed() <= Duration::from_secs(20), "{:?}", began.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_job_beside_a_dead_key_node_is_verified_only_after_its_fence_holds() {
+    let mut cluster = Cluster::new().await;
+    let leader = cluster.leader().await;
+    cluster.crash(leader % 3 + 1).await;
+    let (admin, tenants) = (cluster.member(11).await, Tenants::one("acme"));
+    let order = Reprotect { order: order(), tenants, again: true };
+    // The operator gives up, so the order's own wait is never over.
+    let call = cluster.nodes[&leader].net.call(NodeId(leader), order, LEASE / 10);
+    call.await.unwrap_err();
+    assert!(admin.view().surveys.is_empty());
+    assert!(admin.view().tenants.values().all(|tenant| tenant.job.is_some()));
+    cluster.finish_job().await;
+    let certificate =
+        cluster.call(GetCertificate { tenant: "acme".into(), serial: None }).await.unwrap();
+    assert!(certificate.fenced_at.is_some());
+}

@@ -68,6 +68,10 @@ impl World<'_> {
                 self.fail("rule 5 key lost");
             }
         }
+        // At once, so that no proof here rests on the wait for the fence.
+        if self.state.jobs.get(&T).is_some_and(|job| job.fenced_at.is_none()) {
+            self.apply(Command::Fenced { tenants: vec![T], revision: self.state.view.revision });
+        }
         for (version, at) in self.revoked_at.clone() {
             let is_fenced = |node: &Node| {
                 node.grants.iter().all(|(_, granted)| *granted >= at)

@@ -244,3 +244,27 @@ fn the_rise_to_format_4_adds_no_earlier_downtime_to_a_scheduled_destruction() {
         assert_eq!(world.key_states(), [expected, Active]);
     }
 }
+
+#[test]
+fn a_certificate_counts_nothing_twice_though_ranges_merged_and_split_during_the_survey() {
+    let mut world = swept();
+    let (survey, (middle, left, right)) = (world.survey(), halves());
+    let start = ObjectName { key: "early".into(), ..middle }.position();
+    let overlapping = [left.clone(), Span { start, end: None }].map(|span| finding(survey, span));
+    world.apply(Command::Findings(overlapping.into())).unwrap();
+    assert_eq!(world.key_states(), [Revoked, Active]);
+    let exact = [left, right].map(|span| finding(world.survey(), span));
+    world.apply(Command::Findings(exact.into())).unwrap();
+    assert_eq!(world.key_states(), [Destroyed, Active]);
+}
+
+#[test]
+fn no_certificate_is_dropped_before_it_is_issued() {
+    let mut world = World::new(3);
+    for _ in 0..101 {
+        world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+        world.prove();
+    }
+    world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+    assert!(report::certificate(&world.state, 1).is_some());
+}

@@ -1,10 +1,14 @@
+use std::time::Duration;
+
 use keyfall_control::state::{Command, DeletionStep, FreshKey, KeyOrder, NewTenant};
+use keyfall_proto::catalog::Span;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::operator::{Administer, Administration, Destruction, NodeChange, Steer};
+use keyfall_proto::settings::SettingsChange;
 use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, TenantId};
 
-use crate::world::{KEY_NODES, TENANT, World, order};
+use crate::world::{KEY_NODES, TENANT, World, finding, order};
 
 #[test]
 fn rotation_retires_and_revocation_spares_what_it_does_not_name() {
@@ -196,5 +200,90 @@ fn d16_a_repeat_is_known_though_it_finds_other_tenants_or_other_lost_disks() {
         assert!(!world.state.has_obeyed(&first));
         world.apply(first).unwrap();
         assert!(world.state.has_obeyed(&repeat));
+    }
+}
+
+fn prune(world: &mut World, versions: &[u32]) {
+    let versions = versions.iter().copied().map(KeyVersion).collect();
+    world.change_keys(order(), KeyOrder::Prune(versions)).unwrap();
+}
+
+#[test]
+fn a_prune_is_one_order_that_takes_only_retired_versions_and_spares_an_open_job() {
+    let mut world = World::new(3);
+    for _ in 0..2 {
+        world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    }
+    prune(&mut world, &[]);
+    prune(&mut world, &[3]);
+    assert_eq!(world.key_states(), [Retired, Retired, Active]);
+    prune(&mut world, &[1, 3]);
+    prune(&mut world, &[2]);
+    world.prove();
+    assert_eq!(world.key_states(), [Destroyed, Retired, Retired, Active]);
+
+    prune(&mut world, &[2]);
+    world.destroy(Destruction::Cancel).unwrap();
+    prune(&mut world, &[2]);
+    world.prove();
+    assert_eq!(world.key_states(), [Destroyed, Revoked, Retired, Retired, Active]);
+}
+
+#[test]
+fn a_prune_keeps_a_leaks_list_and_its_certificate_does_not_count_that() {
+    let mut world = World::new(3);
+    let counted_by_job = |world: &mut World| {
+        world.report_keys(&KEY_NODES);
+        world.report_clean(&world.live_storage());
+        let mut found = finding(world.survey(), Span::everything());
+        found.counts.exposed_versions = Some(3);
+        world.apply(Command::Findings(vec![found])).unwrap();
+        assert!(world.state.jobs.is_empty());
+        world.state.destructions.get_max().unwrap().1.proof.counts.exposed_versions
+    };
+    world.reprotect();
+    assert_eq!(counted_by_job(&mut world), Some(3));
+    let list = world.state.view.tenants[&TENANT].exposure.clone();
+    world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    prune(&mut world, &[2]);
+    assert_eq!(counted_by_job(&mut world), None);
+    assert_eq!(world.state.view.tenants[&TENANT].exposure, list);
+
+    // A leak during a prune has a list of its own.
+    prune(&mut world, &[3]);
+    world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+    assert!(world.state.view.tenants[&TENANT].exposure.as_ref().unwrap().includes(KeyVersion(5)));
+    assert_eq!(counted_by_job(&mut world), Some(3));
+}
+
+#[test]
+fn a_second_leak_gets_a_deadline_of_its_own() {
+    let mut world = World::new(3);
+    let hour = Duration::from_hours(1);
+    let deadline = |world: &World| world.state.view.tenants[&TENANT].job.unwrap().deadline;
+    world.revoke();
+    world.pass(7 * hour);
+    world.revoke();
+    assert_eq!(deadline(&world), world.now.plus(6 * hour));
+    let change = SettingsChange { job_deadline: Some(hour), ..SettingsChange::default() };
+    let change = Administration::Settings(change);
+    world.apply(Command::Administer(Administer { order: order(), change })).unwrap();
+    assert_eq!(deadline(&world), world.now.plus(hour));
+}
+
+#[test]
+fn a_late_copy_of_a_refused_destruction_does_not_undo_a_later_order() {
+    for is_put_off in [true, false] {
+        let mut world = World::new(3);
+        world.revoke();
+        let (versions, when) = (vec![KeyVersion(1)], Destruction::Now);
+        let refused = Command::Destroy { order: order(), tenant: TENANT, versions, when };
+        world.apply(refused.clone()).unwrap_err();
+        if is_put_off {
+            world.destroy(Destruction::At(world.now.plus(Duration::from_hours(24)))).unwrap();
+        }
+        world.prove();
+        assert_eq!(world.apply(refused).is_err(), is_put_off);
+        assert_eq!(world.key_states(), [if is_put_off { Revoked } else { Destroyed }, Active]);
     }
 }

@@ -153,3 +153,12 @@ fn a_pause_is_named_before_a_key_that_is_still_on_its_way() {
     kinds.dedup();
     assert_eq!(kinds, ["paused", "key-not-spread"]);
 }
+
+#[test]
+fn the_list_of_tenants_calls_unknown_each_node_that_has_not_told_of_a_job() {
+    let world = sweeping();
+    for (sweeps, expected) in [(vec![], (0, 2)), (vec![(12, 0, left(7))], (7, 1))] {
+        let listed = reporter(&world, sweeps).tenants().remove(0);
+        assert_eq!((listed.bytes_left, listed.nodes_unknown), expected);
+    }
+}

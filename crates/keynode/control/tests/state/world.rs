@@ -187,6 +187,11 @@ impl World {
     }
 
     pub fn renew(&mut self, id: u32, clean: Vec<CleanReport>, keys: Option<KeyReport>) -> bool {
+        // The leader notes a fence by itself, and mostly before any disk is clean.
+        if !clean.is_empty() {
+            let tenants = clean.iter().map(|report| report.tenant).collect();
+            _ = self.apply(Command::Fenced { tenants, revision: self.state.view.revision });
+        }
         let disk = self.disks.get_mut(&id).unwrap();
         disk.counter = disk.counter.next();
         let (start, counter) = (self.state.view.nodes[&NodeId(id)].start, disk.counter);

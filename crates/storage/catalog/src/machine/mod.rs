@@ -266,7 +266,8 @@ impl Range {
         }
         let Stamp { now, retention_now, steady } = stamp;
         let clock = Clock { now, retention_now, steady };
-        let reply = encode(&keyfall_objects::apply(rows, self.span(), clock, command));
+        let surveyed = self.shape.surveyed;
+        let reply = encode(&keyfall_objects::apply(rows, self.span(), clock, surveyed, command));
         self.ledger.remember(from, commit.sequence, reply.clone());
         Outcome::Done(reply)
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use keyfall_member::FenceKeeper;
 use keyfall_objects::Command;
+use keyfall_proto::exposure::Exposure;
 use keyfall_proto::view::{ClusterView, changes};
 use keyfall_raft::RaftError;
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::{Hosted, Server};
-use crate::wire::{Submission, Warrant, decode, encode};
+use crate::wire::{Submission, decode, encode};
 
 /// A lease that is only being renewed late is not worth a change of leader.
 const LEASE_WAIT: Duration = Duration::from_millis(500);
@@ -46,9 +47,7 @@ pub async fn note_newest(
     }
     let view = server.member.view();
     for commit in submissions.iter_mut().flat_map(|submission| &mut submission.commits) {
-        let deletes_tenant = matches!(commit.warrant, Some((Warrant::Deletion(_), _)));
         if let Ok(Command::Object(name, mut change)) = decode(&commit.command)
-            && !deletes_tenant
             && change.note_exposure(view.exposure_to_note(name.tenant))
         {
             commit.command = encode(&Command::Object(name, change));
@@ -71,8 +70,9 @@ struct Keeper {
 impl FenceKeeper for Keeper {
     async fn store_fences(&self, view: &ClusterView) -> io::Result<()> {
         let old = std::mem::replace(&mut *self.seen.lock(), Arc::new(view.clone()));
+        let recency = |view: &ClusterView, id| view.exposure_to_note(id).map(Exposure::recency);
         let has_news = changes(&old.tenants, &view.tenants)
-            .any(|(id, _)| old.exposure_to_note(*id) != view.exposure_to_note(*id));
+            .any(|(id, _)| recency(&old, *id) != recency(view, *id));
         if let Some(server) = self.server.upgrade().filter(|_| has_news) {
             // A range that cannot commit must cost the node neither its fence nor its lease.
             _ = timeout(view.settings.lease / 2, finish_earlier_commits(&server)).await;

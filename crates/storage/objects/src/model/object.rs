@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use keyfall_proto::chunk::WriteId;
-use keyfall_types::{KeyVersion, Timestamp, UploadId, VersionId};
+use keyfall_types::{KeyVersion, Revision, Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::Lock;
@@ -32,6 +32,9 @@ pub struct Object {
     /// The key versions that its chunks were written under. Empty if unknown.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub key_versions: BTreeSet<KeyVersion>,
+    /// If one of those was revoked when it was committed: the latest survey that its range had begun.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub after_survey: Option<Revision>,
 }
 
 /// What a client says about an object.

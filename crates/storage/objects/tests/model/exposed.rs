@@ -24,7 +24,7 @@ fn put(ranges: &mut Ranges, key: &str, key_version: u32) -> VersionId {
 fn apply_fast(ranges: &mut Ranges, command: Command) -> Changed {
     let at = command.position();
     let (span, rows) = ranges.all.iter_mut().find(|(span, _)| span.contains(&at)).unwrap();
-    answer(apply(rows, span, Clock::default(), command)).unwrap()
+    answer(apply(rows, span, Clock::default(), Default::default(), command)).unwrap()
 }
 
 fn counts(ranges: &Ranges, exposure: &Exposure) -> SurveyCounts {

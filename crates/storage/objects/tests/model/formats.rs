@@ -28,7 +28,7 @@ fn the_commands_of_format_1_still_lead_to_its_rows() {
     let mut rows = MemoryRows::default();
     for line in commands.lines() {
         let command = postcard::from_bytes(&hex::decode(line).unwrap()).unwrap();
-        apply(&mut rows, &Span::everything(), CLOCK, command).unwrap();
+        apply(&mut rows, &Span::everything(), CLOCK, Default::default(), command).unwrap();
     }
     assert_eq!(dump(&rows), expected.lines().collect::<Vec<_>>());
     assert!(

@@ -60,7 +60,7 @@ impl Ranges {
         let index = self.index(&command.position());
         let (span, rows) = &mut self.all[index];
         let before = rows.clone();
-        let reply = apply(rows, span, self.clock, command);
+        let reply = apply(rows, span, self.clock, Default::default(), command);
         assert!(reply.is_ok() || *rows == before, "a refusal changed rows");
         reply
     }

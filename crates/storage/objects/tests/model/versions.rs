@@ -283,7 +283,8 @@ fn c8_deleting_versions_and_markers_newest_first_takes_linear_work() {
         assert_eq!(Some(crate::ranges::answer::<Found>(latest).unwrap().version.id), version);
         let commit = Commit::default();
         let delete = ObjectChange::Delete { version, bypass_governance: false, commit };
-        apply(&mut rows, &span, ranges.clock, Command::Object(name, delete)).unwrap();
+        apply(&mut rows, &span, ranges.clock, Default::default(), Command::Object(name, delete))
+            .unwrap();
     }
     assert!(rows.stepped_over.get() <= 600, "{} steps", rows.stepped_over.get());
     assert_eq!(rows.rows.scan(Table::Tops, &[], None).count(), 0);
