@@ -2,12 +2,13 @@
 
 use std::convert::Infallible;
 use std::fs::{File, Permissions, TryLockError};
-use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use keyfall_disk::{Access, Disk, Format, RealDisk};
+use keyfall_disk::{Access, Disk, Format, Pin, RealDisk};
 use keyfall_member::Member;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::FormatVersion;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::NodeConfig;
 
 const OWNER_FILE: &str = "owner";
+const CHECK_PINS_EVERY: Duration = Duration::from_secs(1);
 
 /// The name of the node whose data this is. Another node would take its promises for its own.
 /// It has the cluster's format too, and is read first, so an earlier release refuses the directory.
@@ -56,16 +58,38 @@ fn lock(dir: &Path) -> Result<File> {
 }
 
 fn check_owner(dir: &Path, name: &str) -> Result<()> {
-    let path = dir.join(OWNER_FILE);
-    match Owner::load(&path) {
-        Ok(Some(Owner(owner, _))) if owner == name => Ok(()),
-        Ok(Some(Owner(owner, _))) => {
+    let disk: &dyn Disk = &RealDisk::new(dir)?;
+    match disk.load_if_sound(OWNER_FILE)? {
+        Some(Owner(owner, _)) if owner == name => Ok(()),
+        Some(Owner(owner, _)) => {
             bail!("it holds the data of {owner}; mount the disk of {name} there, or an empty one")
         }
-        Err(error) if error.kind() != ErrorKind::InvalidData => {
-            Err(error).with_context(|| path.display().to_string())
+        None => Ok(disk.save(OWNER_FILE, &Owner(name.into(), FormatVersion::V1))?),
+    }
+}
+
+/// The node's directories, each of which may be a mount of its own.
+#[derive(Default)]
+pub struct Pins(Vec<Arc<Pin>>);
+
+impl Pins {
+    pub fn open(&mut self, dir: &Path) -> Result<Arc<dyn Disk>> {
+        let (disk, pin) = (RealDisk::new(dir)?, Arc::new(Pin::new(dir)?));
+        self.0.push(pin.clone());
+        Ok(Arc::new(disk.within(pin)))
+    }
+
+    pub async fn check(&self) -> Result<()> {
+        let pins = self.0.clone();
+        Ok(tokio::task::spawn_blocking(move || pins.iter().try_for_each(|pin| pin.check()))
+            .await??)
+    }
+
+    pub async fn watch(&self) -> Result<Infallible> {
+        loop {
+            tokio::time::sleep(CHECK_PINS_EVERY).await;
+            self.check().await?;
         }
-        Ok(None) | Err(_) => Ok(Owner(name.into(), FormatVersion::V1).save(&path)?),
     }
 }
 

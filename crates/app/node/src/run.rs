@@ -1,18 +1,22 @@
 //! A node's life in the server, from its first socket to its last.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use keyfall_admin::Admin;
 use keyfall_catalog::RowsIn;
-use keyfall_disk::RealDisk;
 use keyfall_gateway::TlsSource;
 use keyfall_keys::RootKeyFile;
 use keyfall_store::segments_dir;
 use tokio_util::sync::CancellationToken;
 
+use crate::data_dir::Pins;
 use crate::key::HasLeft;
 use crate::{Host, Identities, Node, NodeConfig, data_dir, identities};
+
+/// A disk that hangs must not keep the process from ending.
+const PIN_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -30,7 +34,8 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     if let Some(certificate) = identities.s3.clone() {
         admin.watch_s3_certificate(move || certificate.borrow().expires);
     }
-    let host = host(&config, &identities)?;
+    let mut pins = Pins::default();
+    let host = host(&config, &identities, &mut pins)?;
     let tls = config.s3.as_ref().filter(|s3| s3.tls).map(|_| tls_source(&identities));
     tracing::info!(node = config.name, "starting; this needs a majority of the key nodes");
     let node = match shutdown.run_until_cancelled(Node::start(&config, host, net.clone())).await {
@@ -53,7 +58,10 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     tokio::select! {
         () = shutdown.cancelled() => {}
         Err(error) = data_dir::follow_format(&config, member) => return Err(error),
+        Err(error) = pins.watch() => return Err(error),
         cause = node.must_restart() => {
+            // A restart would take the directory beneath a mount for an empty disk.
+            tokio::time::timeout(PIN_PATIENCE, pins.check()).await.unwrap_or(Ok(()))?;
             tracing::warn!("{cause}; restarting");
             return Ok(Exit::Restart);
         }
@@ -67,7 +75,7 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     Ok(Exit::Stopped)
 }
 
-fn host(config: &NodeConfig, identities: &Identities) -> Result<Host> {
+fn host(config: &NodeConfig, identities: &Identities, pins: &mut Pins) -> Result<Host> {
     // `keyfall init` makes none, so that none lies in the operator's folder without need.
     if let Some(root_key) = config.root_key.as_ref().filter(|key| !key.exists())
         && !config.data_dir.join("keys").try_exists()?
@@ -75,14 +83,14 @@ fn host(config: &NodeConfig, identities: &Identities) -> Result<Host> {
         keyfall_keys::create_root_key(root_key)?;
     }
     let root_key = config.root_key.as_ref().map(|key| RootKeyFile::outside(key, &config.data_dir));
-    let segments = config.s3.is_some().then(|| RealDisk::new(&segments_dir(&config.data_dir)));
+    let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir)));
     Ok(Host {
-        data: Arc::new(RealDisk::new(&config.data_dir)?),
+        data: pins.open(&config.data_dir)?,
         rows: RowsIn::Fjall,
         chunk_bytes: keyfall_proto::chunk::MAX_CHUNK_BYTES,
         genesis: config.load_genesis()?,
         root_key: root_key.transpose()?,
-        segments: segments.transpose()?.map(|disk| Arc::new(disk) as _),
+        segments: segments.transpose()?,
         custodian: identities.custodian.clone(),
     })
 }

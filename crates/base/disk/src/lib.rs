@@ -5,6 +5,7 @@ mod disk;
 #[cfg(feature = "memory")]
 mod memory;
 mod real;
+mod rot;
 mod small_file;
 mod text;
 mod threads;
@@ -13,7 +14,8 @@ pub use buffer::AlignedBuffer;
 pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, SET_ASIDE, Space};
 #[cfg(feature = "memory")]
 pub use memory::{MemoryDisk, is_removed as is_sync_removed};
-pub use real::{RealDisk, drop_cache};
+pub use real::{Pin, RealDisk, drop_cache};
+pub use rot::{is_refusal, pause_after_check};
 pub use small_file::{Format, FormatError, create_dir, frame, remove, replace, sync_dir, unframe};
 pub use text::{decode_text, read_text};
 pub use threads::Threads;

@@ -20,6 +20,33 @@ pub struct RealDisk {
     dir: PathBuf,
     writable: bool,
     pools: Arc<Pools>,
+    pin: Option<Arc<Pin>>,
+}
+
+/// An open directory, and the path that must go on leading to it.
+pub struct Pin {
+    path: PathBuf,
+    handle: fs::File,
+}
+
+impl Pin {
+    pub fn new(path: &Path) -> io::Result<Self> {
+        Ok(Self { path: path.to_owned(), handle: fs::File::open(path)? })
+    }
+
+    /// The error, if the path is known to lead elsewhere or nowhere. A disk that fails does neither.
+    pub fn check(&self) -> io::Result<()> {
+        let identity = |stat: fs::Metadata| (stat.dev(), stat.ino());
+        match (fs::metadata(&self.path).map(identity), self.handle.metadata().map(identity)) {
+            (Ok(now), Ok(then)) if now != then => {}
+            (Err(error), _) if error.kind() == io::ErrorKind::NotFound => {}
+            _ => return Ok(()),
+        }
+        Err(io::Error::other(format!(
+            "{} was unmounted, moved or replaced while the node ran; put it back, and start the node",
+            self.path.display()
+        )))
+    }
 }
 
 struct Pools {
@@ -42,6 +69,12 @@ impl RealDisk {
         Self::with_access(dir, true)
     }
 
+    /// From now on nothing is read from or written to a directory that takes the place of the pinned one.
+    #[must_use]
+    pub fn within(self, pin: Arc<Pin>) -> Self {
+        Self { pin: Some(pin), ..self }
+    }
+
     pub fn read_only(dir: &Path) -> io::Result<Self> {
         Self::with_access(dir, false)
     }
@@ -54,13 +87,17 @@ impl RealDisk {
             bulk_reads: Threads::new("bulk-read", 1, || ())?,
             bulk_writes: Threads::new("bulk-write", 1, || ())?,
         };
-        Ok(Self { dir: dir.to_owned(), writable, pools: Arc::new(pools) })
+        Ok(Self { dir: dir.to_owned(), writable, pools: Arc::new(pools), pin: None })
+    }
+
+    fn dir(&self) -> io::Result<&Path> {
+        self.pin.as_deref().map_or(Ok(()), Pin::check).map(|()| &*self.dir)
     }
 
     /// A link to a folder counts as a folder, since an operator may keep one on another device.
     fn entries(&self, folders: bool) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.dir)? {
+        for entry in fs::read_dir(self.dir()?)? {
             let entry = entry?;
             let kind = entry.file_type()?;
             if folders == (kind.is_dir() || (kind.is_symlink() && entry.path().is_dir())) {
@@ -79,7 +116,7 @@ impl RealDisk {
             .create_new(create)
             .mode(0o600)
             .custom_flags(flags.bits() as i32)
-            .open(self.dir.join(name))?;
+            .open(self.dir()?.join(name))?;
         if access == Access::Cached {
             // Neighbouring records are unrelated, so reading ahead only wastes the disk.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
@@ -111,26 +148,27 @@ impl Disk for RealDisk {
     fn open_to_read(&self, name: &str) -> io::Result<Arc<dyn File>> {
         // Or a named pipe would never open.
         let flags = OFlags::NONBLOCK.bits() as i32;
-        let file = OpenOptions::new().read(true).custom_flags(flags).open(self.dir.join(name))?;
+        let file =
+            OpenOptions::new().read(true).custom_flags(flags).open(self.dir()?.join(name))?;
         Ok(Arc::new(RealFile { file, access: Access::Cached }))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        match fs::remove_file(self.dir.join(name)) {
+        match fs::remove_file(self.dir()?.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             other => other,
         }
     }
 
     fn remove_open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        let file = OpenOptions::new().write(true).open(self.dir.join(name)).ok();
+        let file = OpenOptions::new().write(true).open(self.dir()?.join(name)).ok();
         self.remove(name)?;
         let file = file.filter(|file| file.metadata().is_ok_and(|stat| stat.nlink() == 0));
         Ok(file.map(|file| Arc::new(RealFile { file, access: Access::Cached }) as _))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.dir.join(from), self.dir.join(to))
+        fs::rename(self.dir()?.join(from), self.dir.join(to))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -142,7 +180,7 @@ impl Disk for RealDisk {
     }
 
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
-        let dir = self.dir.join(name);
+        let dir = self.dir()?.join(name);
         if self.writable {
             match fs::create_dir(&dir) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
@@ -151,11 +189,16 @@ impl Disk for RealDisk {
             // Even if it was there: the process that made it may have crashed before this.
             self.sync_dir()?;
         }
-        Ok(Arc::new(Self { dir, writable: self.writable, pools: self.pools.clone() }))
+        Ok(Arc::new(Self {
+            dir,
+            writable: self.writable,
+            pools: self.pools.clone(),
+            pin: self.pin.clone(),
+        }))
     }
 
     fn remove_tree(&self, name: &str) -> io::Result<()> {
-        match fs::remove_dir_all(self.dir.join(name)) {
+        match fs::remove_dir_all(self.dir()?.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             other => other,
         }
@@ -166,11 +209,11 @@ impl Disk for RealDisk {
     }
 
     fn sync_dir(&self) -> io::Result<()> {
-        crate::sync_dir(&self.dir)
+        crate::sync_dir(self.dir()?)
     }
 
     fn space(&self) -> io::Result<Space> {
-        let stat = rustix::fs::statvfs(&self.dir)?;
+        let stat = rustix::fs::statvfs(self.dir()?)?;
         Ok(Space {
             total_bytes: stat.f_blocks * stat.f_frsize,
             free_bytes: stat.f_bavail * stat.f_frsize,
@@ -256,6 +299,21 @@ mod tests {
         fs::hard_link(dir.path().join("a"), dir.path().join("b")).unwrap();
         let handed_out = ["a", "b", "b"].map(|name| disk.remove_open(name).unwrap().is_some());
         assert_eq!((handed_out, disk.list().unwrap().len()), ([false, true, false], 0));
+    }
+
+    #[test]
+    fn nothing_is_written_to_a_directory_that_has_taken_the_place_of_a_pinned_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("data");
+        let disk = RealDisk::new(&path).unwrap().within(Arc::new(Pin::new(&path).unwrap()));
+        let (disk, inner): (&dyn Disk, _) = (&disk, disk.folder("inner").unwrap());
+        fs::rename(&path, dir.path().join("unmounted")).unwrap();
+        fs::create_dir_all(path.join("inner")).unwrap();
+        for disk in [disk, &*inner] {
+            assert!(disk.replace_file("a", b"a").is_err() && disk.folder("b").is_err());
+            assert!(disk.list().is_err() && disk.read_file("a").is_err(), "it seems empty");
+        }
+        fs::remove_dir(path.join("inner")).and_then(|()| fs::remove_dir(&path)).unwrap();
     }
 
     #[tokio::test]

@@ -50,10 +50,8 @@ pub trait Format: Serialize + DeserializeOwned {
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (checked, crc) = bytes.split_last_chunk().ok_or(FormatError::Damaged)?;
-        let (version, body) = checked
-            .strip_prefix(&Self::MAGIC)
-            .filter(|_| crc_fast::crc32_iscsi(checked) == u32::from_le_bytes(*crc))
+        let (version, body) = without_checksum(bytes)
+            .and_then(|checked| checked.strip_prefix(&Self::MAGIC))
             .and_then(|rest| rest.split_first_chunk())
             .ok_or(FormatError::Damaged)?;
         let found = u16::from_le_bytes(*version);
@@ -86,6 +84,12 @@ fn head<T: Format>(version: FormatVersion) -> Vec<u8> {
 fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
     bytes
+}
+
+/// `None` if it does not hold.
+pub(crate) fn without_checksum(bytes: &[u8]) -> Option<&[u8]> {
+    let (checked, crc) = bytes.split_last_chunk()?;
+    (crc_fast::crc32_iscsi(checked) == u32::from_le_bytes(*crc)).then_some(checked)
 }
 
 /// A value with its length in front, so that other bytes may follow.

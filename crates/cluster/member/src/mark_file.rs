@@ -1,12 +1,13 @@
 //! The file that holds a node's incarnation and counter (rule 11).
 //!
 //! It has two slots, each `length (1) | encoded mark`, written in place by turns. So a torn write
-//! spares the previous mark, and a full disk does not cost the node its lease.
+//! spares the previous mark, and a full disk does not cost the node its lease. A second copy of each
+//! slot follows, so that a bad block does not make the disk look old.
 
 use std::io;
 use std::sync::Arc;
 
-use keyfall_disk::{Access, Disk, File, Format, FormatError, Queue};
+use keyfall_disk::{Access, Disk, File, Format, FormatError, Queue, is_refusal};
 use keyfall_proto::lease::DiskMark;
 use keyfall_types::{DiskCounter, Timestamp};
 use parking_lot::Mutex;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "member";
 const SLOT_BYTES: usize = 4096;
+const PAIR_BYTES: u64 = 2 * SLOT_BYTES as u64;
 
 #[derive(Serialize, Deserialize)]
 struct Slot(
@@ -50,16 +52,26 @@ pub(crate) fn read_steady_clock(disk: &dyn Disk) -> io::Result<Option<Timestamp>
 }
 
 fn newest_slot(disk: &dyn Disk) -> io::Result<Option<Slot>> {
-    let mut marks = Vec::new();
-    let bytes = disk.read_file(FILE_NAME).map_err(disk.naming(FILE_NAME))?;
-    for slot in bytes.unwrap_or_default().chunks(SLOT_BYTES) {
-        match decode_slot(slot) {
-            Ok(mark) => marks.push(mark),
-            Err(FormatError::Damaged) => {}
-            Err(error) => return Err(error.into()),
+    let file = match disk.open(FILE_NAME, Access::Cached) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        opened => opened.map_err(disk.naming(FILE_NAME))?,
+    };
+    let (mut slots, mut refusals) = (Vec::new(), Vec::new());
+    for nth in 0..4 {
+        let mut bytes = [0; SLOT_BYTES];
+        match file.read_at(&mut bytes, nth * SLOT_BYTES as u64).map(|_| decode_slot(&bytes)) {
+            Ok(Ok(slot)) => slots.push((nth % 2, slot)),
+            Ok(Err(FormatError::Damaged)) => {}
+            Ok(Err(error)) => return Err(error.into()),
+            Err(error) => refusals.push((nth % 2, error)),
         }
     }
-    Ok(marks.into_iter().max_by_key(|slot| slot.0.counter))
+    // The error may pass, so it must not make the disk look old or empty.
+    let has_copy = |turn| slots.iter().any(|(other, _)| *other == turn);
+    match refusals.into_iter().find(|(turn, error)| !is_refusal(error) || !has_copy(*turn)) {
+        Some((_, error)) => Err(disk.naming(FILE_NAME)(error)),
+        None => Ok(slots.into_iter().map(|(_, slot)| slot).max_by_key(|slot| slot.0.counter)),
+    }
 }
 
 /// The nonce under which an empty disk registers, kept until the disk has its mark. A start that
@@ -99,6 +111,7 @@ pub(crate) struct MarkFile {
 
 struct Slots {
     file: Arc<dyn File>,
+    has_copies: bool,
     mark: DiskMark,
     steady: Option<Timestamp>,
 }
@@ -119,9 +132,13 @@ impl MarkFile {
         let open = move || {
             let steady = read_steady_clock(&*folder)?;
             if kept.is_none() {
-                folder.replace_file(FILE_NAME, &encode_slot(mark, steady).repeat(2))?;
+                folder.replace_file(FILE_NAME, &encode_slot(mark, steady).repeat(4))?;
             }
-            folder.open(FILE_NAME, Access::Cached).map(|file| Slots { file, mark, steady })
+            let file = folder.open(FILE_NAME, Access::Cached)?;
+            // Earlier releases kept no copies, and a full disk goes on without.
+            let has_copies =
+                file.size()? >= 2 * PAIR_BYTES || file.allocate(2 * PAIR_BYTES).is_ok();
+            io::Result::Ok(Slots { file, has_copies, mark, steady })
         };
         let slots = disk.run(Queue::Writes, open).await?;
         Ok(Self { disk: disk.clone(), slots: Arc::new(Mutex::new(slots)) })
@@ -129,11 +146,15 @@ impl MarkFile {
 
     /// Syncs the next counter, and returns it. With no `steady`, the last reading stays.
     pub async fn advance(&self, steady: Option<Timestamp>) -> io::Result<DiskCounter> {
-        let slots = self.slots.clone();
+        let (slots, disk) = (self.slots.clone(), self.disk.clone());
         let advance = move || {
             let mut slots = slots.lock();
             slots.steady = steady.or(slots.steady);
-            slots.advance()
+            let counter = slots.advance()?;
+            if let Err(error) = slots.restore_if_lost(&*disk) {
+                tracing::warn!(%error, "cannot check the file `{FILE_NAME}`");
+            }
+            Ok(counter)
         };
         self.disk.run(Queue::Writes, advance).await
     }
@@ -157,11 +178,25 @@ impl MarkFile {
 impl Slots {
     fn advance(&mut self) -> io::Result<DiskCounter> {
         let mark = DiskMark { counter: self.mark.counter.next(), ..self.mark };
-        self.file
-            .write_at(&encode_slot(mark, self.steady), mark.counter.0 % 2 * SLOT_BYTES as u64)?;
+        let (bytes, offset) =
+            (encode_slot(mark, self.steady), mark.counter.0 % 2 * SLOT_BYTES as u64);
+        self.file.write_at(&bytes, offset)?;
+        if self.has_copies {
+            self.file.write_at(&bytes, PAIR_BYTES + offset)?;
+        }
         self.file.sync()?;
         self.mark = mark;
         Ok(mark.counter)
+    }
+
+    /// The name may no longer lead to the open file, and the next start would find an empty disk.
+    fn restore_if_lost(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if read_disk_mark(disk)? != Some(self.mark) {
+            tracing::warn!("the file `{FILE_NAME}` was deleted or replaced; writing it again");
+            disk.replace_file(FILE_NAME, &encode_slot(self.mark, self.steady).repeat(4))?;
+            (self.file, self.has_copies) = (disk.open(FILE_NAME, Access::Cached)?, true);
+        }
+        Ok(())
     }
 }
 
@@ -196,17 +231,43 @@ mod tests {
         }
         let disk = disk.synced_image();
         assert_eq!(read_disk_mark(&disk).unwrap().unwrap().counter, DiskCounter(3));
-        disk.flip_bit(FILE_NAME, SLOT_BYTES + 8, 0);
+        for slot in [1, 3] {
+            disk.flip_bit(FILE_NAME, slot * SLOT_BYTES + 8, 0);
+        }
         assert_eq!(read_disk_mark(&disk).unwrap().unwrap().counter, DiskCounter(2));
     }
 
     #[tokio::test]
     async fn a_small_file_that_cannot_be_read_is_named() {
         let (disk, _file) = marked_disk().await;
-        disk.fail_next_reads(2);
+        disk.fail_reads(true);
         let disk: &dyn Disk = &disk;
         for error in [read_disk_mark(disk).err(), disk.load::<Slot>(FILE_NAME).err()] {
             assert!(error.unwrap().to_string().contains("member: "));
+        }
+    }
+
+    #[tokio::test]
+    async fn no_one_bad_block_hides_the_latest_counter_or_stops_a_start() {
+        for block in 0..4 {
+            let (disk, file) = marked_disk().await;
+            let counter = file.advance(None).await.unwrap();
+            disk.spoil_block(FILE_NAME, block * SLOT_BYTES);
+            let disk: Arc<dyn Disk> = Arc::new(disk.power_loss(0));
+            let found = read_disk_mark(&*disk).unwrap();
+            assert_eq!(found.unwrap().counter, counter);
+            let file = MarkFile::open(&disk, found, found.unwrap()).await.unwrap();
+            assert_eq!(file.advance(None).await.unwrap(), counter.next());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_mark_that_is_deleted_while_its_node_runs_is_back_after_a_renewal() {
+        let (disk, file) = marked_disk().await;
+        disk.remove(FILE_NAME).and_then(|()| disk.sync_dir()).unwrap();
+        for _ in 0..2 {
+            let counter = file.advance(None).await.unwrap();
+            assert_eq!(read_disk_mark(&disk.synced_image()).unwrap().unwrap().counter, counter);
         }
     }
 

@@ -50,10 +50,8 @@ impl Member {
     /// Waits for the key if sealing is on, and otherwise fetches it once it is.
     pub(crate) async fn get_sealing_key(&self, disk: Arc<dyn Disk>) -> io::Result<()> {
         let folder = disk.clone();
-        let noted = match disk.run(Queue::Reads, move || folder.load(FILE_NAME)).await {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
-            loaded => loaded?.map(|SealedUnder(source)| source),
-        };
+        let noted = disk.run(Queue::Reads, move || folder.load_if_sound(FILE_NAME)).await?;
+        let noted = noted.map(|SealedUnder(source)| source);
         let is_on = noted.or(source_in(&self.view())).is_some();
         self.spawn(|shared| async move {
             let source = match noted {

@@ -178,7 +178,7 @@ impl Files {
     pub fn delete_older_files(&mut self) -> io::Result<Vec<Arc<dyn File>>> {
         let mut deleted = Vec::new();
         while self.has_older_files() {
-            deleted.push(self.disk.open(&name(self.oldest), Access::Cached)?);
+            deleted.extend(self.disk.open(&name(self.oldest), Access::Cached).ok());
             self.disk.remove(&name(self.oldest))?;
             self.disk.sync_dir()?;
             self.oldest += 1;

@@ -242,6 +242,8 @@ impl Wal {
     /// One step of moving to a new file. All that earlier steps queued has been synced.
     fn compact(self: &Arc<Self>, writer: &mut Writer) -> io::Result<()> {
         let Writer { files, to_copy, count_at_bytes } = writer;
+        // First, so that the scrub does not miss a file that is deleted here.
+        *self.written.lock() = files.written();
         if to_copy.take_if(|groups| groups.is_empty()).is_some() {
             let deleted = files.delete_older_files()?;
             self.disk.spawn(keyfall_disk::Queue::Background, Box::new(move || drop(deleted)));
@@ -249,7 +251,6 @@ impl Wal {
         files.key = self.new_key.lock().take().or(files.key.take());
         self.is_sealed.store(files.is_sealed(), Ordering::Relaxed);
         let tail_bytes = files.tail_bytes();
-        *self.written.lock() = files.written();
         let must_seal = files.key.is_some() && !files.is_sealed();
         if !files.has_older_files() && (self.is_rotten.swap(false, Ordering::Relaxed) || must_seal)
         {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use keyfall_disk::{Access, AlignedBuffer, Queue};
+use keyfall_disk::{Queue, is_refusal};
 use tokio::time::sleep;
 
 use super::Wal;
@@ -17,7 +17,7 @@ const TICKS_PER_PIECE: u32 = 20;
 const TICKS_BETWEEN_PASSES: u32 = 60;
 
 impl Wal {
-    /// Reads the newest file over and over, and has it replaced if it has changed.
+    /// Reads the newest file over and over, and has it replaced if it has changed or is gone.
     pub async fn scrub(self: Arc<Self>, timing: Timing) -> io::Result<()> {
         loop {
             sleep(timing.ticks(TICKS_BETWEEN_PASSES)).await;
@@ -35,21 +35,15 @@ impl Wal {
         let mut digest = files::digest();
         for offset in (0..written.bytes).step_by(PIECE_BYTES as usize) {
             sleep(timing.ticks(TICKS_PER_PIECE)).await;
-            let (disk, wanted) =
-                (self.disk.clone(), PIECE_BYTES.min(written.bytes - offset) as usize);
-            let read = move || {
-                // It may have been replaced. And the page cache would hide what the disk has.
-                let file = disk.open(&written.name(), Access::Direct).ok()?;
-                let mut piece = AlignedBuffer::new(wanted);
-                Some(file.read_at(&mut piece, offset).map(|read| {
-                    digest.update(&piece[..read.min(wanted)]);
-                    digest
-                }))
-            };
-            digest = match self.disk.run(Queue::BulkReads, read).await? {
-                Ok(digest) => digest,
-                Err(error) => return Some(error.to_string()),
-            };
+            let (disk, span) = (self.disk.clone(), offset..written.bytes.min(offset + PIECE_BYTES));
+            let read = move || disk.read_past_cache(&written.name(), span);
+            match self.disk.run(Queue::BulkReads, read).await {
+                Ok(piece) => digest.update(&piece),
+                Err(error) if is_refusal(&error) || error.kind() == io::ErrorKind::NotFound => {
+                    return Some(error.to_string());
+                }
+                Err(_) => return None,
+            }
         }
         (digest.finalize() != written.crc).then(|| "its bytes have changed".into())
     }

@@ -177,15 +177,19 @@ async fn a_next_file_that_cannot_be_made_stops_the_host_too() {
 
 #[tokio::test(start_paused = true)]
 async fn rot_in_the_log_of_a_running_node_is_mended_before_a_power_cut_finds_it() {
-    for is_unreadable in [false, true] {
+    for damage in ["flipped", "unreadable", "deleted"] {
         let mut cluster = Cluster::of(1).await;
         cluster.commit_many(10).await;
         let (commands, files) = (cluster.converge(GROUP).await, log_files(&cluster));
         seconds(20).await;
         assert_eq!(log_files(&cluster), files, "a sound log was replaced");
-        match is_unreadable {
-            true => cluster.disks[&1].spoil_block(&files[0], 100),
-            false => cluster.disks[&1].flip_bit(&files[0], 100, 0),
+        match damage {
+            "flipped" => cluster.disks[&1].flip_bit(&files[0], 100, 0),
+            "unreadable" => cluster.disks[&1].spoil_block(&files[0], 100),
+            _ => {
+                let disk: &dyn keyfall_disk::Disk = &cluster.disks[&1];
+                disk.remove(&files[0]).and_then(|()| disk.sync_dir()).unwrap();
+            }
         }
         seconds(20).await;
         cluster.crash(1).await;

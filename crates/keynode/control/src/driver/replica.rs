@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_disk::{Disk, Format, Queue};
+use keyfall_disk::{Disk, Format, Queue, pause_after_check};
 use keyfall_member::SteadyClock;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::view::{ClusterView, ViewUpdate};
@@ -16,7 +16,7 @@ use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp, to_marked};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::state::{Command, Outcome, State};
 
@@ -258,6 +258,23 @@ impl Replica {
         inner.updates.truncate(UPDATES_KEPT - 1);
         inner.updates.push_front((have, update.clone()));
         update
+    }
+
+    /// Only a start reads the checkpoint, and hours pass between two.
+    pub async fn mend_checkpoint(self: Arc<Self>) {
+        let mut bytes = 0;
+        loop {
+            sleep(pause_after_check(bytes)).await;
+            let disk = self.disk.clone();
+            match self.disk.run(Queue::BulkReads, move || disk.check_small_file(CHECKPOINT)).await {
+                Some(read) => bytes = read,
+                None if self.applied().is_empty() => {}
+                None => {
+                    let error = self.make_durable().await.err().map(tracing::field::display);
+                    tracing::warn!(error, "control's checkpoint was damaged; writing it again");
+                }
+            }
+        }
     }
 
     /// Makes this the empty first state of a new group.

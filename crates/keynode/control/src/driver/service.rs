@@ -135,6 +135,7 @@ impl Service {
         service.serve_voter_list();
         service.serve_questions();
         service.serve_peers();
+        service.spawn(service.replica.clone().mend_checkpoint());
         service.spawn(service.clone().commit_renewals(queue));
         service.spawn(service.clone().do_chores(config.genesis.clone(), shared.staged.clone()));
         Ok(service)

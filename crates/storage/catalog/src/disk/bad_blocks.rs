@@ -49,12 +49,29 @@ impl LocalReplicas {
         Ok(())
     }
 
-    /// Only a start reads the manifest and the mark, and a quiet node never replaces them.
-    pub async fn rewrite_small_files(self: &Arc<Self>) -> io::Result<()> {
+    /// Writes again whatever a start needs and would not find. Returns the bytes that it read.
+    pub async fn mend_vital_parts(self: &Arc<Self>) -> io::Result<u64> {
+        let Some(store) = self.database.sealed() else { return Ok(0) };
         let home = self.clone();
-        // A sealed store's sync may fail, as on a full disk, and be made again.
-        let sync = move || Ok(home.database.sealed().map_or(Ok(()), |_| home.database.sync()));
-        self.blocking(sync).await?
+        let check = move || {
+            let bytes = store.check_runs();
+            if store.has_run_to_rewrite() {
+                home.database.write_back_soon();
+            }
+            Ok((bytes, home.database.has_lost_small_file(&store)))
+        };
+        let (bytes, is_lost) = self.run_on(Queue::BulkReads, check).await?;
+        if is_lost {
+            tracing::warn!("the catalog's manifest or mark is damaged; writing both again");
+            // A sealed store's sync may fail, as on a full disk, and be made again.
+            let home = self.clone();
+            self.blocking(move || Ok(home.database.sync())).await??;
+        }
+        Ok(bytes)
+    }
+
+    pub fn has_run_to_rewrite(&self) -> bool {
+        self.database.sealed().is_some_and(|store| store.has_run_to_rewrite())
     }
 
     /// Lets merges drop the bad blocks, if no replica has rows in any, nor would after a crash.

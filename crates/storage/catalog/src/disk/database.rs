@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::{damage, is_damage, keys};
+use super::{damage, keys};
 use crate::store::{RowStore, RowView, Sealed, Writes};
 
 /// In the data directory and not beside the rows, so that losing their whole folder is noticed too.
@@ -49,29 +49,39 @@ impl Database {
         data_dir: Arc<dyn Disk>,
         incarnation: Incarnation,
     ) -> io::Result<Self> {
-        let saved =
-            data_dir.load::<Mark>(MARK_FILE)?.filter(|mark| mark.incarnation == incarnation);
+        let store: Arc<dyn RowStore> = store.into();
         let stored = store.view().get(keys::MARK)?;
         let syncs = stored.map(|row| Mark::decode(&row)).transpose()?.map_or(0, |mark| mark.syncs);
-        if let Some(saved) = saved.filter(|saved| saved.syncs > syncs) {
+        // A sealed store has no journal, so one that opens has lost nothing in silence.
+        let saved = match syncs > 0 && store.clone().sealed().is_some() {
+            true => data_dir.load_if_sound::<Mark>(MARK_FILE)?,
+            false => data_dir.load(MARK_FILE)?,
+        };
+        if let Some(saved) = saved.filter(|it| it.incarnation == incarnation && it.syncs > syncs) {
             return Err(damage(format!("it holds {syncs} of {} syncs", saved.syncs)));
         }
         let mark = Mutex::new(Mark { incarnation, syncs });
-        Ok(Self { store: store.into(), mark, data_dir, write_back_due: Notify::new() })
+        Ok(Self { store, mark, data_dir, write_back_due: Notify::new() })
     }
 
     /// Before an incarnation's first database is made: a damaged mark is about an earlier one.
     pub fn forget_damaged_mark(data_dir: &Arc<dyn Disk>) -> io::Result<()> {
-        match data_dir.load::<Mark>(MARK_FILE) {
-            Err(error) if is_damage(&error) => {
-                data_dir.remove(MARK_FILE).and_then(|()| data_dir.sync_dir())
-            }
-            loaded => loaded.map(drop),
+        match data_dir.load_if_sound::<Mark>(MARK_FILE)? {
+            Some(_) => Ok(()),
+            None => data_dir.remove(MARK_FILE).and_then(|()| data_dir.sync_dir()),
         }
     }
 
     pub fn was_synced(data_dir: &Arc<dyn Disk>, incarnation: Incarnation) -> io::Result<bool> {
         Ok(data_dir.load::<Mark>(MARK_FILE)?.is_some_and(|mark| mark.incarnation == incarnation))
+    }
+
+    /// The mark, or the manifest of `store`.
+    pub fn has_lost_small_file(&self, store: &Sealed) -> bool {
+        // A sync that is under way writes both.
+        let was_synced = self.mark.try_lock().is_some_and(|mark| mark.syncs > 0);
+        was_synced
+            && (self.data_dir.check_small_file(MARK_FILE).is_none() || !store.has_sound_manifest())
     }
 
     pub fn disk(&self) -> &Arc<dyn Disk> {

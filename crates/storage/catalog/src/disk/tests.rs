@@ -306,7 +306,20 @@ async fn a_rotten_manifest_is_replaced() {
     let (home, _) = found_in(open_sealed(&disk));
     while home.database.sealed().unwrap().write_back().unwrap() {}
     disk.flip_bit("sealed-rows/manifest", 8, 0);
-    home.rewrite_small_files().await.unwrap();
+    home.mend_vital_parts().await.unwrap();
     open_sealed(&disk.power_loss(0));
     home.close().await;
+}
+
+#[tokio::test]
+async fn sealed_rows_open_beside_a_damaged_or_unreadable_mark() {
+    for is_unreadable in [false, true] {
+        let disk = MemoryDisk::new(1 << 30);
+        found_in(open_sealed(&disk)).0.close().await;
+        match is_unreadable {
+            true => disk.spoil_block("catalog.mark", 0),
+            false => disk.flip_bit("catalog.mark", 8, 0),
+        }
+        assert_eq!(open_sealed(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().len(), 1);
+    }
 }

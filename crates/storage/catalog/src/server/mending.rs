@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
+use keyfall_disk::pause_after_check;
 use keyfall_raft::{RaftError, ReplicaId};
 use keyfall_types::RangeId;
 use tokio::time::{Instant, sleep};
@@ -33,17 +34,24 @@ const FEWEST_VOTERS: usize = 3;
 pub struct Mending {
     has_scrubbed: AtomicBool,
     is_under_way: AtomicBool,
+    lacks_small_file: AtomicBool,
 }
 
 impl Mending {
     /// Until then the node is not settled.
     pub fn is_done(&self) -> bool {
-        self.has_scrubbed.load(Ordering::SeqCst) && !self.is_under_way.load(Ordering::SeqCst)
+        self.has_scrubbed.load(Ordering::SeqCst)
+            && !self.is_under_way.load(Ordering::SeqCst)
+            && !self.lacks_small_file.load(Ordering::SeqCst)
     }
 }
 
 pub async fn run(server: Arc<Server>, replicas: Arc<LocalReplicas>) {
-    tokio::join!(scrub(&server, &replicas), replace_damaged(&server, &replicas));
+    tokio::join!(
+        scrub(&server, &replicas),
+        mend_vital_parts(&server, &replicas),
+        replace_damaged(&server, &replicas)
+    );
 }
 
 async fn scrub(server: &Server, replicas: &Arc<LocalReplicas>) {
@@ -59,9 +67,18 @@ async fn scrub(server: &Server, replicas: &Arc<LocalReplicas>) {
         while began.elapsed() < server.member.view().settings.scrub_every {
             sleep(ASK_AGAIN_AFTER).await;
         }
-        if let Err(error) = replicas.rewrite_small_files().await {
-            tracing::warn!(%error, "cannot write the catalog's manifest again");
+    }
+}
+
+/// Far more often than the scrub, since damage that a start finds in these costs the whole catalog.
+async fn mend_vital_parts(server: &Server, replicas: &Arc<LocalReplicas>) {
+    loop {
+        let mended = replicas.mend_vital_parts().await;
+        if let Err(error) = &mended {
+            tracing::warn!(%error, "cannot write the catalog's manifest and mark again");
         }
+        server.mending.lacks_small_file.store(mended.is_err(), Ordering::SeqCst);
+        sleep(pause_after_check(mended.unwrap_or(0))).await;
     }
 }
 
@@ -70,7 +87,8 @@ async fn replace_damaged(server: &Server, replicas: &Arc<LocalReplicas>) {
     let mut ranges = BTreeSet::new();
     loop {
         let has_bad_blocks = replicas.has_bad_blocks();
-        server.mending.is_under_way.store(has_bad_blocks || !ranges.is_empty(), Ordering::SeqCst);
+        let is_under_way = has_bad_blocks || !ranges.is_empty() || replicas.has_run_to_rewrite();
+        server.mending.is_under_way.store(is_under_way, Ordering::SeqCst);
         if has_bad_blocks {
             let damaged = server.all_hosted().into_iter().filter(|hosted| is_damaged(hosted));
             let new = damaged.filter(|hosted| ranges.insert(hosted.replica.id()));

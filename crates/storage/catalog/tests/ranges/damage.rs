@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keyfall_disk::Disk;
 use keyfall_proto::settings::Settings;
 use keyfall_types::NodeId;
 use tokio::time::sleep;
@@ -106,16 +107,53 @@ async fn old_rot_on_every_voter_erases_nothing_and_every_object_still_reads() {
     stop_unfailed(cluster).await;
 }
 
+/// Damages every node alike, and restarts them all long before any scrub is due.
+async fn outlasts_a_restart_of_all(damage: impl Fn(&Cluster, NodeId)) {
+    let (mut cluster, stored) = sealed(Settings::default()).await;
+    sleep(Duration::from_mins(10)).await;
+    nodes(1..=3).into_iter().for_each(|node| damage(&cluster, node));
+    sleep(Duration::from_secs(10)).await;
+    for node in nodes(1..=3) {
+        assert!(!cluster.has_waiting_replica(node));
+        let disk = cluster.memory_disks[&node].power_loss(0);
+        cluster.kill(node).await;
+        cluster.memory_disks.insert(node, disk);
+    }
+    for node in nodes(1..=3) {
+        cluster.start_node(node).await.unwrap();
+    }
+    assert_eq!(all_versions(&cluster.catalog).await.len(), stored.len());
+    stop_unfailed(cluster).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn rot_in_the_manifest_and_the_mark_is_gone_before_the_next_start() {
-    let scrub_every = Duration::from_secs(10);
-    let (mut cluster, _) = sealed(Settings { scrub_every, ..Settings::default() }).await;
-    sleep(Duration::from_mins(10)).await;
-    for file in ["catalog.mark", "catalog/1/sealed-rows/manifest"] {
-        cluster.memory_disks[&NodeId(1)].flip_bit(file, 8, 0);
-    }
-    sleep(scrub_every * 2).await;
-    cluster.kill(NodeId(1)).await;
-    cluster.start_node(NodeId(1)).await.unwrap();
-    stop_unfailed(cluster).await;
+    outlasts_a_restart_of_all(|cluster, node| {
+        for file in ["catalog.mark", "catalog/1/sealed-rows/manifest"] {
+            cluster.memory_disks[&node].flip_bit(file, 8, 0);
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_block_of_ledgers_or_headers_is_written_again_from_memory() {
+    // Ledgers sort first, and a small run has its headers in that block too.
+    outlasts_a_restart_of_all(|cluster, node| {
+        let disk = &cluster.memory_disks[&node];
+        for run in disk.files().keys().filter(|name| name.ends_with(".run")) {
+            disk.flip_bit(run, 8, 0);
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn runs_that_are_deleted_while_their_node_runs_are_written_again() {
+    outlasts_a_restart_of_all(|cluster, node| {
+        let disk = cluster.memory_disks[&node].at("catalog/1/sealed-rows");
+        disk.list().unwrap().iter().for_each(|name| disk.remove(name).unwrap());
+        disk.sync_dir().unwrap();
+    })
+    .await;
 }

@@ -20,9 +20,7 @@ fn is_lost(error: &io::Error) -> bool {
 
 /// Whether an error is about these bytes, and not about something that the node is short of.
 pub fn is_about_the_bytes(error: &io::Error) -> bool {
-    is_lost(error)
-        || error.kind() == io::ErrorKind::NotFound
-        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+    keyfall_disk::is_refusal(error) || error.kind() == io::ErrorKind::NotFound
 }
 
 /// Zeroed and aligned to a block. From the heap, since a fresh mapping costs more than a small read.

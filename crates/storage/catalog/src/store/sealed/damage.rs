@@ -7,8 +7,11 @@
 use std::io;
 use std::sync::{Arc, Weak};
 
+use keyfall_disk::is_refusal;
+
 use super::run::Run;
-use super::{Layers, Sealed};
+use super::{Layers, MANIFEST, Sealed};
+use crate::disk::is_damage;
 
 const BLOCKS_PER_STEP: usize = 128;
 
@@ -23,11 +26,11 @@ impl Scrub {
     /// Returns whether there is more. After an error, the next step begins with the same block.
     pub fn step(&mut self) -> io::Result<bool> {
         if let Some(run) = self.runs.last().and_then(Weak::upgrade) {
-            for nth in (self.next_block..=run.block_count()).take(BLOCKS_PER_STEP) {
+            for nth in (self.next_block..run.block_count()).take(BLOCKS_PER_STEP) {
                 run.scrub(nth)?;
                 self.next_block = nth + 1;
             }
-            if self.next_block <= run.block_count() {
+            if self.next_block < run.block_count() {
                 return Ok(true);
             }
         }
@@ -39,6 +42,37 @@ impl Scrub {
 impl Sealed {
     pub fn scrub(&self) -> Scrub {
         Scrub { runs: self.layers().runs.iter().map(Arc::downgrade).collect(), next_block: 0 }
+    }
+
+    /// False also if it was never written.
+    pub fn has_sound_manifest(&self) -> bool {
+        self.folder.disk.check_small_file(MANIFEST).is_some()
+    }
+
+    /// Has each run written again that a start could not open. Returns the bytes that it read.
+    pub fn check_runs(&self) -> u64 {
+        let check = |run: &Arc<Run>| {
+            run.check_vital_parts().unwrap_or_else(|error| {
+                // A bad sector, unlike a disk that fails for a while, leaves the rest readable.
+                let is_lost = is_damage(&error)
+                    || error.kind() == io::ErrorKind::NotFound
+                    || is_refusal(&error)
+                        && self.has_sound_manifest()
+                        && run.check_vital_parts().is_err()
+                        && self.has_sound_manifest();
+                if is_lost && self.layers().runs.iter().any(|it| Arc::ptr_eq(it, run)) {
+                    let file = run.name.file_name();
+                    tracing::warn!(file, %error, "the file will be written again");
+                    run.flaws.lock().has_bad_vital_part = true;
+                }
+                0
+            })
+        };
+        self.layers().runs.iter().map(check).sum()
+    }
+
+    pub fn has_run_to_rewrite(&self) -> bool {
+        self.layers().runs.iter().any(|run| run.flaws.lock().has_bad_vital_part)
     }
 
     /// Those that are not written off.
@@ -78,6 +112,6 @@ impl Layers {
 impl Run {
     pub(super) fn is_flawed(&self) -> bool {
         let flaws = self.flaws.lock();
-        flaws.has_bad_tail || !flaws.bad_blocks.is_empty()
+        flaws.has_bad_vital_part || !flaws.bad_blocks.is_empty()
     }
 }

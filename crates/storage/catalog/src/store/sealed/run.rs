@@ -1,9 +1,10 @@
 //! A file of sorted rows that never changes: `blocks | index | filter`, each part sealed.
 //!
 //! The index is a block too. It has a row for each block: a key that is past every row before the
-//! block but not past its first, and where the block lies. Index and filter stay in memory.
+//! block but not past its first, and where the block lies. Index and filter stay in memory, and
+//! so does each block that may have other rows than objects'. No start can do without these parts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -92,6 +93,7 @@ pub struct Run {
     file: Arc<dyn File>,
     index: Block,
     filter: Vec<u8>,
+    vital_blocks: VitalBlocks,
     pub flaws: Mutex<Flaws>,
 }
 
@@ -101,8 +103,16 @@ pub struct Flaws {
     pub bad_blocks: BTreeSet<usize>,
     /// No key in the run begins with one of these, so its bad blocks hide none of theirs.
     pub lacked_prefixes: Vec<Vec<u8>>,
-    /// The index or the filter is sound only in memory.
-    pub has_bad_tail: bool,
+    /// A part that a start needs is sound only in memory.
+    pub has_bad_vital_part: bool,
+}
+
+/// By number, and compressed.
+type VitalBlocks = BTreeMap<usize, Vec<u8>>;
+
+/// Of a block with this key in the index, and then `next`.
+fn is_vital(key: &[u8], next: Option<&[u8]>) -> bool {
+    key < OBJECT_ROWS.start || next.is_none_or(|next| next >= OBJECT_ROWS.end)
 }
 
 /// Bad blocks, by run and number, that hold nothing of use and so read as empty.
@@ -115,10 +125,17 @@ impl Run {
             opened => opened,
         }?;
         let (index, filter) = (Block(Bytes::new()), Vec::new());
+        let (vital_blocks, flaws) = Default::default();
         let mut run =
-            Self { name, folder: folder.clone(), file, index, filter, flaws: Mutex::default() };
+            Self { name, folder: folder.clone(), file, index, filter, vital_blocks, flaws };
         run.index = run.read_block(name.index_at..name.filter_at)?;
         run.filter = run.read(name.filter_at..name.bytes)?;
+        for nth in 0..run.index.len() {
+            let next = (nth + 1 < run.index.len()).then(|| run.index.key(nth + 1));
+            if is_vital(run.index.key(nth), next) {
+                run.vital_blocks.insert(nth, run.read(run.span_of(nth))?);
+            }
+        }
         Ok(Arc::new(run))
     }
 
@@ -129,8 +146,12 @@ impl Run {
     fn read(&self, span: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (span.end - span.start) as usize];
         self.file.read_at(&mut bytes, span.start)?;
-        let opened = self.folder.key.open_block(self.name.id, span.start, &mut bytes);
-        opened.map(|()| bytes).map_err(|_| self.damage_at(span.start))
+        self.unseal(bytes, span.start)
+    }
+
+    fn unseal(&self, mut bytes: Vec<u8>, offset: u64) -> io::Result<Vec<u8>> {
+        let opened = self.folder.key.open_block(self.name.id, offset, &mut bytes);
+        opened.map(|()| bytes).map_err(|_| self.damage_at(offset))
     }
 
     fn read_block(&self, span: Range<u64>) -> io::Result<Block> {
@@ -141,24 +162,25 @@ impl Run {
         self.index.len()
     }
 
+    fn span_of(&self, nth: usize) -> Range<u64> {
+        let mut place = self.index.value(nth).expect("an index has no deleted row");
+        place.get_u64_le()..place.get_u64_le()
+    }
+
     fn read_nth(&self, nth: usize) -> io::Result<Block> {
+        if let Some(bytes) = self.vital_blocks.get(&nth) {
+            return Block::decompress(bytes).ok_or_else(|| self.damage_at(self.span_of(nth).start));
+        }
         if self.flaws.lock().bad_blocks.contains(&nth) {
             return Err(confined(format!("block {nth} of {}", self.name.file_name())));
         }
-        let mut place = self.index.value(nth).expect("an index has no deleted row");
-        match self.read_block(place.get_u64_le()..place.get_u64_le()) {
+        match self.read_block(self.span_of(nth)) {
             Err(error) if is_damage(&error) => Err(self.condemn(nth, error)),
             read => read,
         }
     }
 
     fn condemn(&self, nth: usize, error: io::Error) -> io::Error {
-        let has_only_object_rows = self.index.key(nth) >= OBJECT_ROWS.start
-            && nth + 1 < self.index.len()
-            && self.index.key(nth + 1) < OBJECT_ROWS.end;
-        if !has_only_object_rows {
-            return damage(format!("block {nth} of {}", self.name.file_name()));
-        }
         if self.flaws.lock().bad_blocks.insert(nth) {
             tracing::error!(%error, "the replicas with rows in this block will be replaced");
         }
@@ -170,19 +192,19 @@ impl Run {
         self.read(self.name.filter_at..self.name.bytes).map(drop)
     }
 
-    /// Reads a block from the file, or the tail if `nth` is past the last. Damage that costs less
-    /// than the whole store is noted, and is no error.
+    /// Reads every part that a start needs, by the file's name. Returns their size.
+    pub fn check_vital_parts(&self) -> io::Result<u64> {
+        let RunName { index_at, filter_at, bytes, .. } = self.name;
+        let blocks = self.vital_blocks.keys().map(|nth| self.span_of(*nth));
+        let check = |span: Range<u64>| {
+            let bytes = self.folder.disk.read_past_cache(&self.name.file_name(), span.clone())?;
+            self.unseal(bytes, span.start).map(|_| span.end - span.start)
+        };
+        blocks.chain([index_at..filter_at, filter_at..bytes]).map(check).sum()
+    }
+
+    /// Reads a block of objects' rows. Damage is noted, and is no error.
     pub fn scrub(&self, nth: usize) -> io::Result<()> {
-        if nth >= self.index.len() {
-            return match self.read_tail() {
-                Err(error) if is_damage(&error) => {
-                    tracing::warn!(%error, "the file will be written again");
-                    self.flaws.lock().has_bad_tail = true;
-                    Ok(())
-                }
-                read => read,
-            };
-        }
         let is_unreadable = |error: &io::Error| !is_damage(error) && !is_confined(error);
         let read = match self.read_nth(nth) {
             // A bad sector, unlike a disk that fails for a while, leaves the rest readable.
@@ -295,6 +317,8 @@ pub struct Draft {
     last_key: Bytes,
     index: Builder,
     filter: Vec<u8>,
+    blocks: usize,
+    vital_blocks: VitalBlocks,
 }
 
 impl Draft {
@@ -311,14 +335,16 @@ impl Draft {
             last_key: Bytes::new(),
             index: Builder::default(),
             filter: vec![0; filter_bytes.next_multiple_of(FILTER_LINE_BYTES)],
+            blocks: 0,
+            vital_blocks: VitalBlocks::new(),
         })
     }
 
     pub fn push(&mut self, (key, value): Row) {
         assert!(self.name.rows == 0 || self.last_key < key, "a run's keys ascend");
         if self.block.bytes() >= BLOCK_BYTES {
-            self.end_block();
             let shared = key.iter().zip(&self.last_key).take_while(|(a, b)| a == b).count();
+            self.end_block(Some(&key[..=shared]));
             self.block_key = key[..=shared].to_vec();
         }
         self.block.push(&key, value.as_deref());
@@ -327,10 +353,14 @@ impl Draft {
         self.last_key = key;
     }
 
-    fn end_block(&mut self) {
+    fn end_block(&mut self, next_key: Option<&[u8]>) {
         let (start, block) = (self.name.bytes, self.block.finish_compressed());
         let end = self.append(&block);
         self.index.push(&self.block_key, Some([start, end].map(u64::to_le_bytes).as_flattened()));
+        if is_vital(&self.block_key, next_key) {
+            self.vital_blocks.insert(self.blocks, block);
+        }
+        self.blocks += 1;
     }
 
     /// Returns where the part ends.
@@ -354,7 +384,7 @@ impl Draft {
     }
 
     pub fn finish(mut self) -> io::Result<Arc<Run>> {
-        self.end_block();
+        self.end_block(None);
         let (index, filter) = (self.index.finish_compressed(), std::mem::take(&mut self.filter));
         self.name.index_at = self.name.bytes;
         self.name.filter_at = self.append(&index);
@@ -367,6 +397,7 @@ impl Draft {
             file: self.file,
             index,
             filter,
+            vital_blocks: self.vital_blocks,
             flaws: Mutex::default(),
         }))
     }
