@@ -1,11 +1,12 @@
 //! A host's settings.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_disk::Disk;
 use keyfall_net::Role;
-use keyfall_types::{FormatVersion, Incarnation, NodeId};
+use keyfall_types::{FormatVersion, Incarnation, NodeId, Start};
 
 use crate::GroupKey;
 
@@ -25,6 +26,9 @@ pub struct HostConfig {
     /// A folder that is this host's alone, and this incarnation's.
     pub disk: Arc<dyn Disk>,
     pub incarnation: Incarnation,
+    /// The latest of each node, this one's included, as of its registration. Empty on key nodes,
+    /// whose log is open before they have one.
+    pub starts: BTreeMap<NodeId, Start>,
     /// The only role that may speak to this host.
     pub role: Role,
     /// Control recorded a clean stop, so this start is no rollback (rule 11).
@@ -70,6 +74,7 @@ impl HostConfig {
         Self {
             disk,
             incarnation,
+            starts: BTreeMap::new(),
             role,
             clean_stop: false,
             age_is_checked: role == Role::Storage,

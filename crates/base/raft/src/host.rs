@@ -15,6 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
 
 use crate::core::checkpoint::LogLimits;
+use crate::core::starts::Starts;
 use crate::error::Failure;
 use crate::replica::{Context, Past, Replica, Replicas};
 use crate::wal::{Change, GroupLog, Log, Wal};
@@ -61,7 +62,7 @@ impl Host {
     /// Replays the log, reopens every group and serves peers. Waits for none of them.
     pub async fn open(
         net: Net,
-        config: HostConfig,
+        mut config: HostConfig,
         factory: Arc<dyn Factory>,
     ) -> Result<Self, OpenError> {
         let failure = Failure::default();
@@ -69,7 +70,8 @@ impl Host {
         if !config.clean_stop {
             stop.complete.clear();
         }
-        let (queues, stopped) = (PeerQueues::new(net.clone()), CancellationToken::new());
+        let starts = Starts::new(net.me(), std::mem::take(&mut config.starts));
+        let (queues, stopped) = (PeerQueues::new(net.clone(), starts), CancellationToken::new());
         let replicas = Arc::<Replicas>::default();
         let host = Self(Arc::new(Inner {
             node: net.me(),

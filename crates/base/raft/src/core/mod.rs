@@ -6,3 +6,4 @@ mod quorum;
 
 pub mod recovery;
 pub mod spacing;
+pub mod starts;

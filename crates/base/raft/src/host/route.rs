@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::{Host, Inner};
 use crate::core::recovery::{LogCondition, PeerState};
+use crate::core::starts::Ends;
 use crate::replica::{Past, Replica};
 use crate::wire::{Answer, Batch, Bulk, Envelope, Keep, Message, Refusal, Reply};
 use crate::{GroupKey, ReplicaId};
@@ -21,11 +22,13 @@ const FIRST_VOTE_WAIT_TICKS: u32 = 5;
 impl Host {
     pub(super) fn serve(&self, net: &Net) {
         let inner = Arc::downgrade(&self.0);
-        net.handle(move |peer, Batch(envelopes)| {
-            join_all(envelopes.into_iter().map(|envelope| route(inner.clone(), peer, envelope)))
+        net.handle(move |peer, Batch(envelopes, ends)| {
+            join_all(
+                envelopes.into_iter().map(|envelope| route(inner.clone(), peer, ends, envelope)),
+            )
         });
         let inner = Arc::downgrade(&self.0);
-        net.handle(move |peer, Bulk(envelope)| route(inner.clone(), peer, envelope));
+        net.handle(move |peer, Bulk(envelope, ends)| route(inner.clone(), peer, ends, envelope));
     }
 
     async fn find(&self, peer: Peer, envelope: &Envelope) -> Result<Arc<Replica>, Refusal> {
@@ -112,9 +115,15 @@ impl Host {
     }
 }
 
-async fn route(inner: Weak<Inner>, peer: Peer, envelope: Envelope) -> Answer {
+async fn route(inner: Weak<Inner>, peer: Peer, ends: Ends, envelope: Envelope) -> Answer {
     let running = inner.upgrade().filter(|inner| !inner.context.stopped.is_cancelled());
     let host = Host(running.ok_or(Refusal::UnknownReplica)?);
+    let queues = host.0.context.queues.clone();
+    let check_ends = || match queues.starts.admit(peer.node, ends) {
+        true => Ok(()),
+        false => Err(Refusal::failed("one of the two nodes has started again elsewhere")),
+    };
+    check_ends()?;
     let replica = match (host.find(peer, &envelope).await, &envelope.message) {
         (Err(Refusal::UnknownReplica), Message::Recover { keep, .. })
             if *keep != Keep::AllButSilent && host.has_lost(envelope.group, envelope.to) =>
@@ -127,5 +136,7 @@ async fn route(inner: Weak<Inner>, peer: Peer, envelope: Envelope) -> Answer {
         (found, _) => found?,
     };
     drop(host);
-    replica.serve(envelope.from, envelope.message).await
+    let answer = replica.serve(envelope.from, envelope.message).await;
+    // A later start may have been answered meanwhile, without what this one promises.
+    check_ends().and(answer)
 }

@@ -118,8 +118,11 @@ impl Replica {
                 _ => Err(RaftError::NoQuorum),
             }
         };
+        let changes = self.context.queues.starts.changes();
         let (commit, ()) = tokio::try_join!(biased; index, self.confirm(term, leader, &members))?;
-        Ok(commit)
+        (self.context.queues.starts.changes() == changes)
+            .then_some(commit)
+            .ok_or(RaftError::NoQuorum)
     }
 
     async fn ask_leader(&self, leader: ReplicaId) -> Result<Commit, RaftError> {
@@ -133,7 +136,10 @@ impl Replica {
         let (committed, members) = self.await_commit_as_leader().await?;
         let term = committed.leader_id.term;
         self.timers.lock().leading().map(Leading::handle_quorum_needed);
-        self.confirm(term, self.id, &members).await?;
+        let (starts, mut changes) = (&self.context.queues.starts, None);
+        while changes.replace(starts.changes()) != changes {
+            self.confirm(term, self.id, &members).await?;
+        }
         self.timers.lock().leading().map(Leading::handle_quorum_acknowledged);
         Ok(Commit { term, upto: Some(committed) })
     }

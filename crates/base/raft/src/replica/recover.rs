@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use keyfall_types::{NodeId, Start};
 use tokio::time::timeout;
 
 use super::Replica;
@@ -177,7 +178,8 @@ impl Replica {
     }
 
     /// Says yes once no promise that this replica holds now can help it toward a quorum.
-    pub(super) async fn answer_clearance(&self) -> Answer {
+    pub(super) async fn answer_clearance(&self, starts: Vec<(NodeId, Start)>) -> Answer {
+        starts.into_iter().for_each(|(node, start)| self.context.queues.starts.learn(node, start));
         let state =
             self.raft.with_raft_state(|state| (*state.vote_ref(), state.log_ids.last().copied()));
         let (vote, last) = state.await.map_err(Refusal::failed)?;
@@ -202,10 +204,18 @@ impl Replica {
     pub(super) async fn clear(&self, peer: ReplicaId) {
         let ticket = self.cleared.lock().ticket();
         if self.ensure_cleared(peer).is_err()
-            && self.send(peer, Message::Clear, PROBE_TIMEOUT_TICKS).await.is_ok()
+            && self
+                .send(peer, Message::Clear(self.members_starts()), PROBE_TIMEOUT_TICKS)
+                .await
+                .is_ok()
         {
             self.cleared.lock().add([peer], ticket);
         }
+    }
+
+    fn members_starts(&self) -> Vec<(NodeId, Start)> {
+        let nodes = self.members().all().into_iter().map(|member| member.node);
+        nodes.map(|node| (node, self.context.queues.starts.of(node))).collect()
     }
 
     /// Clearing a follower is free, and clearing a candidate ends its campaign. So it is done early.

@@ -34,7 +34,7 @@ impl Replica {
                 self.spawn(|replica| async move { replica.clear(from).await });
                 answer
             }
-            Message::Clear => self.answer_clearance().await,
+            Message::Clear(starts) => self.answer_clearance(starts).await,
             _ if self.standing() == Standing::Recovering => Err(Refusal::Recovering),
             Message::Probe { term, last } => self.answer_probe(from, term, last).await,
             Message::ReadIndex => {
@@ -53,6 +53,11 @@ impl Replica {
             }
             Message::Confirm { term, leader } => {
                 self.confirm_here(term)?;
+                // It may count a process that this replica knows to have been replaced.
+                if self.context.queues.starts.are_numbered() && self.ensure_cleared(from).is_err() {
+                    self.spawn(|replica| async move { replica.clear(from).await });
+                    return Err(Refusal::NotCleared);
+                }
                 if from == leader && self.ensure_cleared(leader).is_ok() {
                     self.handle_leader_heard(leader, term, true);
                 }
@@ -94,8 +99,8 @@ impl Replica {
         }
     }
 
-    /// Whether this replica may count toward a quorum for reads in `term`. That needs no clearance:
-    /// a confirmation is about the moment at which it is given, and promises nothing.
+    /// Whether this replica may count toward a quorum for reads in `term`. A confirmation is about the
+    /// moment at which it is given, and promises nothing.
     pub(super) fn confirm_here(&self, term: u64) -> Answer {
         yes_if(self.standing() != Standing::Recovering && self.vote().leader_id.term <= term)
     }

@@ -6,11 +6,13 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use keyfall_net::RpcError;
+use keyfall_types::{NodeId, Start};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
 pub use self::queues::{Link, PeerQueues};
 use crate::core::recovery::PeerState;
+use crate::core::starts::Ends;
 use crate::engine::{self, LogId, Types, Vote};
 use crate::machine::Position;
 use crate::{Applied, GroupKey, RaftError, ReplicaId};
@@ -23,11 +25,11 @@ keyfall_net::requests! {
 
 /// Messages for any of one node's groups. Answered in the same order.
 #[derive(Serialize, Deserialize)]
-pub struct Batch(pub Vec<Envelope>);
+pub struct Batch(pub Vec<Envelope>, #[serde(default, with = "keyfall_types::since_v4")] pub Ends);
 
 /// A part of a snapshot.
 #[derive(Serialize, Deserialize)]
-pub struct Bulk(pub Envelope);
+pub struct Bulk(pub Envelope, #[serde(default, with = "keyfall_types::since_v4")] pub Ends);
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
@@ -90,8 +92,9 @@ pub enum Message {
         #[serde(with = "keyfall_types::since_v2")]
         shows_election: bool,
     },
-    /// Say when you wait for no quorum that you had begun to gather before now.
-    Clear,
+    /// Say when you wait for no quorum that you had begun to gather before now. With the latest
+    /// starts that I know of the members.
+    Clear(#[serde(with = "keyfall_types::since_v4")] Vec<(NodeId, Start)>),
     /// Would you take a snapshot now?
     SnapshotOffer,
     SnapshotPieces {

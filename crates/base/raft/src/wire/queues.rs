@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{Answer, Batch, Bulk, Envelope, Message};
 use crate::core::spacing::Spacing;
+use crate::core::starts::Starts;
 use crate::{GroupKey, ReplicaId};
 
 /// With how long its sender will wait.
@@ -47,19 +48,19 @@ impl PeerQueue {
 
     async fn call(
         &self,
-        net: &Net,
+        all: &PeerQueues,
         to: NodeId,
-        batch: Batch,
+        envelopes: Vec<Envelope>,
         timeout: Duration,
     ) -> Result<Vec<Answer>, RpcError> {
         let began = Instant::now();
         self.spacing.lock().handle_sent(began);
-        let answers = net.call(to, batch, timeout).await?;
+        let answers = all.call(to, envelopes, timeout).await?;
         self.spacing.lock().handle_answered(began.elapsed());
         Ok(answers)
     }
 
-    async fn drain(self: Arc<Self>, net: Net, to: NodeId) {
+    async fn drain(self: Arc<Self>, all: Arc<PeerQueues>, to: NodeId) {
         loop {
             while let Some(due) = self.due().filter(|_| !self.waiting.has_full_batch()) {
                 sleep_until(due).await;
@@ -75,7 +76,7 @@ impl PeerQueue {
                 callers.push((caller, same.unwrap_or(envelopes.len())));
                 envelopes.extend(same.is_none().then_some(envelope));
             }
-            let answers = self.call(&net, to, Batch(envelopes), timeout).await;
+            let answers = self.call(&all, to, envelopes, timeout).await;
             callers.into_iter().for_each(|(caller, at)| _ = caller.send(answer_at(&answers, at)));
         }
     }
@@ -92,16 +93,26 @@ fn answer_at(answers: &Result<Vec<Answer>, RpcError>, at: usize) -> Answer {
 
 pub struct PeerQueues {
     net: Net,
+    pub starts: Starts,
     queues: Mutex<BTreeMap<(NodeId, Kind), Arc<PeerQueue>>>,
 }
 
 impl PeerQueues {
-    pub fn new(net: Net) -> Arc<Self> {
-        Arc::new(Self { net, queues: Mutex::default() })
+    pub fn new(net: Net, starts: Starts) -> Arc<Self> {
+        Arc::new(Self { net, starts, queues: Mutex::default() })
+    }
+
+    async fn call(
+        &self,
+        to: NodeId,
+        envelopes: Vec<Envelope>,
+        timeout: Duration,
+    ) -> Result<Vec<Answer>, RpcError> {
+        self.net.call(to, Batch(envelopes, self.starts.ends_of_call_to(to)), timeout).await
     }
 
     /// A message joins only a call that has not left, so its answer is later than it is.
-    async fn merge(&self, kind: Kind, envelope: Envelope, timeout: Duration) -> Answer {
+    async fn merge(self: &Arc<Self>, kind: Kind, envelope: Envelope, timeout: Duration) -> Answer {
         let to = envelope.to.node;
         let queue = self.queues.lock().entry((to, kind)).or_default().clone();
         let _reader = (kind == Kind::Read).then(|| {
@@ -113,10 +124,10 @@ impl PeerQueues {
             && queue.due().is_none()
             && let Some(_turn) = queue.waiting.turn()
         {
-            return answer_at(&queue.call(&self.net, to, Batch(vec![envelope]), timeout).await, 0);
+            return answer_at(&queue.call(self, to, vec![envelope], timeout).await, 0);
         }
         let most_calls = if kind == Kind::Read { 1 } else { 3 };
-        let start = || _ = tokio::spawn(queue.clone().drain(self.net.clone(), to));
+        let start = || _ = tokio::spawn(queue.clone().drain(self.clone(), to));
         let answered = queue.waiting.push((envelope, timeout), most_calls, start);
         match tokio::time::timeout(timeout, answered.or(Err(RpcError::Overloaded))?).await {
             Ok(answer) => answer.unwrap_or(Err(RpcError::Broken.into())),
@@ -146,10 +157,11 @@ impl Link {
             Message::Append { .. } | Message::Probe { .. } => Kind::Quick,
             Message::Confirm { .. } | Message::UnconfirmedIndex => Kind::Read,
             Message::SnapshotPieces { .. } | Message::SnapshotEnd { .. } => {
-                return net.call(to.node, Bulk(envelope), timeout).await?;
+                let ends = queues.starts.ends_of_call_to(to.node);
+                return net.call(to.node, Bulk(envelope, ends), timeout).await?;
             }
             // The rest may wait for a third node, and must hold up nothing else.
-            _ => return answer_at(&net.call(to.node, Batch(vec![envelope]), timeout).await, 0),
+            _ => return answer_at(&queues.call(to.node, vec![envelope], timeout).await, 0),
         };
         queues.merge(kind, envelope, timeout).await
     }

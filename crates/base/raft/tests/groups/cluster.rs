@@ -9,7 +9,7 @@ use keyfall_disk::MemoryDisk;
 use keyfall_net::Role;
 use keyfall_net::memory::Network;
 use keyfall_raft::{Founding, Group, GroupKey, Host, HostConfig, OpenError, ReplicaId, VoteGate};
-use keyfall_types::{FormatVersion, Incarnation, NodeId};
+use keyfall_types::{FormatVersion, Incarnation, NodeId, Start};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -32,6 +32,7 @@ pub struct Cluster {
     pub incarnations: BTreeMap<u32, Incarnation>,
     pub nets: BTreeMap<u32, keyfall_net::Net>,
     pub disks: BTreeMap<u32, MemoryDisk>,
+    starts: BTreeMap<NodeId, Start>,
     power_cuts: u64,
     running: BTreeMap<u32, Arc<Journals>>,
 }
@@ -52,6 +53,7 @@ impl Cluster {
             incarnations: BTreeMap::new(),
             nets: BTreeMap::new(),
             disks: BTreeMap::new(),
+            starts: BTreeMap::new(),
             power_cuts: seed << 32,
             running: BTreeMap::new(),
         }
@@ -89,7 +91,9 @@ impl Cluster {
         let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(DISK_BYTES));
         let disk = Arc::new(disk.clone());
         let given_up = self.given_up.clone();
+        self.starts.entry(NodeId(node)).or_default().0 += 1;
         let config = HostConfig {
+            starts: self.starts.clone(),
             is_given_up: Arc::new(move |node| given_up.lock().contains(&node.0)),
             format: FormatVersion::NEWEST,
             clean_stop,
@@ -106,6 +110,15 @@ impl Cluster {
         *journals.host.lock() = Some(Host::open(net, config, journals.clone()).await?);
         self.running.insert(node, journals);
         Ok(())
+    }
+
+    /// Starts a copy of a running node, and returns the original, which only `callers` still reach.
+    pub async fn start_copy(&mut self, node: u32, callers: &[u32]) -> Host {
+        let original = self.running[&node].host.lock().take().unwrap();
+        self.network.supplant(NodeId(node), &Vec::from_iter(callers.iter().copied().map(NodeId)));
+        self.disks.insert(node, self.disks[&node].image());
+        self.start(node).await;
+        original
     }
 
     /// A power cut, which loses some of what was not synced.

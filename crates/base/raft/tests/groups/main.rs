@@ -3,6 +3,7 @@
 mod calls;
 mod chaos;
 mod cluster;
+mod copies;
 mod journal;
 mod leadership;
 mod log;

@@ -116,6 +116,8 @@ impl Ranges {
         let (log, rows, replicas, arrivals) = data_dir.run(DiskQueue::Writes, open).await?;
         let mut config = HostConfig::new(log.clone(), member.incarnation(), Role::Storage);
         config.format = member.view().format;
+        config.starts = member.view().nodes.iter().map(|(id, node)| (*id, node.start)).collect();
+        config.starts.insert(member.me(), member.start());
         let absences = absences::Absences::watch(&member);
         config.is_given_up = Arc::new(move |id| absences.is_given_up(id));
         config.clean_stop = member.stopped_cleanly();

@@ -1,0 +1,50 @@
+//! A process runs on, while a later one starts on a copy of its disk.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use keyfall_types::NodeId;
+
+use crate::cluster::{Cluster, GROUP, eventually, seconds};
+
+/// Only node 1 ever campaigns, so no election hides what its quorums are made of.
+async fn led_by_the_first(voters: u32) -> Cluster {
+    let mut cluster = Cluster::new(0);
+    let has_leader = Arc::new(AtomicBool::new(false));
+    for node in 2..=voters {
+        let has_leader = has_leader.clone();
+        let gate = move |_| !has_leader.load(Ordering::SeqCst);
+        cluster.vote_gates.insert(node, Arc::new(gate));
+    }
+    let cluster = cluster.found(voters).await;
+    has_leader.store(true, Ordering::SeqCst);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_copy_has_recovered_neither_reads_nor_commits() {
+    let mut cluster = led_by_the_first(3).await;
+    let original = cluster.start_copy(1, &[]).await;
+    eventually("its recovery", || !cluster.group(1).status().recovering).await;
+    let original = original.group(GROUP).unwrap();
+    assert!(original.is_leader());
+    assert!(original.read_barrier().await.is_err());
+    assert!(original.propose("b".into()).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_never_heard_a_copy_does_not_count_its_original() {
+    let mut cluster = led_by_the_first(5).await;
+    cluster.network.drop_calls_to(NodeId(1));
+    let _original = cluster.start_copy(2, &[1]).await;
+    eventually("its recovery", || !cluster.group(2).status().recovering).await;
+    // The copy and nodes 4 and 5 are a majority, and so are the original and nodes 1 and 3.
+    cluster.crash(2).await;
+    cluster.network.heal();
+    cluster.cut(1, &[4, 5]);
+    for _ in 0..3 {
+        assert!(cluster.group(1).read_barrier().await.is_err());
+        assert!(cluster.group(1).propose("b".into()).await.is_err());
+        seconds(1).await;
+    }
+}
