@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use keyfall_proto::catalog::Position;
 use keyfall_proto::control::{ControlResult, KeyReport};
 use keyfall_proto::lease::DiskMark;
-use keyfall_proto::view::{MAJORITY, Membership, NodeKind};
+use keyfall_proto::view::{Group, MAJORITY, Membership, NodeKind};
 use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +93,28 @@ impl State {
             && self.groups_kept_on(id).any(|(_, group)| group.witnesses().next().is_none())
     }
 
+    /// Whether the present disk may not become a witness of `group` yet. Only beside two others can it
+    /// give way, at any time, to the disk that its ranges count on.
+    pub(super) fn must_not_join(&self, id: NodeId, group: &Group) -> bool {
+        self.format() >= FormatVersion::V4
+            && group.witnesses().count() < MAJORITY
+            && self.is_missed_by_ranges(id)
+    }
+
+    /// Whether its ranges have never gone on without the disk that the present one displaced.
+    fn is_missed_by_ranges(&self, id: NodeId) -> bool {
+        let (present, former) = (self.view.nodes[&id].incarnation, &self.nodes[&id].former_disks);
+        let voting = || {
+            let ranges = self.directory.onward_from(&Position::default());
+            let voters = ranges.flat_map(|range| range.voters.iter().zip(&range.incarnations));
+            voters.filter(|(node, _)| **node == id).map(|(_, disk)| *disk).collect::<Vec<_>>()
+        };
+        former.awaits_one_before(present) && {
+            let voting = voting();
+            voting.iter().any(|disk| former.has(*disk)) && !voting.contains(&present)
+        }
+    }
+
     pub(super) fn is_same_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {
         let (node, record) = (&self.view.nodes[&id], &self.nodes[&id]);
         disk.map_or(node.start == Start(0), |mark| {
@@ -116,15 +138,6 @@ impl State {
                 && mark.incarnation < self.view.nodes[&id].incarnation
         });
         if !returns || self.format() < FormatVersion::V4 {
-            return Ok(());
-        }
-        // Its ranges have never gone on without that disk, and may have no majority until it is back.
-        let ranges = self.directory.onward_from(&Position::default());
-        let voters = ranges.flat_map(|range| range.voters.iter().zip(&range.incarnations));
-        let voting: Vec<_> = voters.filter(|(node, _)| **node == id).map(|(_, it)| *it).collect();
-        if disk.is_some_and(|mark| voting.contains(&mark.incarnation))
-            && !voting.contains(&self.view.nodes[&id].incarnation)
-        {
             return Ok(());
         }
         let mut groups = self.groups_kept_on(id).map(|(_, group)| group);

@@ -101,6 +101,13 @@ impl State {
                 quoted(&self.view.nodes[&node].name)
             ));
         }
+        if self.must_not_join(node, group) {
+            return invalid(format!(
+                "this node's ranges still count on its earlier disk; start it on that, or if it is \
+                 lost, run `keyfall node resume {}`",
+                quoted(&self.view.nodes[&node].name)
+            ));
+        }
         let replaced = match group.moving {
             Some(Move { from, to }) if to == node => {
                 self.change_group(id).moving = None;

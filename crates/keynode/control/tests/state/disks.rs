@@ -159,3 +159,46 @@ fn of_two_stand_ins_in_a_group_the_second_stays_until_the_first_ones_disk_is_fil
     world.disks.insert(12, own[&12]);
     assert_eq!(world.start(12).disk.incarnation, Incarnation(1));
 }
+
+/// Has every range report these disks of its three voters.
+fn report_disks(world: &mut World, disks: [u32; 3]) {
+    for mut range in world.ranges() {
+        range.generation += 1;
+        range.incarnations =
+            range.voters.iter().map(|it| Incarnation(disks[it.0 as usize - 11])).collect();
+        world.apply(Command::Ranges(vec![range])).unwrap();
+    }
+}
+
+#[test]
+fn stand_ins_whose_ranges_wait_for_their_own_disks_take_no_write_alone() {
+    let (mut world, group) = (World::new(3), GroupId(1));
+    report_disks(&mut world, [1, 1, 1]);
+    let own = world.disks.clone();
+    (11..13).for_each(|id| _ = world.wipe(id));
+    assert!((11..13).all(|id| world.fill(group, NodeId(id)).is_err()));
+    for id in 11..13 {
+        world.disks.insert(id, own[&id]);
+        assert_eq!(world.start(id).disk.incarnation, Incarnation::FIRST);
+    }
+    (11..13).for_each(|id| world.refill(id));
+
+    // Disks that are lost are refilled once the ranges have gone on, or an operator says so.
+    (11..13).for_each(|id| _ = world.wipe(id));
+    world.change_node(11, NodeChange::Resume).unwrap();
+    (11..13).for_each(|id| world.refill(id));
+}
+
+#[test]
+fn a_disk_that_its_ranges_wait_for_does_not_displace_the_last_copy_of_a_write() {
+    let mut world = World::new(3);
+    report_disks(&mut world, [1, 1, 1]);
+    let own = world.disks.clone();
+    for id in 11..13 {
+        world.wipe(id);
+        world.refill(id);
+    }
+    world.disks.extend([(11, own[&11]), (12, own[&12])]);
+    world.start(11);
+    assert!(world.apply(Command::Register(NodeId(12), world.registration(12))).is_err());
+}
