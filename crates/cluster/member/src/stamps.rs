@@ -6,7 +6,6 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use keyfall_disk::{Access, Disk, Format, Queue};
 use keyfall_types::{FormatVersion, Incarnation};
@@ -18,8 +17,8 @@ use crate::member::{Member, Shared};
 
 /// In each folder that is stamped.
 pub const STAMP_FILE: &str = "stamp";
-/// Besides at each start, each clean stop and each disk proof.
-const STAMP_EVERY: Duration = Duration::from_mins(1);
+/// As often as `member` is written. Besides, at each start, each clean stop and each disk proof.
+const STAMPS_PER_LEASE: u32 = 5;
 
 /// Of a fixed length, so that it is written in place, on a full disk too.
 #[derive(Serialize, Deserialize)]
@@ -111,7 +110,8 @@ impl Member {
         self.shared.stamped.lock().push(stamped.clone());
         self.spawn(|shared| async move {
             loop {
-                sleep(STAMP_EVERY).await;
+                // So a folder alone is noticed as soon as a whole disk that goes back.
+                sleep(shared.view.load().settings.lease / STAMPS_PER_LEASE).await;
                 shared.stamp(&stamped).await;
             }
         });

@@ -151,6 +151,20 @@ fn old_segments_beside_a_current_mark_make_a_new_incarnation() {
 }
 
 #[test]
+fn a_folder_that_goes_back_by_two_renewals_makes_a_new_incarnation() {
+    for path in ["catalog/1/raft", "segments"] {
+        simulate(async move {
+            let scene = Scene::of(3).await;
+            restart_cleanly(&scene, &scene.nodes[0]).await;
+            let before = scene.nodes[0].drive.lock().image().whole().at(path);
+            scene.put(&name(PLAIN_BUCKET, "later")).await;
+            sleep(scene.cluster.control.view().settings.lease * 2 / 5).await;
+            expect_new_incarnation_with(&scene, path, Some(before)).await;
+        });
+    }
+}
+
+#[test]
 fn the_segments_of_a_former_disk_that_ran_for_longer_make_a_new_incarnation() {
     simulate(async {
         let scene = Scene::of(3).await;
