@@ -6,6 +6,4 @@ Open. What the fixes for [voters that left](evicted-voters-sign.md) and for [a n
 
 **Cause.** A voter erases its identity only if it runs again, and an offline check cannot know who has left. Only a new CA ends such an identity.
 
-**Also.** By the code, a storage node that is being evicted stays a voter of its ranges until they have moved, and so sees new names and metadata. That has no test yet.
-
 **Test.** `test_voters_that_were_evicted_while_down_cannot_sign_a_certificate`, seen to fail.

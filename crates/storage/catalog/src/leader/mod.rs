@@ -31,6 +31,7 @@ pub use self::garbage::{higher_floors, judge};
 pub use self::merging::{absorb, may_merge};
 pub use self::permit::DEPOSAL_TIMEOUT;
 use self::reports::Reports;
+pub use self::voters::can_spare;
 pub use self::witnesses::find_lacking;
 use crate::server::{Hosted, Server};
 
@@ -107,6 +108,7 @@ pub async fn lead(server: &Server, hosted: &Hosted) -> Infallible {
     let duties = [
         permit::end_any(server, hosted).boxed(),
         shaping::keep_in_shape(server, hosted).boxed(),
+        voters::drop_barred(server, hosted).boxed(),
         merging::merge_when_small(server, hosted).boxed(),
         exposed::forget_outdated(server, hosted).boxed(),
         survey::answer_surveys(server, hosted).boxed(),

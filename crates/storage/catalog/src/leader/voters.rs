@@ -5,15 +5,16 @@
 //! leaving node gets no new vote, and control hears of those that it has before any answer.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use keyfall_proto::control::{PlaceRange, ReportRanges};
 use keyfall_proto::view::{ClusterView, Membership, NodeKind};
-use keyfall_raft::{RaftError, ReplicaId};
+use keyfall_raft::{RaftError, ReplicaId, Status};
 use keyfall_types::NodeId;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::jittered;
 use crate::machine::RangeOrder;
@@ -27,6 +28,9 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_secs(2);
 /// A learner that needs longer stays one, and the next attempt waits for it again.
 const CATCH_UP: Duration = Duration::from_secs(10);
+/// A range of two would not outlast the loss of one disk.
+const FEWEST_WITHOUT_BARRED: usize = 3;
+const OTHERS_CATCH_UP: Duration = Duration::from_secs(2);
 
 /// When one leader asks control about its range.
 #[derive(Default)]
@@ -146,6 +150,49 @@ async fn move_to(server: &Server, hosted: &Hosted, nodes: &[NodeId]) -> Result<b
         group.change_voters(voters).await?;
     }
     Ok(complete && !changes)
+}
+
+/// Succeeds if `fewest` voters would remain without `leaving`, and each of them takes entries now.
+pub async fn can_spare(
+    server: &Server,
+    hosted: &Hosted,
+    leaving: ReplicaId,
+    fewest: usize,
+) -> Result<(), RaftError> {
+    let mut others = hosted.group.status().voters;
+    if others.remove(&leaving) && others.len() < fewest {
+        return Err(RaftError::Busy);
+    }
+    others.remove(&hosted.group.id());
+    if others.iter().any(|voter| !server.member.view().is_up(voter.node)) {
+        return Err(RaftError::Busy);
+    }
+    // A voter that has died has all of a quiet range's log.
+    hosted.commit(&RangeOrder::Weighed { excess_bytes: 0 }).await.or(Err(RaftError::Busy))?;
+    let waits = others.iter().map(|voter| hosted.group.wait_caught_up(*voter, OTHERS_CATCH_UP));
+    try_join_all(waits).await.map(drop)
+}
+
+/// A node that an operator evicts must see no more names, so it does not wait for its successor.
+pub async fn drop_barred(server: &Server, hosted: &Hosted) -> Infallible {
+    let barred = |view: &ClusterView| {
+        let Status { voters, learners, .. } = hosted.group.status();
+        learners.into_iter().chain(voters).find(|it| view.condition(it.node).barred)
+    };
+    let mut views = server.member.watch();
+    loop {
+        _ = views.wait_for(|view| barred(view).is_some()).await;
+        let dropped = async {
+            let _changing = hosted.changing_voters.lock().await;
+            let replica = barred(&server.member.view()).ok_or(RaftError::Busy)?;
+            can_spare(server, hosted, replica, FEWEST_WITHOUT_BARRED).await?;
+            tracing::info!(range = hosted.group.key().0, %replica, "dropping a barred replica");
+            hosted.group.remove(replica).await
+        };
+        if dropped.await.is_err() {
+            sleep(RETRY).await;
+        }
+    }
 }
 
 /// Returns once control has heard of every voter whose node is leaving.

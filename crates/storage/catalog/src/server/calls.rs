@@ -73,7 +73,7 @@ pub fn serve(server: &Arc<Server>) {
     });
     handle(server, |server, RemoveDamaged { range, replica }| async move {
         let Some(hosted) = server.hosted(range) else { return false };
-        mending::remove(&hosted, replica).await.is_ok()
+        mending::remove(&server, &hosted, replica).await.is_ok()
     });
     handle(server, |server, AskToMerge { left, right }| async move {
         let answer = async |hosted: &Arc<Hosted>| leader::may_merge(&server, hosted, &right).await;
@@ -121,8 +121,12 @@ fn handle<R, Fut>(
     Fut: Future<Output = R::Reply> + Send + 'static,
 {
     let weak: Weak<Server> = Arc::downgrade(server);
-    server.net.handle(move |_, call: R| {
-        let answer = weak.upgrade().map(|server| handler(server, call));
+    server.net.handle(move |peer, call: R| {
+        // A node that an operator evicts serves no client. It may still be a leader for a while.
+        let is_for_clients = [Read::METHOD, Write::METHOD].contains(&R::METHOD);
+        let is_barred = |server: &Arc<Server>| server.member.view().condition(peer.node).barred;
+        let server = weak.upgrade().filter(|server| !(is_for_clients && is_barred(server)));
+        let answer = server.map(|server| handler(server, call));
         async move {
             match answer {
                 Some(answer) => answer.await,

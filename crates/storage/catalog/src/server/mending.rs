@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use keyfall_disk::pause_after_check;
 use keyfall_raft::{RaftError, ReplicaId};
@@ -26,7 +25,6 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const SCRUB_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// The leader first reads its whole range.
 const REMOVAL_TIMEOUT: Duration = Duration::from_mins(10);
-const CATCH_UP: Duration = Duration::from_secs(2);
 /// So that two are left, and no second one goes before the first is back.
 const FEWEST_VOTERS: usize = 3;
 
@@ -140,15 +138,8 @@ async fn ask_for_removal(server: &Server, hosted: &Hosted) {
 }
 
 /// On the leader. The range then lacks a voter, and gets one as after any loss.
-pub async fn remove(hosted: &Hosted, damaged: ReplicaId) -> Result<(), Declined> {
-    let can_spare = async || {
-        let mut others = hosted.group.status().voters;
-        if others.remove(&damaged) && others.len() + 1 < FEWEST_VOTERS {
-            return Err(RaftError::Busy);
-        }
-        others.remove(&hosted.group.id());
-        try_join_all(others.iter().map(|voter| hosted.group.wait_caught_up(*voter, CATCH_UP))).await
-    };
+pub async fn remove(server: &Server, hosted: &Hosted, damaged: ReplicaId) -> Result<(), Declined> {
+    let can_spare = || crate::leader::can_spare(server, hosted, damaged, FEWEST_VOTERS - 1);
     can_spare().await?;
     // A bad block may still be in the cache, where reading would not show it.
     let reader = Some(hosted.current().await?).filter(|reader| !reader.is_damaged());

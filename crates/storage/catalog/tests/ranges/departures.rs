@@ -1,13 +1,17 @@
 //! Control must know of every vote on a node before it lets that node go.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use keyfall_objects::{Query, Wanted};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::settings::Settings;
-use keyfall_proto::view::{Membership, Survey};
+use keyfall_proto::view::{Condition, Membership, Survey};
 use keyfall_types::{NodeId, RangeId, SurveyId};
+use tokio::time::sleep;
 
-use crate::cluster::{Cluster, eventually, nodes};
+use crate::cluster::{Cluster, GATEWAY, eventually, nodes};
+use crate::traffic::{bucket, put};
 
 const NEWCOMER: NodeId = NodeId(4);
 
@@ -70,5 +74,55 @@ async fn control_hears_of_a_vote_on_a_leaving_node_before_its_survey_is_answered
 async fn a_lost_report_is_sent_again() {
     let cluster = moved_unheard().await;
     eventually("the report", || is_listed(&cluster)).await;
+    cluster.stop().await;
+}
+
+fn bar(cluster: &mut Cluster, node: NodeId) {
+    cluster.change_view(|view| {
+        view.nodes[&node].membership = Membership::Leaving;
+        view.conditions.insert(node, Condition { barred: true, ..Condition::default() });
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_barred_voter_is_dropped_before_its_successor_has_caught_up() {
+    let voters = 5;
+    for is_leader in [false, true] {
+        let mut cluster = Cluster::in_memory(voters + 1, voters, Settings::default()).await;
+        let leader = cluster.a_leader().await;
+        let barred = if is_leader { leader } else { NodeId(leader.0 % voters + 1) };
+        cluster.network.isolate(NodeId(voters + 1));
+        cluster.world.lock().placement = nodes((1..=voters + 1).filter(|it| *it != barred.0));
+        bar(&mut cluster, barred);
+        sleep(Duration::from_secs(5)).await;
+        let status = cluster.status_on(cluster.a_leader().await);
+        assert!(status.voters.iter().all(|voter| voter.node != barred), "{status:?}");
+        put(&cluster.catalog, "later").await;
+        cluster.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_barred_voter_stays_while_its_range_needs_it() {
+    let mut cluster = Cluster::in_memory(5, 5, Settings::default()).await;
+    let leader = cluster.a_leader().await;
+    let others = nodes((1..=5).filter(|it| *it != leader.0));
+    sleep(Duration::from_secs(5)).await;
+    cluster.kill(others[0]).await;
+    cluster.kill(others[1]).await;
+    bar(&mut cluster, others[2]);
+    sleep(Duration::from_secs(10)).await;
+    put(&cluster.catalog, "later").await;
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_barred_node_reads_no_name() {
+    let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    put(&cluster.catalog, "a").await;
+    bar(&mut cluster, GATEWAY);
+    let query =
+        Query::Version { name: bucket().object("a"), version: None, bytes: Wanted::Nothing };
+    assert!(cluster.catalog.read(query).await.is_err());
     cluster.stop().await;
 }
