@@ -1,11 +1,16 @@
-# A bad block in `member`, `owner`, `sealed` or `catalog.mark` stops a start
+# A bad block in `member`, `owner`, `sealed` or `catalog.mark` stopped a start
 
-Found by a model-run test of the [fix for `drops` and `fences`](unreadable-drops-stops-start.md).
+Script: `finds/t2jobs-bad_sector_in_small_file_stops_start.py`. Found by a model-run test of the [fix for `drops` and `fences`](unreadable-drops-stops-start.md).
 
-**How it shows.** With a read error in one of these files the node exits. It used to name no file.
+**How it showed.** With a read error in one of these files the node exited, and named no file.
 
-**Cause.** Their readers pass over damaged bytes, but not over a refused read.
+**Cause.** Their readers passed over damaged bytes, but not over a refused read.
 
-**Done so far.** The error has the file's path. `a_small_file_that_cannot_be_read_is_named` checks that, and the finder's script, which asks for no more, holds.
+**Fix.** The last three are treated as if they were damaged. `member` keeps a second copy of each slot, and is read by blocks.
 
-**Open.** The node still does not start. `member` has two slots, and could be read by blocks as `fences` is. `test_a_node_starts_with_a_bad_block_in_one_slot_of_its_mark` in `tests/clients/known_issues` is expected to fail.
+**Not taken.** Reading whichever of the two slots is left. It may be the older, which makes a new incarnation, so a read error that passes could cost every disk at once.
+For that reason a node still does not start if neither copy of a slot can be read, and names the file.
+
+**Cost.** One more block written with each renewal, under the same sync.
+
+**Tests.** `no_one_bad_block_hides_the_latest_counter_or_stops_a_start`, `sealed_rows_open_beside_a_damaged_or_unreadable_mark` and `a_small_file_that_cannot_be_read_is_named`.

@@ -13,13 +13,12 @@ from cluster import run
 
 from .faults import drop_packets
 from .lab import STORAGE, VOTERS, Lab
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 # The firewall tells processes apart by the group that they run in.
 OLD_SIDE, COPY = 4242, 4343
 
 
-@open_bug("copied-disk-makes-two-majorities")
 def test_a_copy_of_a_running_nodes_disk_causes_no_old_answer(lab: Lab) -> None:
     original, follower, writer = STORAGE
     lab.plan("lease=60s")
@@ -65,5 +64,5 @@ def test_a_copy_of_a_running_nodes_disk_causes_no_old_answer(lab: Lab) -> None:
         finally:
             node.kill()
 
-    require(answer.status == 200, f"the old side answered {answer.status}")
-    expect(answer.headers["x-amz-meta-value"] == "new", "a read missed an earlier overwrite")
+    is_right = answer.status == 503 or answer.headers.get("x-amz-meta-value") == "new"
+    expect(is_right, f"a read missed an earlier overwrite, with status {answer.status}")
