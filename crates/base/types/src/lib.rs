@@ -4,10 +4,12 @@ mod backoff;
 pub mod duration;
 mod format;
 mod ids;
+mod sizes;
 mod time;
 
 pub use backoff::{Backoff, jittered};
 pub use format::with::*;
 pub use format::{FormatVersion, from_marked, to_marked};
 pub use ids::*;
+pub use sizes::{encoded_bytes, until_bytes};
 pub use time::Timestamp;

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use keyfall_proto::lease::{ListVoters, WatchView};
-use keyfall_proto::view::{ClusterView, Condition, NodeKind, changes};
-use keyfall_types::Revision;
+use keyfall_net::RpcError;
+use keyfall_proto::lease::{ListVoters, ReadViewPiece, WatchView};
+use keyfall_proto::view::{ClusterView, Condition, NodeKind, ViewUpdate, changes};
+use keyfall_types::{NodeId, Revision, from_marked};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::member::Shared;
@@ -18,6 +19,7 @@ const POLL_TIMEOUT: Duration = Duration::from_mins(1);
 /// A key node that withholds a revision that is known to exist may be frozen or cut off.
 const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+const PIECE_TIMEOUT: Duration = Duration::from_secs(15);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 
 impl Shared {
@@ -38,6 +40,7 @@ impl Shared {
     /// may only be large, and would be sent whole even if nobody waited for it.
     async fn next_view(&self, registered: Revision, turn: &mut usize) -> Option<ClusterView> {
         let (have, began) = (self.view.load().revision, Instant::now());
+        let in_pieces = &tokio::sync::Mutex::new(());
         let (mut polls, mut polled, mut failures) = (FuturesUnordered::new(), Vec::new(), 0);
         loop {
             let (net, voters) = (self.finder().net(), self.finder().voters());
@@ -50,8 +53,17 @@ impl Shared {
                     let probe = net.call(source, ListVoters, POLL_TIMEOUT);
                     timeout(patience, probe).await.ok()?.ok()?;
                 }
+                drop(in_pieces.lock().await);
                 // The wait grows, so that it outlasts the slowest transfer in the end.
-                net.call(source, WatchView { have }, POLL_TIMEOUT + began.elapsed()).await.ok()
+                match net.call(source, WatchView { have }, POLL_TIMEOUT + began.elapsed()).await {
+                    Err(RpcError::Malformed(cause)) => {
+                        let _one_at_a_time = in_pieces.lock().await;
+                        tracing::info!(%source, cause, "fetching the view in pieces");
+                        let update = self.fetch_in_pieces(source, have, registered).await?;
+                        Some(Some(Arc::new(update)))
+                    }
+                    reply => reply.ok(),
+                }
             };
             polls.push(poll.map(move |reply| (source, reply)));
             polled.push(source);
@@ -71,6 +83,26 @@ impl Shared {
                     sleep(PAUSE_AFTER_FAILURE * failures.min(5)).await;
                     failures += 1;
                 }
+            }
+        }
+    }
+
+    async fn fetch_in_pieces(
+        &self,
+        source: NodeId,
+        have: Revision,
+        registered: Revision,
+    ) -> Option<ViewUpdate> {
+        let (mut to, mut bytes) = (registered.max(Revision(have.0 + 1)), Vec::new());
+        loop {
+            let read = ReadViewPiece { have, to, offset: bytes.len() as u64 };
+            let piece = self.finder().net().call(source, read, PIECE_TIMEOUT).await;
+            let piece = piece.inspect_err(|error| tracing::warn!(%error, "cannot fetch the view"));
+            let piece = piece.ok()??;
+            to = piece.to;
+            bytes.extend_from_slice(&piece.bytes);
+            if piece.is_last {
+                return from_marked(&bytes).ok();
             }
         }
     }

@@ -31,6 +31,7 @@ use crate::{Applicant, FenceKeeper, ForegroundLatency, JoinError, MemberConfig};
 
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(1);
 pub(crate) const CALL_PATIENCE: Duration = Duration::from_secs(10);
+const MAX_GAPS_BYTES: usize = 3 << 20;
 const STOP_LIMIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Shared {
@@ -221,7 +222,9 @@ impl Member {
     }
 
     /// For key nodes: once at first, then after each view in which a tenant's keys changed.
-    pub fn report_keys(&self, report: KeyReport) {
+    pub fn report_keys(&self, mut report: KeyReport) {
+        // Without its gaps a report only claims less. One that control cannot commit would end the lease.
+        report.gaps.take_if(|gaps| keyfall_types::encoded_bytes(gaps) > MAX_GAPS_BYTES);
         self.shared.outbox.lock().keys = Some(report);
         self.shared.renew_now.notify_one();
     }

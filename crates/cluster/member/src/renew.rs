@@ -7,7 +7,9 @@ use std::time::Duration;
 use keyfall_proto::control::{KeyReport, NodeLoad};
 use keyfall_proto::lease::{CleanReport, Grant, RelayRenewal, Renew, Renewal};
 use keyfall_proto::standing::Work;
-use keyfall_types::{DiskCounter, FormatVersion, NodeId, Revision, TenantId, Timestamp};
+use keyfall_types::{
+    DiskCounter, FormatVersion, NodeId, Revision, TenantId, Timestamp, until_bytes,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::lease;
@@ -18,6 +20,8 @@ const NODES_PER_COHORT: usize = 32;
 /// Shared out among the nodes, so that control's queue is short even when all have thousands.
 const MAX_REPORTS_IN_FLIGHT: usize = 40_000;
 const MAX_REPORTS_PER_RENEWAL: usize = 1000;
+/// Each report lists its revoked versions, of which a tenant may have thousands.
+const REPORT_BYTES_PER_RENEWAL: usize = 64 << 10;
 const MAX_SWEEPS_PER_RENEWAL: usize = 64;
 
 /// What control has yet to commit.
@@ -84,7 +88,8 @@ impl Shared {
         // Taken before the counter advances, so a disk with that counter is as they describe it.
         let (clean, keys) = {
             let outbox = self.outbox.lock();
-            (outbox.ready(fenced).take(limit).cloned().collect(), outbox.keys.clone())
+            let ready = until_bytes(outbox.ready(fenced).take(limit), REPORT_BYTES_PER_RENEWAL);
+            (ready.cloned().collect(), outbox.keys.clone())
         };
         // A node misses writes once its lease has ended, so this standing must not arrive after that.
         let left = self.lease.borrow().time_left(lease::now());

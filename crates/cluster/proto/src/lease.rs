@@ -162,6 +162,23 @@ pub struct WatchView {
     pub have: Revision,
 }
 
+/// For an update that is too large for the reply to [`WatchView`]. The first piece may be of one that
+/// leads past `to`, and later calls must name that revision. `None` if the transfer must begin again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadViewPiece {
+    pub have: Revision,
+    pub to: Revision,
+    pub offset: u64,
+}
+
+/// Of a [`ViewUpdate`], as [`keyfall_types::to_marked`] writes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewPiece {
+    pub to: Revision,
+    pub bytes: bytes::Bytes,
+    pub is_last: bool,
+}
+
 /// The voters and their addresses, as far as the one that is asked knows. Needs no leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListVoters;
@@ -175,5 +192,6 @@ requests! {
     RenewFor => ControlResult<Grant>, "control.renew-for", Consensus, [Key];
     Acknowledge => ControlResult<()>, "control.acknowledge", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     StopCleanly => ControlResult<()>, "control.stop", Consensus, [Storage, Key], OPEN_TO_EVICTED;
+    ReadViewPiece => Option<ViewPiece>, "control.view-piece", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     WatchView => Option<Arc<ViewUpdate>>, "control.watch", Consensus, [Storage, Key], OPEN_TO_EVICTED;
 }

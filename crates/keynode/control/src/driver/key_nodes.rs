@@ -21,6 +21,8 @@ use crate::state::{Backup, Command, KeyCommand, State};
 
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(90);
 const CATCH_UP_WAIT: Duration = Duration::from_secs(5);
+/// The longest path. Each chain's entry in the audit repeats it.
+const MAX_PLACE_BYTES: usize = 4096;
 const PIECE_BYTES: usize = 4 << 20;
 const KEEP_COPY_FOR: Duration = Duration::from_mins(2);
 
@@ -47,6 +49,10 @@ impl Service {
             service.commit_keys(KeyCommand::Backup(record)).await
         });
         self.handle(|service, _, order: ArchiveAudit| async move {
+            if order.place.len() > MAX_PLACE_BYTES {
+                let why = format!("an archive's place may have {MAX_PLACE_BYTES} bytes at most");
+                return Err(ControlError::Invalid(why));
+            }
             service.commit_keys(KeyCommand::ArchiveAudit(order)).await
         });
         self.handle(

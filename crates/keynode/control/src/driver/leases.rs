@@ -10,19 +10,20 @@ use keyfall_proto::lease::{
     StopCleanly, WatchView, WhichProcess,
 };
 use keyfall_proto::view::{NodeKind, ViewUpdate};
-use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp};
+use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp, encoded_bytes};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::clocks::Clocks;
+use super::large_updates::LargeUpdates;
 use super::relay::RELAY_TIMEOUT;
 use super::replica::Renewals;
 use super::service::Service;
 use crate::state::{Command, Outcome, RaiseFormat, State};
 
 pub(super) const QUEUED_RENEWALS: usize = 8192;
-/// Keeps a batch well under Raft's limit for a command.
-const MAX_REPORTS_PER_BATCH: usize = 10_000;
+/// With the largest renewal on top, a batch stays under Raft's limit for a command.
+const BYTES_PER_BATCH: usize = 256 << 10;
 const LONGEST_POLL: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const EXPIRY_WAIT: Duration = Duration::from_millis(200);
@@ -55,7 +56,13 @@ impl Service {
         self.handle(|service, _, ListVoters| async move {
             service.replica.with(|state| state.view.voter_addresses().collect())
         });
-        self.handle(Self::watch_view);
+        let large = Arc::new(LargeUpdates::default());
+        let kept = large.clone();
+        self.handle(move |service, peer, poll| {
+            kept.drop_unused();
+            service.watch_view(peer, poll)
+        });
+        self.handle(move |service, peer, read| service.read_view_piece(large.clone(), peer, read));
     }
 
     /// A former key node may have kept the credential key, and the view has what else goes into
@@ -162,12 +169,12 @@ impl Service {
     pub async fn commit_renewals(self: Arc<Self>, mut queue: mpsc::Receiver<QueuedRenewal>) {
         let mut clocks = Clocks::default();
         while let Some(first) = queue.recv().await {
-            let mut reports = first.0.1.clean.len();
+            let mut bytes = encoded_bytes(&first.0);
             let mut batch = vec![first];
-            while reports < MAX_REPORTS_PER_BATCH
+            while bytes < BYTES_PER_BATCH
                 && let Ok(next) = queue.try_recv()
             {
-                reports += next.0.1.clean.len() + 1;
+                bytes += encoded_bytes(&next.0);
                 batch.push(next);
             }
             let (renewals, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();

@@ -15,6 +15,7 @@ mod format;
 mod inspect;
 mod join_tokens;
 mod key_nodes;
+mod large_updates;
 mod leases;
 mod node_calls;
 mod orders;

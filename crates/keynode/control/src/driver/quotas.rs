@@ -2,11 +2,12 @@
 //! its quota. Word of activity can be lost, and not all that frees space is reported, so every count
 //! also lapses. A tenant without a quota costs nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use keyfall_net::Peer;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Administer, Administration, Order};
@@ -14,7 +15,7 @@ use keyfall_proto::quota::{Activity, GetUsage, Quota, TenantUsage, Usage};
 use keyfall_proto::view::Tenant;
 use keyfall_types::TenantId;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::service::Service;
 use crate::state::{CLUSTER_ACTOR, Command};
@@ -22,6 +23,8 @@ use crate::state::{CLUSTER_ACTOR, Command};
 const TICK: Duration = Duration::from_secs(1);
 const COUNT_WAIT: Duration = Duration::from_secs(100);
 const COUNTS_AT_ONCE: usize = 8;
+/// A count that has taken this long is no longer among those.
+const SLOW_COUNT: Duration = Duration::from_secs(5);
 /// A tenant that stays close to its quota is being counted for a fifth of the time at most.
 const REST_PER_COUNT: u32 = 4;
 /// How long a count holds with no word of activity. The first is short, as writes are being refused.
@@ -83,26 +86,47 @@ impl Service {
         Ok(Usage { bytes: counts.bytes, objects: counts.versions })
     }
 
+    /// No count waits for another to end, since one tenant's ranges may be large or down.
     pub async fn enforce_quotas(&self, counts: &Counts) -> ControlResult<()> {
-        sleep(TICK).await;
-        let mut due = Vec::new();
-        for (id, tenant) in self.replica.with(|state| state.view.tenants.clone()) {
-            let since = self.activity.lock().get(&id).copied().unwrap_or_default();
-            if tenant.quota != Quota::default() && is_due(&tenant, counts.0.lock().get(&id), since)
+        let (mut due, mut running) = (VecDeque::new(), FuturesUnordered::new());
+        let mut began = BTreeMap::<TenantId, Instant>::new();
+        let mut ticks = interval_at(Instant::now() + TICK, TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                Some((id, outcome)) = running.next() => {
+                    began.remove(&id);
+                    match outcome {
+                        Ok(()) | Err(ControlError::NotLeader(_)) => {}
+                        Err(error) => tracing::warn!(tenant = %id, %error, "cannot count for a quota"),
+                    }
+                }
+                _ = ticks.tick() => if due.is_empty() {
+                    due.extend(self.due_counts(counts).into_iter().filter(|id| !began.contains_key(id)));
+                }
+            }
+            while began.values().filter(|at| at.elapsed() < SLOW_COUNT).count() < COUNTS_AT_ONCE
+                && let Some(id) = due.pop_front()
             {
-                due.push(self.enforce_quota(counts, id, tenant));
+                began.insert(id, Instant::now());
+                running.push(async move { (id, self.enforce_quota(counts, id).await) });
             }
         }
-        let outcomes: Vec<_> = stream::iter(due).buffer_unordered(COUNTS_AT_ONCE).collect().await;
-        outcomes.into_iter().collect()
     }
 
-    async fn enforce_quota(
-        &self,
-        counts: &Counts,
-        id: TenantId,
-        tenant: Arc<Tenant>,
-    ) -> ControlResult<()> {
+    fn due_counts(&self, counts: &Counts) -> Vec<TenantId> {
+        let tenants = self.replica.with(|state| state.view.tenants.clone()).into_iter();
+        let due = tenants.filter(|(id, tenant)| {
+            let since = self.activity.lock().get(id).copied().unwrap_or_default();
+            tenant.quota != Quota::default() && is_due(tenant, counts.0.lock().get(id), since)
+        });
+        due.map(|(id, _)| id).collect()
+    }
+
+    async fn enforce_quota(&self, counts: &Counts, id: TenantId) -> ControlResult<()> {
+        let tenant = self.replica.with(|state| state.view.tenants.get(&id).cloned());
+        let Some(tenant) = tenant else { return Ok(()) };
         counts.0.lock().remove(&id);
         self.activity.lock().remove(&id);
         let began = Instant::now();

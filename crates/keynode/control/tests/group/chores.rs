@@ -1,10 +1,13 @@
-//! What the leader does unasked, and reading its state for a backup.
+//! What the leader does unasked, and handing out its state and its view.
 
 use std::time::Duration;
 
 use keyfall_control::state::Backup;
 use keyfall_disk::Format;
-use keyfall_proto::operator::{CreateTenants, ReadControlState};
+use keyfall_proto::audit::ChainHead;
+use keyfall_proto::operator::*;
+use keyfall_proto::quota::Quota;
+use keyfall_types::{KeyVersion, TenantId};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -50,4 +53,75 @@ async fn d19_a_backup_reads_one_state_in_pieces_while_it_changes() {
         bytes.extend(cluster.call(rest).await.unwrap().bytes);
     }
     assert_eq!(Backup::decode(&bytes).unwrap().0.tenants.len(), 15_001);
+}
+
+fn archive(place: String, chains: impl Iterator<Item = String>) -> ArchiveAudit {
+    let head = |chain| ChainHead { chain, entries: 1, hash: String::new() };
+    ArchiveAudit { order: order(), place, heads: chains.map(head).collect() }
+}
+
+async fn assert_audits(cluster: &Cluster) {
+    let create = CreateTenants { order: Order::by("last"), names: vec!["last".into()] };
+    cluster.call(create).await.unwrap();
+    eventually(async || cluster.audit.lock().iter().any(|action| action.actor == "last")).await;
+}
+
+/// Long names of chains stand for 165,000 tenants.
+#[tokio::test(start_paused = true)]
+async fn nodes_start_and_catch_up_with_a_view_of_over_32_mib() {
+    let mut cluster = Cluster::new().await;
+    cluster.network.isolate(keyfall_types::NodeId(12));
+    for number in 0..6 {
+        let chain = number.to_string().repeat(3 << 20);
+        cluster.call(archive("there".into(), [chain].into_iter())).await.unwrap();
+    }
+    cluster.network.heal();
+    cluster.crash(11).await;
+    cluster.start(11);
+    cluster.settle().await;
+    for id in [11, 12] {
+        assert_eq!(cluster.member(id).await.view().archived_chains.len(), 6);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_with_an_enormous_place_does_not_stop_the_audit() {
+    let cluster = Cluster::new().await;
+    let order = archive("x".repeat(1 << 20), (0..40).map(|number| number.to_string()));
+    let answer = cluster.call(order).await;
+    assert_audits(&cluster).await;
+    assert!(answer.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_reports_that_list_many_versions_end_no_lease() {
+    let cluster = Cluster::new().await;
+    let member = cluster.member(11).await;
+    for tenant in 100..1100 {
+        let versions = (20_000..21_500).map(KeyVersion).collect();
+        member.report_clean(TenantId(tenant), versions, Default::default());
+    }
+    for _ in 0..30 {
+        sleep(LEASE / 10).await;
+        assert!(member.has_lease());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_count_that_does_not_end_holds_up_no_other_quota() {
+    let mut cluster = Cluster::new().await;
+    // With these gone, no count is answered.
+    for id in STORAGE {
+        cluster.crash(id).await;
+    }
+    let names: Vec<_> = (0..10).map(|number| format!("tenant-{number}")).collect();
+    cluster.call(CreateTenants { order: order(), names: names.clone() }).await.unwrap();
+    for tenant in names {
+        let quota = Quota { bytes: Some(1), objects: None };
+        let change = Administration::SetQuota { tenant, quota };
+        cluster.call(Administer { order: order(), change }).await.unwrap();
+        sleep(Duration::from_millis(200)).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.member(1).await.view().surveys.len(), 10);
 }

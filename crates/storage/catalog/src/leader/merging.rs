@@ -50,9 +50,12 @@ pub async fn merge_when_small(server: &Server, hosted: &Hosted) -> Infallible {
         });
         let Some(right) = right else { continue };
         let ask = |left| AskToMerge { left, right: right.clone() };
-        let Some(Some(left)) = ask_left(server, &right, ask).await else {
-            period = (period * 2).min(LONGEST_PERIOD);
-            continue;
+        let left = match ask_left(server, &right, ask).await {
+            Some(Some(left)) if fits_an_offer(hosted).await.unwrap_or(false) => left,
+            _ => {
+                period = (period * 2).min(LONGEST_PERIOD);
+                continue;
+            }
         };
         // Whatever the answer, it may have committed.
         _ = hosted.commit(&RangeOrder::Freeze(left)).await;
@@ -85,6 +88,15 @@ async fn is_small(
     let weighed = reader.scan_in_background(move |rows| weigh(rows, &span, limit)).await?;
     let Some(bytes) = weighed else { return Ok(false) };
     hosted.commit(&RangeOrder::Weighed { excess_bytes: estimate - bytes }).await.map(|_| true)
+}
+
+/// Two corrections that overlap leave the estimate too low, and an offer that is too large for the log
+/// would keep the range frozen for good.
+async fn fits_an_offer(hosted: &Hosted) -> Result<bool, Declined> {
+    let reader = hosted.current().await?;
+    let span = reader.span().clone();
+    let weigh = move |rows: &dyn Rows| weigh(rows, &span, MAX_MERGED_BYTES);
+    Ok(reader.scan_in_background(weigh).await?.is_some())
 }
 
 /// `None` if the rows have more than `limit` bytes.

@@ -10,7 +10,7 @@ use keyfall_types::NodeId;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, eventually};
-use crate::traffic::{all_versions, put_many};
+use crate::traffic::{all_versions, put_many, put_padded};
 
 type Led = (RangeDescriptor, NodeId);
 
@@ -58,5 +58,24 @@ async fn a_merge_does_not_wait_for_a_voter_that_hangs() {
     let began = Instant::now();
     assert_eq!(all_versions(&cluster.catalog).await.len(), 200);
     assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_range_whose_estimate_is_too_low_is_not_frozen() {
+    let (mut cluster, _, (right, _)) = neighbours().await;
+    cluster.change_view(|view| view.settings = Settings::default());
+    let mut ranges = cluster.leaders();
+    ranges.sort_by(|a, b| a.0.span.start.cmp(&b.0.span.start));
+    let (last, leader) = ranges.pop().unwrap();
+    assert!(last.span.start >= right.span.start);
+    for number in 0..100 {
+        put_padded(&cluster.catalog, &format!("z{number}"), 50_000).await.unwrap();
+    }
+    let correction = RangeOrder::Weighed { excess_bytes: u64::MAX };
+    cluster.ranges(leader).replica(last.id).propose(&correction).await.unwrap();
+    sleep(Duration::from_mins(5)).await;
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 300);
+    assert_eq!(cluster.leaders().len(), 2);
     cluster.stop().await;
 }

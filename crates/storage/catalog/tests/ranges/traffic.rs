@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyfall_catalog::Catalog;
+use keyfall_catalog::{Catalog, CatalogError};
 use keyfall_objects::*;
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_types::{ChunkId, Digest, GroupId, TenantId, VersionId};
@@ -50,6 +50,23 @@ pub async fn put(catalog: &Catalog, key: &str) -> Stored {
     let answer = catalog.write(put_command(key, ticket.id(), chunk)).await.unwrap().unwrap();
     let version = Changed::try_from(answer).unwrap().version.unwrap();
     Stored { chunk, owner: Owner { object: bucket().object(key), write: ticket.id() }, version }
+}
+
+/// An object with about this much metadata, which does not compress.
+pub async fn put_padded(
+    catalog: &Catalog,
+    key: &str,
+    bytes: usize,
+) -> Result<Stored, CatalogError> {
+    let (ticket, chunk) = (catalog.begin_write(), ChunkId::random());
+    let mut command = put_command(key, ticket.id(), chunk);
+    if let Command::Object(_, ObjectChange::Put { attributes, .. }) = &mut command {
+        let noise = (0..bytes).map(|_| rand::random_range('!'..='~')).collect();
+        attributes.headers = [("x-amz-meta-noise".into(), noise)].into();
+    }
+    let version =
+        Changed::try_from(catalog.write(command).await?.unwrap()).unwrap().version.unwrap();
+    Ok(Stored { chunk, owner: Owner { object: bucket().object(key), write: ticket.id() }, version })
 }
 
 pub async fn put_many(catalog: &Catalog, count: usize) -> Vec<Stored> {
