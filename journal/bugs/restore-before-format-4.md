@@ -1,10 +1,24 @@
-# A restore before format 4 revives access keys
+# A restore before format 4 revived credentials and forgot groups
 
-Open. What [the fix for restores](restore-forgets-orders.md) left; found by reading it.
+Partly open. What [the fix for restores](restore-forgets-orders.md) left; found by reading it.
 
-**How it shows.** A cluster of format 3 runs this release, with one node not yet upgraded. An access key is revoked after the backup. After `backup restore --control` it lists the bucket again.
+**How it showed.** In a cluster of format 3, an access key was revoked after the backup. After `backup restore --control` it listed the bucket again, and a replaced admin token worked.
+Objects in groups that were made after the backup could not be read, unless the restored control happened to make as many again.
 
-**Cause.** Storage nodes store their view only from format 4, so the restored control has only its backup's credentials and groups.
-By the code, objects in [groups that were made or moved since](restore-takes-old-nodes-and-groups.md) cannot be read either. That has no test yet.
+**Cause.** Storage nodes store their view only from format 4, so the restored control had only its backup's credentials and groups.
 
-**Test.** `test_a_restore_before_format_4_revives_no_access_key`, seen to fail.
+**Fix.**
+- Such a backup's access keys are unconfirmed, and refused. A later view confirms those that it has. With none, the operator revokes what must stay revoked and runs `access-key confirm`.
+- A token counts only if the voter's `admins.toml` has the same one.
+- Each storage node reports the highest group of which it has copies that it should not keep. A restored control makes groups up to that number, on any nodes, and the holders hand
+  their copies over as after a move. Until they have, a job does not advise deleting an object.
+
+**Not done.** Storing views in format 3 would help only in the midst of an upgrade, and not for an order that only nodes of the earlier release acknowledged.
+Revoking every access key would be as safe, but every client would need new credentials.
+
+**Cost.** One more command in such a restore, and clients get 403 until then. A token that only the API knew of must be added again if the voters' files are lost too.
+
+**Open.** No surviving disk records a later eviction, or the removal of a token that an old copy of `admins.toml` still has. To refuse every node and token would leave nobody to confirm them.
+
+**Tests.** `a_restore_before_format_4_revives_no_access_key_and_no_token` and `disks_with_no_stored_view_bring_back_the_groups_that_the_backup_lacks`.
+The two in `tests/clients/known_issues/test_restores.py` are expected to fail.

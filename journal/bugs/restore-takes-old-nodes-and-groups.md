@@ -24,7 +24,7 @@ disks that have stored no view. A node's first start on its own disk is not chec
 node is not enough: see `restore-forgets-orders.md`.
 
 **Cost.** One write and sync of the view on each storage node for each order, beside that of the fences. After a restore, nothing is served until
-every member has answered, or an operator has given its disk up. A cluster that never reached format 4 still gets the backup's groups.
+every member has answered, or an operator has given its disk up. A cluster that never reached format 4 [makes its later groups anew](restore-before-format-4.md).
 
 **Tests.** `rule_14_a_restore_after_random_orders_loses_revives_and_reuses_nothing`, `groups_and_nodes_are_where_they_were_last_and_a_job_finds_every_object`,
 `a_node_that_is_evicted_in_the_backup_erases_no_copy_before_a_new_survey`, `nodes_that_joined_after_the_backup_hold_up_a_proof_or_are_named_in_its_certificate`

@@ -88,6 +88,10 @@ paths:
     delete:
       summary: Revoke an access key. Returns once no node accepts it
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/access-keys/confirm:
+    post:
+      summary: Accept the access keys of a backup from before format 4, which a restored control refuses
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/tenants/{tenant}/keys:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     get:

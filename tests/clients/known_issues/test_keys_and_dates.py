@@ -4,19 +4,15 @@ from __future__ import annotations
 
 import json
 import os
-import shutil
 import subprocess
 import time
-from dataclasses import replace
-from pathlib import Path
 
 from cluster import run
 
-from .lab import STORAGE, VOTERS, Bucket, Lab
+from .lab import STORAGE, VOTERS, Lab
 from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
-FIXTURES = Path(__file__).parents[3] / "crates/app/keyfall/tests/fixtures"
 OUTAGE_S = 40
 
 
@@ -41,33 +37,6 @@ def have_an_outage(lab: Lab) -> None:
     lab.dev("down")
     time.sleep(OUTAGE_S)
     lab.up()
-
-
-@open_bug("restore-before-format-4")
-def test_a_restore_before_format_4_revives_no_access_key(lab: Lab) -> None:
-    voters = (*VOTERS, "key-4")
-    lab.directory.mkdir()
-    run("tar", "xf", FIXTURES / "format-3.tar.xz", "-C", lab.directory)
-    for name in (*voters, *STORAGE[:2]):  # The third node holds the format back.
-        lab.dev("start", name, "--no-wait")
-    require(within(30, lambda: lab.is_ready("storage-1")), "the stored cluster does not serve")
-    bucket = lab.bucket("acme")
-    keys = lab.admin("access-key", "add", "acme")
-    tenant = replace(bucket.tenant, access_key=keys["access_key"], secret_key=keys["secret_key"])
-    leaked = Bucket(lab, tenant)
-    backup = back_up(lab, "backup")
-    lab.order("access-key", "revoke", "acme", tenant.access_key, "--yes")
-    require(leaked.send("GET").status == 403, "the access key was not revoked")
-    require(lab.admin("status")["format"] == 3, "the format has risen")
-
-    restore(lab, backup, backup, backup)
-    shutil.rmtree(lab.data("key-4"))
-    key = ("--backup-key", backup.with_suffix(".key"))
-    lab.order("backup", "restore", backup, "--control", "--node", lab.config("key-4"), *key)
-    lab.dev("up")
-
-    require(within(30, lambda: bucket.send("GET").status == 200), "the tenant is not served")
-    expect(leaked.send("GET").status != 200, "a revoked access key lists the bucket")
 
 
 @open_bug("lost-key-makes-nodes-sick")

@@ -414,3 +414,33 @@ async fn a_backup_from_before_the_first_tenant_is_said_to_lack_the_key_that_seal
     cluster.run("access-key add acme");
     write(&cluster.tenant("acme")[0], "first").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_with_no_stored_view_bring_back_the_groups_that_the_backup_lacks() {
+    let (cluster, s3) = with_an_object(3).await;
+    back_up(&cluster, "old");
+    let groups = || cluster.json("status")["groups"].as_u64().unwrap();
+    let before = groups();
+    cluster.dev("add --count 2");
+    eventually("more groups", || (groups() > before).then_some(()));
+    // Too few nodes stay for the restored control to add groups unasked.
+    insist(&cluster, "node drain storage-5 --wait --yes");
+    cluster.dev("stop storage-5");
+    let names: Vec<_> = (0..40).map(|index| format!("later-{index}")).collect();
+    for name in &names {
+        write(&s3[0], name).await;
+    }
+    cluster.dev("down");
+    for node in cluster.storage_nodes() {
+        for slot in ["last-view.0", "last-view.1"] {
+            fs::remove_file(node.data_dir.join(slot)).unwrap();
+        }
+    }
+    restore(&cluster, &cluster.key_nodes());
+    start(&cluster, &cluster.storage_nodes()[..4]);
+    insist(&cluster, "reprotect acme --no-wait --yes");
+    eventually("the job", || (cluster.key_states("acme") == ["destroyed", "active"]).then_some(()));
+    for name in &names {
+        read(&s3[0], name).await;
+    }
+}

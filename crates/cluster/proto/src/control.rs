@@ -276,6 +276,9 @@ pub struct NodeLoad {
     /// How its wall clock is wrong, if it is.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub wrong_clock: Option<String>,
+    /// The highest group that it has copies of, though its view does not keep that group on it.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub stray_group: Option<GroupId>,
 }
 
 /// Answered once no gateway can take a lone answer that `leader` gives in that pairing (rule 13).

@@ -42,6 +42,7 @@ pub struct AdminConfig {
 struct Node {
     name: String,
     net: Net,
+    tokens: Option<PathBuf>,
     /// Set once the node has started.
     member: OnceLock<Member>,
     is_stopping: AtomicBool,
@@ -57,7 +58,6 @@ impl Node {
 /// The admin listener. It closes when this is dropped.
 pub struct Admin {
     node: Arc<Node>,
-    tokens: Option<PathBuf>,
     _serving: AbortOnDropHandle<()>,
     keeping_tokens: OnceLock<AbortOnDropHandle<()>>,
 }
@@ -74,12 +74,13 @@ impl Admin {
         let node = Arc::new(Node {
             name: name.to_owned(),
             net: net.clone(),
+            tokens: tokens.clone(),
             member,
             is_stopping,
             s3_certificate_expires,
         });
         let mut router = probes::routes(node.clone());
-        if let Some(tokens) = tokens.clone() {
+        if let Some(tokens) = tokens {
             Admins::load(&tokens)?;
             router = router.nest("/v1", api::routes(node.clone(), tokens)).merge(page::routes());
         }
@@ -87,7 +88,6 @@ impl Admin {
         let serving = tokio::spawn(listener::serve(listener, net, router));
         Ok(Self {
             node,
-            tokens,
             _serving: AbortOnDropHandle::new(serving),
             keeping_tokens: OnceLock::new(),
         })
@@ -104,7 +104,7 @@ impl Admin {
 
     /// Says that every part of the node has started. It is then ready whenever it has a lease.
     pub fn attach(&self, member: Member) {
-        if let Some(path) = self.tokens.clone() {
+        if let Some(path) = self.node.tokens.clone() {
             let keeping = tokens::keep_file_current(path, member.clone());
             self.keeping_tokens.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(keeping)));
         }

@@ -16,7 +16,7 @@ use keyfall_proto::standing::Work;
 use keyfall_types::{FormatVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use crate::{Admins, Node};
 
 const OWN_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -58,6 +58,7 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
 impl Node {
     pub(crate) async fn trouble(&self) -> Option<String> {
         let reason = self.readiness().err().or_else(|| self.wrong_clock());
+        let reason = if reason.is_none() { self.unreadable_admins().await } else { reason };
         // A voter may get its lease before its vote, and a rolling restart must wait for both.
         if reason.is_none() && !self.member.get().is_some_and(Member::is_key_voter) {
             return None;
@@ -82,6 +83,14 @@ impl Node {
             ),
             Ok(None) | Err(_) => reason?,
         })
+    }
+
+    /// A key node would refuse every admin, and would not start again.
+    async fn unreadable_admins(&self) -> Option<String> {
+        let path = self.tokens.clone()?;
+        // The cause may quote the file, and no token is needed to ask.
+        tokio::task::spawn_blocking(move || Admins::load(&path)).await.ok()?.err()?;
+        Some("it cannot read its file of admins; mend that, or bring it with `keyfall join`".into())
     }
 
     /// A storage node would refuse every signature.

@@ -111,7 +111,13 @@ impl Repair {
             let view = views.borrow_and_update().clone();
             if seen.as_ref().is_none_or(|seen| !view.groups.ptr_eq(seen)) {
                 let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(self.net.me()));
-                for id in kept.map(|(id, _)| *id).chain(self.store.groups()) {
+                let stored = self.store.groups();
+                let is_stray = |id: &GroupId| {
+                    view.groups.get(id).is_none_or(|group| !group.is_kept_on(self.net.me()))
+                };
+                let stray_group = stored.iter().copied().filter(is_stray).max();
+                self.member.update_load(|load| load.stray_group = stray_group);
+                for id in kept.map(|(id, _)| *id).chain(stored) {
                     if tended.insert(id) {
                         tasks.spawn(self.clone().tend(id));
                     }

@@ -21,6 +21,7 @@ use keyfall_node::NodeConfig;
 use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::operator::{BackupInfo, BackupStep};
 use keyfall_proto::view::NodeKind;
+use keyfall_types::FormatVersion;
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -322,11 +323,8 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     }
     // A node that runs would go on writing to the same audit files.
     let _port = ensure_stopped(&config)?;
-    // Storage nodes tell of later removals too, but control takes some orders before they are up.
-    if let Some(tokens) = config.admin.tokens.as_ref().filter(|path| control && path.exists()) {
-        for name in Admins::load(tokens)?.withdrawn() {
-            backup.0.view.admins.insert(name.to_owned(), None);
-        }
+    if let Some(tokens) = config.admin.tokens.as_ref().filter(|_| control) {
+        withdraw_tokens(&mut backup, tokens)?;
     }
     let live = Some(live_keys(&backup.0.view));
     let keys = restore_keys(places.backup(), keys_of(&config), live, &destroyed(&backup)).await?;
@@ -351,6 +349,27 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     session.out.report(&json!({ "keys": count, "destroyed_keys": refused, "audit_entries": entries }), || {
         format!("Restored {count} keys and {entries} audit entries. Destroyed keys left out: {refused}.\n{next}")
     })
+}
+
+/// Storage nodes tell of later removals too, but only once they are up, and only from format 4.
+fn withdraw_tokens(Backup(state): &mut Backup, file: &Path) -> Result<()> {
+    let is_only_record = state.format() < FormatVersion::V4;
+    if !file.exists() && !is_only_record {
+        return Ok(());
+    }
+    let admins =
+        Admins::load(file).context("first bring the node its files with `keyfall join`")?;
+    for (name, hash) in state.view.admins.clone() {
+        if is_only_record && hash.is_some() && hash.as_deref() != admins.hash_of(&name) {
+            eprintln!(
+                "{} lacks the backup's token of {name}, so that is withdrawn.",
+                file.display()
+            );
+            state.view.admins.insert(name, None);
+        }
+    }
+    state.view.admins.extend(admins.withdrawn().map(|name| (name.to_owned(), None)));
+    Ok(())
 }
 
 fn lacking_keys(keys: &[KeyName]) -> Option<String> {

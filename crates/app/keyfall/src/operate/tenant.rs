@@ -78,6 +78,12 @@ pub enum AccessCommand {
         #[arg(long, short)]
         yes: bool,
     },
+    /// Accept the access keys of a restored backup again, if `status` asks for that
+    Confirm {
+        /// Do not ask
+        #[arg(long, short)]
+        yes: bool,
+    },
 }
 
 pub async fn create(api: &Api, names: Vec<String>) -> Result<Vec<TenantCredentials>> {
@@ -220,6 +226,13 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
             out.report(&keys, || {
                 output::table(["ACCESS KEY", "RIGHTS", "CREATED"], keys.iter().map(row))
             })
+        }
+        AccessCommand::Confirm { yes } => {
+            let effect = "Access keys that were revoked after the restored backup, and not again \
+                          since, WILL WORK AGAIN.";
+            output::confirm(yes, effect)?;
+            let done: Done = api.post("/access-keys/confirm", &Done {}).await?;
+            out.report(&done, || "Every access key that is listed works.")
         }
         AccessCommand::Revoke { tenant, access_key, yes } => {
             output::confirm(yes, &format!("Clients that use {access_key} will be refused."))?;

@@ -287,6 +287,7 @@ async fn assert_opens(archive: &Path) {
 
 async fn assert_its_backup_restores(archive: &Path) {
     let (cluster, seen) = unpack(archive);
+    let has_views = cluster.storage_nodes()[0].data_dir.join("last-view.0").exists();
     for node in cluster.key_nodes() {
         fs::remove_dir_all(&node.data_dir).unwrap();
         let config = format!("nodes/{}/keyfall.toml", node.name);
@@ -295,6 +296,13 @@ async fn assert_its_backup_restores(archive: &Path) {
         ));
     }
     cluster.dev("up");
+    if !has_views {
+        // Nothing shows whether this access key was revoked after the backup.
+        let refusal = cluster.tenant(TENANTS[0])[0].get(BUCKET, "held", None).await.unwrap_err();
+        assert_eq!(refusal.code(), "InvalidAccessKeyId");
+        assert!(cluster.try_run("status").1.contains("keyfall access-key confirm"));
+        cluster.run("access-key confirm --yes");
+    }
     assert_as_seen(&cluster, &seen).await;
 }
 
@@ -335,4 +343,47 @@ fn no_identity_asks_for_further_signatures_until_the_first_release_is_gone() {
     cluster.dev("down");
     cluster.run("pki renew --dir .");
     assert_eq!(signers(), Some(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_before_format_4_revives_no_access_key_and_no_token() {
+    let (cluster, _) = unpack(&fixtures_dir().join("format-3.tar.xz"));
+    let insist = |line: &str| eventually(line, || (cluster.try_run(line).0 == 0).then_some(()));
+    // The third node holds the format back.
+    for node in cluster.nodes().iter().filter(|node| node.name != "storage-3") {
+        cluster.dev(&format!("start {} --no-wait", node.name));
+    }
+    insist("tenant create acme");
+    let leaked = cluster.tenant("acme").remove(0);
+    let revoke = cluster.json("access-key list acme")[0]["access_key"].clone();
+    let revoke = format!("access-key revoke acme {} --yes", revoke.as_str().unwrap());
+    cluster.run("access-key add acme");
+    cluster.run("admin-token add dana --dir .");
+    fs::copy(cluster.dir().join("admin-dana.toml"), cluster.dir().join("kept.toml")).unwrap();
+    let backup =
+        |name: &str| format!("later --node nodes/{name}/keyfall.toml --backup-key later.key");
+    insist(&format!("backup create {}", backup("key-1")));
+    cluster.run(&revoke);
+    cluster.run("admin-token remove dana --dir .");
+    cluster.run("admin-token add dana --dir .");
+    assert_eq!(cluster.json("status")["format"], 3);
+    cluster.dev("down");
+    for node in cluster.key_nodes() {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        // Such a file has no record of a removal.
+        let file = node.dir().join("admins.toml");
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(file, text.replace(r#"dana = ""#, r#"dana = "0"#)).unwrap();
+        cluster.run(&format!("backup restore --control {}", backup(&node.name)));
+    }
+    cluster.dev("up");
+
+    let answer = async |client: &Client| client.create_bucket("data").await;
+    assert_eq!(answer(&leaked).await.unwrap_err().code(), "InvalidAccessKeyId");
+    let (code, said) = cluster.try_run("--config kept.toml tenant list");
+    assert!(code == 1 && said.contains("token is unknown"), "{code}: {said}");
+    cluster.run(&revoke);
+    cluster.run("access-key confirm --yes");
+    assert_eq!(answer(&leaked).await.unwrap_err().code(), "InvalidAccessKeyId");
+    answer(&cluster.tenant("acme")[0]).await.unwrap();
 }

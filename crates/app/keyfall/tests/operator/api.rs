@@ -220,6 +220,7 @@ async fn answers_match_the_description() {
     check("POST", "/v1/admin-tokens", json!({ "name": "dana", "sha256": "0".repeat(64) }), 200);
     check("DELETE", "/v1/admin-tokens/{name}", Value::Null, 200);
     check("POST", "/v1/pki-steps", json!({ "step": "renew", "trust": "0".repeat(16) }), 200);
+    check("POST", "/v1/access-keys/confirm", Value::Null, 200);
     check("POST", "/v1/rotate-root-keys", Value::Null, 200);
     check("POST", "/v1/backup", Value::Null, 200);
     check("POST", "/v1/backup", json!({ "place": "key-1:/b" }), 200);

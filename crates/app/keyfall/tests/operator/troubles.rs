@@ -18,6 +18,8 @@ async fn a21_status_needs_no_leader_and_names_the_way_out() {
     let step = "keyfall node skip-recovery key-2";
     assert_says(cluster.try_run("status"), 1, &["does not answer. Start it", step]);
     assert_says(cluster.try_run("status acme --json"), 1, &["\"leader\":null", step]);
+    let (code, said) = Http::to(&cluster, "key-2", false).send("GET", "/readyz", "");
+    assert!(code == 503 && said.contains(step), "{code}: {said}");
     cluster.run("node skip-recovery key-2 --yes");
     eventually("leases", || {
         let up = cluster.try_run("status").1.contains("Storage nodes  3 of 3 up");
@@ -126,4 +128,15 @@ async fn e2_a_segment_that_stays_unread_has_its_node_named_and_then_evicted_unai
     cluster.run("settings set evict_after=2s");
     eventually("the job", || (cluster.json("status acme")["phase"] == "done").then_some(()));
     assert_filled(&client).await;
+}
+
+#[test]
+fn a_key_node_that_cannot_read_its_admins_is_not_ready() {
+    let cluster = Cluster::up(3);
+    let (node, file) = (Http::to(&cluster, "key-1", false), "nodes/key-1/admins.toml");
+    let readiness = || node.send("GET", "/readyz", "");
+    eventually("the node", || (readiness().0 == 200).then_some(()));
+    std::fs::write(cluster.dir().join(file), "no table").unwrap();
+    let (code, said) = readiness();
+    assert!(code == 503 && said.contains("file of admins"), "{code}: {said}");
 }

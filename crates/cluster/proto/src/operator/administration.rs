@@ -47,6 +47,9 @@ pub enum Administration {
         nodes: Vec<keyfall_types::NodeId>,
         detail: String,
     },
+    /// No access key of a restored backup that is left has been revoked since.
+    #[serde(with = "keyfall_types::only_v4")]
+    ConfirmAccessKeys(()),
 }
 
 /// A gateway is about to lift a hold or bypass a retention, and may once this is answered. Needs format 2.

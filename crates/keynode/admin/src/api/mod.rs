@@ -31,6 +31,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
             get(tenants::access_keys).post(tenants::add_access_key),
         )
         .route("/tenants/{tenant}/access-keys/{access_key}", delete(tenants::revoke_access_key))
+        .route("/access-keys/confirm", post(tenants::confirm_access_keys))
         .route("/tenants/{tenant}/usage", get(tenants::usage))
         .route("/tenants/{tenant}/quota", post(tenants::set_quota))
         .route("/tenants/{tenant}/keys", get(keys::list))

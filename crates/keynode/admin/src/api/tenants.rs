@@ -7,8 +7,8 @@ use axum::extract::Path;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::keys::AccessSecret;
 use keyfall_proto::operator::{
-    AccessKeyInfo, AddAccessKey, CreateTenants, CreatedTenant, DeleteTenant, GetTenantStatus,
-    ListAccessKeys, ListTenants, RevokeAccessKey, TenantStatus, TenantSummary,
+    AccessKeyInfo, AddAccessKey, Administration, CreateTenants, CreatedTenant, DeleteTenant,
+    GetTenantStatus, ListAccessKeys, ListTenants, RevokeAccessKey, TenantStatus, TenantSummary,
 };
 use keyfall_proto::quota::{GetUsage, Quota, TenantUsage};
 use keyfall_proto::view::Rights;
@@ -75,6 +75,10 @@ pub async fn revoke_access_key(
     caller.control(revoke).await.map(|_| Json(Done {}))
 }
 
+pub async fn confirm_access_keys(caller: Caller) -> Answer<Done> {
+    caller.administer(Administration::ConfirmAccessKeys(())).await
+}
+
 pub async fn delete(caller: Caller, Path(tenant): Path<String>) -> Answer<TenantStatus> {
     caller.refuse_while_upgrading()?;
     let _begun =
@@ -91,5 +95,5 @@ pub async fn set_quota(
     Path(tenant): Path<String>,
     Json(quota): Json<Quota>,
 ) -> Answer<Done> {
-    caller.administer(keyfall_proto::operator::Administration::SetQuota { tenant, quota }).await
+    caller.administer(Administration::SetQuota { tenant, quota }).await
 }

@@ -111,6 +111,7 @@ impl Service {
             repeat("deletions", || self.once_current(self.empty_tenants())),
             repeat("schedules", || self.once_current(self.keep_schedules())),
             repeat("placement", || self.once_current(self.plan(&planning))),
+            repeat("forgotten groups", || self.once_current(self.remake_groups())),
             repeat("finish line", || self.mark_positions()),
             repeat("pairs", || self.keep_pairs()),
             repeat("quotas", || self.once_current(self.enforce_quotas(&counts))),

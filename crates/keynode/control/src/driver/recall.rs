@@ -13,11 +13,13 @@ use tokio::time::timeout;
 
 use super::restore::pieces_of;
 use super::service::Service;
-use crate::state::{Command, MemoryPiece};
+use crate::planner;
+use crate::state::{Command, MemoryPiece, State};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The node asks again at once, so its call is held for a while.
 const HOLD_FOR: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 impl Service {
     /// Returns once the node may register, or has waited for a while.
@@ -44,6 +46,17 @@ impl Service {
             tokio::time::sleep(HOLD_FOR / 10).await;
         }
         heard
+    }
+
+    /// A chore.
+    pub async fn remake_groups(&self) -> ControlResult<()> {
+        self.replica.wait_until(State::was_restored).await;
+        tokio::time::sleep(LOOK_EVERY).await;
+        let stored = self.loads.lock().values().filter_map(|load| load.stray_group).max();
+        match stored.and_then(|stored| planner::forgotten_groups(&self.replica.state(), stored)) {
+            Some(step) => self.commit(Command::Plan(vec![step])).await,
+            None => Ok(()),
+        }
     }
 
     /// One node at a time, so that only a few have to send a view.

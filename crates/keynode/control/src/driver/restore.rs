@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use keyfall_disk::{Disk, Format, Queue};
 use keyfall_member::read_disk_mark;
 use keyfall_net::Role;
@@ -13,7 +14,7 @@ use keyfall_raft::{Entry, HostConfig, Machine};
 use keyfall_types::{FormatVersion, Incarnation, Revision};
 
 use super::directories::Directories;
-use super::replica::Replica;
+use super::replica::{Logged, Replica};
 use super::service::{GROUP, Service};
 use crate::state::{Backup, BackupPiece, Command, Era};
 
@@ -30,6 +31,10 @@ pub fn stage_restore(disk: &dyn Disk, backup: &Backup) -> io::Result<()> {
     }
     // The cluster's format may have risen since, and only then can nodes tell of later keys.
     let mut state = backup.0.clone();
+    if state.format() < FormatVersion::V4 {
+        let access_keys = state.view.access_keys.keys().cloned();
+        state.view.restoration.unconfirmed_access_keys = access_keys.collect();
+    }
     state.view.format = FormatVersion::NEWEST;
     disk.save(STAGED, &Backup(state))
 }
@@ -44,9 +49,24 @@ pub async fn salvage(disk: Arc<dyn Disk>) -> io::Result<Backup> {
     let (mut config, applied) = (HostConfig::new(log, incarnation, Role::Key), replica.applied());
     config.log_must_exist = true;
     let commands = applied.logged_since(&config, GROUP).await.map_err(io::Error::other)?;
-    let entries = commands.into_iter().map(|command| Entry { index: 0, term: 0, command });
-    replica.apply(entries.collect(), applied).await?;
-    Some(replica.state()).filter(|state| state.cluster.is_some()).map(Backup).ok_or_else(nothing)
+    let entries = |commands: &[Bytes]| {
+        Vec::from_iter(commands.iter().map(|it| Entry { index: 0, term: 0, command: it.clone() }))
+    };
+    let (certain, doubtful) = commands.split_at(count_committed(&commands));
+    replica.apply(entries(certain), applied.clone()).await?;
+    let committed = replica.with(|state| state.view.revision);
+    replica.apply(entries(doubtful), applied).await?;
+    let mut state = Some(replica.state()).filter(|it| it.cluster.is_some()).ok_or_else(nothing)?;
+    state.doubt_revisions_after(committed);
+    Ok(Backup(state))
+}
+
+/// No log says how far it was committed. But a leader logs renewals only once its last ones are
+/// committed, so of the last three at most two are open: its own, and those of the leader before it.
+fn count_committed(commands: &[Bytes]) -> usize {
+    let renews = |it: &Bytes| matches!(Logged::decode(it), Ok(Logged(_, Command::Renew(_), ..)));
+    let mut renewals = commands.iter().enumerate().rev().filter(|(_, it)| renews(it));
+    renewals.nth(2).map_or(0, |(index, _)| index + 1)
 }
 
 pub(super) struct Staged(Backup);

@@ -15,7 +15,7 @@ use keyfall_types::{FormatVersion, GroupId, NodeId};
 
 pub use balance::shares;
 pub use finish_line::{finish_line_steps, nodes_ahead, nodes_behind};
-pub use new_groups::more_groups;
+pub use new_groups::{forgotten_groups, more_groups};
 pub use ranges::place_range;
 pub use zones::{crowds_zones_without, voters_wanted};
 

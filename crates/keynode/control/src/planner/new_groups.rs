@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keyfall_proto::view::COPIES;
-use keyfall_types::NodeId;
+use keyfall_types::{GroupId, NodeId};
 
 use super::balance::{cost, shares};
 use super::zones::{Zones, shuffle};
@@ -21,12 +21,24 @@ pub fn more_groups(state: &State, is_ready: impl Fn(NodeId) -> bool) -> Option<S
     if existing * COPIES >= FEWEST_GROUPS_PER_NODE * nodes.len() {
         return None;
     }
+    cohort(state, &nodes, GROUPS_PER_NODE * nodes.len() / COPIES - existing)
+}
+
+/// A cohort up to `stored`, which a disk has copies of. A restored control may have forgotten it, if
+/// no disk had stored a view. Any members will do, since the holders hand their copies over.
+pub fn forgotten_groups(state: &State, stored: GroupId) -> Option<Step> {
+    let count = stored.0.checked_sub(state.next_group().0).filter(|_| state.was_restored())? + 1;
+    let nodes = state.staying_storage().map(|(id, _)| id).filter(|id| state.view.has_room(*id));
+    cohort(state, &Vec::from_iter(nodes), count as usize)
+}
+
+fn cohort(state: &State, nodes: &[NodeId], count: usize) -> Option<Step> {
     let zones = Zones::new(state, COPIES);
     let shares = shares(state);
     let entry = |node, count| (cost(count + 1, shares[&node]), shuffle(node, count), node, count);
     let mut emptiest: BTreeSet<_> = nodes.iter().map(|id| entry(*id, 0)).collect();
     let mut members = Vec::new();
-    for _ in existing..GROUPS_PER_NODE * nodes.len() / COPIES {
+    for _ in 0..count {
         let mut chosen = Vec::new();
         for _ in 0..COPIES {
             let best = *emptiest.iter().find(|(_, _, node, _)| zones.fits(&chosen, *node))?;

@@ -1,6 +1,6 @@
 //! Turning what a proof lacks into advice.
 
-use keyfall_proto::control::LackingChunk;
+use keyfall_proto::control::{LackingChunk, NodeLoad};
 use keyfall_proto::operator::{Blocker, quoted};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, SurveyId, TenantId};
@@ -10,8 +10,14 @@ use crate::state::{Gap, Without};
 
 const MAX_BLOCKERS: usize = 200;
 
-fn lacking(chunk: &LackingChunk) -> Blocker {
-    let blocker = if chunk.good_copies == 0 {
+/// `handing_over` is a node whose copies a restored control may not have known of.
+fn lacking(chunk: &LackingChunk, handing_over: Option<&str>) -> Blocker {
+    let blocker = if let Some(name) = handing_over.filter(|_| chunk.good_copies == 0) {
+        let advice = "Control was restored, and this node has yet to hand copies over to their \
+                      groups. Part of this object may be among them, so delete nothing. If this \
+                      lasts, start any node that is down, and see this node's log.";
+        Blocker::new("too-few-copies", advice).on(name)
+    } else if chunk.good_copies == 0 {
         let advice = "No good copy of part of this object was found. Start any node that is down \
                       (see `keyfall node list`), or one on the disk or directory that it ran on \
                       before. If none has it, delete the version that fails to \
@@ -178,7 +184,7 @@ impl Reporter {
         let progress = self.progress(node, tenant).cloned().unwrap_or_default();
         let stuck =
             progress.stuck.into_iter().map(|chunk| LackingChunk { good_copies: 0, ..chunk });
-        let mut blockers: Vec<_> = stuck.map(|chunk| lacking(&chunk)).collect();
+        let mut blockers: Vec<_> = stuck.map(|chunk| lacking(&chunk, None)).collect();
         let of_sweep = progress.trouble.map(|trouble| {
             if progress.lacks_keys {
                 let advice = format!(
@@ -205,7 +211,12 @@ impl Reporter {
     }
 
     fn unverified(&self, survey: SurveyId) -> Vec<Blocker> {
-        let mut found: Vec<_> = self.state.surveys[&survey].lacking().map(lacking).collect();
+        let has_strays = |(id, load): &(&NodeId, &std::sync::Arc<NodeLoad>)| {
+            self.state.was_restored() && self.state.is_up(**id) && load.stray_group.is_some()
+        };
+        let handing_over = self.loads.iter().find(has_strays).map(|(id, _)| self.name(*id));
+        let chunks = self.state.surveys[&survey].lacking();
+        let mut found: Vec<_> = chunks.map(|chunk| lacking(chunk, handing_over)).collect();
         found.extend(self.survey_waits(survey));
         let advice = "The catalog is confirming every chunk. If that lasts, start any node that \
                       is down (see `keyfall node list`).";

@@ -58,6 +58,11 @@ impl State {
                 self.audit(&order.actor, action, About::Tenant(id), detail);
                 return Ok(());
             }
+            Administration::ConfirmAccessKeys(()) => {
+                let count =
+                    std::mem::take(&mut self.view.restoration.unconfirmed_access_keys).len();
+                ("confirm-access-keys".into(), format!("of the {count} in the restored backup"))
+            }
             Administration::Note { action, detail } => (action, detail),
         };
         self.audit(&order.actor, &action, About::Cluster, detail);

@@ -39,6 +39,9 @@ impl State {
                 _ = self.revoke_access_key(&order, key.tenant, &id);
             }
         }
+        let unconfirmed = &mut self.view.restoration.unconfirmed_access_keys;
+        let theirs = later.restoration.unconfirmed_access_keys.clone();
+        *unconfirmed = if waits { theirs } else { unconfirmed.clone().intersection(theirs) };
         let lost = &mut self.view.restoration.lost_access_keys;
         // One that is missing here after the wait has been revoked since.
         *lost = if waits { valid } else { lost.clone().intersection(valid) };

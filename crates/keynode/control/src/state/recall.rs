@@ -88,6 +88,16 @@ impl State {
         self.recall.as_ref().is_some_and(|recall| recall.is_gathering)
     }
 
+    /// For a backup from a log whose end may never have been committed. The control that went on may
+    /// have used those revisions for other orders, so a disk's view of such a revision counts as later.
+    pub fn doubt_revisions_after(&mut self, committed: Revision) {
+        if committed < self.view.revision && !self.is_gathering() {
+            let id = self.least_start.0;
+            let recall = self.recall.get_or_insert_with(|| Recall { id, ..Recall::default() });
+            (recall.is_gathering, recall.newest) = (true, committed.max(recall.newest));
+        }
+    }
+
     /// `backup` is the revision that was restored.
     pub(super) fn begin_recall(&mut self, backup: Revision) {
         let earlier = self.recall.take().unwrap_or_default();
