@@ -160,7 +160,10 @@ def test_a_node_without_a_lease_serves_nobody(tenant: Tenant) -> None:
     assert raw.send_signed(tenant, "GET", "/data").status == 200
 
 
-def test_a_download_waits_out_a_gap_in_the_lease(tenant: Tenant, s3: S3Client) -> None:
+@pytest.mark.parametrize("seconds", [5, 30])
+def test_a_download_waits_out_a_gap_in_the_lease(
+    tenant: Tenant, s3: S3Client, seconds: int
+) -> None:
     body = os.urandom(24 * MIB)
     s3.put_object(Bucket="data", Key="key", Body=body)
     voters = [node["pid"] for node in tenant.cluster.nodes() if node["role"] == "key"]
@@ -174,7 +177,7 @@ def test_a_download_waits_out_a_gap_in_the_lease(tenant: Tenant, s3: S3Client) -
                 start += response.read(MIB // 4)
                 time.sleep(0.5)
             rest = pool.submit(response.read)
-            time.sleep(5)
+            time.sleep(seconds)
         finally:
             for pid in voters:
                 os.kill(pid, signal.SIGCONT)

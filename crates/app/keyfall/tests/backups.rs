@@ -123,7 +123,9 @@ async fn a2_a_backup_from_before_a_voter_was_replaced_is_restored_as_status_advi
         cluster.dev(&format!("stop {founder} --kill"));
         cluster.run("reprotect acme --yes");
         read(&s3[1], "first").await;
-        cluster.run("audit verify");
+        let (code, said) = cluster.try_run("audit verify");
+        let is_only_down = said.contains(&format!("copies on {founder} were not checked"));
+        assert!(code == 3 && said.contains("intact") && is_only_down, "{code}: {said}");
     }
 }
 

@@ -239,3 +239,42 @@ async fn every_node_moves_to_another_host_and_an_empty_disk_still_finds_the_vote
     cluster.wait_until_settled();
     assert_recovered(&cluster, &cluster.tenant("acme")[0]).await;
 }
+
+#[test]
+fn an_archive_with_entries_that_the_cluster_never_had_is_not_intact() {
+    let [cluster, other] = [(); 2].map(|()| Cluster::up(3));
+    for cluster in [&cluster, &other] {
+        cluster.run("sweep pause --all");
+        let config = cluster.key_nodes()[0].config_path();
+        cluster.run(&format!("audit archive old --node {} --yes", config.display()));
+        cluster.run("audit verify --archive old");
+    }
+    for file in keyfall_testing::files_under(&other.dir().join("old/audit")) {
+        let copy = cluster.dir().join("old/audit").join(file.file_name().unwrap());
+        if !copy.exists() {
+            std::fs::copy(&file, copy).unwrap();
+        }
+    }
+    let (code, said) = cluster.try_run("audit verify --archive old");
+    assert!(code == 1 && said.contains("added to the archive"), "{code}: {said}");
+}
+
+#[test]
+fn a_voter_that_leaves_without_its_root_key_erases_its_keys_and_identity() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    cluster.wait_until_settled();
+    let leaver = cluster.key_nodes().remove(2);
+    let key_files = || {
+        let files = keyfall_testing::files_under(&leaver.data_dir).into_iter();
+        files.filter(|file| file.extension().is_some_and(|it| it == "key")).count()
+    };
+    assert!(key_files() > 0);
+    std::fs::remove_file(common::root_key(&leaver)).unwrap();
+    let evict = format!("node evict {} --yes", leaver.name);
+    common::eventually("the eviction", || (cluster.try_run(&evict).0 == 0).then_some(()));
+
+    let identity = leaver.dir().join("identity/node.pem");
+    common::eventually("the erasure", || (!identity.exists()).then_some(()));
+    assert_eq!(key_files(), 0);
+}

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use keyfall_audit::{Audit, Reserve};
 use keyfall_control::{Control, ControlConfig, StartError};
-use keyfall_keys::{KeyRing, KeyService};
-use keyfall_member::{JoinError, Member, MemberConfig};
+use keyfall_keys::{Erased, KeyRing, KeyService, erase_unopened_if_it_has_left};
+use keyfall_member::{Applicant, JoinError, Member, MemberConfig};
 use keyfall_net::Net;
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
@@ -16,8 +16,16 @@ use crate::Host;
 
 /// Why a former key node does not start.
 #[derive(Debug, thiserror::Error)]
-#[error("this key node has left the cluster, and has erased its keys and its root key")]
+#[error("this key node has left the cluster, and has erased its keys")]
 pub(crate) struct HasLeft;
+
+fn has_left(erased: Erased) -> anyhow::Error {
+    let error = anyhow::Error::new(HasLeft);
+    match erased.root_key {
+        Ok(()) => error,
+        Err(cause) => error.context(format!("{cause}; destroy it by hand if it still exists")),
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("this key node was evicted as it started; start it again, so that it erases its keys")]
@@ -35,16 +43,24 @@ impl KeyParts {
     pub(crate) async fn start(config: MemberConfig, host: Host, net: Net) -> Result<Self> {
         let (data, root_key) = (host.data, host.root_key.context("a key node needs `root_key`")?);
         let mut reserve = Reserve::start(data.clone()).await;
-        let ring = KeyRing::open(net.clone(), data.clone(), root_key).await?;
         let voters: Vec<_> = config.key_nodes.iter().map(|(id, _)| *id).collect();
+        let ring = match KeyRing::open(net.clone(), data.clone(), root_key.clone()).await {
+            Ok(ring) => ring,
+            Err(error) => {
+                // It tells the network where the voters are.
+                let _applicant = Applicant::new(net.clone(), config).await;
+                let erased = erase_unopened_if_it_has_left(&net, data, root_key, &voters).await;
+                return Err(erased.ok().flatten().map_or(error.into(), has_left));
+            }
+        };
         let joined = tokio::select! {
             biased;
             joined = join(&net, config, host.genesis, &ring) => joined,
             () = ring.wait_until_it_has_left(&voters) => Err(Evicted.into()),
         };
         let (control, member) = match joined {
-            Err(error) if is_refusal(&error) && ring.erase_if_it_has_left(&voters).await? => {
-                bail!(HasLeft)
+            Err(error) if is_refusal(&error) => {
+                return Err(ring.erase_if_it_has_left(&voters).await?.map_or(error, has_left));
             }
             joined => joined?,
         };

@@ -170,6 +170,10 @@ impl Library {
         for chain in claims.keys() {
             self.copy(chain)?;
         }
+        let last_claim = |(chain, claims): (&String, &Vec<Claim>)| {
+            (chain.clone(), claims.iter().map(|claim| claim.entries).max().unwrap_or(0))
+        };
+        let claimed: BTreeMap<_, _> = claims.iter().map(last_claim).collect();
         let check = |copy: std::sync::Arc<ChainCopy>| {
             let claims = claims.remove(&copy.name).unwrap_or_default();
             let (disk, job) =
@@ -177,8 +181,14 @@ impl Library {
             async move { disk.run(Queue::Background, job).await }
         };
         let checks: Vec<_> = self.copies().into_iter().map(check).collect();
-        let findings: BTreeMap<_, _> =
+        let mut findings: BTreeMap<_, _> =
             stream::iter(checks).buffered(CHAINS_AT_ONCE).collect().await;
+        // A chain may have been archived, and so erased, since the claims were made.
+        let view = self.member.view();
+        findings.retain(|chain, finding| {
+            let entries = finding.entries.max(claimed.get(chain).copied().unwrap_or(0));
+            !view.has_archived(chain, entries)
+        });
         // What a full disk could not take is no damage, and its copies cannot be compared yet.
         let mut faulty = findings.values().filter(|it| it.damage.is_some() || !it.unmet.is_empty());
         if faulty.clone().next().is_some() && faulty.all(Finding::is_only_short) {

@@ -2,15 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use keyfall_disk::Disk;
+use keyfall_net::Net;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::keys::MustEraseKeys;
 use keyfall_types::NodeId;
 use tokio::time::sleep;
 
+use crate::files::KeyFiles;
 use crate::ring::KeyRing;
+use crate::root::RootKeyFile;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -19,53 +24,90 @@ const TRIES: usize = 10;
 /// Few starts take this long.
 const SUSPECT_AFTER: Duration = Duration::from_secs(5);
 
+/// The node has left, and has erased its key files.
+#[derive(Debug)]
+pub struct Erased {
+    /// It may be gone, or on a volume that is only for reading.
+    pub root_key: io::Result<()>,
+}
+
+/// For a node whose ring does not open, as without its root key. To erase takes no key.
+pub async fn erase_unopened_if_it_has_left(
+    net: &Net,
+    data: Arc<dyn Disk>,
+    root_key: RootKeyFile,
+    configured: &[NodeId],
+) -> io::Result<Option<Erased>> {
+    let files = KeyFiles::open(data).await?;
+    let known = files.load_roster().await?.voters;
+    let voters = Voters { net, ids: known.iter().chain(configured).copied().collect() };
+    match voters.have_it_erase().await {
+        true => voters.erase(&files, root_key).await.map(Some),
+        false => Ok(None),
+    }
+}
+
 impl KeyRing {
     /// For a node that is starting. If it is evicted just after it has registered, it gets no view and
     /// asks for no lease, so nothing else would tell it.
     pub async fn wait_until_it_has_left(&self, configured: &[NodeId]) {
         loop {
             sleep(SUSPECT_AFTER).await;
-            let voters = self.roster().voters.iter().chain(configured).copied().collect();
-            if matches!(self.ask_control(&voters, false).await, Some(Ok(true) | Err(_))) {
+            if matches!(self.voters_to_ask(configured).ask(false).await, Some(Ok(true) | Err(_))) {
                 return;
             }
         }
     }
 
     /// For a node that control has turned away. Only control's leader can have it erase anything.
-    /// Returns whether it did.
-    pub async fn erase_if_it_has_left(&self, configured: &[NodeId]) -> io::Result<bool> {
-        let voters = self.roster().voters.iter().chain(configured).copied().collect();
-        let mut tries = 0;
-        loop {
-            match self.ask_control(&voters, false).await {
-                Some(Ok(true)) => break,
-                Some(Err(_)) => tracing::warn!("keeping the keys until the voters have them all"),
-                None if tries < TRIES => tries += 1,
-                Some(Ok(false)) | None => return Ok(false),
-            }
-            sleep(ASK_EVERY).await;
+    pub async fn erase_if_it_has_left(&self, configured: &[NodeId]) -> io::Result<Option<Erased>> {
+        let voters = self.voters_to_ask(configured);
+        if !voters.have_it_erase().await {
+            return Ok(None);
         }
         self.stop();
         // Held to the end, so that no file is written meanwhile.
         let (_alone, roots) = (self.0.upkeep.lock().await, self.0.roots.write().await);
         self.change(|state| *state = Default::default());
-        let files = &self.0.files;
+        voters.erase(&self.0.files, roots.file().clone()).await.map(Some)
+    }
+
+    fn voters_to_ask(&self, configured: &[NodeId]) -> Voters<'_> {
+        let ids = self.roster().voters.iter().chain(configured).copied().collect();
+        Voters { net: self.net(), ids }
+    }
+}
+
+struct Voters<'a> {
+    net: &'a Net,
+    ids: BTreeSet<NodeId>,
+}
+
+impl Voters<'_> {
+    async fn have_it_erase(&self) -> bool {
+        let mut tries = 0;
+        loop {
+            match self.ask(false).await {
+                Some(Ok(must)) => return must,
+                Some(Err(_)) => tracing::warn!("keeping the keys until the voters have them all"),
+                None if tries < TRIES => tries += 1,
+                None => return false,
+            }
+            sleep(ASK_EVERY).await;
+        }
+    }
+
+    async fn erase(&self, files: &KeyFiles, root_key: RootKeyFile) -> io::Result<Erased> {
         files.erase(files.list().await?).await?.check()?;
-        let keys = roots.clone();
-        files.run(move |_| keys.erase()).await?;
-        self.ask_control(&voters, true).await;
-        Ok(true)
+        let root_key = root_key.clone().run(move || root_key.erase()).await;
+        self.ask(true).await;
+        Ok(Erased { root_key })
     }
 
     /// `None` if no leader answers.
-    async fn ask_control(
-        &self,
-        voters: &BTreeSet<NodeId>,
-        has_erased: bool,
-    ) -> Option<Result<bool, ControlError>> {
-        let ask = |voter: &_| self.net().call(*voter, MustEraseKeys { has_erased }, ASK_TIMEOUT);
-        let calls: Vec<_> = voters.iter().map(ask).collect();
+    async fn ask(&self, has_erased: bool) -> Option<Result<bool, ControlError>> {
+        let ask = |voter: &_| self.net.call(*voter, MustEraseKeys { has_erased }, ASK_TIMEOUT);
+        let calls: Vec<_> = self.ids.iter().map(ask).collect();
         let mut answers = join_all(calls).await.into_iter().flatten();
         answers.find(|answer| matches!(answer, Ok(_) | Err(ControlError::Blocked(_))))
     }

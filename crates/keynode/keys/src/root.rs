@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use keyfall_crypto::{RootKey, random_material};
-use keyfall_disk::{Access, Disk, RealDisk};
+use keyfall_disk::{Access, Disk, Queue, RealDisk};
 use keyfall_proto::keys::KeyMaterial;
 use zeroize::Zeroizing;
 
@@ -111,6 +111,33 @@ impl RootKeyFile {
         self.reader.path().join(&self.name)
     }
 
+    /// On threads of its own, so that a volume that hangs takes none of the data disk's.
+    pub(crate) fn run<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        self.reader.run(Queue::Writes, job)
+    }
+
+    /// Overwrites before it unlinks, so that the key does not linger in free blocks.
+    pub(crate) fn erase(&self) -> io::Result<()> {
+        let Self { writer, name, .. } = &self.present()?;
+        let erase = |name: &str| {
+            let file = writer.open(name, Access::Cached)?;
+            file.write_at(&vec![0; file.size()? as usize], 0)?;
+            file.sync()?;
+            writer.remove(name)?;
+            writer.sync_dir()
+        };
+        // A rotation that was cut short leaves a draft, which has the present key too.
+        let erased = match erase(&format!("{name}.draft")) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => erase(name),
+        };
+        erased.map_err(|error| self.explain("erase", error))
+    }
+
     fn read_text(&self) -> io::Result<Option<Zeroizing<Vec<u8>>>> {
         let bytes = self.reader.read_file(&self.name);
         Ok(bytes.map_err(|error| self.explain("read", error))?.map(Zeroizing::new))
@@ -146,6 +173,10 @@ impl RootKeys {
         Self { file, keys: materials.iter().map(RootKey::new).collect(), materials }
     }
 
+    pub(crate) fn file(&self) -> &RootKeyFile {
+        &self.file
+    }
+
     pub(crate) fn current(&self) -> &RootKey {
         &self.keys[0]
     }
@@ -174,24 +205,6 @@ impl RootKeys {
 
     pub(crate) fn without_old_keys(&self) -> io::Result<Self> {
         self.replaced_by(self.materials[..1].to_vec())
-    }
-
-    /// Overwrites before it unlinks, so that the key does not linger in free blocks.
-    pub(crate) fn erase(&self) -> io::Result<()> {
-        let RootKeyFile { writer, name, .. } = &self.file.present()?;
-        let erase = |name: &str| {
-            let file = writer.open(name, Access::Cached)?;
-            file.write_at(&vec![0; file.size()? as usize], 0)?;
-            file.sync()?;
-            writer.remove(name)?;
-            writer.sync_dir()
-        };
-        // A rotation that was cut short leaves a draft, which has the present key too.
-        let erased = match erase(&format!("{name}.draft")) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => erase(name),
-        };
-        erased.map_err(|error| self.file.explain("erase", error))
     }
 
     fn replaced_by(&self, materials: Vec<KeyMaterial>) -> io::Result<Self> {
@@ -236,7 +249,7 @@ mod tests {
         file.create().unwrap();
         let draft = file.writer.create("root.key.draft", Access::Cached).unwrap();
         draft.write_at(&file.read_text().unwrap().unwrap(), 0).unwrap();
-        file.load().unwrap().erase().unwrap();
+        file.erase().unwrap();
         assert_eq!(Vec::from_iter(volume.synced_image().files().into_keys()), [""; 0]);
     }
 

@@ -15,7 +15,7 @@ use crate::ring::KeyRing;
 use crate::roster::{KeyName, Roster};
 
 const RETRY: Backoff = Backoff::between(Duration::from_millis(200), Duration::from_secs(2));
-const STALL: Duration = Duration::from_secs(30);
+pub(crate) const STALL: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_mins(1);
 
 /// The tenants of whom a destroyed key's file is left. `None` if that is not known.
@@ -114,7 +114,8 @@ impl KeyRing {
         let report = KeyReport {
             held: at(holds),
             erased: at(has_erased),
-            gaps: (!holds || !has_erased).then_some(gaps),
+            // Without its root key the node has not looked in vain, and no key may pass for lost.
+            gaps: ((!holds || !has_erased) && state.root_trouble.is_none()).then_some(gaps),
             ..KeyReport::default()
         };
         self.0.report.send_if_modified(|old| std::mem::replace(old, report.clone()) != report);

@@ -3,16 +3,19 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::keys::RootKeyRotated;
 use keyfall_types::Backoff;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::files::{Contents, FileName, Reading, RootId, about};
 use crate::ring::KeyRing;
+use crate::root::RootKeys;
+use crate::tending::STALL;
 
 const CHECK_EVERY: Duration = Duration::from_mins(1);
 /// Added for each key, so that checks stay a small part of what the disk does.
@@ -23,11 +26,9 @@ impl KeyRing {
     /// At every step each key has a file under a key in the root key file, so a crash loses none.
     pub(crate) async fn rotate_root_key(&self) -> io::Result<RootKeyRotated> {
         let _alone = self.0.upkeep.lock().await;
-        let mut roots = self.0.roots.write().await;
-        let old = roots.clone();
-        *roots = Arc::new(self.0.files.run(move |_| old.with_new_key()).await?);
+        let roots = Arc::new(self.on_root_file(RootKeys::with_new_key).await?);
         let fingerprint = roots.current().fingerprint().to_string();
-        drop(roots);
+        *self.0.roots.write().await = roots;
         self.mend_files().await?;
         Ok(RootKeyRotated { fingerprint, key_files: self.0.state.read().filed.len() as u64 })
     }
@@ -72,8 +73,7 @@ impl KeyRing {
     /// or the operator may only have configured the wrong root key.
     async fn mend_files(&self) -> io::Result<()> {
         let (files, roots) = (self.0.files.in_background(), self.0.roots.read().await.clone());
-        let in_memory = roots.clone();
-        self.note_root(files.run(move |_| in_memory.check_saved()).await)?;
+        self.note_root(self.on_root_file(RootKeys::check_saved).await)?;
         let (current, filed) = (RootId::of(roots.current()), self.0.state.read().filed.clone());
         let found = files.read_all(roots.clone(), Reading::FromDisk).await?;
         let is_key = |(file, contents): &(FileName, Contents)| {
@@ -110,10 +110,27 @@ impl KeyRing {
         written?;
         self.check_needless(kept)?;
         if roots.all().len() > 1 {
-            let fewer = files.run(move |_| roots.without_old_keys()).await?;
+            let fewer = self.on_root_file(RootKeys::without_old_keys).await?;
             *self.0.roots.write().await = Arc::new(fewer);
         }
         Ok(())
+    }
+
+    /// Its volume may hang, so this holds no lock that a new key or an erasure needs. Needs `upkeep`.
+    async fn on_root_file<T: Send + 'static>(
+        &self,
+        job: fn(&RootKeys) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let roots = self.0.roots.read().await.clone();
+        let file = roots.file().clone();
+        let mut job = pin!(file.run(move || job(&roots)));
+        if let Ok(done) = timeout(STALL, &mut job).await {
+            return done;
+        }
+        let path = file.path();
+        let why = format!("the root key file {} has not answered for {STALL:?}", path.display());
+        _ = self.note_root(Err(io::Error::other(why)));
+        job.await
     }
 
     /// A file is of use only with its root key, so the node vouches for none while that is gone.

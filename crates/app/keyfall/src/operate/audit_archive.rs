@@ -1,5 +1,6 @@
 //! Moving the audit's closed chains off the key nodes, and reading them where they went.
 
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,6 +12,7 @@ use serde_json::json;
 
 use super::Session;
 use super::backup::{check_apart_from_nodes, place, voter_config};
+use crate::client::Api;
 use crate::output;
 
 const NAMES_FILE: &str = "names.json";
@@ -127,12 +129,52 @@ fn check_names(archive: &Archive, dir: &Path, real: &Names) -> Result<()> {
     Ok(())
 }
 
+/// An archive also has the start of chains that were still open. Only the cluster's own entries
+/// vouch for those, and for any past a recorded head.
+async fn check_unrecorded(
+    archive: &Archive,
+    recorded: &[ChainHead],
+    names: &Names,
+    api: &Api,
+) -> Result<()> {
+    let ends: HashMap<_, _> = recorded.iter().map(|head| (&head.chain, head.entries)).collect();
+    let mut unmatched = BTreeMap::<_, Vec<AuditLine>>::new();
+    for page in archive.lines(names, None) {
+        for line in page? {
+            if ends.get(&line.chain).is_none_or(|end| line.entry > *end) {
+                unmatched.entry((line.chain.clone(), line.entry)).or_default().push(line);
+            }
+        }
+    }
+    if !unmatched.is_empty() {
+        let tick_off = |line: AuditLine| {
+            if let Some(lines) = unmatched.get_mut(&(line.chain.clone(), line.entry)) {
+                lines.retain(|ours| *ours != line);
+            }
+            Ok(())
+        };
+        super::audit::each_entry(api, None, tick_off).await?;
+    }
+    let Some(AuditLine { chain, entry, .. }) = unmatched.values().flatten().next() else {
+        return Ok(());
+    };
+    bail!(
+        "the cluster neither has entry {entry} of chain {chain}, nor has archived it. Either it was \
+         added to the archive, or control has been restored from an older backup"
+    )
+}
+
 /// Checks the folder against what the cluster recorded when it archived each chain. Also returns the
 /// archived chains that are not in this folder.
 pub async fn verify(dir: &Path, session: &Session) -> Result<(AuditReport, Vec<String>)> {
     let archive = open(dir)?;
     let recorded: Vec<ChainHead> = session.api()?.get("/audit/archived").await?;
-    check_names(&archive, dir, &session.api()?.get("/audit/names").await?)?;
+    let names = session.api()?.get("/audit/names").await?;
+    check_names(&archive, dir, &names)?;
+    let problems = archive.check(&recorded);
+    if problems.is_empty() {
+        check_unrecorded(&archive, &recorded, &names, &session.api()?).await?;
+    }
     let heads = archive.heads();
     let is_absent = |chain: &String| heads.iter().all(|head| head.chain != *chain);
     let absent = recorded.iter().map(|head| head.chain.clone()).filter(is_absent).collect();
@@ -140,7 +182,7 @@ pub async fn verify(dir: &Path, session: &Session) -> Result<(AuditReport, Vec<S
         chains: heads.len() as u64,
         entries: heads.iter().map(|head| head.entries).sum(),
         checked: vec![dir.display().to_string()],
-        problems: archive.check(&recorded),
+        problems,
         ..AuditReport::default()
     };
     Ok((report, absent))

@@ -35,7 +35,7 @@ pub enum Command {
 pub struct Step {
     #[command(flatten)]
     at: DirArg,
-    /// Go on although some nodes do not answer. They stay out until they get their new files
+    /// Go on although some nodes do not answer, or are evicted. They stay out until they get their new files
     #[arg(long)]
     skip_down: bool,
 }
@@ -69,7 +69,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             "Issued new certificates. A node uses its own once it has been brought its files",
         ),
         Command::DropOldCa(step) => (
-            drop_old_ca(&step).await?,
+            drop_old_ca(&step, session).await?,
             "Dropped the old CA from the files. A node trusts it until it has been brought its files",
         ),
     };
@@ -117,8 +117,14 @@ async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
     let authority = cluster.newest_authority()?;
     let replacing = Trust::load(&cluster.trust_path())?.to_pem() != authority.trust().to_pem();
     if replacing {
-        require(&cluster, step, |node| node.trust_is_current, "do not trust the new CA yet")
-            .await?;
+        require(
+            &cluster,
+            step,
+            session,
+            |node| node.trust_is_current,
+            "do not trust the new CA yet",
+        )
+        .await?;
     }
     if cluster.key_nodes_sign_alone() {
         cluster.is_upgraded =
@@ -143,18 +149,22 @@ async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
     refresh_all(cluster, Some(&authority))
 }
 
+async fn list_nodes(cluster: &ClusterDir, session: &Session) -> Result<Vec<NodeInfo>> {
+    cluster.api(session).await?.0.get("/nodes").await
+}
+
 async fn count_voters(cluster: &ClusterDir, session: &Session) -> Result<usize> {
-    let nodes: Vec<NodeInfo> = cluster.api(session).await?.0.get("/nodes").await?;
+    let nodes = list_nodes(cluster, session).await?;
     let votes =
         |node: &&NodeInfo| node.kind == NodeKind::KeyVoter && node.state != NodeState::Evicted;
     Ok(nodes.iter().filter(votes).count())
 }
 
-async fn drop_old_ca(step: &Step) -> Result<ClusterDir> {
+async fn drop_old_ca(step: &Step, session: &Session) -> Result<ClusterDir> {
     let cluster = ClusterDir::open_to_change(&step.at.dir)?;
     let authority = cluster.newest_authority()?;
     let lacking = "still use the old CA's certificate (see `keyfall pki renew`)";
-    require(&cluster, step, |node| node.issued_by_newest_ca, lacking).await?;
+    require(&cluster, step, session, |node| node.issued_by_newest_ca, lacking).await?;
     for node in cluster.inventory.nodes.iter().filter(|node| !cluster.has_left(node)) {
         ensure!(cluster.is_issued_by(&authority, node)?, "run `keyfall pki renew` first");
     }
@@ -182,10 +192,18 @@ fn refresh_all(cluster: ClusterDir, authority: Option<&Authority>) -> Result<Clu
 async fn require(
     cluster: &ClusterDir,
     step: &Step,
+    session: &Session,
     ready: fn(&Standing) -> bool,
     lack: &str,
 ) -> Result<()> {
-    let (up, down): (Vec<_>, Vec<_>) = survey(cluster).await?.into_iter().partition(|node| node.up);
+    // A host in the wrong hands may still answer, and must be brought nothing.
+    let members = list_nodes(cluster, session).await.unwrap_or_default();
+    let is_out = |name: &String| {
+        let state = members.iter().rfind(|node| node.name == *name).map(|node| node.state);
+        matches!(state, Some(NodeState::Evicting | NodeState::Evicted))
+    };
+    let counts = |node: &Standing| node.up && (ready(node) || !is_out(&node.name));
+    let (up, down): (Vec<_>, Vec<_>) = survey(cluster).await?.into_iter().partition(counts);
     let behind = output::list(up.iter().filter(|node| !ready(node)).map(|node| &node.name));
     if !behind.is_empty() {
         let advice = "bring them their files and reload them, then run this again";
@@ -194,7 +212,8 @@ async fn require(
     if !down.is_empty() && !step.skip_down {
         let down = output::list(down.iter().map(|node| &node.name));
         return Err(exit::not_safe_yet(format!(
-            "no answer from {down}; start them, or give --skip-down if they were evicted or retired"
+            "these nodes do not answer, or are evicted: {down}; start them, or give --skip-down if \
+             they were evicted or retired"
         )));
     }
     Ok(())

@@ -220,3 +220,22 @@ fn a_command_that_did_not_reach_the_key_nodes_does_not_exit_0() {
     cluster.run("admin-token add dana --dir .");
     assert_eq!(audited(&cluster, "admin", "add-admin-token"), "dana");
 }
+
+#[test]
+fn an_evicted_node_that_still_answers_does_not_keep_the_ca_from_being_replaced() {
+    let cluster = Cluster::up(4);
+    cluster.wait_until_settled();
+    cluster.run("node evict storage-4 --yes");
+    let deliver_until_it_passes = |step: &str| {
+        let others = cluster.nodes().into_iter().filter(|node| node.name != "storage-4");
+        others.for_each(|node| cluster.signal(&node.name, rustix::process::Signal::HUP));
+        let line = format!("pki {step} --dir .");
+        let only_the_evicted = |(_, said): &(i32, String)| said.contains("are evicted: storage-4;");
+        let refusal = eventually(step, || Some(cluster.try_run(&line)).filter(only_the_evicted));
+        assert_eq!(refusal.0, 3);
+        cluster.run(&format!("{line} --skip-down"));
+    };
+    cluster.run("pki new-ca --dir .");
+    deliver_until_it_passes("renew");
+    deliver_until_it_passes("drop-old-ca");
+}

@@ -2,7 +2,6 @@
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -23,10 +22,6 @@ use super::{Caller, Reply, attributes, lock};
 use crate::config::MAX_OBJECT_BYTES;
 use crate::error::refused;
 use crate::{checksum, data};
-
-/// A download that has begun cannot be sent to another node, so it waits out a short outage of
-/// control. It sends nothing meanwhile.
-const DOWNLOAD_LEASE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What a GET and a HEAD have in common, which s3s gives a type each.
 struct Read {
@@ -61,7 +56,7 @@ impl Caller {
         let bytes = data::download(&self.backend, read.name, selected, memory).await?;
         let bytes = Box::pin(stream::try_unfold((self, bytes), |(caller, mut bytes)| async move {
             let Some(chunk) = bytes.try_next().await? else { return Ok(None) };
-            caller.confirm_access_within(DOWNLOAD_LEASE_PATIENCE).await?;
+            caller.confirm_access_within(data::DOWNLOAD_LEASE_PATIENCE).await?;
             S3Result::Ok(Some((chunk, (caller, bytes))))
         }));
         let body = Some(StreamingBlob::wrap(ResponseBody(Mutex::new(bytes))));

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
@@ -22,7 +23,12 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Backend, CHUNKS_IN_FLIGHT};
 use crate::budget::{Share, counted};
 use crate::error::unavailable;
+use crate::front::await_lease;
 use crate::panics::uncontained;
+
+/// A download that has begun cannot be sent to another node, so it waits out a short outage of
+/// control. It sends nothing meanwhile.
+pub(crate) const DOWNLOAD_LEASE_PATIENCE: Duration = Duration::from_secs(60);
 
 type Slice = (ChunkRef, Range<u32>);
 
@@ -31,7 +37,7 @@ struct Download {
     name: ObjectName,
     demand: Demand,
     own_memory: Arc<Mutex<Share>>,
-    reading: VecDeque<AbortOnDropHandle<S3Result<Bytes>>>,
+    reading: VecDeque<(Slice, AbortOnDropHandle<S3Result<Bytes>>)>,
     /// Known chunks that are not yet being read.
     slices: VecDeque<Slice>,
     /// What the catalog has yet to be asked about.
@@ -70,7 +76,7 @@ pub(crate) async fn download(
     let first = download.next().await?;
     let rest = (!download.is_finished()).then(|| {
         Box::pin(stream::try_unfold(download, |mut download| async move {
-            Ok(download.next().await?.map(|bytes| (bytes, download)))
+            Ok(download.next_with_patience().await?.map(|bytes| (bytes, download)))
         }))
     });
     Ok(stream::iter(first.map(Ok)).chain(stream::iter(rest).flatten()))
@@ -81,6 +87,19 @@ impl Download {
         self.reading.is_empty() && self.slices.is_empty() && self.pieces.is_empty()
     }
 
+    /// A read may have failed while control was away, long before its bytes are wanted.
+    async fn next_with_patience(&mut self) -> S3Result<Option<Bytes>> {
+        if let Ok(bytes) = self.next().await {
+            return Ok(bytes);
+        }
+        while let Some((slice, _aborted)) = self.reading.pop_back() {
+            self.slices.push_front(slice);
+        }
+        await_lease(&self.backend.member, DOWNLOAD_LEASE_PATIENCE).await?;
+        self.next().await
+    }
+
+    /// A failure skips no bytes.
     async fn next(&mut self) -> S3Result<Option<Bytes>> {
         let tenant = self.name.tenant;
         while self.reading.len() < CHUNKS_IN_FLIGHT
@@ -90,15 +109,17 @@ impl Download {
                 self.slices.push_front(slice);
                 break;
             };
-            let read = read(self.backend.clone(), tenant, slice, self.demand, memory);
+            let read = read(self.backend.clone(), tenant, slice.clone(), self.demand, memory);
             if self.is_finished() {
                 // The only chunk needs no task of its own.
-                return read.await.map(Some);
+                return read.await.map(Some).inspect_err(|_| self.slices.push_front(slice));
             }
-            self.reading.push_back(AbortOnDropHandle::new(tokio::spawn(read)));
+            self.reading.push_back((slice, AbortOnDropHandle::new(tokio::spawn(read))));
         }
-        let Some(oldest) = self.reading.pop_front() else { return Ok(None) };
-        oldest.await.map_err(|error| unavailable("store", error))?.map(Some)
+        let Some((_, oldest)) = self.reading.front_mut() else { return Ok(None) };
+        let bytes = oldest.await.map_err(|error| unavailable("store", error))??;
+        self.reading.pop_front();
+        Ok(Some(bytes))
     }
 
     /// `None` if reading ahead must wait.
@@ -118,10 +139,11 @@ impl Download {
 
     async fn next_slice(&mut self) -> S3Result<Option<Slice>> {
         if self.slices.is_empty()
-            && let Some(piece) = self.pieces.pop_front()
+            && let Some(&piece) = self.pieces.front()
         {
             let page: ChunkPage =
                 self.backend.read(Query::Chunks(self.name.clone(), piece)).await?;
+            self.pieces.pop_front();
             self.slices = page.slices.into();
             page.rest.into_iter().for_each(|rest| self.pieces.push_front(rest));
         }

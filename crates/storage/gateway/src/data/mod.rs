@@ -19,7 +19,7 @@ use keyfall_replicas::Replicas;
 use keyfall_types::TenantId;
 use s3s::{S3Error, S3Result, s3_error};
 
-pub(crate) use self::download::{download, download_bytes};
+pub(crate) use self::download::{DOWNLOAD_LEASE_PATIENCE, download, download_bytes};
 pub(crate) use self::upload::{Staged, stage};
 
 use crate::budget::Budget;

@@ -140,9 +140,14 @@ impl<'a> Claim<'a> {
         for name in &self.signed_headers {
             text.extend_from_slice(name.as_bytes());
             text.push(b':');
-            for (index, value) in head.headers.get_all(*name).iter().enumerate() {
+            let sent = head.headers.get_all(*name).iter().map(|value| value.as_bytes());
+            // Some SDKs move a header into the query, and still sign it as a header.
+            let moved = parameters.iter().filter(|(other, _)| {
+                !head.headers.contains_key(*name) && other.eq_ignore_ascii_case(name)
+            });
+            for (index, value) in sent.chain(moved.map(|pair| pair.1.as_bytes())).enumerate() {
                 text.extend((index > 0).then_some(b','));
-                let words = value.as_bytes().split(u8::is_ascii_whitespace);
+                let words = value.split(u8::is_ascii_whitespace);
                 for (index, word) in words.filter(|word| !word.is_empty()).enumerate() {
                     text.extend((index > 0).then_some(b' '));
                     text.extend_from_slice(word);
@@ -366,6 +371,21 @@ mod tests {
         assert_eq!(with("host;x-amz-object-lock-legal-hold"), None);
         assert_eq!(with("host;x-amz-object-lock-legal").unwrap(), "AccessDenied");
         assert_eq!(with("x-amz-object-lock-legal-hold").unwrap(), "AccessDenied");
+    }
+
+    #[test]
+    fn a_signed_header_that_was_moved_into_the_query_counts_as_sent() {
+        let uri = format!("{PRESIGNED}9&x-amz-meta-a=b").replace("=host", "=host%3Bx-amz-meta-a");
+        let signed_text = |sent: Option<&str>| {
+            let request = http::Request::put(&uri).header("host", "h");
+            let request =
+                sent.into_iter().fold(request, |it, sent| it.header("x-amz-meta-a", sent));
+            let head = request.body(()).unwrap().into_parts().0;
+            let parameters: Vec<_> = parameters(&head.uri).collect();
+            Claim::of(&head, &parameters, NOW).unwrap().canonical_request(&head, "/", &parameters)
+        };
+        assert_eq!(signed_text(None), signed_text(Some("b")));
+        assert_ne!(signed_text(None), signed_text(Some("c")));
     }
 
     #[test]
