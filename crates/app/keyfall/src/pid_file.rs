@@ -1,9 +1,10 @@
 //! A pid file that is locked while its process lives, so a stale or reused pid is never believed.
 
+use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::Path;
-use std::process::Command;
 
 use anyhow::{Context, Result};
 use rustix::fs::{FlockOperation, fcntl_lock};
@@ -28,10 +29,13 @@ pub fn claim(path: &Path) -> Result<Option<File>> {
     Ok(Some(file))
 }
 
-/// Keeps the lock while this process turns into `command`. In a gap the node would count as stopped,
-/// so a second one could start, and a stop would miss it.
-pub fn hand_over(file: &File, command: &mut Command) -> std::io::Result<()> {
-    command.env(HELD_BY, std::process::id().to_string());
+/// Keeps the lock while this process starts afresh with `environment`. In a gap the node would count as
+/// stopped, so a second one could start, and a stop would miss it.
+pub fn hand_over(
+    file: &File,
+    environment: &mut BTreeMap<OsString, OsString>,
+) -> std::io::Result<()> {
+    environment.insert(HELD_BY.into(), std::process::id().to_string().into());
     Ok(fcntl_setfd(file, FdFlags::empty())?)
 }
 

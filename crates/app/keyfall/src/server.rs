@@ -1,8 +1,10 @@
 //! `keyfall server`: one node, as a process.
 
+use std::convert::Infallible;
+use std::ffi::{CString, OsStr, OsString};
 use std::fs::File;
 use std::num::NonZeroUsize;
-use std::os::unix::process::CommandExt;
+use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -58,7 +60,7 @@ pub fn run(config: Option<PathBuf>, args: &Args) -> Result<()> {
     match exit? {
         Exit::Stopped => Ok(()),
         Exit::Restart => {
-            Err(restart(log, held.as_ref())).context("cannot restart; start the node again")
+            restart(log, held.as_ref()).map(drop).context("cannot restart; start the node again")
         }
     }
 }
@@ -110,19 +112,20 @@ pub fn stop_signal() -> Result<CancellationToken> {
     Ok(token)
 }
 
-/// Starts afresh under the same pid, so that no supervisor is needed. Returns only on failure.
-fn restart(log: WorkerGuard, held: Option<&File>) -> std::io::Error {
+/// Starts afresh under the same pid, so that no supervisor is needed.
+fn restart(log: WorkerGuard, held: Option<&File>) -> std::io::Result<Infallible> {
     tracing::info!("restarting");
     drop(log);
     // The new program has no handler at first, so a SIGHUP must wait until `run` unblocks it.
-    if let Err(error) = SigSet::from(Signal::SIGHUP).thread_block() {
-        return error.into();
-    }
-    let mut arguments = std::env::args_os();
-    // This names the running binary even after an upgrade has replaced its file.
-    let mut command = std::process::Command::new("/proc/self/exe");
-    if let Some(Err(error)) = held.map(|file| pid_file::hand_over(file, &mut command)) {
-        return error;
-    }
-    command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
+    SigSet::from(Signal::SIGHUP).thread_block()?;
+    let mut environment = std::env::vars_os().collect();
+    held.map(|file| pid_file::hand_over(file, &mut environment)).transpose()?;
+    let pair = |(name, value): (OsString, OsString)| [name, value].join(OsStr::new("="));
+    let in_c = |text: OsString| CString::new(text.into_vec());
+    let environment: Vec<_> =
+        environment.into_iter().map(pair).map(in_c).collect::<Result<_, _>>()?;
+    let arguments: Vec<_> = std::env::args_os().map(in_c).collect::<Result<_, _>>()?;
+    // The path names the running binary even after an upgrade has replaced its file. `Command::exec`
+    // would stop ignoring SIGPIPE, while other threads may still write to closed sockets.
+    Ok(nix::unistd::execve(c"/proc/self/exe", &arguments, &environment)?)
 }

@@ -226,7 +226,7 @@ async fn voters_that_were_taken_for_lost_give_way_to_the_restored_control() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_restarts_itself_never_lets_go_of_its_pid_file() {
+async fn a_node_that_restarts_itself_never_lets_go_of_its_pid_file_and_outlives_broken_pipes() {
     let (cluster, _) = with_an_object(3).await;
     back_up(&cluster, "old");
     let (voters, home) = (cluster.key_nodes(), cluster.dir().join("nodes/storage-1"));
@@ -241,7 +241,9 @@ async fn a_node_that_restarts_itself_never_lets_go_of_its_pid_file() {
             eventually("the restart", || (starts() > before).then_some(()));
         });
         while !restart.is_finished() {
-            assert!(fcntl_getlk(&pid_file, &Flock::from(FlockType::WriteLock)).unwrap().is_some());
+            let lock = fcntl_getlk(&pid_file, &Flock::from(FlockType::WriteLock)).unwrap();
+            let pid = lock.and_then(|lock| lock.pid).expect("the node has ended, or let go");
+            rustix::process::kill_process(pid, rustix::process::Signal::PIPE).unwrap();
             thread::sleep(Duration::from_micros(200));
         }
     });

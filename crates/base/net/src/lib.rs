@@ -16,6 +16,7 @@ mod peers;
 pub mod pki;
 mod queue;
 mod request;
+mod room;
 mod shed;
 mod tls;
 
@@ -26,3 +27,4 @@ pub use net::Net;
 pub use peers::Score;
 pub use queue::{Overloaded, Queue};
 pub use request::{Lane, Peer, Request, Role, RpcError};
+pub use room::Room;

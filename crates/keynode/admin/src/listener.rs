@@ -10,34 +10,27 @@ use axum::Router;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use keyfall_net::Net;
+use keyfall_net::{Net, Room};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 /// At this many, the oldest is closed, between requests, to make room.
 const MAX_CONNECTIONS: usize = 256;
-/// How long a connection that was asked to make room has, before the next is asked too.
-const ROOM_PATIENCE: Duration = Duration::from_millis(5);
 /// For the handshake, and for each request's head.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Dropping this future closes the listener and every connection.
 pub async fn serve(listener: TcpListener, net: Net, router: Router) {
-    let make_room = Arc::new(Notify::new());
+    let room = Arc::new(Room::default());
     let mut connections = JoinSet::new();
     loop {
         match listener.accept().await {
             Ok((tcp, from)) => {
-                while connections.try_join_next().is_some() {}
-                while connections.len() >= MAX_CONNECTIONS {
-                    make_room.notify_one();
-                    drop(timeout(ROOM_PATIENCE, connections.join_next()).await);
-                }
-                let served = serve_connection(tcp, net.clone(), router.clone(), make_room.clone());
+                room.make(&mut connections, MAX_CONNECTIONS).await;
+                let served = serve_connection(tcp, net.clone(), router.clone(), room.clone());
                 connections.spawn(async move {
                     if let Err(cause) = served.await {
                         tracing::debug!(%from, %cause, "an admin connection ended");
@@ -56,12 +49,12 @@ async fn serve_connection(
     tcp: TcpStream,
     net: Net,
     router: Router,
-    make_room: Arc<Notify>,
+    room: Arc<Room>,
 ) -> io::Result<()> {
     tcp.set_nodelay(true)?;
     let identity = net.identity().ok_or_else(|| io::Error::other("the node has no certificate"))?;
     let handshake = TlsAcceptor::from(identity.https_config()).accept(tcp);
-    let mut asked_to_close = pin!(make_room.notified());
+    let mut asked_to_close = pin!(room.is_wanted());
     let stream = tokio::select! {
         stream = timeout(CLIENT_TIMEOUT, handshake) => stream??,
         () = &mut asked_to_close => return Ok(()),

@@ -89,7 +89,7 @@ impl Node {
     async fn unreadable_admins(&self) -> Option<String> {
         let path = self.tokens.clone()?;
         // The cause may quote the file, and no token is needed to ask.
-        tokio::task::spawn_blocking(move || Admins::load(&path)).await.ok()?.err()?;
+        Admins::load_in_time(path).await.err()?;
         Some("it cannot read its file of admins; mend that, or bring it with `keyfall join`".into())
     }
 

@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use keyfall_member::Member;
 use keyfall_proto::view::ClusterView;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The content of a key node's `admins.toml`: for each name, the SHA-256 of its token, or nothing
 /// once that is withdrawn.
@@ -20,6 +24,17 @@ impl Admins {
         let text = keyfall_disk::read_text(path);
         let admins = text.and_then(|text| toml::from_str(&text).map_err(io::Error::other));
         admins.map_err(|cause| io::Error::other(format!("{}: {cause}", path.display())))
+    }
+
+    /// For a request, which must go to another key node if the file's volume hangs.
+    pub(crate) async fn load_in_time(path: PathBuf) -> io::Result<Self> {
+        /// A read that hangs keeps its thread.
+        static READERS: Semaphore = Semaphore::const_new(8);
+        let load = async {
+            let turn = READERS.acquire().await.map_err(io::Error::other)?;
+            tokio::task::spawn_blocking(move || (Self::load(&path), turn).0).await?
+        };
+        tokio::time::timeout(LOAD_TIMEOUT, load).await?
     }
 
     /// Makes a token for `name`, unless that name has one. Only its hash is kept.

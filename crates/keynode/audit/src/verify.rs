@@ -21,9 +21,12 @@ use crate::peers::{Answer, CheckCopies, ask, gather_tips};
 use crate::reserve::check_room;
 
 const TIPS_TIMEOUT: Duration = Duration::from_secs(3);
-const CHECK_TIMEOUT: Duration = Duration::from_hours(1);
+/// Ends before the API gives up, so that a voter that hangs is named.
+const CHECK_TIMEOUT: Duration = Duration::from_mins(9);
 /// An order waits for this check, and one voter whose disk hangs must not use up all of its time.
 const REMAINING_TIMEOUT: Duration = Duration::from_secs(90);
+/// For a voter that has only just started.
+const DOWN_PATIENCE: Duration = Duration::from_secs(10);
 const CHAINS_AT_ONCE: usize = 4;
 
 /// That a chain's entry number `entries` has this hash.
@@ -230,6 +233,15 @@ impl Library {
         report
     }
 
+    /// A voter whose disk hangs loses its lease, but still answers from memory how its chains end.
+    async fn until_down(&self, node: NodeId) {
+        tokio::time::sleep(DOWN_PATIENCE).await;
+        let mut views = self.member.watch();
+        if views.wait_for(|view| view.nodes.get(&node).is_some_and(|it| !it.up)).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     async fn round(
         &self,
         voters: &[NodeId],
@@ -256,7 +268,13 @@ impl Library {
             let replace = replace.get(&node).cloned().unwrap_or_default();
             let asked =
                 ask(&self.net, node, CheckCopies { claims: claims.clone(), replace }, limit);
-            async move { (node, asked.await) }
+            async move {
+                tokio::select! {
+                    biased;
+                    answer = asked => (node, answer),
+                    () = self.until_down(node) => (node, Err("it is down".into())),
+                }
+            }
         };
         let checks: Vec<_> = tips.keys().map(check).collect();
         let mut checked = BTreeSet::new();

@@ -92,8 +92,7 @@ fn is_needed_for_restore(method: &Method, path: &str) -> bool {
 }
 
 async fn load_admins(path: Arc<PathBuf>) -> Result<Admins, ApiError> {
-    let admins = tokio::task::spawn_blocking(move || Admins::load(&path)).await;
-    admins.map_err(std::io::Error::from).flatten().map_err(|cause| {
+    Admins::load_in_time(path.to_path_buf()).await.map_err(|cause| {
         tracing::error!(%cause, "cannot read the admins' tokens");
         ApiError::new(ErrorCode::Unavailable, "this key node cannot read its admins; see its log")
     })

@@ -14,10 +14,10 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use keyfall_net::Room;
 use rustix::io::Errno;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -30,8 +30,6 @@ use crate::panics::contain;
 
 /// hyper's buffer in each direction, for each connection.
 const BUFFER_BYTES: usize = 192 << 10;
-/// How long a connection that was asked to make room has, before the next is asked too.
-const ROOM_PATIENCE: Duration = Duration::from_millis(5);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const LINGER: Duration = Duration::from_secs(1);
 /// As good as for ever. hyper adds it to the time unchecked.
@@ -43,8 +41,7 @@ struct Server {
     front: Arc<Front>,
     tls: Option<TlsSource>,
     stopping: CancellationToken,
-    /// Wakes the oldest connection.
-    make_room: Notify,
+    room: Room,
 }
 
 /// Returns once `stopping` is cancelled and the last connection has closed.
@@ -55,7 +52,7 @@ pub(crate) async fn serve(
     front: Arc<Front>,
     stopping: CancellationToken,
 ) {
-    let server = Arc::new(Server { front, tls, stopping, make_room: Notify::new() });
+    let server = Arc::new(Server { front, tls, stopping, room: Room::default() });
     let mut connections = JoinSet::new();
     let accept = async {
         loop {
@@ -64,17 +61,13 @@ pub(crate) async fn serve(
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an S3 connection; check `ulimit -n`");
                     if let Some(Errno::MFILE | Errno::NFILE) = Errno::from_io_error(&error) {
-                        server.make_room.notify_one();
+                        server.room.ask_oldest();
                     }
                     tokio::time::sleep(ACCEPT_PAUSE).await;
                     continue;
                 }
             };
-            while connections.try_join_next().is_some() {}
-            while connections.len() >= most_connections {
-                server.make_room.notify_one();
-                drop(timeout(ROOM_PATIENCE, connections.join_next()).await);
-            }
+            server.room.make(&mut connections, most_connections).await;
             let server = server.clone();
             // hyper and the body of a response run outside any one request.
             connections.spawn(async move { contain(pin!(server.connect(stream))).await });
@@ -141,6 +134,6 @@ impl Server {
     }
 
     async fn asked_to_close(&self) {
-        self.stopping.run_until_cancelled(self.make_room.notified()).await;
+        self.stopping.run_until_cancelled(self.room.is_wanted()).await;
     }
 }
