@@ -77,7 +77,7 @@ pub struct Replica {
     timers: Mutex<Timers>,
     proposal_kib: Semaphore,
     membership_change: tokio::sync::Mutex<()>,
-    incoming_snapshot: tokio::sync::Mutex<Option<snapshot::Spool>>,
+    incoming_snapshot: tokio::sync::Mutex<snapshot::Incoming>,
 }
 
 impl Replica {

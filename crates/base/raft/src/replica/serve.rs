@@ -86,9 +86,7 @@ impl Replica {
             Message::Vote(request) => self.answer_vote(request).await,
             Message::CanLead => yes_if(self.may_campaign()),
             Message::TransferLeader(request) => self.accept_transfer(request).await,
-            Message::SnapshotOffer => {
-                yes_if(self.has_room() && self.incoming_snapshot.try_lock().is_ok())
-            }
+            Message::SnapshotOffer => yes_if(self.has_room() && self.wants_snapshot()),
             Message::SnapshotPieces { transfer, first, pieces } => {
                 self.spool(transfer, first, pieces).await
             }

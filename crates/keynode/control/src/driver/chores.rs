@@ -12,7 +12,7 @@ use keyfall_proto::lease::ClusterId;
 use keyfall_proto::operator::{MAX_TENANTS_PER_CALL, Order};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{GroupEpoch, GroupId, NodeId, Revision, TenantId, Timestamp};
+use keyfall_types::{GroupEpoch, GroupId, NodeId, Revision, TenantId, Timestamp, until_bytes};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,6 +27,7 @@ const BEHIND_CHECK_EVERY: Duration = Duration::from_secs(3);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_ACTIONS_PER_CALL: usize = 4096;
+const ACTION_BYTES_PER_CALL: usize = 1 << 20;
 /// After this long, a certificate names even a live key node as outstanding.
 const ERASURE_WAIT: Duration = Duration::from_secs(30);
 /// A dry run's count that is this old has lost its caller.
@@ -138,7 +139,10 @@ impl Service {
     async fn record_actions(&self) -> ControlResult<()> {
         self.replica.wait_until(|state| !state.unrecorded.is_empty()).await;
         let State { recorded, unrecorded, .. } = self.replica.state();
-        let actions: Vec<_> = unrecorded.iter().take(MAX_ACTIONS_PER_CALL).cloned().collect();
+        let actions: Vec<_> =
+            until_bytes(unrecorded.iter().take(MAX_ACTIONS_PER_CALL), ACTION_BYTES_PER_CALL)
+                .cloned()
+                .collect();
         let recorded = recorded + actions.len() as u64;
         self.ask_audit(RecordActions { actions }).await?;
         self.commit(Command::Recorded(recorded)).await

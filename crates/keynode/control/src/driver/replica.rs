@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::{Disk, Format, Queue, pause_after_check};
 use keyfall_member::SteadyClock;
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::view::{ClusterView, ViewUpdate};
+use keyfall_proto::view::{ClusterView, ViewUpdate, changes};
 use keyfall_raft::{Applied, Entry, Machine, SnapshotStream};
 use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp, to_marked};
 use parking_lot::Mutex;
@@ -22,6 +22,10 @@ use crate::state::{Command, Outcome, State};
 
 /// A node that is further behind gets the whole view.
 const VIEWS_KEPT: usize = 1024;
+/// Views share what has not changed, but one order may change every tenant.
+const VIEW_BYTES_KEPT: usize = 16 << 20;
+const BYTES_PER_TENANT: usize = 512;
+const BYTES_PER_KEY_VERSION: usize = 32;
 const CHECKPOINT: &str = "state";
 const UPDATES_KEPT: usize = 8;
 const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
@@ -84,6 +88,8 @@ struct Inner {
     starting: BTreeSet<NodeId>,
     /// Oldest first, ending with the present one.
     views: VecDeque<ClusterView>,
+    /// For each of those but the last, about the memory that it does not share with the next.
+    view_bytes: VecDeque<usize>,
     /// Ways to the present view, since most nodes ask for the same.
     updates: VecDeque<(Revision, Arc<ViewUpdate>)>,
 }
@@ -102,6 +108,7 @@ impl Inner {
             term: None,
             starting: BTreeSet::new(),
             views,
+            view_bytes: VecDeque::new(),
             updates: VecDeque::new(),
         }
     }
@@ -137,11 +144,25 @@ impl Inner {
         let before = state.view.revision;
         let outcome = state.apply(time, command);
         if state.view.revision != before {
-            self.views.push_back(state.view.clone());
-            self.views.drain(..self.views.len().saturating_sub(VIEWS_KEPT));
-            self.updates.clear();
+            self.keep_view();
         }
         outcome
+    }
+
+    fn keep_view(&mut self) {
+        let view = self.checkpoint.state.view.clone();
+        let last = self.views.back().expect("the present view is kept");
+        let replaced = changes(&view.tenants, &last.tenants).filter_map(|(_, tenant)| tenant);
+        let bytes =
+            replaced.map(|it| BYTES_PER_TENANT + it.live_keys.len() * BYTES_PER_KEY_VERSION);
+        self.view_bytes.push_back(bytes.sum());
+        self.views.push_back(view);
+        let mut bytes: usize = self.view_bytes.iter().sum();
+        while self.views.len() > VIEWS_KEPT || self.views.len() > 2 && bytes > VIEW_BYTES_KEPT {
+            self.views.pop_front();
+            bytes -= self.view_bytes.pop_front().unwrap_or_default();
+        }
+        self.updates.clear();
     }
 
     /// When the start that this command may replace last asked for a lease that it may still have.

@@ -80,7 +80,7 @@ async fn nodes_start_and_catch_up_with_a_view_of_over_32_mib() {
     cluster.start(11);
     cluster.settle().await;
     for id in [11, 12] {
-        assert_eq!(cluster.member(id).await.view().archived_chains.len(), 6);
+        eventually(async || cluster.member(id).await.view().archived_chains.len() == 6).await;
     }
 }
 

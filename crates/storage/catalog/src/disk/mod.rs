@@ -6,6 +6,7 @@
 mod bad_blocks;
 mod database;
 mod keys;
+mod reclaim;
 mod replica;
 mod replicas;
 mod rows;

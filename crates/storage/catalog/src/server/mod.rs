@@ -7,6 +7,7 @@ mod earlier;
 mod exposure;
 pub mod load;
 mod mending;
+mod reclaiming;
 mod relay;
 mod sealing;
 mod space;
@@ -162,6 +163,7 @@ impl Ranges {
         server.spawn(earlier::remove_once_safe(server.clone()));
         server.spawn(sealing::seal_all(server.clone(), rows));
         server.spawn(space::watch(server.clone()));
+        server.spawn(reclaiming::run(server.clone(), replicas.clone()));
         server.spawn(mending::run(server.clone(), replicas.clone()));
         exposure::keep_fences(&server);
         calls::serve(&server);

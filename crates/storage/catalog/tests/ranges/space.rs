@@ -9,8 +9,10 @@ use keyfall_proto::settings::Settings;
 use keyfall_types::{ChunkId, NodeId};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, DISK_BYTES, GATEWAY, nodes};
-use crate::traffic::{all_versions, bucket, delete, newest, put, put_command, put_many};
+use crate::cluster::{Cluster, DISK_BYTES, GATEWAY, eventually, nodes};
+use crate::traffic::{
+    all_versions, bucket, delete, newest, put, put_command, put_many, put_padded,
+};
 
 const HEADROOM_BYTES: u64 = DISK_BYTES / 16;
 
@@ -94,5 +96,47 @@ async fn a_write_whose_answer_was_lost_is_not_refused_once_the_disks_are_full() 
     assert!(matches!(answer, Ok(Ok(_)) | Err(CatalogError::Unavailable(_))), "{answer:?}");
     let other = catalog.write(put_command("other", ticket.id(), ChunkId::random())).await;
     assert_eq!(other, Err(CatalogError::Full));
+    cluster.stop().await;
+}
+
+fn run_bytes(cluster: &Cluster, node: NodeId) -> usize {
+    let files = cluster.memory_disks[&node].shared_files().into_iter();
+    files.filter(|(name, _)| name.ends_with(".run")).map(|(_, bytes)| bytes.len()).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_shrink_a_catalog_on_full_disks_even_on_a_voter_that_gets_none() {
+    let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let mut stored = Vec::new();
+    for number in 0..100 {
+        let bytes = HEADROOM_BYTES as usize / 100;
+        stored.push(put_padded(&cluster.catalog, &number.to_string(), bytes).await.unwrap());
+    }
+    sleep(Duration::from_secs(5)).await;
+    cluster.is_sealed = true;
+    for node in nodes(1..=3) {
+        cluster.kill(node).await;
+        cluster.open_node(node, true).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+    }
+    let before = run_bytes(&cluster, NodeId(3));
+    assert!(before as u64 > HEADROOM_BYTES / 2);
+    for (node, eighths) in nodes(1..=3).into_iter().zip([6, 6, 3]) {
+        leave_free(&cluster, node, HEADROOM_BYTES / 8 * eighths).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster.leaders().iter().all(|(range, _)| range.voters.len() == 3));
+
+    for object in &stored[1..] {
+        delete(&cluster.catalog, object).await;
+    }
+    for node in nodes(1..=3) {
+        eventually("a smaller catalog", || run_bytes(&cluster, node) < before / 4).await;
+    }
+    let is_whole = || cluster.leaders().iter().all(|(range, _)| range.voters.len() == 3);
+    eventually("three voters", is_whole).await;
+    cluster.kill(NodeId(1)).await;
+    put(&cluster.catalog, "after").await;
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 2);
     cluster.stop().await;
 }

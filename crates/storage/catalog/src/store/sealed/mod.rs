@@ -7,6 +7,7 @@
 
 mod block;
 mod damage;
+mod reclaim;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -17,12 +18,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keyfall_crypto::SealingKey;
-use keyfall_disk::{Disk, Format};
+use keyfall_disk::{Disk, Format, Space};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use self::block::Row;
 pub use self::damage::Scrub;
+use self::reclaim::Reclaiming;
 use self::run::{CACHE_BYTES, Draft, Folder, KeyHash, Run, RunName, WrittenOff};
 use super::{RowScan, RowStore, RowView, Writes};
 use crate::disk::is_confined;
@@ -72,6 +74,7 @@ pub struct Sealed {
     files: Mutex<Files>,
     /// Under way, each of newer runs than the one before it. The last goes first.
     merges: Mutex<Vec<Merge>>,
+    reclaiming: Mutex<Reclaiming>,
 }
 
 struct Files {
@@ -86,6 +89,8 @@ struct Merge {
     inputs: Vec<RunName>,
     rows: Source,
     draft: Draft,
+    /// It goes on for as long as its output fits, however large its inputs are.
+    is_purge: bool,
 }
 
 impl Sealed {
@@ -127,6 +132,7 @@ impl Sealed {
             changing: Mutex::default(),
             files: Mutex::new(Files { has_manifest, unwanted }),
             merges: Mutex::default(),
+            reclaiming: Mutex::default(),
         })
     }
 
@@ -147,6 +153,7 @@ impl Sealed {
 
     /// Memory only, so it cannot fail. Returns the size of the rows that await a flush.
     pub fn insert(&self, writes: Writes) -> usize {
+        self.note_deletes(&writes);
         self.change(|layers| {
             for (key, value) in writes {
                 layers.recent_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
@@ -202,23 +209,30 @@ impl Sealed {
     /// Returns whether any merge is under way or may be due.
     fn merge_some(&self) -> io::Result<bool> {
         let mut merges = self.merges.lock();
-        let space = self.folder.disk.space()?;
-        let spare_bytes = space.free_bytes.saturating_sub(space.headroom_bytes());
-        let spare_bytes = spare_bytes.max(space.free_bytes / 8);
+        let spare_bytes = spare_bytes(self.folder.disk.space()?);
+        if merges.is_empty() {
+            merges.extend(self.next_purge()?);
+        }
         self.start_due_merge(&mut merges, spare_bytes)?;
         let Some(mut merge) = merges.pop() else { return Ok(false) };
         let input_bytes: u64 = merge.inputs.iter().map(|input| input.bytes).sum();
-        if input_bytes > merge.draft.name.bytes + spare_bytes {
+        if !merge.is_purge && input_bytes > merge.draft.name.bytes + spare_bytes {
             return self.folder.disk.remove(&merge.draft.name.file_name()).map(|()| false);
         }
-        while merge.draft.unwritten_bytes() < MERGE_STEP_BYTES {
+        let mut has_ended = false;
+        while !has_ended && merge.draft.unwritten_bytes() < MERGE_STEP_BYTES {
             match merge.rows.next() {
                 Some(Err(error)) if is_confined(&error) => {
                     return self.folder.disk.remove(&merge.draft.name.file_name()).map(|()| true);
                 }
                 Some(row) => merge.draft.push(row?),
-                None => return self.finish(merge).map(|()| true),
+                None => has_ended = true,
             }
+        }
+        if merge.is_purge && !self.has_room_for(&merge)? {
+            return self.folder.disk.remove(&merge.draft.name.file_name()).map(|()| true);
+        } else if has_ended {
+            return self.finish(merge).map(|()| true);
         }
         merge.draft.write_out()?;
         merges.push(merge);
@@ -245,20 +259,25 @@ impl Sealed {
                 move |row: &io::Result<Row>| hides_older || !matches!(row, Ok((_, None)));
             let rows = Box::new(newest_of(sources.collect(), None).filter(is_needed));
             let draft = Draft::create(&self.folder, inputs.iter().map(|input| input.rows).sum())?;
-            merges.push(Merge { inputs, rows, draft });
+            merges.push(Merge { inputs, rows, draft, is_purge: false });
         }
         Ok(())
     }
 
-    fn finish(&self, Merge { inputs, draft, .. }: Merge) -> io::Result<()> {
-        let merged = draft.finish()?;
+    fn finish(&self, Merge { inputs, draft, is_purge, .. }: Merge) -> io::Result<()> {
+        let (name, is_empty) = (draft.name.file_name(), draft.name.rows == 0);
+        let merged = match is_empty {
+            true => self.folder.disk.remove(&name).map(|()| None)?,
+            false => Some(draft.finish()?),
+        };
+        self.reclaiming.lock().has_freed |= is_purge;
         // Closing them frees their blocks, which no sync should wait for.
         let _replaced = self.layers();
         let mut files = self.files.lock();
         self.change(|layers| {
             let first = layers.runs.iter().position(|run| run.name.id == inputs[0].id);
             let first = first.expect("only its merge replaces a run");
-            layers.runs.splice(first..first + inputs.len(), [merged]);
+            layers.runs.splice(first..first + inputs.len(), merged);
         });
         files.unwanted.extend(inputs.iter().map(RunName::file_name));
         match files.has_manifest {
@@ -266,6 +285,11 @@ impl Sealed {
             false => self.remove_unwanted(&mut files),
         }
     }
+}
+
+/// What the inputs of an ordinary merge may come to.
+fn spare_bytes(space: Space) -> u64 {
+    space.free_bytes.saturating_sub(space.headroom_bytes()).max(space.free_bytes / 8)
 }
 
 /// How many of the newest `runs` to merge. A run joins the newer ones once they have twice its rows,

@@ -167,6 +167,11 @@ impl Run {
         place.get_u64_le()..place.get_u64_le()
     }
 
+    /// Past every row before that block, and not past its first.
+    pub fn block_key(&self, nth: usize) -> Bytes {
+        Bytes::copy_from_slice(self.index.key(nth))
+    }
+
     fn read_nth(&self, nth: usize) -> io::Result<Block> {
         if let Some(bytes) = self.vital_blocks.get(&nth) {
             return Block::decompress(bytes).ok_or_else(|| self.damage_at(self.span_of(nth).start));

@@ -182,3 +182,42 @@ fn a_merge_after_a_failed_first_sync_keeps_the_runs_that_a_manifest_lists() {
         assert!(opened.unwrap().is_none_or(|store| everything(&store).len() == 2));
     }
 }
+
+#[test]
+fn purges_free_a_full_disk_whose_rows_are_mostly_deleted_and_revive_no_row() {
+    let memory = MemoryDisk::new(8 << 20);
+    let disk: Arc<dyn Disk> = Arc::new(memory.clone());
+    let store = Sealed::empty(&disk, &sealing_key(1)).unwrap();
+    let (mut model, mut rng) = (Model::new(), StdRng::seed_from_u64(5));
+    let free = || disk.space().unwrap().free_bytes;
+    let write = |writes: Writes| {
+        store.commit(writes).unwrap();
+        store.sync().unwrap();
+        while store.write_back().unwrap() {}
+    };
+    while free() > disk.space().unwrap().headroom_bytes() {
+        let mut row = || {
+            let value: Bytes = (0..1000).map(|_| rng.random::<u8>()).collect();
+            (some_key(&mut rng, 100_000), value)
+        };
+        let rows: Model = (0..50).map(|_| row()).collect();
+        model.extend(rows.clone());
+        write(rows.into_iter().map(|(key, value)| (key, Some(value))).collect());
+    }
+    let doomed: Vec<_> = model.keys().filter(|key| !key.ends_with(b"0")).cloned().collect();
+    doomed.iter().for_each(|key| _ = model.remove(key));
+    write(doomed.into_iter().map(|key| (key, None)).collect());
+    let before = free();
+
+    while store.is_cramped().unwrap() && store.is_worth_reclaiming().unwrap() {
+        store.begin_reclaiming();
+        while store.reclaimed().is_none() {
+            store.write_back().unwrap();
+            let after_cut: Arc<dyn Disk> = Arc::new(memory.image().power_loss(rng.random()));
+            let reopened = Sealed::open(&after_cut, Some(&sealing_key(1))).unwrap().unwrap();
+            assert!(everything(&reopened) == model);
+        }
+    }
+    assert!(free() > before + (5 << 20), "from {before} to {}", free());
+    assert!(everything(&store) == model);
+}
