@@ -102,6 +102,7 @@ impl Host {
         }
         host.serve(&net);
         tokio::spawn(tick(Arc::downgrade(&host.0), host.0.context.clone()));
+        tokio::spawn(forget_damage(Arc::downgrade(&host.0), host.0.context.clone()));
         let Context { wal, config, stopped, .. } = &*host.0.context;
         tokio::spawn(stopped.clone().run_until_cancelled_owned(wal.clone().scrub(config.timing)));
         Ok(host)
@@ -331,6 +332,16 @@ impl Host {
 impl Inner {
     fn replicas(&self) -> Vec<Arc<Replica>> {
         self.replicas.read().values().cloned().collect()
+    }
+}
+
+/// A doubtful log vouches for nobody, so the doubt must end once every replica has caught up.
+async fn forget_damage(inner: Weak<Inner>, context: Arc<Context>) {
+    while context.wal.has_shown_damage() && !context.stopped.is_cancelled() {
+        if inner.upgrade().is_some_and(|inner| Host(inner).is_complete()) {
+            _ = context.wal.forget_damage().await;
+        }
+        tokio::time::sleep(context.config.timing.ticks(10)).await;
     }
 }
 

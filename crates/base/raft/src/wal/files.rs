@@ -25,7 +25,7 @@ use crate::{LogKey, OpenError};
 const MAGIC: &[u8; 6] = b"KFRAFT";
 const CLEAR_VERSION: u16 = 1;
 const SEALED_VERSION: u16 = 3;
-/// The bytes of the latest frame that was dropped but not torn.
+/// The bytes of the latest frame that was dropped but not torn, until the peers have made up for it.
 const DAMAGED_FRAME: &str = "damaged-frame";
 const SECTOR_BYTES: usize = 512;
 /// Fewer zeroes than this may be data.
@@ -39,7 +39,6 @@ const BUSY_FILE_BYTES: u64 = 32 << 10;
 
 pub struct Files {
     disk: Arc<dyn Disk>,
-    pub has_shown_damage: bool,
     /// For the next file.
     pub key: Option<Key>,
     /// The newest that is in the clear.
@@ -106,9 +105,8 @@ impl Files {
             }
         };
         disk.sync_dir()?;
-        let has_shown_damage = disk.list()?.iter().any(|name| name == DAMAGED_FRAME);
         let last_clear = if tail.key.is_some() { last_clear } else { newest };
-        Ok((Self { disk, has_shown_damage, key, last_clear, oldest, newest, tail }, replayed))
+        Ok((Self { disk, key, last_clear, oldest, newest, tail }, replayed))
     }
 
     /// Writes one frame and syncs it.
@@ -162,7 +160,7 @@ impl Files {
 
     pub fn start_next(&mut self) -> io::Result<()> {
         self.trim()?;
-        if self.has_shown_damage && self.key.is_some() && !self.is_sealed() {
+        if self.key.is_some() && !self.is_sealed() && has_shown_damage(&*self.disk)? {
             // Its bytes are in the clear, and only its presence counts.
             self.disk.replace_file(DAMAGED_FRAME, &[])?;
         }
@@ -185,6 +183,14 @@ impl Files {
         }
         Ok(deleted)
     }
+}
+
+pub fn has_shown_damage(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name == DAMAGED_FRAME))
+}
+
+pub fn forget_damage(disk: &dyn Disk) -> io::Result<()> {
+    disk.remove(DAMAGED_FRAME).and_then(|()| disk.sync_dir())
 }
 
 fn name(number: u64) -> String {

@@ -41,7 +41,7 @@ pub type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 pub struct Wal {
     disk: Arc<dyn Disk>,
-    has_shown_damage: bool,
+    has_shown_damage: AtomicBool,
     /// On its way to the writer.
     new_key: Mutex<Option<Arc<dyn LogKey>>>,
     is_sealed: AtomicBool,
@@ -85,7 +85,10 @@ impl Wal {
         let same_disk = disk.clone();
         let (files, replayed) =
             disk.run(WRITES, move || Files::open(same_disk, log_must_exist, log_key)).await?;
-        let (has_shown_damage, is_sealed) = (files.has_shown_damage, files.is_sealed().into());
+        let same_disk = disk.clone();
+        let has_shown_damage =
+            disk.run(WRITES, move || files::has_shown_damage(&*same_disk)).await?;
+        let (has_shown_damage, is_sealed) = (has_shown_damage.into(), files.is_sealed().into());
         let live = replayed.groups.into_iter().map(|(key, log)| (key, Arc::new(Mutex::new(log))));
         let written = Mutex::new(files.written());
         let idle_writer = Some(Writer { files, to_copy: None, count_at_bytes: SLACK_BYTES });
@@ -109,9 +112,18 @@ impl Wal {
         groups.live.iter().map(|(key, state)| Log::new(self, *key, state.clone())).collect()
     }
 
-    /// Whether a start has ever dropped a last frame that may have been synced.
+    /// Whether a start has dropped a last frame that may have been synced, and is not made up for.
     pub fn has_shown_damage(&self) -> bool {
-        self.has_shown_damage
+        self.has_shown_damage.load(Ordering::SeqCst)
+    }
+
+    /// Call it once every group's log is complete in memory.
+    pub async fn forget_damage(self: &Arc<Self>) -> io::Result<()> {
+        self.write(Record::Started).await?;
+        let disk = self.disk.clone();
+        self.disk.run(WRITES, move || files::forget_damage(&*disk)).await?;
+        self.has_shown_damage.store(false, Ordering::SeqCst);
+        Ok(())
     }
 
     pub fn live_bytes(&self) -> u64 {
