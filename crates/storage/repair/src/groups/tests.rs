@@ -1,0 +1,85 @@
+//! Beside peers that answer as release 0.1.0 does, which the simulation cannot run.
+
+use std::sync::Arc;
+
+use keyfall_catalog::Catalog;
+use keyfall_custodian::Opener;
+use keyfall_disk::MemoryDisk;
+use keyfall_key_client::{CustodianKeys, FakeKeyService, KeyClient};
+use keyfall_member::{FakeHandle, Member};
+use keyfall_net::Role;
+use keyfall_net::memory::Network;
+use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::chunk::{Owner, WriteId};
+use keyfall_proto::view::{GroupMember, Node, NodeKind};
+use keyfall_store::{Admission, Store};
+use keyfall_types::{KeyVersion, Start, TenantId};
+
+use super::*;
+use crate::duty::Condition;
+use crate::wire::{CompareCopies, Comparison, InspectCopies};
+
+const ME: NodeId = NodeId(1);
+const KEY_NODE: NodeId = NodeId(10);
+const TENANT: TenantId = TenantId(7);
+const GROUP: GroupId = GroupId(1);
+
+fn group(epoch: u64, nodes: [u32; 3]) -> Group {
+    let members = nodes.map(|node| GroupMember { node: NodeId(node), filled: true });
+    Group { epoch: GroupEpoch(epoch), members, moving: None }
+}
+
+async fn start() -> (Repair, FakeHandle, Network) {
+    let mut view = FakeKeyService::view(&[KEY_NODE], TENANT, 1);
+    let node = Node { kind: NodeKind::Storage, ..view.nodes[&KEY_NODE].clone() };
+    view.nodes.extend((1..=4).map(|id| (NodeId(id), node.clone())));
+    view.groups.insert(GROUP, group(1, [1, 2, 3]));
+    view.format = FormatVersion::V1;
+    let (network, (member, control)) = (Network::new(0), Member::fake(ME, view));
+    let net = network.join(ME, Role::Storage);
+    let store = Store::open(Arc::new(MemoryDisk::new(16 << 20)), member.clone()).await.unwrap();
+    let keys = KeyClient::new(net.clone(), member.clone());
+    let custodian = CustodianKeys::new(network.join(ME, Role::Custodian), member.clone());
+    let opener = Opener::new(store.clone(), keys, custodian, member.clone());
+    let catalog = Catalog::new(net.clone(), member.clone());
+    (Repair::new(net, member, store, opener, catalog), control, network)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_is_not_dropped_on_the_word_of_a_witness_that_may_not_have_read_its_own() {
+    let (repair, control, network) = start().await;
+    network
+        .join(NodeId(2), Role::Storage)
+        .handle(|_, call: InspectCopies| async move { vec![Condition::Sound; call.chunks.len()] });
+    let chunk = ChunkId([1; 16]);
+    let key = FakeKeyService::tenant_key(TENANT, KeyVersion(1)).mint(&[chunk], KEY_NODE).remove(0);
+    let object = ObjectName { tenant: TENANT, bucket: "b".into(), key: "k".into() };
+    let owner = Owner { object, write: WriteId { node: ME, start: Start(1), sequence: 1 } };
+    let record = keyfall_crypto::seal(&key, GROUP, owner, b"bytes");
+    repair.store.admit(record, Admission::Write { epoch: GroupEpoch(1) }).await.unwrap();
+    repair.store.mark_unopenable(GROUP, chunk, repair.store.entry(GROUP, chunk).unwrap().place());
+
+    for (format, is_kept) in [(FormatVersion::V1, true), (FormatVersion::V2, false)] {
+        let (mut view, moved) = (ClusterView::clone(&repair.member.view()), group(2, [2, 3, 4]));
+        (view.groups[&GROUP], view.format) = (moved.clone(), format);
+        control.set_view(view).await.unwrap();
+        assert_eq!(repair.hand_over(GROUP, &moved).await.is_err(), is_kept);
+        assert_eq!(repair.store.entry(GROUP, chunk).is_some(), is_kept);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_notices_the_restart_of_a_source_that_does_not_name_its_start() {
+    let (repair, control, network) = start().await;
+    for peer in [2, 3].map(NodeId) {
+        let (member, control) = (repair.member.clone(), control.clone());
+        network.join(peer, Role::Storage).handle(move |_, _: CompareCopies| {
+            let mut view = ClusterView::clone(&member.view());
+            view.nodes[&peer].start.0 += 1;
+            control.publish(view);
+            async { Ok(Comparison { slices: Vec::new(), has_unread_segments: false, start: None }) }
+        });
+    }
+    let filled = repair.fill(GROUP, &group(1, [1, 2, 3])).await;
+    assert!(matches!(filled, Err(RepairError::Restarted(_))), "{filled:?}");
+}
