@@ -83,9 +83,13 @@ async fn a4_most_storage_nodes_start_once_without_their_disks_and_nothing_is_los
         fs::rename(&node.data_dir, node.dir().join("disk")).unwrap();
     }
     start_together(&cluster, unmounted);
+    // They take every copy, but count for nothing while the ranges wait for the disks.
+    let copies = |node: &Node| {
+        cluster.json(&format!("inspect {}", node.data_dir.display()))[0]["copies"].as_u64()
+    };
+    let all = copies(&cluster.storage_nodes()[0]).unwrap();
     eventually("the empty directories to be filled", || {
-        let nodes = cluster.json("node list");
-        nodes.as_array()?.iter().all(|node| node["groups_unfilled"] == 0).then_some(())
+        unmounted.iter().all(|node| copies(node) >= Some(all)).then_some(())
     });
     for node in unmounted {
         cluster.dev(&format!("stop {}", node.name));
