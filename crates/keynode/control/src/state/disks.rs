@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keyfall_proto::catalog::Position;
+use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::{ControlResult, KeyReport};
 use keyfall_proto::lease::DiskMark;
 use keyfall_proto::view::{Group, MAJORITY, Membership, NodeKind};
@@ -98,21 +98,21 @@ impl State {
     pub(super) fn must_not_join(&self, id: NodeId, group: &Group) -> bool {
         self.format() >= FormatVersion::V4
             && group.witnesses().count() < MAJORITY
-            && self.is_missed_by_ranges(id)
+            && self.nodes[&id].former_disks.awaits_one_before(self.view.nodes[&id].incarnation)
+            && self.is_new_to_ranges(id)
+            // Or an operator has had the group go on with new disks.
+            && !group.witnesses().any(|witness| self.is_new_to_ranges(witness))
     }
 
-    /// Whether its ranges have never gone on without the disk that the present one displaced.
-    fn is_missed_by_ranges(&self, id: NodeId) -> bool {
-        let (present, former) = (self.view.nodes[&id].incarnation, &self.nodes[&id].former_disks);
-        let voting = || {
-            let ranges = self.directory.onward_from(&Position::default());
-            let voters = ranges.flat_map(|range| range.voters.iter().zip(&range.incarnations));
-            voters.filter(|(node, _)| **node == id).map(|(_, disk)| *disk).collect::<Vec<_>>()
+    /// Whether it has changed its disk, and none of its ranges has reported a voter on the present one.
+    fn is_new_to_ranges(&self, id: NodeId) -> bool {
+        let present = self.view.nodes[&id].incarnation;
+        let names_it = |range: &RangeDescriptor| {
+            range.voters.iter().zip(&range.incarnations).any(|voter| voter == (&id, &present))
         };
-        former.awaits_one_before(present) && {
-            let voting = voting();
-            voting.iter().any(|disk| former.has(*disk)) && !voting.contains(&present)
-        }
+        present != Incarnation::FIRST
+            && self.directory.ranges_on(id) > 0
+            && !self.directory.onward_from(&Position::default()).any(names_it)
     }
 
     pub(super) fn is_same_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {

@@ -173,9 +173,10 @@ fn report_disks(world: &mut World, disks: [u32; 3]) {
 #[test]
 fn stand_ins_whose_ranges_wait_for_their_own_disks_take_no_write_alone() {
     let (mut world, group) = (World::new(3), GroupId(1));
-    report_disks(&mut world, [1, 1, 1]);
     let own = world.disks.clone();
     (11..13).for_each(|id| _ = world.wipe(id));
+    assert!((11..13).all(|id| world.fill(group, NodeId(id)).is_err()), "before any report");
+    report_disks(&mut world, [1, 1, 1]);
     assert!((11..13).all(|id| world.fill(group, NodeId(id)).is_err()));
     for id in 11..13 {
         world.disks.insert(id, own[&id]);
