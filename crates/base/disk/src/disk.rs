@@ -1,6 +1,7 @@
 //! A folder of files and further folders, and the threads that may block on them.
 
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -85,6 +86,10 @@ pub trait Disk: Send + Sync + 'static {
     #[track_caller]
     fn sync_dir(&self) -> io::Result<()>;
     fn space(&self) -> io::Result<Space>;
+    /// How many more files fit. `None` if only their bytes count.
+    fn free_inodes(&self) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
 }
 
 pub trait File: Send + Sync {
@@ -102,6 +107,9 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Grows the file to `size` with zeroes, taking the space now.
     fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Frees whole blocks inside the file, which then read as zeroes. `Unsupported` if the file
+    /// system cannot, or if the file has another name.
+    fn punch_hole(&self, span: Range<u64>) -> io::Result<()>;
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_parts_at(&mut [IoSlice::new(bytes)], offset)

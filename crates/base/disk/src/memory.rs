@@ -98,6 +98,8 @@ struct Inode {
     /// A sync failed, so `bytes` has more than the disk will ever get.
     has_lost_writes: bool,
     bad_block: Option<BadBlock>,
+    /// The offsets of blocks that take no space.
+    holes: BTreeSet<usize>,
     handles: usize,
 }
 
@@ -179,7 +181,10 @@ impl Contents {
 
     fn used_bytes(&self, inode: u64) -> u64 {
         match self.inodes.get(&inode) {
-            Some(file) => file.bytes.len() as u64,
+            Some(file) => {
+                let holes = file.holes.range(..file.bytes.len().saturating_sub(BLOCK_BYTES - 1));
+                (file.bytes.len() - holes.count() * BLOCK_BYTES) as u64
+            }
             None => self.entries(inode).map(|(_, child)| self.used_bytes(child)).sum(),
         }
     }
@@ -625,6 +630,7 @@ impl File for MemoryFile {
             medium.grow(&self.disk.path, self.inode, range.end)?;
             let inode = medium.inode(self.inode);
             Arc::make_mut(&mut inode.bytes)[range.clone()].copy_from_slice(part);
+            inode.holes.retain(|hole| *hole >= range.end || hole + BLOCK_BYTES <= range.start);
             inode.unsynced.push(range);
         }
         Ok(())
@@ -661,6 +667,17 @@ impl File for MemoryFile {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.disk.lock_to_change()?.grow(&self.disk.path, self.inode, size as usize)
+    }
+
+    fn punch_hole(&self, span: Range<u64>) -> io::Result<()> {
+        let mut medium = self.disk.lock_to_change()?;
+        let (inode, span) = (medium.inode(self.inode), span.start as usize..span.end as usize);
+        assert!((span.start | span.end).is_multiple_of(BLOCK_BYTES), "a hole must be aligned");
+        Arc::make_mut(&mut inode.bytes)[span.clone()].fill(0);
+        inode.bad_block.take_if(|bad| span.contains(&bad.offset));
+        inode.holes.extend(span.clone().step_by(BLOCK_BYTES));
+        inode.unsynced.push(span);
+        Ok(())
     }
 }
 

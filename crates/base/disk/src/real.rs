@@ -2,6 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, IoSlice, IoSliceMut};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -219,6 +220,11 @@ impl Disk for RealDisk {
             free_bytes: stat.f_bavail * stat.f_frsize,
         })
     }
+
+    fn free_inodes(&self) -> io::Result<Option<u64>> {
+        let stat = rustix::fs::statvfs(&self.dir)?;
+        Ok((stat.f_files > 0).then_some(stat.f_favail))
+    }
 }
 
 /// Makes the next read show what the disk has, or a sync can still give it. Linux goes on serving
@@ -283,6 +289,14 @@ impl File for RealFile {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         Ok(rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size)?)
+    }
+
+    fn punch_hole(&self, span: Range<u64>) -> io::Result<()> {
+        if self.file.metadata()?.nlink() > 1 {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(rustix::fs::fallocate(&self.file, flags, span.start, span.end - span.start)?)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Frees dead space, merges small segments and hides the names in old ones, through the same rewriter as the sweep.
 
+use std::io;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -8,7 +9,7 @@ use keyfall_sched::{Class, Next, Task};
 use keyfall_types::Backoff;
 use tokio::time::sleep;
 
-use crate::plan::{self, Step};
+use crate::plan::{self, Fullness, Step};
 use crate::rewriter::{RewriteError, Rewriter};
 use crate::steering::Steered;
 
@@ -36,12 +37,23 @@ impl Task for Compaction {
         // With tens of thousands of keys this takes too long for a thread that serves clients.
         let plan = store.disk().run(Queue::Background, move || {
             let (mut segments, is_fenced) = (job_store.segment_infos(), job_store.fenced());
-            segments.retain(|s| !is_fenced(s.name.key) && !s.name.is_foreign(&view));
+            let (spare_bytes, part_bytes) = job_store.measure_room()?;
+            let stored_bytes = segments.iter().map(|s| s.file_bytes).sum();
+            let fullness = Fullness { stored_bytes, spare_bytes, part_bytes };
+            segments.retain(|s| !s.name.is_foreign(&view));
             let segment_bytes = job_store.segment_bytes();
+            // Nothing may rewrite these for a long time: their job is paused, or a copy is damaged.
+            let mut stranded = plan::to_punch(&segments, segment_bytes, fullness);
+            stranded
+                .retain(|s| is_fenced(s.name.key) || !job_store.damaged_in(s.name.id).is_empty());
+            segments.retain(|s| !is_fenced(s.name.key));
             let hiding = plan::hiding(if can_hide { &segments } else { &[] }, segment_bytes);
-            (plan::compaction(segments, segment_bytes), hiding)
+            io::Result::Ok((stranded, plan::compaction(segments, segment_bytes, fullness), hiding))
         });
-        let (plan, hiding) = plan.await;
+        let (stranded, plan, hiding) = plan.await?;
+        for claim in stranded.iter().filter_map(|segment| store.claim(segment.name.id)) {
+            claim.punch_holes().await;
+        }
         let due_bytes: u64 = plan.steps.iter().flatten().map(|s| s.live_bytes).sum();
         member.scheduler().set_need(Self::CLASS, due_bytes as f64 / CATCH_UP_IN.as_secs_f64());
         // Hiding comes last and claims no share, since it may have a whole disk to rewrite.

@@ -3,8 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use keyfall_disk::BLOCK_BYTES;
-use keyfall_store::format::footer::footer_len;
 use keyfall_store::{MAX_SEGMENT_COPIES, Phase, SegmentInfo, SegmentKey};
 
 /// A run shares its key calls, so it takes steps until it has this many copies.
@@ -61,34 +59,60 @@ pub fn next_run(segments: &mut VecDeque<SegmentInfo>, segment_bytes: u64) -> Vec
     run
 }
 
-/// What a rewrite would free.
-fn dead_bytes(segment: &SegmentInfo) -> u64 {
-    let overhead = footer_len(segment.live_copies as usize) + BLOCK_BYTES;
-    segment.file_bytes.saturating_sub(segment.live_bytes + overhead as u64)
-}
-
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Compaction {
-    /// Open segments that are mostly dead, and might otherwise stay open for long.
+    /// Open segments with much dead space, and might otherwise stay open for long.
     pub seal: Vec<SegmentKey>,
     /// Each under one key.
     pub steps: Vec<Step>,
 }
 
-/// Keeps sealed segments at least two thirds live, and the small ones of a key few.
-pub fn compaction(segments: Vec<SegmentInfo>, segment_bytes: u64) -> Compaction {
+/// How full the disk is.
+#[derive(Clone, Copy)]
+pub struct Fullness {
+    pub stored_bytes: u64,
+    /// Above the headroom.
+    pub spare_bytes: u64,
+    /// The largest output that fits.
+    pub part_bytes: u64,
+}
+
+impl Fullness {
+    /// The share of a segment that may be dead: a third, or as much as is spare of the disk.
+    fn dead_share(self, segment: &SegmentInfo) -> f64 {
+        // Up to an eighth of a fresh segment is padding, which is not worth rewriting a whole disk for.
+        let least = if segment.dead_copies > 0 { 1.0 / 64.0 } else { 1.0 / 8.0 };
+        let spare = self.spare_bytes as f64 / (self.spare_bytes + self.stored_bytes).max(1) as f64;
+        spare.clamp(least, 1.0 / 3.0)
+    }
+}
+
+/// On a disk that is nearly full, those of `segments` that have dead space worth punching out.
+pub fn to_punch(segments: &[SegmentInfo], segment_bytes: u64, fullness: Fullness) -> Step {
+    let is_tight = fullness.spare_bytes < 4 * segment_bytes;
+    let is_worth_it = |s: &SegmentInfo| s.dead_bytes() > s.hole_bytes + s.file_bytes / 16;
+    segments.iter().copied().filter(|s| is_tight && is_worth_it(s)).collect()
+}
+
+/// Keeps sealed segments at least two thirds live, more on a full disk, and the small ones of a key few.
+pub fn compaction(
+    segments: Vec<SegmentInfo>,
+    segment_bytes: u64,
+    fullness: Fullness,
+) -> Compaction {
     let mut plan = Compaction::default();
     let mut wasteful = BTreeMap::<SegmentKey, Step>::new();
     let mut small = BTreeMap::<(SegmentKey, u32), Step>::new();
     for segment in segments {
-        let (key, dead) = (segment.name.key, dead_bytes(&segment));
+        let (key, dead) = (segment.name.key, segment.dead_bytes());
+        let dead_allowed = fullness.dead_share(&segment) * segment.file_bytes as f64;
         let is_small = segment.live_bytes < segment_bytes / 4
             && segment.live_copies < MAX_SEGMENT_COPIES as u64 / 4;
         match segment.phase {
-            Phase::Open if dead * 2 > segment.file_bytes && dead > segment_bytes / 64 => {
+            Phase::Open if dead as f64 > 1.5 * dead_allowed && dead > segment_bytes / 64 => {
                 plan.seal.push(key);
             }
-            Phase::Sealed if segment.live_copies == 0 || dead * 3 > segment.file_bytes => {
+            Phase::Sealed if segment.live_copies == 0 || dead as f64 > dead_allowed => {
                 wasteful.entry(key).or_default().push(segment);
             }
             Phase::Sealed if is_small => {
@@ -102,7 +126,9 @@ pub fn compaction(segments: Vec<SegmentInfo>, segment_bytes: u64) -> Compaction 
     wasteful.values_mut().for_each(|segments| segments.sort_by_key(|s| s.live_bytes));
     plan.steps.extend(wasteful.into_values().flat_map(|all| steps(all, segment_bytes)));
     let crowded = small.into_values().filter(|tier| tier.len() >= MERGE_FAN_IN);
-    plan.steps.extend(crowded.flat_map(|tier| steps(tier, segment_bytes)).filter(|s| s.len() > 1));
+    // A merge that went in parts would make as many small segments again.
+    let merged_bytes = segment_bytes.min(fullness.part_bytes);
+    plan.steps.extend(crowded.flat_map(|tier| steps(tier, merged_bytes)).filter(|s| s.len() > 1));
     plan
 }
 
@@ -138,6 +164,8 @@ mod tests {
             live_bytes: live_mib * MIB,
             live_copies: live_mib * 8,
             reads,
+            dead_copies: (file_mib - live_mib) * 8,
+            hole_bytes: 0,
         }
     }
 
@@ -159,8 +187,13 @@ mod tests {
     fn compaction_takes_the_wasteful_and_crowds_of_small_segments() {
         let mut segments = vec![segment(1, 60, 64, 0), segment(2, 30, 64, 0), segment(3, 9, 64, 0)];
         segments.extend((10..17).map(|id| segment(id, 1, 1, 0)));
-        assert_eq!(ids(&compaction(segments.clone(), 64 * MIB).steps), [[3, 2]]);
+        let roomy =
+            Fullness { stored_bytes: 200 * MIB, spare_bytes: 200 * MIB, part_bytes: u64::MAX };
+        assert_eq!(ids(&compaction(segments.clone(), 64 * MIB, roomy).steps), [[3, 2]]);
         segments.push(segment(17, 1, 1, 0));
-        assert_eq!(ids(&compaction(segments, 64 * MIB).steps), [vec![3, 2], (10..18).collect()]);
+        assert_eq!(
+            ids(&compaction(segments, 64 * MIB, roomy).steps),
+            [vec![3, 2], (10..18).collect()]
+        );
     }
 }

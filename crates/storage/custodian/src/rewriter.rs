@@ -1,20 +1,22 @@
 //! Copies the live records of some segments into a new one, swaps, and unlinks (rule 2).
 //!
 //! The sweep gives it keys, and compaction does not. It can be dropped at any await: the sources
-//! stay until the index has left them, and an abandoned output is only dead space.
+//! stay until the index has left them, and an abandoned output is only dead space,
+//! which compaction frees.
 
-use std::io;
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::{io, iter};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_disk::{BLOCK_BYTES, Queue};
 use keyfall_proto::keys::{Envelope, KeyError, Purpose};
 use keyfall_proto::store::StoreError;
 use keyfall_sched::Class;
-use keyfall_store::format::footer::Listed;
+use keyfall_store::format::footer::{Listed, footer_len};
 use keyfall_store::format::record::{Head, head_len};
 use keyfall_store::{
-    Amount, Block, Claim, Hiding, Listing, Output, Place, PlacedKey, Rewritten, SegmentKey,
+    Amount, Block, Claim, Hiding, Listing, Output, Place, PlacedKey, Rewritten, Room, SegmentKey,
 };
 
 use crate::buffers::{BufferPool, Buffers};
@@ -52,6 +54,39 @@ pub struct Source {
 
 fn amount_of<'a>(copies: impl Iterator<Item = &'a Listed>) -> Amount {
     copies.map(|copy| Amount::of(&copy.entry)).sum()
+}
+
+/// In an output.
+fn space_for(copy: &Listed) -> u64 {
+    (copy.entry.bytes() + footer_len(1) - footer_len(0)) as u64
+}
+
+fn count_fitting(sizes: impl Iterator<Item = u64>, room_bytes: u64) -> usize {
+    sizes.scan(room_bytes, |left, size| left.checked_sub(size).map(|rest| *left = rest)).count()
+}
+
+/// Takes the copies that fit off the front, and at least one.
+fn take_part(rest: &mut VecDeque<Source>, room_bytes: u64) -> Vec<Arc<Source>> {
+    let sizes = rest.iter().flat_map(|source| &source.listing.copies).map(space_for);
+    let (mut count, mut part) = (count_fitting(sizes, room_bytes).max(1), Vec::new());
+    while let Some(Source { claim, listing, keys }) = rest.front_mut().filter(|_| count > 0) {
+        let taken = count.min(listing.copies.len());
+        count -= taken;
+        let source = if taken == listing.copies.len() {
+            rest.pop_front().expect("it is at the front")
+        } else {
+            Source {
+                claim: claim.clone(),
+                listing: Listing {
+                    name: listing.name,
+                    copies: listing.copies.drain(..taken).collect(),
+                },
+                keys: keys.as_mut().map(|keys| keys.drain(..taken).collect()),
+            }
+        };
+        part.push(Arc::new(source));
+    }
+    part
 }
 
 pub fn envelopes_of(listing: &Listing) -> impl Iterator<Item = Envelope> {
@@ -110,7 +145,8 @@ impl Rewriter {
         Ok(Source { claim, listing, keys: None })
     }
 
-    /// A source with a copy left is not unlinked.
+    /// A source with a copy left is not unlinked. On a full disk it goes in parts, and each frees
+    /// the space of the copies that it has moved.
     pub async fn rewrite(
         &self,
         sources: Vec<Source>,
@@ -118,21 +154,50 @@ impl Rewriter {
         class: Class,
         steered: &Steered,
     ) -> Result<(), RewriteError> {
-        let sources: Vec<_> = sources.into_iter().map(Arc::new).collect();
-        let Amount { bytes, copies } = amount_of(sources.iter().flat_map(|s| &s.listing.copies));
-        if copies > 0 {
-            let output =
-                self.opener.store.create_output(key, bytes as usize, copies as usize).await?;
-            let filled = self.fill(&output, &sources, class, steered).await;
-            let claim = output.claim().clone();
-            drop(output);
-            claim.unlink_if_empty().await?;
-            filled?;
-        }
-        for source in sources {
+        let (empty, mut rest): (VecDeque<_>, _) =
+            sources.into_iter().partition(|source| source.listing.copies.is_empty());
+        for source in empty {
             source.claim.unlink_if_empty().await?;
         }
+        while !rest.is_empty() {
+            let (mut room, has_waited) = self.room_for(&rest, steered).await?;
+            let part = take_part(&mut rest, room.bytes);
+            let Amount { bytes, copies } = amount_of(part.iter().flat_map(|s| &s.listing.copies));
+            let output =
+                self.opener.store.create_output(key, bytes as usize, copies as usize).await?;
+            room.note_allocated();
+            let filled = self.fill(&output, &part, class, Pending::new(steered, has_waited)).await;
+            let claim = output.claim().clone();
+            drop(output);
+            for claim in iter::once(&claim).chain(part.iter().map(|source| &source.claim)) {
+                if !claim.unlink_if_empty().await? && (has_waited || room.is_of_headroom()) {
+                    claim.punch_holes().await;
+                }
+            }
+            filled?;
+        }
         Ok(())
+    }
+
+    /// Also says whether the wait for the operator's limit is over. Where space is short that wait
+    /// comes first, for a second's worth, so that no space is held through it.
+    async fn room_for(
+        &self,
+        rest: &VecDeque<Source>,
+        steered: &Steered,
+    ) -> Result<(Room, bool), RewriteError> {
+        let (store, limit) = (&self.opener.store, steered.limit_of_pass());
+        let sizes = || rest.iter().flat_map(|source| &source.listing.copies).map(space_for);
+        let mut bytes = sizes().sum();
+        if let Some(room) = store.spare_room(bytes, limit.is_some()).await? {
+            return Ok((room, false));
+        }
+        if let Some(limit) = limit {
+            let most = limit.clamp(store.segment_bytes() / 64, store.segment_bytes() / 8);
+            bytes = sizes().take(count_fitting(sizes(), most).max(1)).sum();
+            steered.before_block(bytes as usize).await?;
+        }
+        Ok((store.room_for_part(bytes).await?, limit.is_some()))
     }
 
     async fn fill(
@@ -140,11 +205,10 @@ impl Rewriter {
         output: &Arc<Output>,
         sources: &[Arc<Source>],
         class: Class,
-        steered: &Steered,
+        pending: Pending<'_>,
     ) -> Result<(), RewriteError> {
-        let pending = Pending::new(steered);
         let block_bytes =
-            || self.opener.member.scheduler().block_bytes().min(steered.max_block_bytes());
+            || self.opener.member.scheduler().block_bytes().min(pending.max_block_bytes());
         let transfers = stream::iter(lay_out(sources, &block_bytes)).boxed();
         let transfers = transfers.map(|each| self.transfer(each, output, class, &pending));
         let records = transfers.buffered(BLOCKS_PER_OUTPUT).try_concat().await?;
@@ -163,7 +227,7 @@ impl Rewriter {
         let start = output.first_offset() + transfer.bytes_before;
         let place = Place { segment: output.claim().info.name.id, offset: start as u32 };
         // So that a pause keeps what is written, the rest of the output is left blank.
-        let is_skipped = match pending.steered.before_block(transfer.block.span.len()).await {
+        let is_skipped = match pending.before_block(transfer.block.span.len()).await {
             Err(RewriteError::Paused) if !pending.is_empty() => true,
             allowed => allowed.map(|()| false)?,
         };

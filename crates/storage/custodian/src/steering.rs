@@ -52,6 +52,12 @@ impl Steered {
         _ = self.steering.subscribe().wait_for(|steering| self.ends_pass(steering)).await;
     }
 
+    /// The operator's limit in bytes a second, if this pass has to wait for one.
+    pub fn limit_of_pass(&self) -> Option<u64> {
+        let limit = self.steering.borrow().limit_bytes_per_s;
+        self.is_pass_limited.load(Ordering::Relaxed).then(|| limit.unwrap_or(u64::MAX))
+    }
+
     /// A tenth of a second's worth, so that a low limit is not met in bursts.
     pub fn max_block_bytes(&self) -> usize {
         let limit = self.steering.borrow().limit_bytes_per_s;
@@ -78,13 +84,23 @@ impl Steered {
 
 /// One output's part of [`Steered::pending`], until it is dropped.
 pub struct Pending<'a> {
-    pub steered: &'a Steered,
+    steered: &'a Steered,
+    /// The output has waited for the limit as a whole.
+    has_waited: bool,
     amount: Mutex<Amount>,
 }
 
 impl<'a> Pending<'a> {
-    pub fn new(steered: &'a Steered) -> Self {
-        Self { steered, amount: Mutex::default() }
+    pub fn new(steered: &'a Steered, has_waited: bool) -> Self {
+        Self { steered, has_waited, amount: Mutex::default() }
+    }
+
+    pub fn max_block_bytes(&self) -> usize {
+        if self.has_waited { usize::MAX } else { self.steered.max_block_bytes() }
+    }
+
+    pub async fn before_block(&self, bytes: usize) -> Result<(), RewriteError> {
+        if self.has_waited { Ok(()) } else { self.steered.before_block(bytes).await }
     }
 
     pub fn is_empty(&self) -> bool {

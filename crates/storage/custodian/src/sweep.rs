@@ -63,7 +63,7 @@ pub struct AllSweeps {
     pub rewriter: Rewriter,
     pub reports: ProgressReports,
     walks: Walks,
-    /// These bound the keys in memory and the space that outputs take. Each kind of job has a lane of
+    /// These bound the keys in memory. Each kind of job has a lane of
     /// its own, as a large run takes long, and one under a limit may take days.
     small_runs: Semaphore,
     large_runs: Semaphore,
@@ -355,10 +355,12 @@ impl Sweep {
         let (mut stuck, has_lasted) = (Vec::new(), since.elapsed() >= STUCK_AFTER);
         for &(group, chunk) in if has_lasted { &damaged[..] } else { &[] } {
             match self.store().header(group, chunk).await.map(|header| header.owner.object) {
-                Ok(object) => stuck.push(LackingChunk { chunk, object, good_copies: 0 }),
+                Ok(object) if self.store().is_lost(group, chunk) => {
+                    stuck.push(LackingChunk { chunk, object, good_copies: 0 });
+                }
                 Err(StoreError::NotHere) => {}
-                Err(_) => self.note_trouble(format_args!(
-                    "chunk {chunk} cannot be read, and no peer has it; check the disk, and start any node that is down"
+                _ => self.note_trouble(format_args!(
+                    "chunk {chunk} cannot be read, and no peer has replaced it; check the disk, and start any node that is down"
                 )),
             }
         }

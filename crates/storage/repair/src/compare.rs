@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::chunk::{ChunkRef, RecordHeader};
+use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId};
 
 use crate::wire::{
@@ -77,7 +78,7 @@ impl Repair {
             rivals = self.weed_out_condemned(peer, group, rivals).await?;
             lacking.extend(&rivals);
         }
-        let withheld = self.copy_from(peer, group, &lacking).await?;
+        let withheld = self.copy_from(peer, group, &lacking, Admission::Repair).await?;
         let is_disputed = |theirs: &&Content| {
             self.sound_content(group, theirs.chunk).is_some_and(|mine| mine != **theirs)
         };

@@ -22,6 +22,7 @@ impl Repair {
         peer: NodeId,
         group: GroupId,
         wanted: &[Content],
+        admission: Admission,
     ) -> Result<Vec<ChunkId>, RepairError> {
         let (mut rest, mut withheld) = (wanted, Vec::new());
         while !rest.is_empty() {
@@ -33,7 +34,7 @@ impl Repair {
             }
             let answered = records.len().max(1);
             let admissions = (rest.iter().zip(records))
-                .map(|(wanted, record)| self.admit_fetched(group, *wanted, record));
+                .map(|(wanted, record)| self.admit_fetched(group, *wanted, record, admission));
             withheld.extend(try_join_all(admissions).await?.into_iter().flatten());
             rest = rest.get(answered..).unwrap_or_default();
         }
@@ -46,12 +47,13 @@ impl Repair {
         group: GroupId,
         wanted: Content,
         record: Result<Record, StoreError>,
+        admission: Admission,
     ) -> Result<Option<ChunkId>, StoreError> {
         match record {
             Ok(record) if Content::from(record.header.chunk) != wanted => Ok(Some(wanted.chunk)),
             // A sound copy has come meanwhile, and only its range's word may remove that.
             Ok(_) if self.store.has(group, wanted.chunk) => Ok(None),
-            Ok(record) => self.store.admit(record, Admission::Repair).await.map(|()| None),
+            Ok(record) => self.store.admit(record, admission).await.map(|()| None),
             Err(StoreError::NotHere) => Ok(None),
             Err(StoreError::Damaged) => Ok(Some(wanted.chunk)),
             Err(error) => Err(error),

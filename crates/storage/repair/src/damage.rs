@@ -61,6 +61,22 @@ impl Repair {
         unheld
     }
 
+    /// Those of which every other witness says that it has no sound copy.
+    pub(crate) async fn lost_among(&self, id: GroupId, chunks: &[ChunkId]) -> Vec<ChunkId> {
+        let (view, mut lost) = (self.member.view(), Vec::new());
+        let Some(group) = view.groups.get(&id) else { return lost };
+        let others = group.witnesses().filter(|node| *node != self.net.me()).count();
+        for batch in chunks.chunks(CHUNKS_PER_INSPECTION) {
+            let answers = self.inspect(id, group, batch).await;
+            let is_lost = |at: &usize| {
+                let theirs = answers.iter().filter_map(|answer| answer.get(*at));
+                theirs.filter(|theirs| **theirs != Condition::Sound).count() == others
+            };
+            lost.extend((0..batch.len()).filter(is_lost).map(|at| batch[at]));
+        }
+        lost
+    }
+
     async fn is_beyond_hope(&self, id: GroupId, chunk: ChunkId) -> bool {
         let view = self.member.view();
         let Some(group) = view.groups.get(&id) else { return false };

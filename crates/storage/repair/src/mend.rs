@@ -6,6 +6,7 @@ use std::time::Duration;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::StoreError;
 use keyfall_sched::{Class, Next, Task};
+use keyfall_store::Admission;
 use keyfall_types::{Backoff, ChunkId, GroupId};
 use tokio::time::Instant;
 
@@ -34,6 +35,11 @@ impl Task for Mend {
         for (group, chunks) in by_group(repair.store.damaged()) {
             ownerless.extend(repair.mend_damaged(group, chunks).await.map(|chunk| (group, chunk)));
         }
+        let mut lost = BTreeSet::new();
+        for (group, chunks) in by_group(repair.store.damaged()) {
+            lost.extend(repair.lost_among(group, &chunks).await.into_iter().map(|id| (group, id)));
+        }
+        repair.store.set_lost(lost);
         repair.give_up_ownerless(ownerless, &mut self.ownerless_since).await;
         match repair.store.damaged().len() {
             0 => Ok(Next::Wait),
@@ -54,7 +60,7 @@ impl Repair {
         let is_lacking = |wanted: &Content| !self.store.has(group, wanted.chunk);
         wanted.retain(is_lacking);
         for peer in self.peers_among(members) {
-            if let Err(error) = self.copy_from(peer, group, &wanted).await {
+            if let Err(error) = self.copy_from(peer, group, &wanted, Admission::Mend).await {
                 tracing::debug!(%group, %peer, %error, "a peer did not supply copies");
             }
             wanted.retain(is_lacking);

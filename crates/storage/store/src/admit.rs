@@ -13,6 +13,7 @@ use crate::append::Append;
 use crate::door::{Admission, Entrant};
 use crate::format::SegmentKey;
 use crate::format::record::Head;
+use crate::space::Need;
 use crate::store::Store;
 
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,16 +25,24 @@ impl Store {
         if !head.is_within_limits() {
             return Err(StoreError::Invalid("its chunk or its object's name is too long".into()));
         }
-        let (bytes, is_client) = (head.record_len(), admission != Admission::Repair);
+        let (bytes, is_client) = (head.record_len(), matches!(admission, Admission::Write { .. }));
         if !is_client {
             // Not held while it waits for its sync, or few records would share one.
             self.0.scheduler.turn(Class::Rebuild, bytes).await;
         }
+        let need = match admission {
+            Admission::Mend => match self.entry(head.header.chunk.group, head.header.chunk.id) {
+                Some(_) => Need::Replacement,
+                None => Need::MissingCopy,
+            },
+            Admission::Write { .. } | Admission::Repair => Need::NewData,
+        };
         let from_outside = Some((head.header.chunk.group, admission));
         let key = SegmentKey::of(&head.header);
         let pass = self.0.door.enter(Entrant { key, from_outside, bytes })?;
         let (began, (done, outcome)) = (Instant::now(), oneshot::channel());
-        self.0.append(Append { head, body: record.ciphertext, is_clients: is_client, pass, done });
+        let body = record.ciphertext;
+        self.0.append(Append { head, body, is_clients: is_client, need, pass, done });
         let outcome = outcome.await.expect("the appender answers every record");
         if is_client {
             self.0.scheduler.record_request(began.elapsed());

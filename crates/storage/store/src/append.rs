@@ -22,7 +22,7 @@ use crate::format::record::{Head, head_len};
 use crate::format::window::Window;
 use crate::format::{Hiding, Place, SegmentKey, SegmentName, frame};
 use crate::inventory::Phase;
-use crate::space::MAX_SEGMENT_COPIES;
+use crate::space::{MAX_SEGMENT_COPIES, Need};
 use crate::store::{Shared, store_error};
 
 const MAX_BATCH_BYTES: usize = 4 << 20;
@@ -45,8 +45,16 @@ pub struct Append {
     pub body: Bytes,
     /// False for a repair.
     pub is_clients: bool,
+    pub need: Need,
     pub pass: Pass,
     pub done: oneshot::Sender<Result<(), StoreError>>,
+}
+
+impl Append {
+    fn answer(self, outcome: Result<(), StoreError>) {
+        drop(self.pass);
+        self.done.send(outcome).ok();
+    }
 }
 
 #[derive(Default)]
@@ -212,12 +220,10 @@ impl Shared {
             let batch = appender.take_batch(MAX_BATCH_BYTES.min(segment_bytes / 16).max(1));
             (batch, appender.segment.take(), appender.wanted.take())
         };
+        let batch = self.refuse_what_does_not_fit(batch);
         if !batch.is_empty() {
             let outcome = self.commit(key, &mut segment, &batch).map_err(store_error);
-            for Append { pass, done, .. } in batch {
-                drop(pass);
-                done.send(outcome.clone()).ok();
-            }
+            batch.into_iter().for_each(|append| append.answer(outcome.clone()));
         }
         if let Some(open) = &mut segment {
             let is_full = open.len >= segment_bytes
@@ -232,6 +238,20 @@ impl Shared {
             }
         }
         self.end_batch(key, segment, segment_bytes)
+    }
+
+    fn refuse_what_does_not_fit(&self, mut batch: Vec<Append>) -> Vec<Append> {
+        for need in [Need::NewData, Need::MissingCopy, Need::Replacement] {
+            let bytes = batch.iter().map(|append| append.head.record_len() as u64).sum();
+            if batch.iter().any(|append| append.need == need)
+                && let Err(error) = self.space.check_room_for_records(need, bytes)
+            {
+                let error = store_error(error);
+                let refused = batch.extract_if(.., |append| append.need == need);
+                refused.for_each(|append| append.answer(Err(error.clone())));
+            }
+        }
+        batch
     }
 
     fn end_batch(
@@ -266,7 +286,6 @@ impl Shared {
         batch: &[Append],
     ) -> io::Result<()> {
         let bytes: usize = batch.iter().map(|append| append.head.record_len()).sum();
-        self.space.check_room_for_records(bytes as u64)?;
         let segment = open.get_or_insert_with(|| {
             let name = self.new_segment(key, Phase::Open);
             let records = Vec::new();

@@ -25,6 +25,8 @@ pub enum Admission {
     Write { epoch: GroupEpoch },
     /// A peer's copy. The group must be kept on this node, but may be closed.
     Repair,
+    /// The same, for a copy that is damaged or that a survey misses. It may use the headroom.
+    Mend,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -103,7 +105,7 @@ impl Door {
             Admission::Write { epoch } => {
                 group.epoch == epoch && group.moving.is_none() && group.has_member(me)
             }
-            Admission::Repair => group.is_kept_on(me),
+            Admission::Repair | Admission::Mend => group.is_kept_on(me),
         });
         if welcome { Ok(()) } else { Err(StoreError::GroupChanged(view.revision)) }
     }

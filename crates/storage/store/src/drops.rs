@@ -1,7 +1,8 @@
 //! A log of dropped records, so that a restart does not bring them back.
 //!
-//! It is never synced. Losing its tail only revives garbage, which the catalog condemns again.
-//! It also has the sweeps' totals, since a rewrite is counted just when its source is dropped.
+//! Losing its tail only revives garbage, which the catalog condemns again. It also has the sweeps'
+//! totals, since a rewrite is counted just when its source is dropped. So it is synced before a
+//! source is erased.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -65,14 +66,22 @@ fn read_with_totals(disk: &dyn Disk) -> io::Result<Contents> {
     Ok((places, rewritten))
 }
 
-/// Empty until the first save of this start, and after a failed one: its tail may be torn.
 #[derive(Default)]
-pub struct DropLog(Mutex<Option<Tail>>);
+pub struct DropLog(Mutex<Log>);
+
+#[derive(Default)]
+struct Log {
+    /// `None` until the first save of this start, and after a failure: the file may be torn.
+    tail: Option<Tail>,
+    /// A failure has left the file without some drops.
+    is_behind: bool,
+}
 
 struct Tail {
     file: Arc<dyn File>,
     len: u64,
     drops: usize,
+    is_synced: bool,
 }
 
 impl DropLog {
@@ -85,11 +94,12 @@ impl DropLog {
         let mut log = self.0.lock();
         let mut inventory = inventory.lock();
         let unsaved = inventory.take_unsaved_drops();
-        if unsaved.is_empty() {
+        if unsaved.is_empty() && !log.is_behind {
             return Ok(());
         }
         let limit = 2 * inventory.dropped_count() + STALE_DROPS_TOLERATED;
-        let tail = log.take().filter(|tail| tail.drops < limit);
+        log.is_behind = true;
+        let tail = log.tail.take().filter(|tail| tail.drops < limit);
         let (places, mut rewritten) = if tail.is_some() {
             let keys = unsaved.chunk_by(|a, b| a.segment == b.segment);
             let keys = keys.filter_map(|run| Some(inventory.segment(run[0].segment)?.name.key));
@@ -105,13 +115,29 @@ impl DropLog {
         rewritten.retain(|_, _| view.format >= FormatVersion::V2);
         let (drops, bytes) = (places.len(), frame(&Batch { places, rewritten }));
         let len = bytes.len() as u64;
-        *log = Some(if let Some(tail) = tail {
+        log.tail = Some(if let Some(tail) = tail {
             tail.file.write_at(&bytes, tail.len)?;
-            Tail { file: tail.file, len: tail.len + len, drops: tail.drops + drops }
+            Tail {
+                file: tail.file,
+                len: tail.len + len,
+                drops: tail.drops + drops,
+                is_synced: false,
+            }
         } else {
             disk.replace_file(FILE_NAME, &bytes)?;
-            Tail { file: disk.open(FILE_NAME, Access::Cached)?, len, drops }
+            Tail { file: disk.open(FILE_NAME, Access::Cached)?, len, drops, is_synced: true }
         });
+        log.is_behind = false;
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        let mut log = self.0.lock();
+        if let Some(tail) = log.tail.take_if(|tail| !tail.is_synced) {
+            log.is_behind = true;
+            tail.file.sync()?;
+            *log = Log { tail: Some(Tail { is_synced: true, ..tail }), is_behind: false };
+        }
         Ok(())
     }
 }

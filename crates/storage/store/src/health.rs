@@ -57,6 +57,10 @@ impl Shared {
         self.health.0.lock().other |= failure.is_some();
         self.member.report_trouble(Work::Store, failure.map(|cause| format!("{folder}/{cause}")));
         let is_full = free_bytes < self.space.segment_bytes() / 64;
-        self.member.report_trouble(Work::Space, is_full.then(|| format!("{folder} is full")));
+        let lack = match self.space.lacks_inodes() {
+            true => Some(format!("{folder} has run out of inodes")),
+            false => is_full.then(|| format!("{folder} is full")),
+        };
+        self.member.report_trouble(Work::Space, lack);
     }
 }

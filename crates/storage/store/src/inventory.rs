@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Sum;
 use std::ops::{AddAssign, SubAssign};
 
+use keyfall_disk::BLOCK_BYTES;
 use keyfall_types::{ChunkId, GroupId, TenantId};
 use serde::{Deserialize, Serialize};
 
-use crate::format::footer::Entry;
+use crate::format::footer::{Entry, footer_len};
 use crate::format::{Place, SegmentId, SegmentKey, SegmentName};
 use crate::index::{Damage, Index};
 
@@ -36,6 +37,18 @@ pub struct SegmentInfo {
     pub live_copies: u64,
     /// Foreground reads since this start.
     pub reads: u64,
+    /// Records that were dropped or replaced.
+    pub dead_copies: u64,
+    /// The dead bytes that holes have freed since this start.
+    pub hole_bytes: u64,
+}
+
+impl SegmentInfo {
+    /// By how much a rewrite would shorten it.
+    pub fn dead_bytes(&self) -> u64 {
+        let overhead = footer_len(self.live_copies as usize) + BLOCK_BYTES;
+        self.file_bytes.saturating_sub(self.live_bytes + overhead as u64)
+    }
 }
 
 struct Segment {
@@ -90,6 +103,8 @@ pub struct Inventory {
     unsaved_drops: Vec<Place>,
     /// What has moved from under each key to a later one. Saved with the drops that it made.
     pub rewritten: BTreeMap<SegmentKey, Amount>,
+    /// The damaged copies of which every other witness has said that it has no sound one.
+    pub lost: BTreeSet<(GroupId, ChunkId)>,
 }
 
 impl Inventory {
@@ -123,8 +138,16 @@ impl Inventory {
     }
 
     pub fn add_segment(&mut self, name: SegmentName, phase: Phase) {
-        let info =
-            SegmentInfo { name, phase, file_bytes: 0, live_bytes: 0, live_copies: 0, reads: 0 };
+        let info = SegmentInfo {
+            name,
+            phase,
+            file_bytes: 0,
+            live_bytes: 0,
+            live_copies: 0,
+            reads: 0,
+            dead_copies: 0,
+            hole_bytes: 0,
+        };
         let old = self.segments.insert(name.id, Segment { info, dropped_offsets: BTreeSet::new() });
         assert!(old.is_none(), "two segments have one id");
         self.by_tenant.insert((name.key.tenant, name.id));
@@ -143,6 +166,13 @@ impl Inventory {
     pub fn set_file_bytes(&mut self, id: SegmentId, bytes: u64) {
         let old = std::mem::replace(&mut self.segment_mut(id).info.file_bytes, bytes);
         self.file_bytes = self.file_bytes - old + bytes;
+    }
+
+    /// The dead space as of `before` is holes now, and a new footer may have grown the file.
+    pub fn note_holes(&mut self, before: SegmentInfo, file_bytes: u64) {
+        self.set_file_bytes(before.name.id, file_bytes);
+        self.segment_mut(before.name.id).info.hole_bytes =
+            SegmentInfo { file_bytes, ..before }.dead_bytes();
     }
 
     /// Takes a segment that is in phase `from`.
@@ -274,6 +304,7 @@ impl Inventory {
     /// Notes that the record at `place` should stay dead after a restart.
     pub fn bury(&mut self, place: Place) {
         if self.segment_mut(place.segment).dropped_offsets.insert(place.offset) {
+            self.segment_mut(place.segment).info.dead_copies += 1;
             self.dropped_count += 1;
             self.unsaved_drops.push(place);
         }

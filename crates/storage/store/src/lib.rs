@@ -5,7 +5,7 @@
 //! | A write | `serve`, `admit`, `door`, `append`, `inventory` |
 //! | A read | `inventory`, `read`, `data_keys`; or only `lookup` |
 //! | A revocation | `fencing`, `fence`, `fence_file`, `door` |
-//! | A rewrite by the custodian | `claim`, `bulk`, `output`, `inventory` |
+//! | A rewrite by the custodian | `claim`, `space`, `bulk`, `output`, `inventory`; and `holes` on a full disk |
 //! | A drop | `discard`, `inventory`, `drops` |
 //! | A start | `store`, `load`; and `reload` for what it could not read |
 
@@ -22,6 +22,7 @@ mod fence_file;
 mod fencing;
 pub mod format;
 mod health;
+mod holes;
 mod index;
 mod inspect;
 mod inventory;
@@ -45,6 +46,6 @@ pub use inspect::{Holding, all_records, inspect, segments_dir};
 pub use inventory::{Amount, Phase, SegmentInfo};
 pub use output::{Output, Rewritten};
 pub use read::Reader;
-pub use space::{MAX_SEGMENT_COPIES, release_ballast_if_full};
+pub use space::{MAX_SEGMENT_COPIES, Room, release_ballast_if_full};
 pub use store::Store;
 pub use traces::find_traces;

@@ -1,5 +1,7 @@
 //! What the store can answer from memory.
 
+use std::collections::BTreeSet;
+
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_types::{ChunkId, GroupId};
 
@@ -66,12 +68,21 @@ impl Store {
         index.damaged().filter(is_in).collect()
     }
 
+    /// Whether repair has found that no witness has a sound copy either.
+    pub fn is_lost(&self, group: GroupId, chunk: ChunkId) -> bool {
+        self.0.inventory.lock().lost.contains(&(group, chunk))
+    }
+
+    pub fn set_lost(&self, copies: BTreeSet<(GroupId, ChunkId)>) {
+        self.0.inventory.lock().lost = copies;
+    }
+
     /// Returns once damage has been found since the last call returned. For one waiter.
     pub async fn damage_found(&self) {
         self.0.damage.notified().await;
     }
 
-    /// What has moved from under `key` to a later one. A power cut may cost the last seconds of it.
+    /// What has moved from under `key` to a later one.
     pub fn rewritten(&self, key: SegmentKey) -> Amount {
         self.0.inventory.lock().rewritten.get(&key).copied().unwrap_or_default()
     }

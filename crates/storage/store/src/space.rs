@@ -1,18 +1,32 @@
-//! Keeps room on the disk for sweeps, Raft logs and the lease counter (rule 2).
+//! The one account of the disk's headroom, which is for sweeps, Raft logs and the lease counter (rule 2).
 //!
-//! New records are refused while less than the headroom is free. Something else may still fill the
-//! disk, so a ballast file holds more space, and is given up when the headroom is gone.
+//! | Free, in segments | Below that |
+//! |---|---|
+//! | 12 | No rewrite holds space while it waits for an operator's limit |
+//! | 4, the headroom | New records are refused. Rewrites take turns, in parts as large as fit |
+//! | 2½ | Copies that a survey misses are refused too, and the ballast is not renewed |
+//! | 2¼ | Parts are an eighth of a segment, as the catalog refuses deletes below 2 |
+//! | ⅛, the floor | The ballast is given up, and damaged copies are no longer replaced |
+//!
+//! The ballast is a file that holds more space, as something else may fill the disk.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use keyfall_disk::{Access, Disk, File, Queue, Space};
 use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+
+use crate::store::Store;
 
 pub const BALLAST: &str = "ballast";
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 const HEADROOM_SEGMENTS: u64 = 4;
+/// What a rewrite that may take days leaves to clients, above the headroom.
+const SEGMENTS_LEFT_BY_SLOW_REWRITES: u64 = 8;
+/// Likewise kept for sweeps and logs.
+const HEADROOM_INODES: u64 = 32;
 /// Bounds a footer, and the memory that a rewrite needs for keys.
 pub const MAX_SEGMENT_COPIES: usize = 8192;
 
@@ -23,6 +37,82 @@ pub struct SpaceKeeper {
     segment_bytes: AtomicU64,
     /// `None` until it is measured or changed, as an earlier start may have left some.
     ballast_bytes: Mutex<Option<u64>>,
+    /// Of the outputs that have been given room, and have yet to allocate it.
+    promised_bytes: Arc<Mutex<u64>>,
+    headroom_turn: Arc<tokio::sync::Mutex<()>>,
+    lacks_inodes: AtomicBool,
+}
+
+/// How much of the headroom a record may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    NewData,
+    /// A proof waits for it.
+    MissingCopy,
+    /// It takes the place of a damaged one, whose space then comes free.
+    Replacement,
+}
+
+/// Space for one output. If it is of the headroom, no other output gets any until this is dropped.
+pub struct Room {
+    pub bytes: u64,
+    promised_bytes: Option<Arc<Mutex<u64>>>,
+    turn: Option<OwnedMutexGuard<()>>,
+}
+
+impl Room {
+    pub fn is_of_headroom(&self) -> bool {
+        self.turn.is_some()
+    }
+
+    /// From now on the disk itself counts the output.
+    pub fn note_allocated(&mut self) {
+        if let Some(promised_bytes) = self.promised_bytes.take() {
+            *promised_bytes.lock() -= self.bytes;
+        }
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.note_allocated();
+    }
+}
+
+impl Store {
+    /// Room for all of `bytes` above the headroom, if there is so much.
+    pub async fn spare_room(&self, bytes: u64, is_slow: bool) -> io::Result<Option<Room>> {
+        let job = self.0.run(Queue::Writes, move |shared| {
+            let (space, mut promised) = (&shared.space, shared.space.promised_bytes.lock());
+            let left = u64::from(is_slow) * SEGMENTS_LEFT_BY_SLOW_REWRITES * space.segment_bytes();
+            let needed = space.headroom_bytes() + left + *promised + bytes;
+            let fits = space.disk.space()?.free_bytes >= needed;
+            Ok(fits.then(|| space.promise(&mut promised, bytes, None)))
+        });
+        job.await
+    }
+
+    /// Room for as much of `bytes` as fits. Whoever has it must not wait for long.
+    pub async fn room_for_part(&self, bytes: u64) -> io::Result<Room> {
+        let turn = self.0.space.headroom_turn.clone().lock_owned().await;
+        let job = self.0.run(Queue::Writes, move |shared| {
+            let space = &shared.space;
+            if space.check_free(2 * space.floor_bytes()).is_err() {
+                space.release_ballast()?;
+            }
+            let mut promised = space.promised_bytes.lock();
+            let free_bytes = space.disk.space()?.free_bytes.saturating_sub(*promised);
+            let bytes = bytes.min(space.part_bytes(free_bytes));
+            Ok(space.promise(&mut promised, bytes, Some(turn)))
+        });
+        job.await
+    }
+
+    /// The bytes free for new records, and the largest output that fits. Blocks.
+    pub fn measure_room(&self) -> io::Result<(u64, u64)> {
+        let (space, free_bytes) = (&self.0.space, self.0.disk.space()?.free_bytes);
+        Ok((free_bytes.saturating_sub(space.headroom_bytes()), space.part_bytes(free_bytes)))
+    }
 }
 
 fn segment_bytes_for(space: Space) -> u64 {
@@ -48,7 +138,8 @@ pub async fn release_ballast_if_full(disk: &Arc<dyn Disk>) -> io::Result<()> {
 impl SpaceKeeper {
     pub fn new(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let segment_bytes = segment_bytes_for(disk.space()?).into();
-        Ok(Self { disk, segment_bytes, ballast_bytes: Mutex::new(None) })
+        let (ballast_bytes, promised_bytes, headroom_turn, lacks_inodes) = Default::default();
+        Ok(Self { disk, segment_bytes, ballast_bytes, promised_bytes, headroom_turn, lacks_inodes })
     }
 
     /// The size at which a segment is sealed. Smaller on a small disk, and the reserves with it.
@@ -76,16 +167,42 @@ impl SpaceKeeper {
         if enough { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
-    pub fn check_room_for_records(&self, bytes: u64) -> io::Result<()> {
-        self.check_free(self.headroom_bytes() + bytes)
+    pub fn lacks_inodes(&self) -> bool {
+        self.lacks_inodes.load(Ordering::Relaxed)
     }
 
-    /// Takes the space for a rewrite's output, from the reserves if need be.
+    pub fn check_room_for_records(&self, need: Need, bytes: u64) -> io::Result<()> {
+        match need {
+            Need::NewData if self.lacks_inodes() => Err(io::ErrorKind::StorageFull.into()),
+            Need::NewData => self.check_free(self.headroom_bytes() + bytes),
+            Need::MissingCopy => self.check_free(self.segment_bytes() * 5 / 2 + bytes),
+            Need::Replacement => self.check_free(self.floor_bytes() + bytes).or_else(|_| {
+                self.release_ballast()?;
+                self.check_free(self.floor_bytes() + bytes)
+            }),
+        }
+    }
+
+    fn part_bytes(&self, free_bytes: u64) -> u64 {
+        let segment_bytes = self.segment_bytes();
+        if free_bytes < 2 * segment_bytes {
+            return free_bytes / 2;
+        }
+        free_bytes.saturating_sub(segment_bytes * 9 / 4).max(segment_bytes / 8)
+    }
+
+    fn promise(&self, promised: &mut u64, bytes: u64, turn: Option<OwnedMutexGuard<()>>) -> Room {
+        *promised += bytes;
+        Room { bytes, promised_bytes: Some(self.promised_bytes.clone()), turn }
+    }
+
+    /// Takes the space for a rewrite's output, from the reserves if need be. A small one may go
+    /// below the floor, as nothing else would ever free space.
     pub fn allocate_output(&self, file: &dyn File, bytes: u64) -> io::Result<()> {
         let mut ballast = self.ballast_bytes.lock();
         if self.check_free(self.floor_bytes() + bytes).is_err() {
             self.release(&mut ballast)?;
-            self.check_free(self.floor_bytes() + bytes)?;
+            self.check_free(self.floor_bytes().min(bytes / 2) + bytes)?;
         }
         file.allocate(bytes)
     }
@@ -107,13 +224,15 @@ impl SpaceKeeper {
     pub fn tend(&self, stored_bytes: u64) -> io::Result<u64> {
         let mut ballast = self.ballast_bytes.lock();
         let free_bytes = self.measure_free_bytes()?;
+        let lacks_inodes = self.disk.free_inodes()?.is_some_and(|free| free < HEADROOM_INODES);
+        self.lacks_inodes.store(lacks_inodes, Ordering::Relaxed);
         let step = self.floor_bytes().max(1);
         let wanted =
             2 * step + stored_bytes.next_multiple_of(step).min(self.segment_bytes() * 5 / 4);
         let missing = wanted.saturating_sub(ballast.unwrap_or(0));
         if free_bytes < self.floor_bytes() {
             self.release(&mut ballast)?;
-        } else if missing > 0 && free_bytes > self.headroom_bytes() / 2 + missing {
+        } else if missing > 0 && free_bytes > self.segment_bytes() * 5 / 2 + missing {
             let file = self.disk.open(BALLAST, Access::Cached);
             let file = file.or_else(|_| self.disk.create(BALLAST, Access::Cached))?;
             *ballast = None;

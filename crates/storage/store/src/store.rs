@@ -192,6 +192,13 @@ impl Shared {
         }
     }
 
+    pub fn sync_drops(&self) {
+        self.save_drops();
+        if let Err(error) = self.drop_log.sync() {
+            tracing::warn!(%error, "cannot sync the log of dropped copies");
+        }
+    }
+
     async fn tend(self: &Arc<Self>) {
         let stored_bytes = self.inventory.lock().file_bytes();
         let tended = self.run(Queue::Writes, move |shared| {

@@ -95,14 +95,18 @@ impl Peers {
     async fn keep_mending(self: Arc<Self>) {
         loop {
             sleep(Duration::from_secs(1)).await;
+            let mut lost = BTreeSet::new();
             for (group, chunk) in self.store.damaged() {
                 let copy = self.copies.lock().get(&chunk).cloned();
                 if let Some(copy) = copy {
-                    self.store.admit(copy, Admission::Repair).await.ok();
+                    self.store.admit(copy, Admission::Mend).await.ok();
                 } else if self.condemned.lock().contains(&chunk) {
                     self.store.drop_copies(&[(group, chunk)]).await;
+                } else {
+                    lost.insert((group, chunk));
                 }
             }
+            self.store.set_lost(lost);
         }
     }
 }

@@ -44,7 +44,7 @@ async fn a_sweep_leaves_nothing_that_the_old_keys_open_and_no_plaintext() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a14_a_sweeps_totals_are_exact_after_a_crash_at_any_step() {
+async fn a14_a_sweeps_totals_are_exact_after_a_crash_or_power_cut_at_any_step() {
     let view = |active| ClusterView { format: FormatVersion::NEWEST, ..view(active) };
     let node = Node::start(MemoryDisk::new(DISK_BYTES), view(1)).await;
     node.fill(60, 20_000).await;
@@ -54,10 +54,12 @@ async fn a14_a_sweeps_totals_are_exact_after_a_crash_at_any_step() {
         node.disk.stop_after(steps);
         node.control.set_view(view(2)).await.ok();
         until(|| node.disk.has_stopped() || node.is_clean(TENANT, 2)).await;
-        let next = Node::start(node.disk.crash(), view(2)).await;
-        next.swept(2).await;
-        let totals = next.control.clean_reports()[0].totals;
-        assert_eq!((totals.copies, totals.bytes), (60, bytes), "after {steps} steps");
+        for disk in [node.disk.synced_image(), node.disk.crash()] {
+            let next = Node::start(disk, view(2)).await;
+            next.swept(2).await;
+            let totals = next.control.clean_reports()[0].totals;
+            assert_eq!((totals.copies, totals.bytes), (60, bytes), "after {steps} steps");
+        }
         if node.is_clean(TENANT, 2) {
             return assert!(steps > 15);
         }

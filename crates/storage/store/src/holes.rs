@@ -1,0 +1,82 @@
+//! Frees a segment's dead space where it lies. Unlike a rewrite, that needs no room and no keys.
+
+use std::io;
+use std::sync::Arc;
+
+use keyfall_disk::{Access, BLOCK_BYTES, File, Queue};
+
+use crate::append::append_footer;
+use crate::claim::Claim;
+use crate::format::footer::{Listed, footer_len};
+use crate::format::window::Window;
+use crate::format::{SegmentName, scan};
+use crate::store::Shared;
+
+impl Claim {
+    /// A failure costs only space, until the segment is rewritten.
+    pub async fn punch_holes(self: &Arc<Self>) {
+        let (claim, name) = (self.clone(), self.info.name);
+        let job = self.shared.run(Queue::BulkWrites, move |shared| {
+            let _claim = claim;
+            shared.punch_holes(name)
+        });
+        if let Err(error) = job.await {
+            tracing::warn!(file = name.file_name(), %error, "cannot free dead space");
+        }
+    }
+}
+
+impl Shared {
+    fn punch_holes(&self, name: SegmentName) -> io::Result<()> {
+        let info = self.inventory.lock().segment(name.id);
+        if info.is_none_or(|info| info.dead_bytes() <= info.hole_bytes) {
+            return Ok(());
+        }
+        let direct = self.disk.open(&name.file_name(), Access::Direct)?;
+        let mut records = scan::listing(&mut Window::new(&*direct, name.id, self.hiding(name))?)?;
+        let old_footer_bytes = footer_len(records.len()) as u64;
+        let inventory = self.inventory.lock();
+        records.retain(|r| inventory.entry_at(r.group, r.entry.chunk, r.entry.place()).is_some());
+        let info = inventory.segment(name.id).expect("it is claimed");
+        drop(inventory);
+        if records.len() as u64 != info.live_copies {
+            return Err(io::Error::other("the file does not show all its copies"));
+        }
+        self.sync_drops();
+        // A start would take the records that the old footer lists for copies, if it lost the drops.
+        let file = self.cached_file(name)?;
+        let mut size = file.size()?;
+        let footer_start = match append_footer(&*file, name, self.hiding(name), &records) {
+            Ok(new_size) => std::mem::replace(&mut size, new_size),
+            // They would be found damaged, which only costs time.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                file.truncate(size)?;
+                size.saturating_sub(old_footer_bytes)
+            }
+            Err(error) => return Err(error),
+        };
+        file.sync()?;
+        // Also after a failure, or each try would add a footer.
+        self.inventory.lock().note_holes(info, size);
+        punch_between(&*file, &records, footer_start)
+    }
+}
+
+/// Keeps the header, `records`, and all from `end` on.
+fn punch_between(file: &dyn File, records: &[Listed], end: u64) -> io::Result<()> {
+    const BLOCK: u64 = BLOCK_BYTES as u64;
+    let mut kept: Vec<_> = records
+        .iter()
+        .map(|record| (record.entry.offset.into(), record.entry.end() as u64))
+        .collect();
+    kept.push((end, file.size()?));
+    kept.sort_unstable();
+    let mut free_from = BLOCK;
+    for (start, end) in kept {
+        if free_from + BLOCK <= start {
+            file.punch_hole(free_from..start - start % BLOCK)?;
+        }
+        free_from = free_from.max(end.next_multiple_of(BLOCK));
+    }
+    Ok(())
+}
