@@ -75,7 +75,9 @@ impl StorageParts {
             catalog.clone(),
         );
         let custodian = Custodian::start(opener);
-        let repairing = AbortOnDropHandle::new(tokio::spawn(repair.run()));
+        let writer = replicas.clone();
+        let repairing = tokio::spawn(repair.run(move || writer.take_abandoned()));
+        let repairing = AbortOnDropHandle::new(repairing);
 
         let gateway =
             Gateway::new(gateway_config, member.clone(), keys, catalog.clone(), replicas)?;

@@ -1,15 +1,40 @@
 //! Fetches records from a peer and passes them through this node's door.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
 use futures::future::try_join_all;
+use keyfall_net::RpcError;
 use keyfall_proto::chunk::Record;
 use keyfall_proto::store::StoreError;
 use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupId, NodeId};
+use tokio::time::Instant;
 
 use crate::wire::{Content, FetchCopies};
 use crate::{Repair, RepairError, SLOW_CALL};
 
 const CHUNKS_PER_FETCH: usize = 256;
+
+/// How many chunks a fetch asks for. A reply that a slow link or disk cannot deliver in time would
+/// otherwise be asked for again and again.
+pub(crate) struct FetchSize(AtomicUsize);
+
+impl Default for FetchSize {
+    fn default() -> Self {
+        Self(CHUNKS_PER_FETCH.into())
+    }
+}
+
+impl FetchSize {
+    fn note(&self, asked: usize, took: Duration) {
+        if took >= SLOW_CALL {
+            self.0.fetch_min((asked / 16).max(1), Relaxed);
+        } else if took < SLOW_CALL / 8 {
+            self.0.fetch_max((2 * asked).min(CHUNKS_PER_FETCH), Relaxed);
+        }
+    }
+}
 
 impl Repair {
     /// On success this node has each of `wanted` that `peer` has, except those that are returned:
@@ -27,8 +52,13 @@ impl Repair {
         let (mut rest, mut withheld) = (wanted, Vec::new());
         while !rest.is_empty() {
             let _turn = self.fetches.acquire().await;
-            let chunks = rest.iter().take(CHUNKS_PER_FETCH).map(|wanted| wanted.chunk).collect();
-            let mut records = self.net.call(peer, FetchCopies { group, chunks }, SLOW_CALL).await?;
+            let (asked, began) = (rest.len().min(self.fetch_size.0.load(Relaxed)), Instant::now());
+            let chunks = rest[..asked].iter().map(|wanted| wanted.chunk).collect();
+            let records = self.net.call(peer, FetchCopies { group, chunks }, SLOW_CALL).await;
+            if matches!(records, Ok(_) | Err(RpcError::Timeout)) {
+                self.fetch_size.note(asked, began.elapsed());
+            }
+            let mut records = records?;
             if self.member.view().is_denied_keys(peer) {
                 records = self.opener.reseal_revoked(records).await;
             }

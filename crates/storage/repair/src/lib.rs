@@ -3,8 +3,10 @@
 //! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
 //! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
 //! disks and anti-entropy. `mend` replaces single copies, `damage` decides about those that it
-//! cannot, and `scrub` finds damage and garbage.
+//! cannot, `unread` about blocks that no start could read, and `scrub` and `abandoned` find
+//! damage and garbage.
 
+mod abandoned;
 mod compare;
 mod copy;
 mod damage;
@@ -13,6 +15,7 @@ mod groups;
 mod mend;
 mod scrub;
 mod serve;
+mod unread;
 mod wire;
 
 use std::sync::Arc;
@@ -22,6 +25,7 @@ use keyfall_catalog::{Catalog, CatalogError};
 use keyfall_custodian::Opener;
 use keyfall_member::Member;
 use keyfall_net::{Net, RpcError};
+use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::store::StoreError;
 use keyfall_store::Store;
@@ -69,22 +73,30 @@ pub struct Repair {
     opener: Opener,
     catalog: Catalog,
     fetches: Arc<Semaphore>,
+    fetch_size: Arc<copy::FetchSize>,
 }
 
 impl Repair {
     /// Starts answering peers. The node's own repairs need [`Repair::run`] as well.
     pub fn new(net: Net, member: Member, store: Store, opener: Opener, catalog: Catalog) -> Self {
         let fetches = Arc::new(Semaphore::new(MAX_FETCHES));
-        let repair = Self { net, member, store, opener, catalog, fetches };
+        let repair =
+            Self { net, member, store, opener, catalog, fetches, fetch_size: Arc::default() };
         repair.serve();
         repair
     }
 
-    /// Never returns; drop it to stop.
-    pub async fn run(self) {
+    /// Never returns; drop it to stop. `take_abandoned` gives the gateway's tries that were not used.
+    pub async fn run(self, take_abandoned: impl Fn() -> Vec<(ChunkRef, Owner)>) {
         let scheduler = self.member.scheduler();
         let mend = scheduler.run(mend::Mend::new(self.clone()));
-        tokio::join!(self.tend_groups(), mend, scheduler.run(scrub::Scrub::new(self.clone())));
+        tokio::join!(
+            self.tend_groups(),
+            mend,
+            scheduler.run(scrub::Scrub::new(self.clone())),
+            self.write_off_bad_blocks(),
+            self.drop_abandoned(take_abandoned)
+        );
     }
 
     /// Those of `nodes` that are worth a call.

@@ -13,9 +13,10 @@ use std::time::Duration;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
 use keyfall_net::{Lane, Net, Score};
-use keyfall_proto::chunk::RecordHeader;
+use keyfall_proto::chunk::{ChunkRef, Owner, RecordHeader};
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::NodeId;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 pub use self::cache::Demand;
@@ -45,6 +46,7 @@ struct Inner {
     locality: locality::Locality,
     /// One permit for each byte of third copies that are still on their way after the write returned.
     trailing_bytes: Arc<Semaphore>,
+    abandoned: Mutex<Vec<(ChunkRef, Owner)>>,
 }
 
 impl Replicas {
@@ -64,6 +66,7 @@ impl Replicas {
             keys,
             cache: cache::ChunkCache::new(data_key_bytes),
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
+            abandoned: Mutex::default(),
         });
         relay::serve(&inner);
         inner.member.add_fence_keeper(inner.cache.keeper(inner.member.me()));

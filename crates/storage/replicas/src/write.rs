@@ -32,16 +32,23 @@ const GROUPS_PER_ROUND: usize = 3;
 const LONGEST_WAIT_FOR_LAST_COPY: Duration = Duration::from_millis(200);
 /// Disks in so many groups were full that others are unlikely to have room.
 const FULL_GROUPS_TO_GIVE_UP: u32 = 8;
+/// The scrub finds the rest.
+const MAX_ABANDONED: usize = 16_384;
+
+#[derive(Default)]
+struct Tried {
+    nodes: Vec<NodeId>,
+    chunks: Vec<ChunkRef>,
+}
 
 impl Replicas {
-    /// Each try uses a new chunk id and data key. What a failed try left behind is never referred
-    /// to, and its range condemns it in time.
+    /// Each try uses a new chunk id and data key. What the others left behind is never referred to.
     pub async fn write(
         &self,
         owner: &Owner,
         content: Bytes,
     ) -> Result<(ChunkRef, KeyVersion), ReplicaError> {
-        let (tried, full_groups) = (Mutex::default(), AtomicU32::new(0));
+        let (tried, full_groups) = (Mutex::<Tried>::default(), AtomicU32::new(0));
         let tries = || match full_groups.load(Relaxed) {
             FULL_GROUPS_TO_GIVE_UP.. => Vec::new(),
             _ => (0..GROUPS_PER_ROUND).collect(),
@@ -52,7 +59,20 @@ impl Replicas {
                 Miss::Elsewhere(error)
             })
         };
-        self.0.net.ask(&WRITE, tries, attempt).await.map_err(|cause| cause.unwrap_or_else(too_late))
+        let written = self.0.net.ask(&WRITE, tries, attempt).await;
+        let mut unused = tried.into_inner().chunks;
+        unused.retain(|chunk| !written.as_ref().is_ok_and(|(used, _)| used == chunk));
+        if !unused.is_empty() {
+            let mut abandoned = self.0.abandoned.lock();
+            abandoned.extend(unused.into_iter().map(|chunk| (chunk, owner.clone())));
+            abandoned.truncate(MAX_ABANDONED);
+        }
+        written.map_err(|cause| cause.unwrap_or_else(too_late))
+    }
+
+    /// The tries since the last call that failed, or lost to another.
+    pub fn take_abandoned(&self) -> Vec<(ChunkRef, Owner)> {
+        std::mem::take(&mut self.0.abandoned.lock())
     }
 }
 
@@ -62,20 +82,21 @@ impl Inner {
         &self,
         owner: &Owner,
         content: &[u8],
-        tried: &Mutex<Vec<NodeId>>,
+        tried: &Mutex<Tried>,
     ) -> Result<(ChunkRef, KeyVersion), ReplicaError> {
         let key = self.keys.take(owner.object.tenant).await.map_err(unavailable)?;
         let view = self.member.view();
         let score = |node| match self.score(&view, node) {
-            score if tried.lock().contains(&node) => score.max(Score::Slow),
+            score if tried.lock().nodes.contains(&node) => score.max(Score::Slow),
             score => score,
         };
         let preferred = self.locality.preferred_groups(&view, owner.object.tenant);
         let (id, group) = choose_group(&view, &preferred, score, rand::random)
             .ok_or_else(|| unavailable("no placement group is open"))?;
-        tried.lock().extend(group.nodes());
+        tried.lock().nodes.extend(group.nodes());
         let record = keyfall_crypto::seal(&key, id, owner.clone(), content);
         let stored = (record.header.chunk, record.header.key_version);
+        tried.lock().chunks.push(record.header.chunk);
         let data_key = Some(key.key);
         let put = PutCopy { record, epoch: group.epoch, revision: view.revision, data_key };
         self.replicate(&view, group, &put).await.map(|()| stored)

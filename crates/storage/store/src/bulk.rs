@@ -13,6 +13,7 @@ use crate::format::record::{Head, MAX_RECORD_BYTES};
 use crate::format::window::{Window, is_about_the_bytes};
 use crate::format::{Hiding, SegmentId, SegmentName, buffer_for, scan};
 use crate::inventory::Phase;
+use crate::read::Reader;
 use crate::store::Store;
 
 /// The most that a block spans. Aligned both as it is read and as it is written, it fits two huge pages.
@@ -89,13 +90,15 @@ impl Store {
             self.keep_live(slice, &mut copies);
             tokio::task::yield_now().await;
         }
-        let listing = Listing { name, copies };
+        let mut listing = Listing { name, copies };
         let after = self.0.inventory.lock().segment(name.id);
         if let Some((before, after)) = before.zip(after)
             && before.live_copies.min(after.live_copies) > listing.copies.len() as u64
         {
             // What joined an open segment later is too new to have been listed.
-            self.check_unlisted(&listing, before.file_bytes).await;
+            let sound = self.check_unlisted(&listing, before.file_bytes).await;
+            listing.copies.extend(sound);
+            listing.copies.sort_by_key(|copy| copy.entry.offset);
         }
         Ok(listing)
     }
@@ -193,8 +196,9 @@ impl Store {
             .collect())
     }
 
-    /// Walks the whole index, but only after damage to both a footer and a head.
-    async fn check_unlisted(&self, listing: &Listing, end: u64) {
+    /// Walks the whole index, but only after damage to both a footer and a head. Returns the sound ones.
+    async fn check_unlisted(&self, listing: &Listing, end: u64) -> Vec<Listed> {
+        let mut sound = Vec::new();
         let is_unlisted = |entry: &&Entry| {
             entry.segment == listing.name.id
                 && entry.end() as u64 <= end
@@ -208,10 +212,13 @@ impl Store {
                     entries.iter().filter(is_unlisted).copied().collect()
                 };
                 for entry in lost {
-                    self.check(group, entry.chunk).await.ok();
+                    let read = self.read_placed(group, entry.chunk, Reader::Repair).await.ok();
+                    let read = read.filter(|(_, place)| *place == entry.place());
+                    sound.extend(read.map(|(it, at)| Listed::new(&it.header, at, entry.bytes())));
                 }
             }
             tokio::task::yield_now().await;
         }
+        sound
     }
 }

@@ -43,7 +43,7 @@ impl Shared {
             return Err(io::Error::other("the file does not show all its copies"));
         }
         self.sync_drops();
-        // A start would take the records that the old footer lists for copies, if it lost the drops.
+        // Should a start lose the drops, it would take the old footer's records for copies.
         let file = self.cached_file(name)?;
         let mut size = file.size()?;
         let footer_start = match append_footer(&*file, name, self.hiding(name), &records) {
@@ -55,7 +55,6 @@ impl Shared {
             }
             Err(error) => return Err(error),
         };
-        file.sync()?;
         // Also after a failure, or each try would add a footer.
         self.inventory.lock().note_holes(info, size);
         punch_between(&*file, &records, footer_start)

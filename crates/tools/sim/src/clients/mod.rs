@@ -182,6 +182,7 @@ impl Clients {
         tenant: TenantId,
         request: Request,
     ) -> Result<Option<Answer>, Failure> {
+        oracle::check_nothing_sound_is_called_lost(&self.cluster);
         match self.send(node, tenant, request).await {
             Err(Failure::Status(404, code, _)) => {
                 assert!(code != "NoSuchBucket", "P1: a bucket is gone");

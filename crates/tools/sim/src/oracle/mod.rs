@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering;
 
 use keyfall_control::state::SurveyPurpose;
 use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::control::NodeLoad;
 use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, changes};
 use keyfall_store::SegmentKey;
 use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
@@ -44,6 +45,30 @@ pub fn check_write(
         if fate == Fate::Live {
             check_majority(cluster, &copies, *piece, |_| true);
         }
+    }
+}
+
+/// Rule 3: the advice for a chunk that a sweep calls lost is to delete its object.
+pub fn check_nothing_sound_is_called_lost(cluster: &Cluster) {
+    let mut called_lost = Vec::new();
+    for (node, storage) in cluster.storage_nodes().iter().filter_map(|n| Some((n.id, n.storage()?)))
+    {
+        let stuck = |load: &mut NodeLoad| {
+            let stuck = load.sweeps.iter().flat_map(|(_, sweep)| &sweep.stuck);
+            called_lost.extend(stuck.map(|it| (node, it.chunk)));
+        };
+        storage.member.update_load(stuck);
+    }
+    if called_lost.is_empty() || cluster.reads_have_failed.load(Ordering::Relaxed) {
+        return;
+    }
+    let (view, copies) = (cluster.control.view(), Copies::of(cluster));
+    for (node, id) in called_lost {
+        let chunks = copies.piece_in(id).map(|piece| copies.chunks_of(piece)).unwrap_or_default();
+        let Some(chunk) = chunks.iter().find(|chunk| chunk.id == id) else { continue };
+        let others = view.groups[&chunk.group].witnesses().filter(|other| *other != node);
+        let holders = others.filter(|other| copies.is_kept(cluster, *other, chunk)).count();
+        assert!(holders < MAJORITY, "rule 3: node {node} calls {chunk:?} lost");
     }
 }
 

@@ -1,0 +1,52 @@
+//! Has the copies dropped that this node's gateway sent for a write, and then did not use.
+//!
+//! All three members may have such a copy, so no comparison would find it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use futures::future::join_all;
+use keyfall_proto::chunk::{ChunkRef, Owner};
+use keyfall_types::NodeId;
+use tokio::time::sleep;
+
+use crate::wire::DropCondemned;
+use crate::{QUICK_CALL, Repair};
+
+const ROUND: Duration = Duration::from_secs(5);
+/// A slow disk may store a copy after it was told to drop it, so it is told again this much later.
+const ROUNDS_TO_SECOND_DROP: usize = 12;
+/// The scrub finds the rest.
+const MAX_UNJUDGED: usize = 16_384;
+
+impl Repair {
+    pub(crate) async fn drop_abandoned(&self, take: impl Fn() -> Vec<(ChunkRef, Owner)>) {
+        let mut unjudged: Vec<(ChunkRef, Owner)> = Vec::new();
+        let mut dropped_once = VecDeque::from(vec![Vec::new(); ROUNDS_TO_SECOND_DROP]);
+        loop {
+            sleep(ROUND).await;
+            // A range condemns nothing while its write is open (rule 7).
+            let verdicts = self.catalog.condemned(unjudged.clone()).await.unwrap_or_default();
+            let mut verdicts = verdicts.into_iter();
+            let condemned = unjudged.extract_if(.., |_| verdicts.next() == Some(true));
+            let condemned: Vec<_> = condemned.map(|(chunk, _)| chunk).collect();
+            let earlier = dropped_once.pop_front().unwrap_or_default();
+            self.tell_to_drop(condemned.iter().chain(&earlier)).await;
+            dropped_once.push_back(condemned);
+            unjudged.extend(take());
+            unjudged.truncate(MAX_UNJUDGED);
+        }
+    }
+
+    async fn tell_to_drop(&self, condemned: impl Iterator<Item = &ChunkRef>) {
+        let (view, mut by_node) = (self.member.view(), BTreeMap::<NodeId, Vec<_>>::new());
+        for chunk in condemned {
+            let members = view.groups.get(&chunk.group).into_iter().flat_map(|group| group.nodes());
+            for node in members.filter(|node| view.is_up(*node)) {
+                by_node.entry(node).or_default().push(*chunk);
+            }
+        }
+        let tell = |(node, chunks)| self.net.call(node, DropCondemned { chunks }, QUICK_CALL);
+        join_all(by_node.into_iter().map(tell)).await;
+    }
+}

@@ -1,0 +1,218 @@
+//! Repair and jobs on disks that are full, slow or have bad blocks.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use keyfall_disk::{Access, Disk};
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::operator::{Administer, Administration, Order};
+use keyfall_proto::settings::SettingsChange;
+use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, until};
+use keyfall_sim::{operator, oracle, simulate};
+use tokio::time::{Instant, sleep};
+
+use crate::scene::{LONG, Scene, eventually, has, lose, name, rot, tenant};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Another program's file leaves three quarters of the headroom.
+fn fill_disk(node: &Node) {
+    let files = node.drive.lock().files.clone();
+    let space = files.space().unwrap();
+    let file = files.create("stranger", Access::Cached).unwrap();
+    file.allocate(space.free_bytes - space.headroom_bytes() / 4 * 3).unwrap();
+}
+
+async fn put_off_scrubs(scene: &Scene) {
+    let settings = SettingsChange { scrub_every: Some(LONG * 10_000), ..Default::default() };
+    let (order, change) = (Order::by("sim"), Administration::Settings(settings));
+    operator::ask(&scene.cluster, Administer { order, change }).await.unwrap();
+}
+
+fn copies_on(node: &Node) -> usize {
+    let store = node.storage().unwrap().store;
+    store.groups().into_iter().map(|group| store.all_entries(group).count()).sum()
+}
+
+#[test]
+fn rule_3_a_full_disk_gets_its_damaged_copy_replaced() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        scene.nodes.iter().for_each(|node| fill_disk(node));
+        rot(&scene.nodes[0], &chunk, false);
+        scene.reprotect().await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+        assert!(scene.nodes.iter().all(|node| has(node, &chunk)));
+    });
+}
+
+#[test]
+fn rule_4_full_disks_take_the_second_copy_that_a_survey_misses() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        for node in &scene.nodes[..2] {
+            fill_disk(node);
+            lose(node, &chunk).await;
+        }
+        scene.reprotect().await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+    });
+}
+
+#[test]
+fn rule_3_a_chunk_that_cannot_be_fetched_is_not_called_lost() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        scene.put_off_evictions().await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        let node = &scene.nodes[0];
+        scene.cluster.network.watch(|message| LONG * u32::from(message.method == "repair.fetch"));
+        rot(node, &chunk, false);
+        scene.reprotect().await;
+        eventually("the damage", || !has(node, &chunk)).await;
+        until(LONG * 4, || {
+            oracle::check_nothing_sound_is_called_lost(&scene.cluster);
+            false
+        })
+        .await;
+        assert!(!has(node, &chunk) && !scene.is_destroyed());
+    });
+}
+
+/// From this start on, every read of the chunk's segment fails with an error that might pass.
+async fn restart_with_a_bad_segment(scene: &Scene, node: &Arc<Node>, chunk: &ChunkRef) -> String {
+    let store = node.storage().unwrap().store;
+    let segment = store.entry(chunk.group, chunk.id).unwrap().segment;
+    let file_name = store.segment(segment).unwrap().name.file_name();
+    node.crash(&scene.cluster, Crash::Kill);
+    scene.cluster.reads_have_failed.store(true, Ordering::Relaxed);
+    node.drive.lock().files.at(&file_name).fail_reads(true);
+    node.start(&scene.cluster);
+    eventually("its start", || node.serving().is_some()).await;
+    assert!(node.storage().unwrap().store.has_unread_segments());
+    file_name
+}
+
+#[test]
+fn a_job_ends_beside_a_segment_that_no_start_can_read() {
+    simulate(async {
+        for is_full in [false, true] {
+            let scene = Scene::of(3).await;
+            let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+            let [node, missed, _] = &scene.nodes[..] else { unreachable!() };
+            if is_full {
+                scene.nodes.iter().for_each(|node| fill_disk(node));
+                lose(missed, &chunk).await;
+            }
+            restart_with_a_bad_segment(&scene, node, &chunk).await;
+            eventually("the write-off", || !node.storage().unwrap().store.has_unread_segments())
+                .await;
+            assert!(has(node, &chunk));
+            scene.reprotect().await;
+            eventually("the destruction", || scene.is_destroyed()).await;
+        }
+    });
+}
+
+#[test]
+fn a_segment_that_cannot_be_read_stays_while_it_may_have_the_last_good_copy() {
+    simulate(async {
+        for is_holder_down in [false, true] {
+            let scene = Scene::of(3).await;
+            scene.put_off_evictions().await;
+            let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+            let [node, missed, holder] = &scene.nodes[..] else { unreachable!() };
+            scene.cluster.rotted.lock().insert(chunk.id);
+            scene
+                .cluster
+                .network
+                .watch(|message| LONG * u32::from(message.method == "repair.fetch"));
+            lose(missed, &chunk).await;
+            rot(holder, &chunk, false);
+            let file_name = restart_with_a_bad_segment(&scene, node, &chunk).await;
+            if is_holder_down {
+                holder.crash(&scene.cluster, Crash::Kill);
+            }
+            scene.cluster.network.watch(|_| Duration::ZERO);
+            sleep(LONG * 3).await;
+            assert!(node.storage().unwrap().store.has_unread_segments());
+            node.drive.lock().files.at(&file_name).fail_reads(false);
+            eventually("the good copy", || has(node, &chunk)).await;
+        }
+    });
+}
+
+#[test]
+fn the_tries_that_a_slow_write_did_not_use_are_dropped_long_before_a_scrub() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        put_off_scrubs(&scene).await;
+        for node in &scene.nodes {
+            *node.stalled_until.lock() = Instant::now() + 2 * SECOND;
+        }
+        let object = name(PLAIN_BUCKET, "0");
+        scene.put(&object).await;
+        assert!(scene.nodes.iter().all(|node| copies_on(node) > 1), "the write was not hedged");
+        eventually("the drops", || scene.nodes.iter().all(|node| copies_on(node) == 1)).await;
+        scene.clients.get(&scene.gateway(), &object).await.unwrap();
+    });
+}
+
+#[test]
+fn fetches_shrink_until_a_slow_source_answers_them_in_time() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        scene.put_off_evictions().await;
+        put_off_scrubs(&scene).await;
+        let mut chunks = Vec::new();
+        for key in 0..100 {
+            chunks.push(scene.put(&name(PLAIN_BUCKET, &key.to_string())).await);
+        }
+        let in_group_of = |of: &ChunkRef| chunks.iter().filter(|it| it.group == of.group).count();
+        let group = chunks.iter().max_by_key(|chunk| in_group_of(chunk)).unwrap().group;
+        chunks.retain(|chunk| chunk.group == group);
+        // A source reads four records at once, so these take it three rounds.
+        let chunks = &chunks[..9];
+        let (sources, node) = (scene.nodes[..2].to_vec(), &scene.nodes[2]);
+        let rounds = async {
+            loop {
+                let end = Instant::now() + 18 * SECOND;
+                sources.iter().for_each(|source| *source.stalled_until.lock() = end);
+                tokio::time::sleep_until(end - Duration::from_millis(5)).await;
+            }
+        };
+        let store = node.storage().unwrap().store;
+        chunks.iter().for_each(|chunk| rot(node, chunk, false));
+        let mending = async {
+            futures::future::join_all(chunks.iter().map(|it| store.check(group, it.id))).await;
+            until(LONG * 30, || chunks.iter().all(|chunk| has(node, chunk))).await
+        };
+        tokio::select! {
+            is_mended = mending => assert!(is_mended),
+            () = rounds => {}
+        }
+    });
+}
+
+#[test]
+fn a_job_ends_on_slow_disks_though_chunks_lack_their_second_copy() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        scene.put_off_evictions().await;
+        for key in 0..30 {
+            let chunk = scene.put(&name(PLAIN_BUCKET, &key.to_string())).await;
+            lose(&scene.nodes[key % 3], &chunk).await;
+            lose(&scene.nodes[(key + 1) % 3], &chunk).await;
+        }
+        scene.nodes.iter().for_each(|node| *node.slowest_job_ms.lock() = 1500);
+        scene.reprotect().await;
+        assert!(
+            until(LONG * 3, || scene.is_destroyed()).await,
+            "{:?}",
+            scene.cluster.state().destruction_gaps(tenant())
+        );
+    });
+}
