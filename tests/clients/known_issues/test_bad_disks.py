@@ -23,7 +23,6 @@ def test_a_node_starts_with_a_bad_block_in_one_slot_of_its_mark(lab: Lab) -> Non
     expect(started, "the node exits", sign="Input/output error" in lab.log("storage-3"))
 
 
-@open_bug("bad-block-stops-job")
 def test_a_job_ends_beside_a_bad_block_in_an_open_segment(lab: Lab) -> None:
     lab.found()
     lab.bucket("acme").store(40, 100_000)
@@ -39,7 +38,6 @@ def test_a_job_ends_beside_a_bad_block_in_an_open_segment(lab: Lab) -> None:
     expect(ended, f"two peers have every chunk, yet: {blockers}", sign="node-trouble" in blockers)
 
 
-@open_bug("slow-writes-leave-garbage")
 def test_slow_writes_leave_no_garbage(lab: Lab) -> None:
     lab.plan("delete_grace=1s", "compare_every=3s")
     slow_syncs = failing(lab, "sync", "*.seg", "stall")

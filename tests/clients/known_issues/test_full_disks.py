@@ -29,7 +29,6 @@ def put_metadata(bucket: Bucket, key: str) -> int:
     return bucket.send("PUT", key, headers={"x-amz-meta-noise": noise}).status
 
 
-@open_bug("interrupted-sweep-on-full-disk")
 @pytest.mark.parametrize("interruption", ["crash", "pause"])
 def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -> None:
     found_on_small_disks(lab, 256)
@@ -41,9 +40,10 @@ def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -
     lab.begin_job("acme")
 
     def is_half_written() -> bool:
-        outputs = (path.read_bytes() for path in lab.data("storage-1").glob("segments/*-v2-*.seg"))
-        large = (output for output in outputs if len(output) > 3 * MIB)
-        return any(0.42 < len(output.rstrip(b"\0")) / len(output) < 0.56 for output in large)
+        """The outputs are one file or many parts, and a segment has 4 MiB."""
+        outputs = lab.data("storage-1").glob("segments/*-v2-*.seg")
+        written = sum(len(path.read_bytes().rstrip(b"\0")) for path in outputs)
+        return 0.42 < written / (4 * MIB) % 1 < 0.56
 
     require(within(40, is_half_written, every=0.05), "no output was seen half written")
     if interruption == "crash":
@@ -60,7 +60,6 @@ def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -
     expect(ended, f"the job stands: {blockers}", sign="disk is full" in blockers)
 
 
-@open_bug("damaged-copy-on-full-disk")
 def test_a_damaged_copy_is_mended_on_a_full_disk(lab: Lab) -> None:
     found_on_small_disks(lab, 64)
     lab.bucket("acme").store(8, 100_000)
@@ -115,7 +114,6 @@ def test_deleting_every_object_shrinks_a_catalog_that_filled_the_disk(lab: Lab) 
     expect(has_room, f"with no object left, {full_nodes(lab)} are full; MiB free: {free}")
 
 
-@open_bug("job-on-full-disks-refuses-deletes")
 def test_a_delete_marker_is_taken_during_a_job_on_full_disks(lab: Lab) -> None:
     slow_syncs = failing(lab, "sync", "*-v2-*.seg", "stall").begin()  # So that the job lasts.
     found_on_small_disks(lab, 100, env=slow_syncs.env)
@@ -128,7 +126,6 @@ def test_a_delete_marker_is_taken_during_a_job_on_full_disks(lab: Lab) -> None:
     expect(not refused, "a DELETE was told to delete objects")
 
 
-@open_bug("scattered-deletes-free-nothing")
 def test_deleting_a_quarter_of_the_objects_makes_room(lab: Lab) -> None:
     found_on_small_disks(lab, 64, "delete_grace=1s")
     bucket = lab.bucket("acme")
@@ -140,7 +137,6 @@ def test_deleting_a_quarter_of_the_objects_makes_room(lab: Lab) -> None:
     expect(has_room, "14 MiB were deleted, and under 2 MiB came free", sign=dropped)
 
 
-@open_bug("added-node-frees-little")
 @pytest.mark.time_limit(180)
 def test_a_fourth_node_makes_room_on_three_full_ones(lab: Lab) -> None:
     found_on_small_disks(lab, 64)
@@ -158,7 +154,6 @@ def test_a_fourth_node_makes_room_on_three_full_ones(lab: Lab) -> None:
     expect(has_room, f"each gave 14 MiB away, beside 4 of headroom; MiB free: {free}", sign=dropped)
 
 
-@open_bug("capped-jobs-hold-free-space")
 @pytest.mark.time_limit(180)
 def test_capped_jobs_leave_room_for_one_without_a_cap(lab: Lab) -> None:
     found_on_small_disks(lab, 256)
@@ -178,7 +173,6 @@ def test_capped_jobs_leave_room_for_one_without_a_cap(lab: Lab) -> None:
     expect(ended, f"the job stands: {blockers}", sign="disk is full" in blockers)
 
 
-@open_bug("no-inodes-called-full")
 def test_a_disk_without_inodes_is_named_as_such(lab: Lab) -> None:
     found_on_small_disks(lab, 256)
     bucket = lab.bucket("acme")

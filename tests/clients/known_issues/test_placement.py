@@ -14,7 +14,6 @@ from .lab import STORAGE, Lab
 from .verdicts import expect, open_bug, require, within
 
 
-@open_bug("rebuild-fills-disks")
 def test_a_rebuild_leaves_room_for_clients(lab: Lab) -> None:
     found_on_small_disks(lab, 64, zones="abcde")
     bucket = lab.bucket("acme")

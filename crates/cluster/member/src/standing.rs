@@ -26,6 +26,7 @@ const CLOCK_CHECK_LAPSES: Duration = Duration::from_secs(30);
 const STALL: Duration = Duration::from_secs(30);
 /// Control gives up the move, and should try other targets before this one again.
 const FAILURE_REMEMBERED: Duration = Duration::from_mins(1);
+const NEARLY_FULL: &str = "more groups: its disk is nearly full, and the rest is for clients";
 /// A comparison counts for so many times `compare_every` after its end. The next one may hang.
 const PERIODS_COMPARED: u32 = 3;
 /// However short that setting is, the next comparison needs time too.
@@ -36,6 +37,7 @@ pub(crate) struct Reports {
     troubles: BTreeMap<Work, String>,
     comparisons: BTreeMap<GroupId, Comparison>,
     fill_failures: BTreeMap<GroupId, FillFailure>,
+    is_nearly_full: bool,
     /// The sweeps' bytes done and left, and since when.
     sweeps_stand: Option<((u64, u64), Instant)>,
     replicas_waiting: bool,
@@ -100,6 +102,11 @@ impl Member {
         failures.extend(
             cause.map(|cause| (group, FillFailure { first, last, cause: shortened(&cause) })),
         );
+    }
+
+    /// Control moves no groups to the node while it is.
+    pub fn report_nearly_full(&self, is_nearly_full: bool) {
+        self.shared.reports.lock().is_nearly_full = is_nearly_full;
     }
 
     /// Whether any of the node's Raft replicas cannot vote yet (rule 11).
@@ -180,12 +187,13 @@ impl Shared {
         reports.fill_failures.retain(|_, failure| failure.last.elapsed() < FAILURE_REMEMBERED);
         let mut failures = reports.fill_failures.iter();
         let failure = failures.find(|(_, failure)| failure.last - failure.first >= STALL);
+        let failure = failure.map(|(id, failure)| format!("group {id}: {}", failure.cause));
         let mut standing = Standing {
             troubles: reports.troubles.clone(),
             replicas_waiting: reports.replicas_waiting,
             empty_at: reports.empty_at,
             capacity_bytes: load.stored_bytes + load.free_bytes,
-            fill_failure: failure.map(|(id, failure)| format!("group {id}: {}", failure.cause)),
+            fill_failure: failure.or_else(|| reports.is_nearly_full.then(|| NEARLY_FULL.into())),
             ..Standing::default()
         };
         // It harms no data, so it must not get the node evicted.

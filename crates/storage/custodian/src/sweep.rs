@@ -103,7 +103,7 @@ struct State {
     key_calls: u64,
     /// Since when passes have ended with damaged copies.
     damaged_since: Option<Instant>,
-    stuck: Vec<LackingChunk>,
+    stuck: Vec<(GroupId, LackingChunk)>,
     /// What the last pass or walk found.
     trouble: Option<String>,
     /// The last run that failed, and when.
@@ -248,13 +248,15 @@ impl Sweep {
     pub fn progress(&self) -> SweepProgress {
         let (left, totals) = (live_amount(&self.segments_left()), self.totals());
         let (pending, state) = (*self.steered.pending.lock(), self.state.lock());
+        // A pause or a limit may put the next pass off for long.
+        let stuck = state.stuck.iter().filter(|(group, it)| self.store().is_lost(*group, it.chunk));
         SweepProgress {
             bytes_left: left.bytes.saturating_sub(pending.bytes),
             copies_left: left.copies.saturating_sub(pending.copies),
             bytes_done: totals.bytes + pending.bytes,
             copies_done: totals.copies + pending.copies,
             key_calls: totals.key_calls,
-            stuck: state.stuck.clone(),
+            stuck: stuck.map(|(_, chunk)| chunk.clone()).collect(),
             trouble: state.trouble(),
             lacks_keys: state.own_trouble().is_none() && state.trouble().is_some(),
         }
@@ -356,7 +358,7 @@ impl Sweep {
         for &(group, chunk) in if has_lasted { &damaged[..] } else { &[] } {
             match self.store().header(group, chunk).await.map(|header| header.owner.object) {
                 Ok(object) if self.store().is_lost(group, chunk) => {
-                    stuck.push(LackingChunk { chunk, object, good_copies: 0 });
+                    stuck.push((group, LackingChunk { chunk, object, good_copies: 0 }));
                 }
                 Err(StoreError::NotHere) => {}
                 _ => self.note_trouble(format_args!(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyfall_proto::chunk::Record;
+use keyfall_proto::chunk::{ChunkRef, Record};
 use keyfall_proto::store::StoreError;
 use keyfall_sched::Class;
 use keyfall_types::{GroupEpoch, GroupId};
@@ -30,13 +30,7 @@ impl Store {
             // Not held while it waits for its sync, or few records would share one.
             self.0.scheduler.turn(Class::Rebuild, bytes).await;
         }
-        let need = match admission {
-            Admission::Mend => match self.entry(head.header.chunk.group, head.header.chunk.id) {
-                Some(_) => Need::Replacement,
-                None => Need::MissingCopy,
-            },
-            Admission::Write { .. } | Admission::Repair => Need::NewData,
-        };
+        let need = self.need_of(&head.header.chunk, admission);
         let from_outside = Some((head.header.chunk.group, admission));
         let key = SegmentKey::of(&head.header);
         let pass = self.0.door.enter(Entrant { key, from_outside, bytes })?;
@@ -48,6 +42,18 @@ impl Store {
             self.0.scheduler.record_request(began.elapsed());
         }
         outcome
+    }
+
+    fn need_of(&self, chunk: &ChunkRef, admission: Admission) -> Need {
+        let member = &self.0.member;
+        let is_member =
+            || member.view().groups.get(&chunk.group).is_some_and(|it| it.has_member(member.me()));
+        match admission {
+            Admission::Mend if self.entry(chunk.group, chunk.id).is_some() => Need::Replacement,
+            Admission::Mend => Need::MissingCopy,
+            Admission::Repair if !is_member() => Need::MovedCopy,
+            Admission::Repair | Admission::Write { .. } => Need::NewData,
+        }
     }
 
     /// Returns once the view has the group at `epoch` or later, and every write that was admitted

@@ -241,7 +241,7 @@ impl Shared {
     }
 
     fn refuse_what_does_not_fit(&self, mut batch: Vec<Append>) -> Vec<Append> {
-        for need in [Need::NewData, Need::MissingCopy, Need::Replacement] {
+        for need in [Need::MovedCopy, Need::NewData, Need::MissingCopy, Need::Replacement] {
             let bytes = batch.iter().map(|append| append.head.record_len() as u64).sum();
             if batch.iter().any(|append| append.need == need)
                 && let Err(error) = self.space.check_room_for_records(need, bytes)

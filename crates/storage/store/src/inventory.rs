@@ -103,7 +103,7 @@ pub struct Inventory {
     unsaved_drops: Vec<Place>,
     /// What has moved from under each key to a later one. Saved with the drops that it made.
     pub rewritten: BTreeMap<SegmentKey, Amount>,
-    /// The damaged copies of which every other witness has said that it has no sound one.
+    /// The damaged copies of which every other witness that is up has said that it has no sound one.
     pub lost: BTreeSet<(GroupId, ChunkId)>,
 }
 

@@ -68,7 +68,7 @@ impl Store {
         index.damaged().filter(is_in).collect()
     }
 
-    /// Whether repair has found that no witness has a sound copy either.
+    /// Whether repair has found that no witness that is up has a sound copy either.
     pub fn is_lost(&self, group: GroupId, chunk: ChunkId) -> bool {
         self.0.inventory.lock().lost.contains(&(group, chunk))
     }

@@ -41,11 +41,15 @@ pub struct SpaceKeeper {
     promised_bytes: Arc<Mutex<u64>>,
     headroom_turn: Arc<tokio::sync::Mutex<()>>,
     lacks_inodes: AtomicBool,
+    /// Above the headroom.
+    kept_from_moves: AtomicU64,
 }
 
 /// How much of the headroom a record may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
+    /// Of a group that is moving here. It leaves some room to clients as well.
+    MovedCopy,
     NewData,
     /// A proof waits for it.
     MissingCopy,
@@ -138,8 +142,17 @@ pub async fn release_ballast_if_full(disk: &Arc<dyn Disk>) -> io::Result<()> {
 impl SpaceKeeper {
     pub fn new(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let segment_bytes = segment_bytes_for(disk.space()?).into();
-        let (ballast_bytes, promised_bytes, headroom_turn, lacks_inodes) = Default::default();
-        Ok(Self { disk, segment_bytes, ballast_bytes, promised_bytes, headroom_turn, lacks_inodes })
+        let (ballast_bytes, promised_bytes, headroom_turn, lacks_inodes, kept_from_moves) =
+            Default::default();
+        Ok(Self {
+            disk,
+            segment_bytes,
+            ballast_bytes,
+            promised_bytes,
+            headroom_turn,
+            lacks_inodes,
+            kept_from_moves,
+        })
     }
 
     /// The size at which a segment is sealed. Smaller on a small disk, and the reserves with it.
@@ -171,8 +184,19 @@ impl SpaceKeeper {
         self.lacks_inodes.load(Ordering::Relaxed)
     }
 
+    /// Keeps a share of `stored_bytes` free for clients. Returns whether moves are getting near
+    /// that, so that control can end them before they are refused.
+    pub fn keep_from_moves(&self, stored_bytes: u64, spare_bytes: u64) -> bool {
+        self.kept_from_moves.store(stored_bytes / 32, Ordering::Relaxed);
+        spare_bytes < stored_bytes / 20
+    }
+
     pub fn check_room_for_records(&self, need: Need, bytes: u64) -> io::Result<()> {
         match need {
+            Need::MovedCopy => {
+                let kept_bytes = self.kept_from_moves.load(Ordering::Relaxed);
+                self.check_room_for_records(Need::NewData, kept_bytes + bytes)
+            }
             Need::NewData if self.lacks_inodes() => Err(io::ErrorKind::StorageFull.into()),
             Need::NewData => self.check_free(self.headroom_bytes() + bytes),
             Need::MissingCopy => self.check_free(self.segment_bytes() * 5 / 2 + bytes),
