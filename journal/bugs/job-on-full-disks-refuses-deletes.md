@@ -1,9 +1,11 @@
-# A job on full disks refuses deletes
+# A job on full disks refused deletes
 
 Script: `repro/cases/store-job_on_full_disks_refuses_deletes.py`. Found by a model-run test of the store.
 
-**How it shows.** While the job ran, nearly every DELETE got "The storage is full. Delete objects".
+**How it showed.** While the job ran, nearly every DELETE got "The storage is full. Delete objects".
 
-**Cause.** A sweep's outputs take up to three quarters of the headroom, and the catalog refuses delete markers once under half is free (`catalog/src/server/space.rs`).
+**Cause.** A sweep's outputs took up to three quarters of the headroom, and the catalog refuses delete markers once under half is free.
 
-**Open.** `test_a_delete_marker_is_taken_during_a_job_on_full_disks` in `tests/clients/known_issues` is expected to fail.
+**Fix.** Rewrites [take turns in the headroom](interrupted-sweep-on-full-disk.md), and size their parts so that over half of it stays free. Leaving their outputs out of the catalog's sum would have promised it space that is not there.
+
+**Test.** `jobs_on_a_full_disk_leave_the_half_of_the_headroom_that_deletes_need`. The script holds.

@@ -1,9 +1,13 @@
-# A rebuild fills the other disks
+# A rebuild filled the other disks
 
 Found by a model-run test on real processes, with no script.
 
-**How it shows.** With one of five nodes dead, the other four filled up.
+**How it showed.** With one of five nodes dead, the other four filled up.
 
-**Cause.** Not traced. The rebuild seems to go on for as long as a target has room above its headroom, and leaves none for clients.
+**Cause.** A move went on for as long as its target took any record, which is just as long as it takes clients'.
 
-**Open.** `test_a_rebuild_leaves_room_for_clients` in `tests/clients/known_issues` is expected to fail.
+**Fix.** A node whose room for new data is under a twentieth of what it stores says that it cannot fill more groups, so control ends the moves to it and `status` names it. Until control has heard that, the node refuses a moving group's copies at a 32nd. Neither holds while a job is open, since that may be waiting for the rebuild. A node's own refill is not limited.
+
+**Cost.** In a cluster that would end up over 95% full, some groups keep two copies until disks are added, and a drain or an eviction waits as long. That used to begin at 100%.
+
+**Test.** `test_a_rebuild_leaves_room_for_clients`, on real processes.
