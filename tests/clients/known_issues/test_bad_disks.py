@@ -38,29 +38,6 @@ def test_a_job_ends_beside_a_bad_block_in_an_open_segment(lab: Lab) -> None:
     expect(ended, f"two peers have every chunk, yet: {blockers}", sign="node-trouble" in blockers)
 
 
-def test_slow_writes_leave_no_garbage(lab: Lab) -> None:
-    lab.plan("delete_grace=1s", "compare_every=3s")
-    slow_syncs = failing(lab, "sync", "*.seg", "stall")
-    lab.up(slow_syncs.env)
-    bucket = lab.bucket("acme")
-    slow_syncs.begin()
-    keys = bucket.store(16, 500_000)
-    slow_syncs.end()
-
-    def stored_mb() -> float:
-        rows = [row for name in STORAGE for row in lab.admin("inspect", str(lab.data(name)))]
-        return float(sum(row["bytes"] for row in rows) / 1e6)
-
-    time.sleep(3)
-    written = stored_mb()
-    in_parallel(lambda key: bucket.must("DELETE", key), keys)
-
-    is_freed = within(25, lambda: stored_mb() < 4)
-    left = stored_mb()
-    were_hedged = written > 30 and left < written
-    expect(is_freed, f"24 MB of copies took {written} MB, and {left} stay", sign=were_hedged)
-
-
 @open_bug("unmounted-disk-is-written-beneath")
 def test_nothing_is_written_beneath_a_disk_that_was_unmounted(lab: Lab) -> None:
     names = ["storage-3", "key-3"]

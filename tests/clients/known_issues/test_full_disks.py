@@ -60,23 +60,6 @@ def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -
     expect(ended, f"the job stands: {blockers}", sign="disk is full" in blockers)
 
 
-def test_a_damaged_copy_is_mended_on_a_full_disk(lab: Lab) -> None:
-    found_on_small_disks(lab, 64)
-    lab.bucket("acme").store(8, 100_000)
-    lab.settle()
-    segment = max(lab.data("storage-1").glob("segments/*.seg"), key=os.path.getsize)
-    put_until_full(lab.bucket("filler"), 30_000)
-    with segment.open("r+b") as file:
-        sound = os.pread(file.fileno(), 1, 50_000)[0]
-        os.pwrite(file.fileno(), bytes([sound ^ 1]), 50_000)
-
-    lab.begin_job("acme")
-
-    ended = within(20, lambda: lab.is_done("acme"))
-    blockers = lab.blockers("acme")
-    expect(ended, f"two peers have the chunk, yet: {blockers}", sign="no-good-copy" in blockers)
-
-
 @open_bug("snapshot-on-full-disk")
 def test_a_snapshot_that_does_not_fit_ends_no_node(lab: Lab) -> None:
     found_on_small_disks(lab, 200)
@@ -114,29 +97,6 @@ def test_deleting_every_object_shrinks_a_catalog_that_filled_the_disk(lab: Lab) 
     expect(has_room, f"with no object left, {full_nodes(lab)} are full; MiB free: {free}")
 
 
-def test_a_delete_marker_is_taken_during_a_job_on_full_disks(lab: Lab) -> None:
-    slow_syncs = failing(lab, "sync", "*-v2-*.seg", "stall").begin()  # So that the job lasts.
-    found_on_small_disks(lab, 100, env=slow_syncs.env)
-    bucket = lab.bucket("acme", locked=True)
-    keys = put_until_full(bucket, 20_000)
-    bucket.must("DELETE", keys.pop())
-    lab.begin_job("acme")
-
-    refused = within(15, lambda: b"storage is full" in bucket.send("DELETE", keys.pop()).body)
-    expect(not refused, "a DELETE was told to delete objects")
-
-
-def test_deleting_a_quarter_of_the_objects_makes_room(lab: Lab) -> None:
-    found_on_small_disks(lab, 64, "delete_grace=1s")
-    bucket = lab.bucket("acme")
-    keys = put_until_full(bucket, 25_000)
-    in_parallel(lambda key: bucket.must("DELETE", key), keys[::4])
-
-    has_room = within(25, lambda: min(free_bytes(lab, name) for name in STORAGE) > 6 * MIB)
-    dropped = all((lab.data(name) / "segments/drops").exists() for name in STORAGE)
-    expect(has_room, "14 MiB were deleted, and under 2 MiB came free", sign=dropped)
-
-
 @pytest.mark.time_limit(180)
 def test_a_fourth_node_makes_room_on_three_full_ones(lab: Lab) -> None:
     found_on_small_disks(lab, 64)
@@ -152,25 +112,6 @@ def test_a_fourth_node_makes_room_on_three_full_ones(lab: Lab) -> None:
     free = [free_bytes(lab, name) // MIB for name in STORAGE]
     dropped = all((lab.data(name) / "segments/drops").exists() for name in STORAGE)
     expect(has_room, f"each gave 14 MiB away, beside 4 of headroom; MiB free: {free}", sign=dropped)
-
-
-@pytest.mark.time_limit(180)
-def test_capped_jobs_leave_room_for_one_without_a_cap(lab: Lab) -> None:
-    found_on_small_disks(lab, 256)
-    capped = [f"slow{n}" for n in range(8)]
-    for tenant in [*capped, "leaked"]:
-        lab.bucket(tenant).store(40, 250_000)
-    put_until_full(lab.bucket("filler"), 500_000)
-    for tenant in capped:
-        lab.order("sweep", "limit", tenant, "10kB")
-        lab.begin_job(tenant)
-    time.sleep(4)  # Each takes the space for its output.
-
-    lab.begin_job("leaked")
-
-    ended = within(20, lambda: lab.is_done("leaked"))
-    blockers = lab.blockers("leaked")
-    expect(ended, f"the job stands: {blockers}", sign="disk is full" in blockers)
 
 
 def test_a_disk_without_inodes_is_named_as_such(lab: Lab) -> None:

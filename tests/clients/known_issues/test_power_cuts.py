@@ -22,7 +22,6 @@ def await_end(lab: Lab, *names: str) -> None:
     require(ended, "the moment of the cut never came")
 
 
-@open_bug("cut-in-sweep-falsifies-certificate")
 def test_a_certificate_counts_what_was_rewritten_before_a_cut(lab: Lab) -> None:
     lab.plan()
     image, data = lab.scratch / "disk.ext4", lab.data("storage-3")

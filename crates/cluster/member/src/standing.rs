@@ -188,12 +188,13 @@ impl Shared {
         let mut failures = reports.fill_failures.iter();
         let failure = failures.find(|(_, failure)| failure.last - failure.first >= STALL);
         let failure = failure.map(|(id, failure)| format!("group {id}: {}", failure.cause));
+        let is_nearly_full = reports.is_nearly_full && !reports.troubles.contains_key(&Work::Space);
         let mut standing = Standing {
             troubles: reports.troubles.clone(),
             replicas_waiting: reports.replicas_waiting,
             empty_at: reports.empty_at,
             capacity_bytes: load.stored_bytes + load.free_bytes,
-            fill_failure: failure.or_else(|| reports.is_nearly_full.then(|| NEARLY_FULL.into())),
+            fill_failure: failure.or_else(|| is_nearly_full.then(|| NEARLY_FULL.into())),
             ..Standing::default()
         };
         // It harms no data, so it must not get the node evicted.

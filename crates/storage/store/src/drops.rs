@@ -131,7 +131,7 @@ impl DropLog {
         Ok(())
     }
 
-    pub fn sync(&self) -> io::Result<()> {
+    pub fn make_durable(&self) -> io::Result<()> {
         let mut log = self.0.lock();
         if let Some(tail) = log.tail.take_if(|tail| !tail.is_synced) {
             log.is_behind = true;

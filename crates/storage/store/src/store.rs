@@ -194,7 +194,7 @@ impl Shared {
 
     pub fn sync_drops(&self) {
         self.save_drops();
-        if let Err(error) = self.drop_log.sync() {
+        if let Err(error) = self.drop_log.make_durable() {
             tracing::warn!(%error, "cannot sync the log of dropped copies");
         }
     }
