@@ -3,12 +3,11 @@
 from __future__ import annotations
 
 import os
-import time
 
 from cluster import MIB, run
 
 from .faults import failing, mount_disk
-from .lab import STORAGE, Lab, in_parallel
+from .lab import Lab
 from .verdicts import expect, open_bug, require, within
 
 

@@ -11,7 +11,6 @@ import pytest
 from cluster import MIB, run
 
 from .faults import (
-    failing,
     found_on_small_disks,
     free_bytes,
     full_nodes,

@@ -11,7 +11,7 @@ from cluster import run
 
 from .faults import failing
 from .lab import Lab
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 KEEP_ONLY_THE_JOURNAL = struct.pack("I", 1)
