@@ -14,4 +14,4 @@ Script: `repro/cases/deploy-date_set_under_fast_clock_ends_early.py`. Found by a
 
 **Test.** `a_date_that_is_set_while_every_clock_is_ahead_binds_until_it_comes`. It fails without the fix and passes with it, and the script holds.
 
-A model-run test of the fix holds that this cost widens the promise's limit. A way to narrow it is untried: credit an outage that some voter's machine has measured on its own boot clock.
+A model-run test of the fix holds that this cost widens the promise's limit. It was [narrowed](earlier-outage-delays-dates.md) to the outages that no machine has measured.

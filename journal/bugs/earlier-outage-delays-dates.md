@@ -1,9 +1,21 @@
-# Every earlier outage is added to new dates
+# Earlier outages were added to new dates
 
-Open. The cost of [the fix for clocks that are ahead](date-set-under-fast-clock.md), found by a model-run test of that fix. The last release ended these on time.
+Partly open. Script: `t2cat-earlier_downtime_delays_dates.py`. The cost of [the fix for clocks that are ahead](date-set-under-fast-clock.md), found by a model-run test of that fix. The last release ended these on time.
 
-**How it shows.** The cluster is stopped for 40 s. Later a retention, or a destruction ordered through the API with no `Date` header, is set for 4 s away. Neither is over 16 s after its time.
+**How it showed.** The cluster was stopped for 40 s. Later a retention, or a destruction ordered through the API with no `Date` header, was set for 4 s away. Neither was over 16 s after its time.
 
-**Cause.** The steady clock must reach the date too, and it lags by all of control's downtime since the founding.
+**Cause.** The steady clock had to reach the date too, and it lags by all of control's downtime since the founding.
 
-**Tests.** `test_an_earlier_outage_does_not_lengthen_a_retention` and `test_an_earlier_outage_does_not_delay_a_destruction`, both seen to fail.
+**Fix.** Each lease carries a time that has surely come. The node notes it against its machine's boot clock, in its `member` file, and reports it with the time since in each renewal.
+So any one machine that stays up measures an outage, whether or not its process runs. Control keeps the sum as its known downtime, which is taken off each new date.
+Its own wall clock caps that sum, so a boot clock that runs fast adds nothing. The steady clock itself does not catch up, since that would shorten the periods that were set on it.
+
+**Left.** Nothing measures an outage in which every machine was rebooted, one from before format 4, or a clock that was behind at the founding. New dates are late by those.
+No sound fix exists. After each, the disks and all clocks are exactly as they would be had no time been lost and every wall clock jumped ahead, and then the date must bind.
+The client's clock is no witness either, as SDKs sign with the server's time. Trusting the wall once, as the format rises, was dropped for the same reason.
+
+**Cost.** A few bytes in each renewal, lease and `member` slot. A request takes one more lock, only if it gives a date.
+
+**Tests.** `test_an_earlier_outage_does_not_lengthen_a_retention` and `test_an_earlier_outage_does_not_delay_a_destruction` failed before the fix and pass with it, and so does
+`an_outage_delays_no_date_as_far_as_a_node_has_measured_it_and_no_clock_hastens_one`. The script holds, and so does that for clocks that are ahead.
+`test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention` shows what is left, and is expected to fail.

@@ -1,9 +1,13 @@
-# A revocation outwaits a dead leader's lease too
+# A revocation outwaited a dead leader's lease too
 
 Script: `repro/cases/known-revocation_over_six_seconds.py`. Found by a model-run test of the known issues.
 
-**How it shows.** It took 8.2 to 8.6 s. The fence was right.
+**How it showed.** It took 8.2 to 8.6 s. The fence was right.
 
-**Cause.** Acknowledgements of a fence are only in the leader's memory, so its successor waits for the dead leader's own lease (`driver/leases.rs`).
+**Cause.** Acknowledgements of a fence were only in the leader's memory, so its successor waited for the dead leader's own lease.
 
-**Open.** `test_a_revocation_does_not_outwait_a_leader_that_stored_the_fence` in `tests/clients/known_issues` is expected to fail.
+**Fix.** From format 4 each logged renewal says which fences its node has stored, and any leader takes that as an acknowledgement.
+
+**Cost.** A few bytes in each renewal.
+
+**Test.** `a_revocation_does_not_outwait_a_dead_leader_that_had_stored_the_fence` fails without the fix and passes with it. The script holds.

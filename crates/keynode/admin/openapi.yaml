@@ -136,7 +136,7 @@ paths:
                 when:
                   description: >-
                     A time schedules it, and `never` cancels an earlier order. Send a `Date` header
-                    with a time, or the wait is longer by all the time for which control has been down
+                    with a time, or the wait is longer by earlier outages of control that no machine has measured
                   default: now
                   anyOf: [{ enum: [now, never] }, { $ref: "#/components/schemas/Time" }]
       responses: { "200": { $ref: "#/components/responses/Keys" }, default: { $ref: "#/components/responses/Error" } }

@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import time
+import uuid
 
 from cluster import run
 
@@ -14,6 +15,7 @@ from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
 OUTAGE_S = 40
+BOOT_ID = "/proc/sys/kernel/random/boot_id"
 
 
 def first_version(lab: Lab) -> str:
@@ -56,10 +58,7 @@ def test_a_lost_active_key_makes_no_storage_node_sick(lab: Lab) -> None:
     expect(not is_sick, f"no disk is at fault, yet: {lab.admin('status')['problems']}")
 
 
-@open_bug("earlier-outage-delays-dates")
-def test_an_earlier_outage_does_not_lengthen_a_retention(lab: Lab) -> None:
-    lab.found()
-    have_an_outage(lab)
+def expect_a_retention_to_end_on_time(lab: Lab) -> None:
     bucket = lab.bucket("acme", locked=True)
     lock = {"x-amz-object-lock-mode": "COMPLIANCE", "x-amz-object-lock-retain-until-date": soon()}
 
@@ -72,7 +71,28 @@ def test_an_earlier_outage_does_not_lengthen_a_retention(lab: Lab) -> None:
     expect(ended, "it still binds 16 s after its date", sign=delete() == 403)
 
 
+def test_an_earlier_outage_does_not_lengthen_a_retention(lab: Lab) -> None:
+    lab.found()
+    have_an_outage(lab)
+
+    expect_a_retention_to_end_on_time(lab)
+
+
 @open_bug("earlier-outage-delays-dates")
+def test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention(lab: Lab) -> None:
+    lab.found()
+    lab.dev("down")
+    # Among this test's own mounts, so only its nodes see another boot.
+    (lab.scratch / "boot_id").write_text(f"{uuid.uuid4()}\n")
+    run("mount", "--bind", lab.scratch / "boot_id", BOOT_ID)
+    try:
+        time.sleep(OUTAGE_S)
+        lab.up()
+        expect_a_retention_to_end_on_time(lab)
+    finally:
+        run("umount", "--lazy", BOOT_ID)
+
+
 def test_an_earlier_outage_does_not_delay_a_destruction(lab: Lab) -> None:
     lab.found()
     have_an_outage(lab)

@@ -15,7 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::known_keys::KeyMemory;
 use crate::leader::LeaderFinder;
-use crate::mark_file::{FirstNonce, MarkFile, read_disk_mark, read_steady_clock};
+use crate::mark_file::{Clocks, FirstNonce, MarkFile, read_clocks, read_disk_mark};
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::memory::{FindTraces, ViewKeeper, serve_memory};
 use crate::voters::{Addresses, KnownVoters};
@@ -139,7 +139,11 @@ impl Applicant {
         }
         let mark = MarkFile::open(&disk, found, registered.disk).await?;
         FirstNonce::forget(&disk).await?;
+        // Another cluster's clock says nothing of this one's.
+        let is_own = found.is_some_and(|found| found.cluster == registered.disk.cluster);
+        let boot_time = self.stored_clocks().await?.filter(|_| is_own).and_then(|it| it.boot);
         let shared = Arc::new(Shared {
+            boot_time: Mutex::new(boot_time),
             stopped: self.stopped.clone(),
             superseded: self.superseded.clone(),
             cluster: registered.disk.cluster,
@@ -180,15 +184,18 @@ impl Applicant {
         Ok((mark, self.register(self.nonce, mark).await?))
     }
 
+    async fn stored_clocks(&self) -> io::Result<Option<Clocks>> {
+        let folder = self.config.disk.clone();
+        self.config.disk.run(Queue::Reads, move || read_clocks(&*folder)).await
+    }
+
     async fn register(&self, nonce: u64, disk: Option<DiskMark>) -> Result<Registered, JoinError> {
         let MemberConfig { name, kind, address, zone, .. } = self.config.clone();
         let (reads, follows) = (FormatVersion::NEWEST, Some(Start(0)));
         let identity = self.finder.net().identity().map(|identity| identity.sign(REGISTERS));
         let host = self.finder.net().identity().and_then(|identity| identity.host());
         let token = TokenUse { join_by: None, host };
-        let folder = self.config.disk.clone();
-        let steady =
-            self.config.disk.run(Queue::Reads, move || read_steady_clock(&*folder)).await?;
+        let steady = self.stored_clocks().await?.map(|clocks| clocks.steady);
         let mut request = Register {
             nonce,
             name,

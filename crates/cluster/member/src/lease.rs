@@ -10,11 +10,17 @@ use tokio::time::Instant;
 /// The clock that leases run on. It also counts the time for which the machine was suspended, as
 /// control goes on counting then. So it is of no use for a timer.
 pub(crate) fn now() -> Instant {
-    // Through the C library, like `Instant`, so that simulated time holds for both.
-    let read = |clock: ClockId| Duration::from(clock.now().expect("Linux has this clock"));
-    let since_boot = read(ClockId::CLOCK_BOOTTIME);
-    let suspended = since_boot.saturating_sub(read(ClockId::CLOCK_MONOTONIC));
+    let suspended = since_boot().saturating_sub(read(ClockId::CLOCK_MONOTONIC));
     Instant::now() + suspended
+}
+
+pub(crate) fn since_boot() -> Duration {
+    read(ClockId::CLOCK_BOOTTIME)
+}
+
+/// Through the C library, like `Instant`, so that simulated time holds for both.
+fn read(clock: ClockId) -> Duration {
+    clock.now().expect("Linux has this clock").into()
 }
 
 /// A grant waits here until the node has stored the fences of the revision that made it. So a

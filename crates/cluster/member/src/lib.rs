@@ -4,6 +4,7 @@
 //! the node may serve whenever [`Member::has_lease`] says so.
 
 mod applicant;
+mod boot;
 #[cfg(feature = "fake")]
 mod fake;
 mod fences;

@@ -13,25 +13,29 @@ use keyfall_types::{DiskCounter, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::boot::BootTime;
+
 const FILE_NAME: &str = "member";
 const SLOT_BYTES: usize = 4096;
 const PAIR_BYTES: u64 = 2 * SLOT_BYTES as u64;
 
 #[derive(Serialize, Deserialize)]
-struct Slot(
-    DiskMark,
-    /// The steady clock at the last renewal.
-    #[serde(default, with = "keyfall_types::since_v4")]
-    Option<Timestamp>,
-);
+struct Slot(DiskMark, #[serde(default, with = "keyfall_types::since_v4")] Option<Clocks>);
+
+/// As of the last renewal.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Clocks {
+    pub steady: Timestamp,
+    pub boot: Option<BootTime>,
+}
 
 impl Format for Slot {
     const MAGIC: [u8; 4] = *b"KFMB";
     const VERSION: u16 = 1;
 }
 
-fn encode_slot(mark: DiskMark, steady: Option<Timestamp>) -> Vec<u8> {
-    let mut bytes = Slot(mark, steady).encode();
+fn encode_slot(mark: DiskMark, clocks: Option<Clocks>) -> Vec<u8> {
+    let mut bytes = Slot(mark, clocks).encode();
     bytes.insert(0, u8::try_from(bytes.len()).expect("a mark takes a few dozen bytes"));
     bytes.resize(SLOT_BYTES, 0);
     bytes
@@ -47,7 +51,7 @@ pub fn read_disk_mark(disk: &dyn Disk) -> io::Result<Option<DiskMark>> {
     Ok(newest_slot(disk)?.map(|slot| slot.0))
 }
 
-pub(crate) fn read_steady_clock(disk: &dyn Disk) -> io::Result<Option<Timestamp>> {
+pub(crate) fn read_clocks(disk: &dyn Disk) -> io::Result<Option<Clocks>> {
     Ok(newest_slot(disk)?.and_then(|slot| slot.1))
 }
 
@@ -113,7 +117,7 @@ struct Slots {
     file: Arc<dyn File>,
     has_copies: bool,
     mark: DiskMark,
-    steady: Option<Timestamp>,
+    clocks: Option<Clocks>,
 }
 
 impl MarkFile {
@@ -130,26 +134,26 @@ impl MarkFile {
         mark.counter.0 += kept.map_or(0, |found| (found.counter.0 ^ mark.counter.0) % 2);
         let folder = disk.clone();
         let open = move || {
-            let steady = read_steady_clock(&*folder)?;
+            let clocks = read_clocks(&*folder)?;
             if kept.is_none() {
-                folder.replace_file(FILE_NAME, &encode_slot(mark, steady).repeat(4))?;
+                folder.replace_file(FILE_NAME, &encode_slot(mark, clocks).repeat(4))?;
             }
             let file = folder.open(FILE_NAME, Access::Cached)?;
             // Earlier releases kept no copies, and a full disk goes on without.
             let has_copies =
                 file.size()? >= 2 * PAIR_BYTES || file.allocate(2 * PAIR_BYTES).is_ok();
-            io::Result::Ok(Slots { file, has_copies, mark, steady })
+            io::Result::Ok(Slots { file, has_copies, mark, clocks })
         };
         let slots = disk.run(Queue::Writes, open).await?;
         Ok(Self { disk: disk.clone(), slots: Arc::new(Mutex::new(slots)) })
     }
 
-    /// Syncs the next counter, and returns it. With no `steady`, the last reading stays.
-    pub async fn advance(&self, steady: Option<Timestamp>) -> io::Result<DiskCounter> {
+    /// Syncs the next counter, and returns it. With no `clocks`, the last readings stay.
+    pub async fn advance(&self, clocks: Option<Clocks>) -> io::Result<DiskCounter> {
         let (slots, disk) = (self.slots.clone(), self.disk.clone());
         let advance = move || {
             let mut slots = slots.lock();
-            slots.steady = steady.or(slots.steady);
+            slots.clocks = clocks.or(slots.clocks);
             let counter = slots.advance()?;
             if let Err(error) = slots.restore_if_lost(&*disk) {
                 tracing::warn!(%error, "cannot check the file `{FILE_NAME}`");
@@ -179,7 +183,7 @@ impl Slots {
     fn advance(&mut self) -> io::Result<DiskCounter> {
         let mark = DiskMark { counter: self.mark.counter.next(), ..self.mark };
         let (bytes, offset) =
-            (encode_slot(mark, self.steady), mark.counter.0 % 2 * SLOT_BYTES as u64);
+            (encode_slot(mark, self.clocks), mark.counter.0 % 2 * SLOT_BYTES as u64);
         self.file.write_at(&bytes, offset)?;
         if self.has_copies {
             self.file.write_at(&bytes, PAIR_BYTES + offset)?;
@@ -193,7 +197,7 @@ impl Slots {
     fn restore_if_lost(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if read_disk_mark(disk)? != Some(self.mark) {
             tracing::warn!("the file `{FILE_NAME}` was deleted or replaced; writing it again");
-            disk.replace_file(FILE_NAME, &encode_slot(self.mark, self.steady).repeat(4))?;
+            disk.replace_file(FILE_NAME, &encode_slot(self.mark, self.clocks).repeat(4))?;
             (self.file, self.has_copies) = (disk.open(FILE_NAME, Access::Cached)?, true);
         }
         Ok(())

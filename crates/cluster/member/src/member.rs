@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::SteadyClock;
+use crate::boot::BootTime;
 use crate::leader::LeaderFinder;
 use crate::lease::{self, Lease};
 use crate::mark_file::MarkFile;
@@ -61,6 +62,8 @@ pub(crate) struct Shared {
     pub load: Mutex<NodeLoad>,
     pub control_clock: Mutex<Option<(Timestamp, Instant)>>,
     pub steady_clock: Mutex<SteadyClock>,
+    pub known_downtime: Mutex<Duration>,
+    pub boot_time: Mutex<Option<BootTime>>,
     pub foreground: ForegroundLatency,
     pub scheduler: Scheduler,
     pub metrics: Mutex<Registry>,
@@ -95,6 +98,8 @@ impl Shared {
             load: Mutex::default(),
             control_clock: Mutex::default(),
             steady_clock: Mutex::default(),
+            known_downtime: Mutex::default(),
+            boot_time: Mutex::default(),
             foreground: ForegroundLatency::default(),
             scheduler: Scheduler::default(),
             metrics: Mutex::new(Registry::with_prefix("keyfall")),
@@ -273,6 +278,11 @@ impl Member {
     /// `None` without a lease, and before format 2.
     pub fn steady_clock(&self) -> Option<Timestamp> {
         self.shared.steady_clock.lock().now().filter(|_| self.has_lease())
+    }
+
+    /// The steady clock is surely this far behind the true time.
+    pub fn known_downtime(&self) -> Duration {
+        *self.shared.known_downtime.lock()
     }
 
     /// The wall clock of control's leader, as of the last renewal plus the time since.

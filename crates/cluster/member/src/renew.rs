@@ -12,7 +12,9 @@ use keyfall_types::{
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::boot::BootTime;
 use crate::lease;
+use crate::mark_file::Clocks;
 use crate::member::Shared;
 
 const RENEWALS_PER_LEASE: u32 = 5;
@@ -96,7 +98,9 @@ impl Shared {
         let stale_at = left.map(|left| Instant::now() + left);
         let standing = Some(self.standing());
         let counter = self.advance_counter().await?;
-        let renewal = Renewal { start: self.start, counter, clean, keys, standing };
+        let least_time = self.boot_time.lock().and_then(BootTime::least_time);
+        let renewal =
+            Renewal { start: self.start, counter, clean, keys, standing, fenced, least_time };
         let (load, reads) = (self.current_load(), FormatVersion::NEWEST);
         let request = Renew { renewal: renewal.clone(), fenced, load, reads };
         let (asked, length) = (Instant::now(), self.view.load().settings.lease);
@@ -114,9 +118,12 @@ impl Shared {
             return Ok(());
         }
         match reply?.map_err(io::Error::other)? {
-            Grant::Lease { revision, time, steady, common_time } => {
+            Grant::Lease { revision, time, steady, common_time, least_time } => {
                 self.check_clock(common_time);
                 *self.steady_clock.lock() = steady.into();
+                let downtime = least_time.zip(steady).map(|(least, steady)| least.since(steady));
+                *self.known_downtime.lock() = downtime.unwrap_or_default();
+                *self.boot_time.lock() = least_time.and_then(BootTime::at_least);
                 self.want(revision);
                 *self.control_clock.lock() = Some((time, Instant::now()));
                 self.note_attendance();
@@ -157,7 +164,8 @@ impl Shared {
         let mark = self.mark.as_ref().expect("only a fake member has no disk");
         let may_store = self.view.load().format >= FormatVersion::V4;
         let steady = self.steady_clock.lock().last_reading().filter(|_| may_store);
-        let counter = mark.advance(steady).await;
+        let clocks = steady.map(|steady| Clocks { steady, boot: *self.boot_time.lock() });
+        let counter = mark.advance(clocks).await;
         let cause = counter.as_ref().err().map(|e| format!("cannot sync the file `member`: {e}"));
         self.report_trouble(Work::Lease, cause);
         counter

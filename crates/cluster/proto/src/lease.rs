@@ -96,7 +96,7 @@ pub struct CleanReport {
 }
 
 /// The part of a renewal that control commits.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
     pub start: Start,
     /// Synced after everything that the reports describe.
@@ -105,6 +105,12 @@ pub struct Renewal {
     pub keys: Option<KeyReport>,
     #[serde(default, with = "keyfall_types::since_v2")]
     pub standing: Option<Standing>,
+    /// As in [`Acknowledge`], for a later leader.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub fenced: Revision,
+    /// The `least_time` of an earlier lease, plus the time since by the machine's boot clock.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub least_time: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,6 +143,9 @@ pub enum Grant {
         /// What the wall clocks of most storage nodes show, if they agree.
         #[serde(default, with = "keyfall_types::since_v4")]
         common_time: Option<Timestamp>,
+        /// A time that has surely come: the steady clock, plus the downtime that nodes have measured.
+        #[serde(default, with = "keyfall_types::since_v4")]
+        least_time: Option<Timestamp>,
     },
     /// The node was evicted, has started again since, or is behind its own counter.
     Superseded,

@@ -49,7 +49,7 @@ fn renewal(node: u32, clean: Vec<CleanReport>) -> Command {
     let keys = (node <= KEY_NODES).then_some(keys);
     Command::Renew(vec![(
         NodeId(node),
-        Renewal { start: Start(0), counter: DiskCounter(1), clean, keys, standing: None },
+        Renewal { counter: DiskCounter(1), clean, keys, ..Renewal::default() },
     )])
 }
 

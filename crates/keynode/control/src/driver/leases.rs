@@ -186,6 +186,7 @@ impl Service {
                 state.storage_members().filter(|(_, node)| node.up).map(|(id, _)| id).collect()
             });
             let common_time = clocks.common_time(&serving);
+            let least_time = self.replica.with(State::least_time);
             for (index, reply) in replies.into_iter().enumerate() {
                 _ = reply.send(match &outcome {
                     Ok(Outcome::Renewed { revision, granted }) if granted[index] => {
@@ -194,6 +195,7 @@ impl Service {
                             time: Timestamp::now(),
                             steady: self.replica.steady_clock(),
                             common_time,
+                            least_time,
                         })
                     }
                     Ok(_) => Ok(Grant::Superseded),
@@ -228,11 +230,13 @@ impl Service {
         let mut stored = self.fences_stored.subscribe();
         let mut outwaited = Vec::new();
         for (id, node) in state.view.nodes.iter().filter(|(_, node)| node.up) {
-            let acknowledged = stored.wait_for(|stored| {
-                let known = stored.get(id);
-                // A later start says nothing for this one, which may run on, cut off.
-                known.is_some_and(|(start, at)| *start == node.start && *at >= revision)
-            });
+            // A later start says nothing for this one, which may run on, cut off.
+            let suffices =
+                |(start, at): &(Start, Revision)| *start == node.start && *at >= revision;
+            // An earlier leader may have heard of it.
+            let is_logged = suffices(&state.nodes[id].fenced);
+            let acknowledged =
+                stored.wait_for(|stored| is_logged || stored.get(id).is_some_and(suffices));
             if timeout_at(lease_end(&state, &renewals, *id), acknowledged).await.is_err() {
                 outwaited.push((*id, state.nodes[id].renewals));
             }

@@ -199,10 +199,11 @@ impl State {
     }
 
     fn steady_wait(&self, order: &DestroyOrder) -> Duration {
-        if self.format() < FormatVersion::V4 {
-            return Duration::ZERO;
+        let Some(least_time) = self.least_time() else { return Duration::ZERO };
+        match order.steady_not_before {
+            Some(due) => due.since(self.steady_now()),
+            None => order.not_before.since(least_time),
         }
-        order.steady_not_before.unwrap_or(order.not_before).since(self.steady_now())
     }
 
     /// The only place where a key version is destroyed.

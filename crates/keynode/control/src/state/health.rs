@@ -23,6 +23,17 @@ impl State {
         Timestamp(0).plus(self.uptime)
     }
 
+    /// A time that has come whatever the wall clocks say. `None` before format 4.
+    pub fn least_time(&self) -> Option<Timestamp> {
+        (self.format() >= FormatVersion::V4).then(|| self.steady_now().plus(self.known_downtime))
+    }
+
+    /// The steady clock itself must not catch up, since periods have been set on it meanwhile. The
+    /// wall clock only keeps a boot clock that runs fast from adding up.
+    pub(super) fn note_least_time(&mut self, time: Timestamp) {
+        self.known_downtime = self.known_downtime.max(time.min(self.now).since(self.steady_now()));
+    }
+
     /// A backup's steady clock is as old as the backup. A node's first start after a restore brings
     /// the last reading that its disk has.
     pub fn resume_clock(&mut self, id: NodeId, recalled: Option<Timestamp>) {
@@ -31,6 +42,8 @@ impl State {
         let Some(recalled) = recalled.filter(|_| is_first) else { return };
         let missed = Duration::from_millis(recalled.0).saturating_sub(self.uptime);
         self.uptime += missed;
+        // That time may have passed for downtime.
+        self.known_downtime = self.known_downtime.saturating_sub(missed);
         // No node was seen to be unfit in that time.
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
             let since = &mut self.nodes[&id].unfit_since;

@@ -117,6 +117,9 @@ pub struct State {
     /// Counts the time for which control has run, under all its leaders and on no wall clock.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub uptime: Duration,
+    /// As much of the time for which it has not run as some machine's boot clock has measured.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    known_downtime: Duration,
     /// The survey of the groups whose fill was in doubt.
     #[serde(default, with = "keyfall_types::since_v2")]
     doubt: Option<SurveyId>,

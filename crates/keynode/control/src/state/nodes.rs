@@ -71,6 +71,9 @@ pub struct NodeRecord {
     /// The format rose while it was evicted, and its present start is not known to read the new one.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub(super) is_outdated: bool,
+    /// The fences that this start had stored at its latest renewal.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub fenced: (Start, Revision),
 }
 
 impl State {
@@ -248,6 +251,9 @@ impl State {
         }
         record.counter = renewal.counter;
         record.renewals += 1;
+        if self.view.format >= FormatVersion::V4 {
+            record.fenced = record.fenced.max((renewal.start, renewal.fenced));
+        }
         match renewal.keys {
             Some(report) if self.view.format >= FormatVersion::V2 => record.keys = report,
             Some(KeyReport { held, erased, .. }) => {
@@ -259,6 +265,7 @@ impl State {
         if !self.is_up(id) {
             self.view.nodes[&id].up = true;
         }
+        renewal.least_time.into_iter().for_each(|time| self.note_least_time(time));
         renewal.standing.into_iter().for_each(|standing| self.note_standing(id, standing));
         self.note_fitness(id);
         for report in renewal.clean {

@@ -27,7 +27,7 @@ pub struct Act {
 pub struct DestroyOrder {
     pub ordered: Act,
     pub not_before: Timestamp,
-    /// The same moment on the steady clock. If it is unknown, that clock must reach `not_before`.
+    /// The same moment on the steady clock. If it is unknown, the least time must reach `not_before`.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub steady_not_before: Option<Timestamp>,
 }

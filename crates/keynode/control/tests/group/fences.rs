@@ -229,3 +229,20 @@ async fn a_small_job_beside_a_dead_key_node_is_verified_only_after_its_fence_hol
         cluster.call(GetCertificate { tenant: "acme".into(), serial: None }).await.unwrap();
     assert!(certificate.fenced_at.is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_does_not_outwait_a_dead_leader_that_had_stored_the_fence() {
+    let mut cluster = Cluster::new().await;
+    let leader = cluster.leader().await;
+    let admin = cluster.member(leader % 3 + 1).await;
+    cluster.crash(13).await;
+    let revoke = RevokeKeys { order: order(), tenants: Tenants::one("acme"), versions: Vec::new() };
+    let began = Instant::now();
+    let revoking = tokio::spawn(async move { admin.call_control(revoke).await });
+    sleep(LEASE * 3 / 5).await;
+    assert!(!revoking.is_finished());
+    cluster.crash(leader).await;
+    revoking.await.unwrap().unwrap();
+    assert!(began.elapsed() < LEASE + Duration::from_secs(1), "{:?}", began.elapsed());
+    assert_fence_holds(&cluster, KeyVersion(1)).await;
+}

@@ -91,8 +91,14 @@ impl World<'_> {
         mark.counter = mark.counter.next();
         let keys = (id.0 < 10).then(|| process.keys.clone());
         let standing = Some(Standing::default());
-        let renewal =
-            Renewal { start: process.start, counter: mark.counter, clean, keys, standing };
+        let renewal = Renewal {
+            start: process.start,
+            counter: mark.counter,
+            clean,
+            keys,
+            standing,
+            ..Renewal::default()
+        };
         self.post(Command::Renew(vec![(id, renewal)]));
         Some(())
     }

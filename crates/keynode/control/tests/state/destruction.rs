@@ -4,7 +4,7 @@ use keyfall_control::report;
 use keyfall_control::state::{Command, Gap, KeyOrder};
 use keyfall_proto::catalog::{ObjectName, Span};
 use keyfall_proto::control::{ControlError, LackingChunk, SurveyFinding};
-use keyfall_proto::lease::CleanReport;
+use keyfall_proto::lease::{CleanReport, Renewal};
 use keyfall_proto::operator::{Destruction, NodeChange};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Revoked};
 use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision, Timestamp};
@@ -267,4 +267,29 @@ fn no_certificate_is_dropped_before_it_is_issued() {
     }
     world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
     assert!(report::certificate(&world.state, 1).is_some());
+}
+
+#[test]
+fn an_outage_delays_no_date_as_far_as_a_node_has_measured_it_and_no_clock_hastens_one() {
+    let hour = Duration::from_hours(1);
+    // Control has been down for ten hours. A boot clock that claims more is not believed.
+    for (measured, late_by) in [(10, 0), (6, 4), (50, 0)] {
+        let mut world = World::new(3);
+        world.state.run_until(world.now);
+        let least_time = Some(world.now.plus(measured * hour));
+        world.now = world.now.plus(10 * hour);
+        let (start, counter) =
+            (world.state.view.nodes[&NodeId(11)].start, world.disks[&11].counter);
+        let renewal = Renewal { start, counter, least_time, ..Renewal::default() };
+        world.apply(Command::Renew(vec![(NodeId(11), renewal)])).unwrap();
+        world.revoke();
+        world.destroy(Destruction::At(world.now.plus(hour))).unwrap();
+        world.prove();
+        world.now = world.now.plus(1000 * hour);
+        for (wait, expected) in [(late_by * hour + hour / 2, Revoked), (hour / 2, Destroyed)] {
+            world.pass(wait);
+            world.apply(Command::Advance(vec![TENANT])).unwrap();
+            assert_eq!(world.key_states(), [expected, Active], "{measured}");
+        }
+    }
 }

@@ -196,7 +196,7 @@ impl World {
         disk.counter = disk.counter.next();
         let (start, counter) = (self.state.view.nodes[&NodeId(id)].start, disk.counter);
         let standing = Some(self.standings.get(&id).cloned().unwrap_or_default());
-        let renewal = Renewal { start, counter, clean, keys, standing };
+        let renewal = Renewal { start, counter, clean, keys, standing, ..Renewal::default() };
         let outcome = self.apply(Command::Renew(vec![(NodeId(id), renewal)]));
         matches!(outcome, Ok(Outcome::Renewed { granted, .. }) if granted == [true])
     }

@@ -193,14 +193,16 @@ pub(super) fn add_headers(headers: &mut HeaderMap, lock: Lock) {
 
 /// A clock that is ahead would leave too little time until the date, so the signature's counts if it
 /// is earlier. That may be days old, and the steady clock bounds what this adds.
-/// Both may be ahead, so the steady clock must also reach the date itself.
+/// Both may be ahead, so the steady clock must also reach the date itself, less what it is known to lag.
 fn retention_until(mode: RetentionMode, until: Timestamp, caller: &Caller) -> S3Result<Retention> {
     let past = || s3_error!(InvalidArgument, "The date to retain until must be in the future.");
     let (own, steady) = (Timestamp::now(), caller.backend.member.steady_clock());
     let now = own.min(caller.signed_at.max(steady.unwrap_or_default()));
     let clock = Clock { now, retention_now: now, steady };
     let mut retention = Retention::new(mode, until, clock);
-    retention.steady_until = retention.steady_until.map(|end| end.max(until));
+    let lag_ms = caller.backend.member.known_downtime().as_millis() as u64;
+    let earliest = Timestamp(until.0.saturating_sub(lag_ms));
+    retention.steady_until = retention.steady_until.map(|end| end.max(earliest));
     (until > own).then_some(retention).ok_or_else(past)
 }
 
