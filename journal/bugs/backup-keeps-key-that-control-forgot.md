@@ -11,4 +11,4 @@ A version that control knows under another fingerprint still spares the backup's
 
 **Left.** No storage node knows of backups, so a folder that was first used after the restored backup is named only once `backup create` has run on it.
 
-**Test.** `a_backup_gives_up_a_key_that_was_made_and_destroyed_after_the_restored_one`.
+**Test.** `a_backup_gives_up_a_key_that_was_made_and_destroyed_after_the_restored_one`. It failed with the fix switched off, and passes with it.

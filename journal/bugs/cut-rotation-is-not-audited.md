@@ -8,4 +8,4 @@ Script: `repro/cases/power-cut_in_rotation_is_never_audited.py`. Found by a mode
 
 **Fix.** The order goes into control's log as `begin-root-key-rotation`, with the admin and the nodes, before any node is called. A rotation that was cut still has no entry with its new fingerprint.
 
-**Test.** `test_a_rotation_of_root_keys_that_was_cut_is_audited` in `tests/clients/known_issues`.
+**Test.** `test_a_rotation_of_root_keys_that_was_cut_is_audited` in `tests/clients/known_issues`. It failed before the fix, and passes with it. The script holds.

@@ -8,4 +8,4 @@ Script: `repro/cases/power-cut_in_rotation_leaves_root_key.py`. Found by a model
 
 **Fix.** A node that leaves overwrites and removes the draft first. Loading still leaves it alone, since `backup create` loads the key beside a rotation that may be running.
 
-**Test.** `an_erasure_leaves_no_draft_of_a_rotation_that_was_cut_short`.
+**Test.** `an_erasure_leaves_no_draft_of_a_rotation_that_was_cut_short`. It failed with the fix switched off, and passes with it. The script holds.

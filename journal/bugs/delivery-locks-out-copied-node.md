@@ -8,4 +8,4 @@ Script: `repro/cases/operator-delivery_locks_out_copied_node.py`. Found by a mod
 
 **Fix.** From format 4 such a start is noted as a host with no number, as an earlier release's is, so the next token counts as its renewal.
 
-**Test.** `a_node_that_was_set_up_by_copying_restarts_after_a_delivery`.
+**Test.** `a_node_that_was_set_up_by_copying_restarts_after_a_delivery`. It failed with the fix switched off, and passes with it. The script holds.

@@ -13,4 +13,4 @@ If too few other voters are up, `status` says so, and `node resume` keeps it.
 
 **Cost.** Until it is out it can fetch the keys that the operator has restored. It had a right to those of the backup.
 
-**Tests.** `a_voter_that_was_evicted_after_the_backup_is_evicted_again_though_it_was_restored` and `rule_14_a_voter_that_was_evicted_after_the_backup_holds_orders_back_until_it_is_out_or_kept`.
+**Tests.** `a_voter_that_was_evicted_after_the_backup_is_evicted_again_though_it_was_restored` and `rule_14_a_voter_that_was_evicted_after_the_backup_holds_orders_back_until_it_is_out_or_kept`. Both failed with the fix switched off, and pass with it.

@@ -9,4 +9,4 @@ A delivery to the node that had left also gave it an identity to sign with again
 
 **Fix.** It removes the file for a new node, and refuses the old one.
 
-**Test.** `a_host_whose_node_has_left_takes_a_new_node_but_not_that_one`.
+**Test.** `a_host_whose_node_has_left_takes_a_new_node_but_not_that_one`. It failed with the fix switched off, and passes with it.

@@ -8,4 +8,4 @@ Found by a model that read the code, and shown on real processes. It has no scri
 
 **Fix.** It names the cluster's own too, with the same way back.
 
-**Test.** `a_backup_from_before_the_first_tenant_is_said_to_lack_the_key_that_seals_the_disks`.
+**Test.** `a_backup_from_before_the_first_tenant_is_said_to_lack_the_key_that_seals_the_disks`. It failed with the fix switched off, and passes with it.

@@ -13,4 +13,4 @@ After `backup create --offline` on the old leader and a restore, the access key 
 
 **Cost.** If a disk with a view from that last second is read first, an access key that was added in that second is refused.
 
-**Test.** `what_a_cut_off_leader_logged_in_vain_does_not_outrank_a_later_revocation`.
+**Test.** `what_a_cut_off_leader_logged_in_vain_does_not_outrank_a_later_revocation`. It failed with the fix switched off, and passes with it, as does the run on real processes.

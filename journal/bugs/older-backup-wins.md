@@ -11,4 +11,4 @@ A voter that was started empty, with no backup, counts as the oldest.
 
 **Left.** A backup on a voter that is still down when `skip-recovery` is given does not count.
 
-**Tests.** `the_newest_of_the_restored_backups_counts`, and those in control's `driver/voters/founding.rs`.
+**Tests.** `the_newest_of_the_restored_backups_counts`, and those in control's `driver/founding.rs`. The first failed with the fix switched off, and passes with it.

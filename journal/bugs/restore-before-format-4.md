@@ -21,4 +21,5 @@ Revoking every access key would be as safe, but every client would need new cred
 **Open.** No surviving disk records a later eviction, or the removal of a token that an old copy of `admins.toml` still has. To refuse every node and token would leave nobody to confirm them.
 
 **Tests.** `a_restore_before_format_4_revives_no_access_key_and_no_token` and `disks_with_no_stored_view_bring_back_the_groups_that_the_backup_lacks`.
+Both failed with the fix switched off, and pass with it. The test of stored backups, and the script `repro/cases/operator-restore_after_old_release_reuses_version.py`, now take the step of confirming; that form of the script holds.
 The two in `tests/clients/known_issues/test_restores.py` are expected to fail.

@@ -8,4 +8,4 @@ Found by a model that read the code. It has no script.
 
 **Fix.** `/readyz` reads it too, and `/healthz` names the trouble.
 
-**Test.** `a_key_node_that_cannot_read_its_admins_is_not_ready`.
+**Test.** `a_key_node_that_cannot_read_its_admins_is_not_ready`. It failed with the fix switched off, and passes with it.

@@ -85,10 +85,13 @@ pub(super) async fn authenticate(
     Ok(next.run(extract::Request::from_parts(head, body.into())).await)
 }
 
-/// What `keyfall status` shows, and the ways to go on without a node.
+/// The states of nodes, jobs and keys, and the ways to go on without a node.
 fn is_needed_for_restore(method: &Method, path: &str) -> bool {
-    let is_overview = method == Method::GET && ["/status", "/tenants", "/nodes"].contains(&path);
-    is_overview || path.starts_with("/nodes/") || path == "/rebuild-ranges"
+    match Vec::from_iter(path.split('/').skip(1))[..] {
+        ["status" | "tenants"] | ["tenants", _] | ["tenants", _, "keys"] => method == Method::GET,
+        ["nodes", ..] | ["rebuild-ranges"] => true,
+        _ => false,
+    }
 }
 
 async fn load_admins(path: Arc<PathBuf>) -> Result<Admins, ApiError> {

@@ -11,6 +11,7 @@ mod deletion;
 mod directories;
 mod eras;
 mod format;
+mod founding;
 #[cfg(feature = "inspect")]
 mod inspect;
 mod join_tokens;
@@ -109,6 +110,7 @@ impl Control {
             check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
         }
         let staged = Staged::load(&config.member.disk).await?.map(Arc::new);
+        founding::tell_backup(&net, staged.as_deref());
         config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
         let mut applicant = Applicant::new(net.clone(), config.member.clone()).await?;
         check_cluster(&net, &applicant).await?;

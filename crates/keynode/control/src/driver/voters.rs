@@ -1,7 +1,5 @@
 //! Control's own members: founding the group, and keeping its voters in step with the key nodes.
 
-mod founding;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -18,9 +16,8 @@ use keyfall_types::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-pub(super) use self::founding::tell_backup;
-use self::founding::{Candidate, Step, WhichBackup, next_step};
 use super::eras::{WhichEra, era_of};
+use super::founding::{Candidate, Step, WhichBackup, next_step};
 use super::orders::override_action;
 use super::restore::Staged;
 use super::service::{GROUP, Service, redirect};
@@ -142,7 +139,6 @@ impl Service {
         configured: &[(NodeId, String)],
         staged: Option<&Staged>,
     ) -> io::Result<()> {
-        tell_backup(&self.net, staged);
         let (is_restored, restored_era) = (staged.is_some(), staged.and_then(Staged::era));
         let voters = genesis.nodes.iter().filter(|node| node.kind == NodeKind::KeyVoter);
         let voters: BTreeMap<_, _> = voters.map(|node| (node.id, &node.name)).collect();

@@ -50,7 +50,11 @@ impl State {
                 record.destroyed_at.is_some()
                     && [key, Fingerprint::UNKNOWN].contains(&record.fingerprint)
             }
-            None => self.view.tenants.get(&tenant).is_some_and(|it| version < it.active),
+            None => self
+                .view
+                .tenants
+                .get(&tenant)
+                .is_some_and(|it| version < it.active && !it.live_keys.contains_key(&version)),
         }
     }
 

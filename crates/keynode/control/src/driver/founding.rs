@@ -6,7 +6,7 @@ use keyfall_net::{Net, requests};
 use keyfall_types::{NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
-use crate::driver::restore::Staged;
+use super::restore::Staged;
 
 /// How far the backup goes that the node which is asked would found control from.
 #[derive(Serialize, Deserialize)]
@@ -17,7 +17,7 @@ requests! {
 }
 
 /// Call this before the node says whether it is founded.
-pub fn tell_backup(net: &Net, staged: Option<&Staged>) {
+pub(super) fn tell_backup(net: &Net, staged: Option<&Staged>) {
     let progress = staged.map(Staged::progress);
     net.handle(move |_, WhichBackup| std::future::ready(progress));
 }
