@@ -27,6 +27,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_mins(9);
 const REMAINING_TIMEOUT: Duration = Duration::from_secs(90);
 /// For a voter that has only just started.
 const DOWN_PATIENCE: Duration = Duration::from_secs(10);
+const CATCH_UP_PAUSE: Duration = Duration::from_secs(2);
 const CHAINS_AT_ONCE: usize = 4;
 
 /// That a chain's entry number `entries` has this hash.
@@ -160,6 +161,8 @@ struct Round {
     replaceable: BTreeMap<NodeId, Vec<String>>,
     /// The chains that most of these voters do not have, soundly and as far as any copy goes.
     at_risk: BTreeSet<String>,
+    /// Some copy is worse than short.
+    has_damage: bool,
 }
 
 impl Library {
@@ -215,9 +218,17 @@ impl Library {
     }
 
     pub async fn verify(&self, asked: VerifyAudit) -> AuditReport {
-        let voters: Vec<_> = self.member.view().key_voters().collect();
-        let round = |replace| self.round(&voters, &asked.heads, replace, CHECK_TIMEOUT);
-        let first = round(BTreeMap::new()).await;
+        let heads = &asked.heads;
+        let round = |replace| async move {
+            let voters: Vec<_> = self.member.view().key_voters().collect();
+            self.round(&voters, heads, replace, CHECK_TIMEOUT).await
+        };
+        let mut first = round(BTreeMap::new()).await;
+        // A copy is short for a moment if it could not fetch, as from a voter that is just leaving.
+        if !first.report.problems.is_empty() && !first.has_damage {
+            tokio::time::sleep(CATCH_UP_PAUSE).await;
+            first = round(BTreeMap::new()).await;
+        }
         if !asked.repair || first.replaceable.is_empty() {
             return first.report;
         }
@@ -317,6 +328,7 @@ impl Library {
                     fault,
                 });
                 let finding = &findings[node];
+                round.has_damage |= !finding.is_only_short();
                 if !finding.is_only_short() && is_covered(finding, &sound, voters.len()) {
                     round.replaceable.entry(*node).or_default().push(chain.clone());
                 }

@@ -165,6 +165,10 @@ impl Service {
             let entry =
                 super::orders::audit_entry(format!("key:{name}"), "keys-erased", None, name);
             self.commit(entry).await?;
+            if state.format() >= FormatVersion::V4 {
+                let incarnation = state.view.nodes[&peer.node].incarnation;
+                self.commit(Command::DiskErased(peer.node, incarnation)).await?;
+            }
         } else if !state.may_erase_keys(peer.node) {
             return Err(ControlError::Blocked(Vec::new()));
         }

@@ -248,6 +248,11 @@ impl State {
         id: NodeId,
         incarnation: Incarnation,
     ) -> ControlResult<()> {
+        if self.format() >= FormatVersion::V4 && self.view.is_former_key_node(id) {
+            // It stays out for good, but no key is as old as this.
+            self.nodes[&id].unerased_since = Some(Revision(0));
+            return Ok(());
+        }
         let is_present =
             self.view.nodes.get(&id).is_some_and(|node| node.incarnation == incarnation);
         if !is_present || self.nodes[&id].closed {

@@ -1,5 +1,6 @@
 //! New keys on their way, a control that has forgotten some, and the size of its backup.
 
+use keyfall_control::report;
 use keyfall_control::state::{Backup, BackupPiece, Command, FreshKey, KeyCommand, KeyOrder, State};
 use keyfall_disk::Format;
 use keyfall_proto::audit::ChainHead;
@@ -118,4 +119,25 @@ fn a_key_that_every_voter_lacks_unsettles_none_but_lets_no_key_be_destroyed_or_e
     assert!(!world.state.may_erase_keys(NodeId(3)));
     world.report_keys(&[1, 2]);
     assert!(world.state.may_erase_keys(NodeId(3)));
+}
+
+#[test]
+fn a_key_node_that_has_left_is_named_only_until_it_has_erased_its_keys() {
+    for (has_erased, named) in [(false, &["node-3"][..]), (true, &[])] {
+        let mut world = World::new(3);
+        world.report_keys(&KEY_NODES);
+        world.change_node(3, NodeChange::Evict).unwrap();
+        if has_erased {
+            let incarnation = world.state.view.nodes[&NodeId(3)].incarnation;
+            world.apply(Command::DiskErased(NodeId(3), incarnation)).unwrap();
+        }
+        world.reprotect();
+        world.report_keys(&[1, 2]);
+        world.report_clean(&[11, 12, 13]);
+        world.pass_surveys();
+        world.report_keys(&[1, 2]);
+        world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+        let outstanding = report::certificate(&world.state, 1).unwrap().disks_outstanding;
+        assert_eq!(outstanding.iter().map(|disk| &*disk.node).collect::<Vec<_>>(), named);
+    }
 }
