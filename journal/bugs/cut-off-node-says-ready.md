@@ -1,9 +1,13 @@
-# A node that reaches no peer says that it is ready
+# A node that reached no peer said that it was ready
 
 Script: `repro/cases/deploy-cut_off_node_says_ready.py`. Found by a model-run test of deployment.
 
-**How it shows.** A new node behind a firewall gave 503 to every GET, and stayed ready.
+**How it showed.** A new node behind a firewall gave 503 to every GET, and stayed ready.
 
-**Cause.** `cut_off` in `member/src/standing.rs` counts only partners in the node's own groups, and it has none.
+**Cause.** A node judged its links only by the partners in its own groups, and it had none.
 
-**Open.** `test_a_new_node_that_reaches_no_peer_is_not_ready` in `tests/clients/known_issues` is expected to fail.
+**Fix.** A storage node without groups probes the members of three groups with each renewal, and goes by those.
+
+**Cost.** Up to nine pings a second from such a node. It is still ready for its first seven seconds or so.
+
+**Test.** `a_new_node_that_reaches_only_the_key_nodes_is_in_trouble` fails without the fix. The script held.

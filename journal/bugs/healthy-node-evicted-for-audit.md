@@ -1,9 +1,15 @@
-# A sound storage node is called sick when the audit cannot be written
+# A sound storage node was called sick when the audit could not be written
 
 Script: `repro/cases/known-healthy_node_evicted_for_audit.py`. Found by a model-run test of the known issues.
 
-**How it shows.** The node's only trouble was "no key node can answer", and in three runs of five the cluster began to evict it.
+**How it showed.** The node's only trouble was "no key node can answer", and in three runs of five the cluster began to evict it.
 
-**Cause.** A sweep's failing key calls count as the node's own sickness (`member/src/standing.rs`).
+**Cause.** Every error of a sweep, and every sweep that stood still, counted as the node's own sickness.
 
-**Open.** `test_a_storage_node_is_not_sick_because_the_audit_cannot_be_written` in `tests/clients/known_issues` is expected to fail.
+**Fix.** A sweep keeps its lack of keys apart from its own failures. That lack is the job's blocker `no-keys`. While any sweep lacks keys, standing still does not count either, since that sweep may hold the others' turns.
+
+**The same elsewhere.** On a key node, an append to one audit chain cleared the trouble of another. Failures are now kept by chain, and lapse after 30 s if other chains grow.
+
+**Cost.** A node that alone gets no keys, as with a bad `custodian.pem`, is no longer evicted unasked. The blocker names it.
+
+**Tests.** `a_sweep_that_gets_no_keys_blocks_its_job_and_makes_no_storage_node_sick` and `a_chain_that_grows_does_not_clear_the_trouble_of_one_that_cannot` fail without the fixes. The script held.

@@ -1,10 +1,9 @@
-# A lost active key makes healthy storage nodes look sick
+# A lost active key made healthy storage nodes look sick
 
-Open. Suspected during [the fix for a lost key](lost-key-unsettles-voters.md), then shown on real processes.
+Suspected during [the fix for a lost key](lost-key-unsettles-voters.md), then shown on real processes. It has no script.
 
-**How it shows.** A job is open, and the voters are restored from a backup that lacks the tenant's active key. Every storage node reports `sweep` trouble.
-`status` names the missing key, but advises evicting each node, and says that the cluster will do so after `evict_after` if it can spare the node.
+**How it showed.** A job was open, and the voters were restored from a backup that lacked the tenant's active key. Every storage node reported `sweep` trouble, and `status` advised evicting each.
 
-**Cause.** A sweep that gets no key to write under counts as the node's own trouble, as it does [when the audit cannot be written](healthy-node-evicted-for-audit.md).
+**Cause and fix.** As [when the audit cannot be written](healthy-node-evicted-for-audit.md). A segment under another key than control knows is now a lack of keys too.
 
-**Test.** `test_a_lost_active_key_makes_no_storage_node_sick`, seen to fail.
+**Test.** `test_a_lost_active_key_makes_no_storage_node_sick` failed before the fix and passes with it.

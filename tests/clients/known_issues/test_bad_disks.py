@@ -8,7 +8,7 @@ from cluster import MIB, run
 
 from .faults import failing, mount_disk
 from .lab import Lab
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, open_bug, within
 
 
 @open_bug("bad-block-in-small-file-stops-start")
@@ -54,21 +54,3 @@ def test_nothing_is_written_beneath_a_disk_that_was_unmounted(lab: Lab) -> None:
         return [f"{name}/{path.name}" for name in names for path in lab.data(name).iterdir()]
 
     expect(not within(10, written), f"the folders beneath have {written()}")
-
-
-@open_bug("healthy-node-evicted-for-audit")
-def test_a_storage_node_is_not_sick_because_the_audit_cannot_be_written(lab: Lab) -> None:
-    lab.plan(zones="abcde")
-    no_audit = failing(lab, "sync", "*/audit/*.chain", "error")
-    lab.up(no_audit.env)
-    lab.bucket("acme").store(50)
-    lab.settle()
-    lab.dev("stop", "storage-5")
-    lab.begin_job("acme")
-    require(within(20, lambda: lab.admin("status", "acme")["nodes_clean"] == 4), "a slow sweep")
-
-    no_audit.begin()
-    lab.start("storage-5")
-
-    is_sick = within(30, lambda: "sweep" in lab.member("storage-5")["troubles"])
-    expect(not is_sick, f"`evict_after` runs against it for {lab.member('storage-5')['troubles']}")

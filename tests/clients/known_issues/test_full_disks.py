@@ -59,7 +59,6 @@ def test_an_interrupted_sweep_ends_on_a_full_disk(lab: Lab, interruption: str) -
     expect(ended, f"the job stands: {blockers}", sign="disk is full" in blockers)
 
 
-@open_bug("snapshot-on-full-disk")
 def test_a_snapshot_that_does_not_fit_ends_no_node(lab: Lab) -> None:
     found_on_small_disks(lab, 200)
     bucket = lab.bucket("acme")
@@ -77,23 +76,23 @@ def test_a_snapshot_that_does_not_fit_ends_no_node(lab: Lab) -> None:
 
 @open_bug("full-catalog-never-shrinks")
 @pytest.mark.time_limit(180)
-def test_deleting_every_object_shrinks_a_catalog_that_filled_the_disk(lab: Lab) -> None:
+def test_deleting_a_third_of_the_objects_shrinks_a_catalog_that_filled_the_disk(lab: Lab) -> None:
     found_on_small_disks(lab, 100, "delete_grace=1s")
     bucket, keys = lab.bucket("acme"), list[str]()
     while len(full_nodes(lab)) < 2:
         batch = [str(len(keys) + n) for n in range(250)]
         in_parallel(lambda key: put_metadata(bucket, key), batch)
         keys += batch
-    s3 = bucket.tenant.client()
+    s3, keys = bucket.tenant.client(), keys[::3]
     for first in range(0, len(keys), 250):
         s3.delete_objects(
             Bucket="data", Delete={"Objects": [{"Key": key} for key in keys[first : first + 250]]}
         )
-    require(s3.list_objects_v2(Bucket="data")["KeyCount"] == 0, "objects are left")
+    require(bucket.send("HEAD", keys[-1]).status == 404, "the deletes failed")
 
     has_room = within(30, lambda: not full_nodes(lab))
     free = [free_bytes(lab, name) // MIB for name in STORAGE]
-    expect(has_room, f"with no object left, {full_nodes(lab)} are full; MiB free: {free}")
+    expect(has_room, f"after the deletes, {full_nodes(lab)} are full; MiB free: {free}")
 
 
 @pytest.mark.time_limit(180)

@@ -41,7 +41,6 @@ def have_an_outage(lab: Lab) -> None:
     lab.up()
 
 
-@open_bug("lost-key-makes-nodes-sick")
 def test_a_lost_active_key_makes_no_storage_node_sick(lab: Lab) -> None:
     lab.found()
     lab.bucket("acme").store(20)

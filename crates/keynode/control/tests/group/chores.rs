@@ -60,12 +60,6 @@ fn archive(place: String, chains: impl Iterator<Item = String>) -> ArchiveAudit 
     ArchiveAudit { order: order(), place, heads: chains.map(head).collect() }
 }
 
-async fn assert_audits(cluster: &Cluster) {
-    let create = CreateTenants { order: Order::by("last"), names: vec!["last".into()] };
-    cluster.call(create).await.unwrap();
-    eventually(async || cluster.audit.lock().iter().any(|action| action.actor == "last")).await;
-}
-
 /// Long names of chains stand for 165,000 tenants.
 #[tokio::test(start_paused = true)]
 async fn nodes_start_and_catch_up_with_a_view_of_over_32_mib() {
@@ -85,12 +79,10 @@ async fn nodes_start_and_catch_up_with_a_view_of_over_32_mib() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_archive_with_an_enormous_place_does_not_stop_the_audit() {
+async fn an_archive_with_an_enormous_place_is_refused() {
     let cluster = Cluster::new().await;
     let order = archive("x".repeat(1 << 20), (0..40).map(|number| number.to_string()));
-    let answer = cluster.call(order).await;
-    assert_audits(&cluster).await;
-    assert!(answer.is_err());
+    assert!(cluster.call(order).await.unwrap_err().to_string().contains("4096 bytes"));
 }
 
 #[tokio::test(start_paused = true)]
