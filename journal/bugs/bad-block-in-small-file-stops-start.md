@@ -14,3 +14,4 @@ For that reason a node still does not start if neither copy of a slot can be rea
 **Cost.** One more block written with each renewal, under the same sync.
 
 **Tests.** `no_one_bad_block_hides_the_latest_counter_or_stops_a_start`, `sealed_rows_open_beside_a_damaged_or_unreadable_mark` and `a_small_file_that_cannot_be_read_is_named`.
+The first two were seen to fail with the fix switched off, and to pass with it. The script holds.

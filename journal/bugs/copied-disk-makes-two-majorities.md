@@ -19,3 +19,4 @@ a confirmation of a read now needs clearance, and a round during which a later s
 
 **Tests.** `a_leader_whose_copy_has_recovered_neither_reads_nor_commits`, `a_leader_that_never_heard_a_copy_does_not_count_its_original`, and
 `test_a_copy_of_a_running_nodes_disk_causes_no_old_answer` on real processes. That one used to need an answer from the old side, and now accepts a refusal.
+The first two were seen to fail with the fix switched off, and all three to pass with it.

@@ -17,3 +17,4 @@ The removal of a damaged replica asks the same question, which used to take a de
 `test_a_node_of_four_that_is_being_evicted_gets_no_new_names` is expected to fail.
 
 **Tests.** `a_barred_voter_is_dropped_before_its_successor_has_caught_up`, `a_barred_voter_stays_while_its_range_needs_it` and `a_barred_node_reads_no_name`.
+The first and the last were seen to fail with the fix switched off.

@@ -11,3 +11,4 @@ And a fill missed the restart of such a source, which does not name its start.
 
 **Tests.** `a_damaged_copy_is_not_dropped_on_the_word_of_a_witness_that_may_not_have_read_its_own` and `a_fill_notices_the_restart_of_a_source_that_does_not_name_its_start`.
 Their peers are stand-ins; it was not shown on a process of that release.
+Seen to fail with the fix switched off, and to pass with it.

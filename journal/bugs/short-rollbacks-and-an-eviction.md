@@ -18,3 +18,4 @@ bytes in both runs. The second is a power cut that one node does not survive, af
 | Acknowledge a write only once four of five voters have it, or control has seen a later counter of those that do | Every write waits for a slower follower, and with two nodes down for a commit of control |
 
 **Test.** `test_an_eviction_does_not_let_two_old_disks_undo_a_write` is expected to fail.
+The folder's test was seen to fail with stamps a minute apart. On real processes the overwrite then outlasted two old `catalog/` folders.

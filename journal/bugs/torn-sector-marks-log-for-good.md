@@ -12,3 +12,4 @@ After a later power cut that another node did not survive, no range had a leader
 **Limit.** If the tear and the death come in one power cut, the ranges still wait: that log may really have lost a write that only the dead node shared.
 
 **Test.** `a_log_that_has_caught_up_after_damage_counts_in_a_later_power_cut`.
+Seen to fail with the fix switched off, and to pass with it. The script holds.

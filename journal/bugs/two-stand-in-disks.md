@@ -22,3 +22,4 @@ two others, so it can give way at any time, and the refusal has no exception.
 seen to fail without the fix and pass with it. The second replaces a test that put both disks back and expected `no-good-copy`. The script held.
 The last part has `stand_ins_whose_ranges_wait_for_their_own_disks_take_no_write_alone` and `a_disk_that_its_ranges_wait_for_does_not_displace_the_last_copy_of_a_write`.
 `a4_most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost` used to wait until both stand-ins were witnesses, and now waits until they have every copy.
+The two new tests were seen to fail with the fix switched off. The script still holds.

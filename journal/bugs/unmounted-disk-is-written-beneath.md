@@ -14,3 +14,4 @@ and says why. It does not restart itself, which would take the directory beneath
 **Cost.** Two `stat` calls for each file that is opened, renamed or removed.
 
 **Tests.** `nothing_is_written_to_a_directory_that_has_taken_the_place_of_a_pinned_one`, and `test_nothing_is_written_beneath_a_disk_that_was_unmounted` on real mounts.
+Seen to fail with the fix switched off, and to pass with it. The script holds.
