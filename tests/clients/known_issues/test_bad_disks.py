@@ -8,10 +8,9 @@ from cluster import MIB, run
 
 from .faults import failing, mount_disk
 from .lab import Lab
-from .verdicts import expect, open_bug, within
+from .verdicts import expect, within
 
 
-@open_bug("bad-block-in-small-file-stops-start")
 def test_a_node_starts_with_a_bad_block_in_one_slot_of_its_mark(lab: Lab) -> None:
     lab.found()
     lab.dev("stop", "storage-3")
@@ -37,7 +36,6 @@ def test_a_job_ends_beside_a_bad_block_in_an_open_segment(lab: Lab) -> None:
     expect(ended, f"two peers have every chunk, yet: {blockers}", sign="node-trouble" in blockers)
 
 
-@open_bug("unmounted-disk-is-written-beneath")
 def test_nothing_is_written_beneath_a_disk_that_was_unmounted(lab: Lab) -> None:
     names = ["storage-3", "key-3"]
     lab.plan()
