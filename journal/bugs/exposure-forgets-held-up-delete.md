@@ -12,8 +12,10 @@ Script: `repro/cases/history-exposure_forgets_held_up_delete.py`.
 A node's fence waits until the entries that it had proposed are applied, or it no longer leads. A delete then either shows before the revocation returns, or is remembered.
 Having the gateway's fence wait instead would have tied each revocation to its slowest request.
 
-**Left.** The fence waits half a lease at most, so that a range which cannot commit holds up no revocation. An entry that stays uncommitted for longer under a leader that still serves reads is missed.
+The fence waits half a lease at most, so that a range which cannot commit holds up no revocation, and nothing waits for a leader whose lease has ended.
+In both cases the range's reads wait for those entries instead, at every replica. No client can then see the version after the revocation, so its delete counts as earlier.
 
-**Cost.** The leader decodes each command once more. A revocation waits for one commit.
+**Cost.** The leader decodes each command once more, and looks at its lease for each round of reads. A revocation waits for one commit.
+A range that can confirm reads but commit nothing serves no read from a fence until it commits again, or has another leader.
 
-**Tests.** Both in `catalog/tests/ranges/exposure.rs` fail with the fix switched off, and pass with it. The script holds.
+**Tests.** All three in `catalog/tests/ranges/exposure.rs` fail with their part of the fix switched off, and pass with it. The script holds.

@@ -98,6 +98,12 @@ impl Group {
         self.0.unconfirmed_barrier().await
     }
 
+    /// While this replica leads, reads at all replicas wait until `gate` accepts the index that is
+    /// committed. It must be cheap. Only the first gate counts.
+    pub fn gate_reads(&self, gate: impl Fn(u64) -> bool + Send + Sync + 'static) {
+        _ = self.0.read_gate.set(Box::new(gate));
+    }
+
     /// Never behind the term of a leader whose commits the machine has applied, unlike the status.
     pub fn term(&self) -> u64 {
         self.0.log.read().vote.leader_id.term

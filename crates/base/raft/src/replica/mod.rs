@@ -11,7 +11,7 @@ mod timers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use keyfall_net::Net;
 use openraft::async_runtime::WatchReceiver;
@@ -57,6 +57,7 @@ pub struct Replica {
     pub machine: Arc<dyn Machine>,
     pub log: Log,
     pub status: watch::Sender<Status>,
+    pub read_gate: OnceLock<Box<dyn Fn(u64) -> bool + Send + Sync>>,
     context: Arc<Context>,
     raft: Raft,
     network: Network,
@@ -138,6 +139,7 @@ impl Replica {
             machine,
             log,
             status: watch::Sender::default(),
+            read_gate: OnceLock::new(),
             context: context.clone(),
             raft,
             network,

@@ -21,6 +21,8 @@ use crate::machine::Members;
 use crate::wire::{Commit, Message, Refusal, Reply};
 use crate::{RaftError, ReplicaId};
 
+type Committed = (LogId, Arc<Members>);
+
 impl Replica {
     pub async fn read_barrier(self: &Arc<Self>) -> Result<(), RaftError> {
         let barrier = async { self.await_applied(self.read_index().await?.upto).await };
@@ -29,7 +31,7 @@ impl Replica {
 
     pub async fn unconfirmed_barrier(&self) -> Result<u64, RaftError> {
         let barrier = async {
-            let (committed, _) = self.await_commit_as_leader().await?;
+            let (committed, _) = self.await_commit(Self::commit_for_reads).await?;
             self.await_applied(Some(committed)).await.map(|()| committed.leader_id.term)
         };
         self.within_quorum_timeout(barrier).await
@@ -133,7 +135,7 @@ impl Replica {
     }
 
     async fn lead_round(self: &Arc<Self>) -> Result<Commit, RaftError> {
-        let (committed, members) = self.await_commit_as_leader().await?;
+        let (committed, members) = self.await_commit(Self::commit_for_reads).await?;
         let term = committed.leader_id.term;
         self.timers.lock().leading().map(Leading::handle_quorum_needed);
         let (starts, mut changes) = (&self.context.queues.starts, None);
@@ -146,16 +148,33 @@ impl Replica {
 
     /// The latest entry that anyone may have seen, and the committed members. `None` until this leader
     /// has committed an entry of its own, as it does not know how far its predecessors got.
-    pub(super) fn commit_as_leader(&self) -> Result<Option<(LogId, Arc<Members>)>, RaftError> {
+    pub(super) fn commit_as_leader(&self) -> Result<Option<Committed>, RaftError> {
         let term = Some(self.status.borrow()).filter(|status| status.is_leader).map(|s| s.term);
         let term = term.filter(|term| self.confirm_here(*term).is_ok());
         Ok(self.indexes.published.borrow().in_term(term.ok_or_else(|| self.not_leader())?))
     }
 
-    pub(super) async fn await_commit_as_leader(&self) -> Result<(LogId, Arc<Members>), RaftError> {
+    /// The same, but `None` too while the owner holds reads back.
+    pub(super) fn commit_for_reads(&self) -> Result<Option<Committed>, RaftError> {
+        match (self.commit_as_leader()?, self.read_gate.get()) {
+            (Some((committed, _)), Some(gate)) if !gate(committed.index) => Ok(None),
+            // What the gate waited for may have been committed in between.
+            (Some(_), Some(_)) => self.commit_as_leader(),
+            (commit, _) => Ok(commit),
+        }
+    }
+
+    pub(super) async fn await_commit_as_leader(&self) -> Result<Committed, RaftError> {
+        self.await_commit(Self::commit_as_leader).await
+    }
+
+    async fn await_commit(
+        &self,
+        find: fn(&Self) -> Result<Option<Committed>, RaftError>,
+    ) -> Result<Committed, RaftError> {
         let mut published = self.indexes.published.subscribe();
         loop {
-            if let Some(commit) = self.commit_as_leader()? {
+            if let Some(commit) = find(self)? {
                 return Ok(commit);
             }
             _ = timeout(self.ticks(1), published.changed()).await;

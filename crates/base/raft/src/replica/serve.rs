@@ -44,7 +44,7 @@ impl Replica {
             }
             Message::UnconfirmedIndex => {
                 // It shares a call with other groups' messages, so it cannot wait for a commit.
-                let Ok(Some((upto, members))) = self.commit_as_leader() else {
+                let Ok(Some((upto, members))) = self.commit_for_reads() else {
                     return Err(Refusal::No);
                 };
                 self.network.followers.hurry();

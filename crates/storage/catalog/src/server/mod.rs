@@ -65,7 +65,6 @@ pub struct Server {
     pub host: Host,
     spaces: space::Spaces,
     mending: mending::Mending,
-    proposing: exposure::Proposing,
     hosted: RwLock<BTreeMap<RangeId, Arc<Hosted>>>,
     tasks: TaskTracker,
     stopping: CancellationToken,
@@ -82,6 +81,7 @@ pub struct Hosted {
     /// It is empty, and the last search of control's directory did not find its range.
     is_unlisted: AtomicBool,
     relayed: Queue<Submission, Vec<Outcome>>,
+    proposing: exposure::Proposing,
 }
 
 impl Ranges {
@@ -153,7 +153,6 @@ impl Ranges {
             host,
             spaces,
             mending: Default::default(),
-            proposing: Default::default(),
             hosted: RwLock::default(),
             tasks: TaskTracker::new(),
             stopping: CancellationToken::new(),

@@ -55,7 +55,8 @@ fn tend_group(server: Arc<Server>, replica: Replica, group: Group) -> BoxFuture<
 }
 
 async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group) {
-    let (meter, changing_voters, permit_ended, is_unlisted, relayed) = Default::default();
+    let (meter, changing_voters, permit_ended, is_unlisted, relayed, proposing) =
+        Default::default();
     let hosted = Arc::new(Hosted {
         replica,
         group,
@@ -64,7 +65,9 @@ async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group)
         permit_ended,
         is_unlisted,
         relayed,
+        proposing,
     });
+    super::exposure::gate_reads(&server, &hosted);
     server.hosted.write().insert(hosted.replica.id(), hosted.clone());
     let removed = tokio::select! {
         biased;

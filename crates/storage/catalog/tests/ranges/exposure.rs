@@ -73,3 +73,32 @@ async fn a_fence_waits_for_the_deletes_that_its_node_has_proposed() {
     assert_eq!(all_versions(&cluster.catalog).await, []);
     cluster.stop().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_read_after_a_fence_shows_a_version_whose_unlisted_delete_is_still_uncommitted() {
+    for leader_has_heard in [true, false] {
+        let lease = Duration::from_millis(200);
+        let cluster = Cluster::in_memory(3, 3, Settings { lease, ..Settings::default() }).await;
+        let (stored, leader) = (put(&cluster.catalog, "key").await, cluster.a_leader().await);
+        sleep(Duration::from_secs(1)).await;
+        // The followers still confirm reads, which they do from memory.
+        let slow_disks = || cluster.memory_disks.iter().filter(|(node, _)| **node != leader);
+        slow_disks().for_each(|(_, disk)| disk.hold_jobs());
+        let revoke_and_read = async {
+            sleep(lease / 10).await;
+            if leader_has_heard {
+                cluster.handle(leader).set_view(revoked(&cluster)).await.unwrap();
+            } else {
+                cluster.handle(leader).set_lease(false);
+            }
+            let release = async {
+                sleep(lease).await;
+                slow_disks().for_each(|(_, disk)| disk.release_jobs());
+            };
+            tokio::join!(all_versions(&cluster.catalog), release).0
+        };
+        let ((), seen) = tokio::join!(delete(&cluster.catalog, &stored), revoke_and_read);
+        assert_eq!((seen, listed(&cluster).await), (vec![], vec![]), "{leader_has_heard}");
+        cluster.stop().await;
+    }
+}
