@@ -1,5 +1,6 @@
 //! Repair and jobs on disks that are full, slow or have bad blocks.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -167,15 +168,19 @@ fn fetches_shrink_until_a_slow_source_answers_them_in_time() {
         let scene = Scene::of(3).await;
         scene.put_off_evictions().await;
         put_off_scrubs(&scene).await;
-        let mut chunks = Vec::new();
-        for key in 0..100 {
-            chunks.push(scene.put(&name(PLAIN_BUCKET, &key.to_string())).await);
-        }
-        let in_group_of = |of: &ChunkRef| chunks.iter().filter(|it| it.group == of.group).count();
-        let group = chunks.iter().max_by_key(|chunk| in_group_of(chunk)).unwrap().group;
-        chunks.retain(|chunk| chunk.group == group);
-        // A source reads four records at once, so these take it three rounds.
-        let chunks = &chunks[..9];
+        // A source reads four records at once, so these take it four rounds.
+        let mut by_group = BTreeMap::<_, Vec<_>>::new();
+        let (group, chunks) = loop {
+            let key = by_group.values().flatten().count().to_string();
+            let chunk = scene.put(&name(PLAIN_BUCKET, &key)).await;
+            let chunks = by_group.entry(chunk.group).or_default();
+            chunks.push(chunk);
+            if chunks.len() == 16 {
+                break (chunk.group, chunks.clone());
+            }
+        };
+        // A comparison would fetch so small a group's copies one by one.
+        scene.cluster.network.watch(|message| LONG * u32::from(message.method == "repair.list"));
         let (sources, node) = (scene.nodes[..2].to_vec(), &scene.nodes[2]);
         let rounds = async {
             loop {
