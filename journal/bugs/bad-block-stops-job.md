@@ -14,3 +14,4 @@ A rewrite now also takes sound copies that neither the footer nor a scan shows a
 **Cost.** The job waits about 4 s and one comparison. If two members of one group have unread segments at once, both keep them, since a write may be only in those two.
 
 **Tests.** `a_job_ends_beside_a_segment_that_no_start_can_read`, and for the other side `a_segment_that_cannot_be_read_stays_while_it_may_have_the_last_good_copy`. `test_a_job_ends_beside_a_bad_block_in_an_open_segment` has a single bad block, on real processes. The script holds, with `many` too.
+The first failed with the fix switched off, and the second with its proof switched off. The change for sound copies that no listing shows has no test.

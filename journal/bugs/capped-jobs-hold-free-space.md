@@ -13,3 +13,4 @@ Found by a model-run test of the fixes to jobs and placement.
 **Cost.** On a nearly full disk a capped job writes in bursts of 1 to 8 MiB, and leaves small segments for compaction to merge.
 
 **Test.** `jobs_under_a_limit_hold_no_space_that_clients_or_other_jobs_need`.
+The test failed with the fix switched off, and passes with it.

@@ -12,3 +12,4 @@ Script: `repro/cases/store-full_disk_damaged_copy.py`. Found by a model-run test
 
 **Tests.** `rule_3_a_full_disk_gets_its_damaged_copy_replaced`, `rule_4_full_disks_take_the_second_copy_that_a_survey_misses` and `rule_3_a_chunk_that_cannot_be_fetched_is_not_called_lost` in the simulation. The script holds.
 Before each read, the simulation again checks that no sound chunk is called lost. The check that 444f232 removed looked at a gateway's error, which S3 clients see as any other 503. This one looks at what the operator is told.
+Each of the Rust tests failed with the fix switched off, and passes with it.

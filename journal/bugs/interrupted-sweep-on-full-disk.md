@@ -15,3 +15,4 @@ Before the holes, the drops are synced and the segment gets a footer with only i
 
 **Tests.** In the custodian's `full_disks.rs`: `rule_2_a_sweep_on_a_full_disk_ends_after_crashes_and_power_cuts_at_any_step`, `rule_2_a_sweep_goes_on_in_less_space_than_a_segment_takes`, `jobs_that_are_paused_half_way_on_a_full_disk_hold_up_no_other` and `rule_3_segments_that_lost_chunks_keep_hold_up_no_other_copy`. `test_an_interrupted_sweep_ends_on_a_full_disk` does it on a real file system.
 The second script holds, and so does the first with `puts`. Otherwise the first waits for one half-written output of 7 MiB, which a full disk no longer has. A copy that adds up all the outputs instead shows the fault on 7524ba6, and holds now, with `pause` too. The Python test was changed in the same way.
+Each of the Rust tests failed with the fix switched off, and passes with it.

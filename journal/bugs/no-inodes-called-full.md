@@ -9,3 +9,4 @@ Found by a model-run test on real processes, with no script.
 **Fix.** It counts free inodes each second. With fewer than 32 it takes no new data, which leaves those to sweeps and logs, and reports the trouble `space` as "has run out of inodes". Other nodes then pass it over.
 
 **Test.** `test_a_disk_without_inodes_is_named_as_such`, on real processes.
+It was expected to fail before, and passes now.

@@ -11,3 +11,4 @@ Script: `repro/cases/store-slow_writes_leave_garbage.py`. Found by a model-run t
 **Cost.** Nothing for a write with one try. Past 16,384 waiting tries, or after the gateway's crash, the scrub finds them as before.
 
 **Test.** `the_tries_that_a_slow_write_did_not_use_are_dropped_long_before_a_scrub`. The script holds.
+The test failed with the fix switched off, and passes with it.
