@@ -10,4 +10,4 @@ Found by a model-run test of the operator's tools.
 
 **Cost.** None.
 
-**Test.** `a_voter_that_is_down_with_a_hanging_disk_is_named_and_not_waited_for`. It fails without the fix and passes with it, and the case that showed the bug holds on real processes.
+**Test.** `a_voter_that_is_down_with_a_hanging_disk_is_named_and_not_waited_for`. It fails without the fix and passes with it, and on real processes both commands end in ten seconds. `audit verify` then exits 3, [as for any voter that is down](exit-0-when-not-reached.md).

@@ -1,4 +1,4 @@
-"""A node that may open fewer files than its limit on connections asks for."""
+"""A node that may open fewer files than its connections and segments ask for."""
 
 from __future__ import annotations
 
@@ -8,22 +8,38 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 import raw
-from cluster import Cluster, run
+from cluster import Cluster, Tenant, run
 
 OPEN_FILES = 512
+
+
+def restart_with_few_files(cluster: Cluster) -> None:
+    cluster.dev("down")
+    limited = f'ulimit -n {OPEN_FILES} && exec "$0" dev up --dir "$1"'
+    run("sh", "-c", limited, os.environ["KEYFALL"], cluster.directory)
 
 
 def test_idle_connections_leave_a_node_its_files(tmp_path: Path) -> None:
     with Cluster.running(tmp_path / "cluster", tls=False) as cluster, ExitStack() as stack:
         tenant = cluster.new_tenant()
         tenant.client().create_bucket(Bucket="data")
-        cluster.dev("down")
-        limited = f'ulimit -n {OPEN_FILES} && exec "$0" dev up --dir "$1"'
-        run("sh", "-c", limited, os.environ["KEYFALL"], cluster.directory)
+        restart_with_few_files(cluster)
         for _ in range(OPEN_FILES):
             connection = stack.enter_context(closing(raw.connect(tenant)))
             connection.request("HEAD", "/data", headers=raw.sign(tenant, "HEAD", "/data"))
             assert connection.getresponse().status == 200
         assert raw.send_signed(tenant, "PUT", "/data/a", body=b"body").status == 200
+        tenant.reprotect()
+    shutil.rmtree(cluster.directory)
+
+
+def test_segments_leave_a_node_its_files(tmp_path: Path) -> None:
+    with Cluster.running(tmp_path / "cluster", tls=False) as cluster:
+        restart_with_few_files(cluster)
+        url = cluster.urls()[0]
+        for keys in cluster.admin("tenant", "create", *(f"t{n}" for n in range(OPEN_FILES))):
+            tenant = Tenant(cluster, keys["tenant"], keys["access_key"], keys["secret_key"], url)
+            assert raw.send_signed(tenant, "PUT", "/data").status == 200
+            assert raw.send_signed(tenant, "PUT", "/data/a", body=b"body").status == 200
         tenant.reprotect()
     shutil.rmtree(cluster.directory)

@@ -278,17 +278,3 @@ fn a_voter_that_leaves_without_its_root_key_erases_its_keys_and_identity() {
     common::eventually("the erasure", || (!identity.exists()).then_some(()));
     assert_eq!(key_files(), 0);
 }
-
-#[test]
-fn a_key_node_whose_file_of_admins_hangs_is_passed_over() {
-    let cluster = Cluster::up(3);
-    cluster.tenant("acme");
-    let path = cluster.key_nodes()[0].dir().join("admins.toml");
-    // Opening a pipe waits for its writer.
-    let pipe = path.with_extension("pipe");
-    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-    std::fs::rename(pipe, path).unwrap();
-
-    let mut revoke = cluster.command("key revoke acme --yes").spawn().unwrap();
-    assert!(common::eventually("the revocation", || revoke.try_wait().unwrap()).success());
-}

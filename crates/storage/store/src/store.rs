@@ -12,6 +12,7 @@ use keyfall_sched::Scheduler;
 use keyfall_types::{FormatVersion, Start};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
@@ -31,6 +32,12 @@ use crate::space::SpaceKeeper;
 /// Half of what Linux lets any process have.
 const MAX_OPEN_FILES: usize = 2048;
 const TEND_EVERY: Duration = Duration::from_secs(1);
+
+/// Under a low limit, S3 connections get another quarter, and the catalog and peers the rest.
+fn files_to_keep_open() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (limit / 4).min(MAX_OPEN_FILES as u64) as usize
+}
 
 /// The copies on this node's disk.
 #[derive(Clone)]
@@ -109,7 +116,7 @@ impl Store {
             door,
             inventory: Mutex::new(inventory),
             appenders: Mutex::default(),
-            files: Cache::new(MAX_OPEN_FILES),
+            files: Cache::new(files_to_keep_open()),
             space,
             scheduler: member.scheduler().clone(),
             health: Health::default(),

@@ -239,3 +239,19 @@ fn an_evicted_node_that_still_answers_does_not_keep_the_ca_from_being_replaced()
     deliver_until_it_passes("renew");
     deliver_until_it_passes("drop-old-ca");
 }
+
+#[test]
+fn a_key_node_whose_file_of_admins_hangs_is_passed_over() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    let (http, node) = (Http::to(&cluster, "key-1", true), cluster.key_nodes().remove(0));
+    // Opening a pipe waits for its writer.
+    let pipe = node.dir().join("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    fs::rename(pipe, node.dir().join("admins.toml")).unwrap();
+
+    let asking = std::thread::spawn(move || http.send("GET", "/v1/status", "").0);
+    eventually("the answer", || asking.is_finished().then_some(()));
+    assert_eq!(asking.join().unwrap(), 503);
+    cluster.run("key revoke acme --yes");
+}
