@@ -14,7 +14,7 @@ No client got a wrong answer, and no node ended by itself.
 | `--upgrade` from 021fbf0 | 674718 | 0 of 1 | 33 | 36 | 295,714 |
 
 Seed 674718 gave `BadEvidence`: a `reprotect --again` for version 6 ended with a newest certificate for version 7. Control's leader was put back to 021fbf0 while that command ran.
-That fits an order that is repeated on key nodes of both releases and applies twice, which is a stated limit. The disks were not kept, so this is not confirmed, and the round was not run again.
+The order was [repeated on a key node of the other release](bugs/order-repeated-across-releases.md), and applied twice. With the fix the seed passed, in one run of an unoptimised build.
 
 On 171a1e5, the simulation's seeds 3100000 to 3102999 passed. On 89ac157, the recorded load of `repro/history` with `--null-self-copies` held for seeds 73101 and 73102.
 With 73103 the loser of two racing deletes got 404, which has its file in `bugs/`.

@@ -74,12 +74,8 @@ pub(super) async fn authenticate(
         caller.have_token_adopted().await?;
     }
     if let Some(key) = head.headers.get(IDEMPOTENCY_HEADER) {
-        // The same JSON may be spaced and ordered in another way.
-        let mut json = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
-        json.sort_all_objects();
-        let key = digest(&[actor.as_bytes(), path.as_bytes(), key.as_bytes()]);
-        caller.order.id = digest(&[&key.to_le_bytes(), json.to_string().as_bytes()]);
-        caller.order.key = Some(key);
+        let format = caller.node.member.get().map(|member| member.view().format);
+        name_order(&mut caller.order, path, key.as_bytes(), &body, format);
     }
     head.extensions.insert(caller);
     Ok(next.run(extract::Request::from_parts(head, body.into())).await)
@@ -148,6 +144,27 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
+/// Gives the order the id that every key node gives to a repeat of it.
+fn name_order(
+    order: &mut Order,
+    path: &str,
+    key: &[u8],
+    body: &[u8],
+    format: Option<FormatVersion>,
+) {
+    let key = digest(&[order.actor.as_bytes(), path.as_bytes(), key]);
+    if format == Some(FormatVersion::V1) {
+        // The repeat may reach a key node of 0.1.0, which leaves the body out.
+        order.id = key;
+        return;
+    }
+    // The same JSON may be spaced and ordered in another way.
+    let mut json = serde_json::from_slice::<serde_json::Value>(body).unwrap_or_default();
+    json.sort_all_objects();
+    order.id = digest(&[&key.to_le_bytes(), json.to_string().as_bytes()]);
+    order.key = Some(key);
+}
+
 fn digest(parts: &[&[u8]]) -> u64 {
     let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &parts.join(&0));
     u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a hash has 32 bytes"))
@@ -199,5 +216,23 @@ impl Caller {
         R: Request<Reply = Result<T, KeyError>>,
     {
         Ok(self.node.net.call(self.member()?.me(), request, timeout).await??)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_gets_the_id_that_the_oldest_release_in_the_cluster_gives_it() {
+        let id_in = |format| {
+            let mut order = Order::by("admin");
+            name_order(&mut order, "/reprotect", b"once", br#"{"again": true}"#, Some(format));
+            order.id
+        };
+        assert_eq!(id_in(FormatVersion::V1), 0xcb73_f56e_6672_3163);
+        for format in [FormatVersion::V2, FormatVersion::V3, FormatVersion::V4] {
+            assert_eq!(id_in(format), 0xc5b0_2f3b_48f6_63d1);
+        }
     }
 }
