@@ -55,7 +55,7 @@ impl KeyParts {
         };
         let joined = tokio::select! {
             biased;
-            joined = join(&net, config, host.genesis, &ring) => joined,
+            joined = join(&net, config, host.genesis, host.on_control, &ring) => joined,
             () = ring.wait_until_it_has_left(&voters) => Err(Evicted.into()),
         };
         let (control, member) = match joined {
@@ -84,6 +84,7 @@ async fn join(
     net: &Net,
     config: MemberConfig,
     genesis: Option<Genesis>,
+    on_control: impl FnOnce(&Control),
     ring: &KeyRing,
 ) -> Result<(Option<Control>, Member)> {
     if config.kind != NodeKind::KeyVoter {
@@ -93,6 +94,7 @@ async fn join(
     let may_vote = Arc::new(move || gate.may_vote());
     let control =
         Control::start(net.clone(), ControlConfig { member: config, genesis, may_vote }).await?;
+    on_control(&control);
     ring.follow(control.view());
     let member = tokio::select! {
         member = control.join() => member?,

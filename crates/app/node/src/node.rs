@@ -31,6 +31,8 @@ pub struct Host {
     pub segments: Option<Arc<dyn Disk>>,
     /// The second identity of a storage node.
     pub custodian: Option<Net>,
+    /// Is shown a voter's replica as it opens. That may lead control long before the start ends.
+    pub on_control: Box<dyn FnOnce(&Control) + Send + Sync>,
 }
 
 pub enum Node {

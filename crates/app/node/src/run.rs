@@ -85,6 +85,7 @@ fn host(config: &NodeConfig, identities: &Identities, pins: &mut Pins) -> Result
     let root_key = config.root_key.as_ref().map(|key| RootKeyFile::outside(key, &config.data_dir));
     let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir)));
     Ok(Host {
+        on_control: Box::new(|_| ()),
         data: pins.open(&config.data_dir)?,
         rows: RowsIn::Fjall,
         chunk_bytes: keyfall_proto::chunk::MAX_CHUNK_BYTES,

@@ -292,25 +292,6 @@ pub(crate) async fn wind_down(cluster: Arc<Cluster>) {
     }
 }
 
-/// The runbook's step for voters that crashed while another's disk was lost. It is only for a disk
-/// that is not an old copy.
-pub async fn skip_recovery(cluster: &Cluster) {
-    for node in cluster.nodes().iter().filter(|node| !node.hides_a_loss()) {
-        let Some((process, net)) = node.process() else { continue };
-        let replicas = if node.is_key_node() {
-            let skip = async move {
-                net.call(net.me(), SkipRecovery { order: order() }, PATIENCE).await.ok()
-            };
-            process.run(skip).await.flatten()
-        } else {
-            ask(cluster, OverrideRecovery { order: order(), node: node.name() }).await.ok()
-        };
-        if replicas > Some(0) {
-            cluster.trace.note("skip-recovery", (node.id, replicas));
-        }
-    }
-}
-
 /// A damaged copy stays until this order, since it looks like tampering.
 pub(crate) async fn repair_audit(cluster: &Cluster) -> ControlResult<AuditReport> {
     let heads = ask(cluster, CertifiedHeads).await?;

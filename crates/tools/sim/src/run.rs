@@ -76,13 +76,10 @@ pub async fn run() -> Report {
     Report { trace_hash: cluster.trace.hash(), counts: cluster.trace.counts() }
 }
 
-/// After passing faults alone, the cluster must serve again unaided.
+/// Only a damaged audit needs the operator. With every node up, no voter may wait for `skip-recovery`.
 async fn follow_the_runbook(cluster: Arc<Cluster>) {
     loop {
         sleep(TIME_BEFORE_THE_RUNBOOK).await;
-        if !cluster.losses.lock().is_empty() {
-            operator::skip_recovery(&cluster).await;
-        }
         if cluster.trace.counts().contains_key("damaged-file") {
             _ = operator::repair_audit(&cluster).await;
         }

@@ -7,10 +7,13 @@ use super::Control;
 use crate::state::{Command, Outcome, State};
 
 impl Control {
-    /// This replica's state, and its place in the log.
-    pub fn applied_state(&self) -> (u64, State) {
-        let replica = &self.service.borrow().replica;
-        (replica.applied().index(), replica.state())
+    /// Gives this replica's state, and its place in the log, whenever it is called.
+    pub fn state_reader(&self) -> impl Fn() -> (u64, State) + Send + Sync + use<> {
+        let service = self.service.subscribe();
+        move || {
+            let replica = &service.borrow().replica;
+            (replica.applied().index(), replica.state())
+        }
     }
 
     pub async fn propose(&self, command: Command) -> ControlResult<Outcome> {

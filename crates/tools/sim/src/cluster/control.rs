@@ -13,13 +13,13 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Cluster;
+use super::node::AppliedState;
 use crate::oracle;
 
 #[derive(Default)]
 pub struct Control {
     pub views: watch::Sender<Arc<ClusterView>>,
-    /// With its place in the log.
-    furthest: Mutex<(u64, State)>,
+    furthest: Mutex<AppliedState>,
     /// The last view in which each node was evicted, or under an order to be.
     evicted: Mutex<BTreeMap<NodeId, Revision>>,
 }
@@ -36,8 +36,7 @@ impl Control {
 
 impl Cluster {
     pub fn state(&self) -> State {
-        let started = self.key_nodes().into_iter().filter_map(|node| node.started());
-        let applied = started.filter_map(|started| Some(started.node.control()?.applied_state()));
+        let applied = self.key_nodes().into_iter().filter_map(|node| node.applied_state());
         let mut furthest = self.control.furthest.lock();
         if let Some(newer) = applied.filter(|at| at.0 > furthest.0).max_by_key(|at| at.0) {
             *furthest = newer;

@@ -81,7 +81,11 @@ struct Running {
     net: Net,
     shutdown: CancellationToken,
     node: Option<Arc<keyfall_node::Node>>,
+    read_state: Option<Arc<dyn Fn() -> AppliedState + Send + Sync>>,
 }
+
+/// Control's state, with its place in the log.
+pub(super) type AppliedState = (u64, keyfall_control::state::State);
 
 /// A process whose start has ended.
 #[derive(Clone)]
@@ -153,6 +157,12 @@ impl Node {
         Some(Started { process: process.clone(), net: net.clone(), node: node.clone()? })
     }
 
+    /// A voter's, also while it starts.
+    pub(super) fn applied_state(&self) -> Option<AppliedState> {
+        let read = self.life.lock().running.as_ref()?.read_state.clone()?;
+        Some(read())
+    }
+
     pub fn storage(&self) -> Option<Storage> {
         let Started { process, node, .. } = self.started()?;
         let parts = node.storage()?;
@@ -197,7 +207,7 @@ impl Node {
         };
         let serving = self.clone().serve(data, net.clone(), shutdown.clone());
         self.life.lock().running =
-            Some(Running { process: process.clone(), net, shutdown, node: None });
+            Some(Running { process: process.clone(), net, shutdown, node: None, read_state: None });
 
         // When the process ends by itself, its supervisor starts it again.
         let (this, cluster) = (self.clone(), cluster.clone());
@@ -313,7 +323,14 @@ impl Node {
             Ok(segments) => segments,
             Err(error) => return error.to_string(),
         };
+        let (this, its_process) = (self.clone(), process.clone());
         let host = Host {
+            on_control: Box::new(move |control| {
+                if its_process.is_alive() && this.wrong_drive.lock().is_none() {
+                    let read = Arc::new(control.state_reader());
+                    this.life.lock().running.as_mut().expect("it runs").read_state = Some(read);
+                }
+            }),
             data: Arc::new(data),
             segments,
             rows: RowsIn::Memory,

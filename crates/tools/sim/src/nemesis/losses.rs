@@ -215,10 +215,9 @@ async fn thin_the_margin(cluster: &Cluster, node: &Node, at_once: bool) -> Optio
 
 /// The operator then repairs the audit until every voter's copy is sound. That must drop no entry.
 async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
-    // With a voter that leaves, that would be two disks.
-    (cluster.key_nodes().len() == cluster.founding_key_nodes()).then_some(())?;
+    let voters = || cluster.control.view().key_voters().collect::<Vec<_>>();
     let files = node.drive.lock().whole();
-    let others = cluster.key_nodes().into_iter().filter(|other| other.id != node.id);
+    let others = voters().into_iter().filter(|id| *id != node.id).map(|id| cluster.node(id));
     let others: Vec<_> =
         others.map(|other| other.drive.lock().whole().synced_image().shared_files()).collect();
     // In bytes that another voter has too, and mostly in those that a third lacks.
@@ -235,27 +234,24 @@ async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
     cluster.trace.note("damaged-file", (node.id, path, offset));
     cluster.swaps.lock().push(node.id);
     files.flip_bit(path, offset, rand::random_range(0..8));
+    let at_flip = cluster.notes.on(cluster, voters());
     loop {
-        let voters = cluster.key_nodes();
-        let down =
-            || voters.iter().filter(|voter| voter.process().is_none()).map(|voter| voter.name());
-        let was_down: Vec<_> = down().collect();
-        let before: Vec<_> =
-            voters.iter().map(|voter| cluster.notes.on(cluster, [voter.id])).collect();
-        if let Ok(report) = operator::repair_audit(cluster).await
-            && report.problems.is_empty()
-        {
-            let checked = voters
-                .iter()
-                .zip(before)
-                .filter(|(voter, _)| report.checked.contains(&voter.name()));
-            let (ids, before): (Vec<_>, Vec<_>) =
-                checked.map(|(voter, notes)| (voter.id, notes)).unzip();
-            let before: BTreeSet<_> = before.into_iter().flatten().collect();
-            let dropped = &before - &cluster.notes.on(cluster, ids);
-            // A voter that fell silent halfway may have been the source of the repair.
-            let is_whole = down().eq(was_down.clone()) && report.unreachable == was_down;
-            assert!(dropped.is_empty() || !is_whole, "a repair of the audit dropped {dropped:?}");
+        let before: BTreeMap<_, _> =
+            voters().into_iter().map(|id| (id, cluster.notes.on(cluster, [id]))).collect();
+        let is_down = |id: &NodeId| cluster.node(*id).process().is_none();
+        let was_down: Vec<_> = before.keys().copied().filter(is_down).collect();
+        let report = operator::repair_audit(cluster).await;
+        // Whatever the answer. A voter that fell silent as the repair's source still has its copy.
+        let dropped = &at_flip - &cluster.notes.on(cluster, voters());
+        assert!(dropped.is_empty(), "since a flipped bit, no voter has {dropped:?}");
+        if let Some(report) = report.ok().filter(|report| report.problems.is_empty()) {
+            let is_checked = |id: &NodeId| report.checked.contains(&cluster.node(*id).name());
+            // One that is down throughout is no source, so it makes up for nothing.
+            let sources = voters().into_iter().filter(|id| !(was_down.contains(id) && is_down(id)));
+            let checked = before.iter().filter(|(id, _)| is_checked(id));
+            let had: BTreeSet<_> = checked.flat_map(|(_, notes)| notes.clone()).collect();
+            let dropped = &had - &cluster.notes.on(cluster, sources);
+            assert!(dropped.is_empty(), "a repair of the audit dropped {dropped:?}");
             if report.unreachable.is_empty() {
                 return Some(());
             }

@@ -2,7 +2,6 @@
 
 use keyfall_disk::MemoryDisk;
 use keyfall_keys::live_keys;
-use keyfall_proto::view::KeyState;
 use keyfall_store::{SegmentId, SegmentName};
 use keyfall_types::{ChunkId, GroupId};
 
@@ -54,8 +53,7 @@ pub fn check_key_node(cluster: &Cluster, node: &Node) {
         let Some(tenant) = state.tenants.get(&name.tenant) else { continue };
         let made = tenant.versions[&name.version].created_revision;
         assert!(
-            !state.nodes[&id].keys.holds(name.tenant, name.version, made)
-                || view.key_state(name.tenant, name.version) == Some(KeyState::Revoked),
+            !state.nodes[&id].keys.holds(name.tenant, name.version, made),
             "rule 5: control believes that node {id} has synced {name:?}"
         );
     }

@@ -83,19 +83,9 @@ impl Keys {
         let synced: BTreeSet<_> = synced_keys(node).into_keys().collect();
         let mut disks = self.disks.lock();
         let disk = disks.entry(id).or_default();
-        let back = synced.iter().find(|name| disk.erased.contains(&key_of(name)));
-        assert!(back.is_none(), "P4: node {id} has {back:?}, which it had reported erased");
-        // After a start of all, control may have decided more than any state that can be seen.
-        if !cluster.key_nodes().iter().any(|node| node.has_lease()) {
-            return disk.synced.extend(synced);
-        }
         let live = live_keys(&state.view);
-        for name in disk.synced.difference(&synced).filter(|name| live.contains(name)) {
-            // A leader that is still starting may have destroyed it unseen.
-            let is_revoked =
-                state.view.key_state(name.tenant, name.version) == Some(KeyState::Revoked);
-            assert!(is_revoked, "rule 5: node {id} has lost its file of {name:?}");
-        }
+        let lost = disk.synced.difference(&synced).find(|name| live.contains(name));
+        assert!(lost.is_none(), "rule 5: node {id} has lost its file of {lost:?}");
         if !cluster.losses.lock().contains(&id) {
             for gone in state.destructions.values() {
                 if state.nodes[&id].keys.has_erased(gone.tenant, gone.revision) {
@@ -105,7 +95,7 @@ impl Keys {
             }
         }
         let kept = synced.iter().find(|name| disk.erased.contains(&key_of(name)));
-        assert!(kept.is_none(), "P4: node {id} has reported {kept:?} erased");
+        assert!(kept.is_none(), "P4: node {id} has {kept:?}, which it has reported erased");
         disk.synced = synced;
     }
 

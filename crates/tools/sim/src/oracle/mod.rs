@@ -94,12 +94,7 @@ fn check_majority(
     // A fill goes on without a copy that no node that is up can read. Control must know that.
     let is_left_behind = |chunk: &ChunkRef| {
         let is_in_doubt = || {
-            let state = cluster.state();
-            if state.view.revision < view.revision {
-                // Only a leader that is still starting knows.
-                return true;
-            }
-            let surveys = state.surveys.into_iter();
+            let surveys = cluster.state().surveys.into_iter();
             let mut doubts =
                 surveys.filter(|(_, survey)| matches!(survey.purpose, SurveyPurpose::Doubt(())));
             doubts.any(|(id, _)| {

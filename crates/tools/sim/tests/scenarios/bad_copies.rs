@@ -98,12 +98,12 @@ fn rule_4_a_move_that_may_have_left_a_chunk_behind_voids_the_proof() {
         assert!(!until(LONG, || scene.is_destroyed()).await);
 
         // The former member has kept what it could not read, and a start tries that again.
-        leaver.crash(cluster, Crash::Kill);
+        // After a crash it could not vote in its ranges while the holder is down.
+        leaver.stop_cleanly();
+        while leaver.process().is_some() {
+            sleep(Duration::from_millis(1)).await;
+        }
         fail_reads(&scene, &leaver, false);
-        leaver.start(cluster);
-        // Of a range's three voters, one that has crashed cannot vote while another is down.
-        eventually("its start", || leaver.serving().is_some()).await;
-        operator::skip_recovery(cluster).await;
         eventually("the copy", || has(&lacker, &chunk)).await;
         holder.start(cluster);
         eventually("the proof", is_proven).await;

@@ -174,7 +174,7 @@ fn rule_11_a_member_that_is_being_refilled_makes_no_write_durable() {
         let refusal = scene.clients.put(&gateway, &object, 1, false).await.unwrap_err();
         assert!(format!("{refusal:?}").contains("The store"), "{refusal:?}");
         down.thaw();
-        scene.follow_the_runbook().await;
+        scene.wait_until_all_serve().await;
         scene.clients.put(&gateway, &object, 1, false).await.unwrap();
         scene.come_to_rest().await;
     });
@@ -201,7 +201,7 @@ fn rule_11_a_refill_waits_for_a_last_copy_that_is_in_an_unread_segment() {
         unread.drive.lock().files.fail_reads(false);
         eventually("the refill", is_refilled).await;
         assert!(has(emptied, &chunk));
-        scene.follow_the_runbook().await;
+        scene.wait_until_all_serve().await;
         scene.come_to_rest().await;
     });
 }

@@ -161,10 +161,8 @@ impl Scene {
         operator::reprotect(&self.cluster, tenant()).await.unwrap();
     }
 
-    /// Of a range's three voters, one that has crashed cannot vote while another is wiped.
-    pub async fn follow_the_runbook(&self) {
+    pub async fn wait_until_all_serve(&self) {
         eventually("every start", || self.nodes.iter().all(|node| node.serving().is_some())).await;
-        operator::skip_recovery(&self.cluster).await;
     }
 
     pub fn is_destroyed(&self) -> bool {
