@@ -134,7 +134,10 @@ pub async fn lose_every_voter(context: &Context<'_>) -> bool {
         for node in context.cluster.nodes() {
             let settles = async || {
                 let member = context.cluster.membership(&node).await?;
-                ensure!(member.settled, "it is {member:?}");
+                ensure!(
+                    member.up && member.state == "member" && member.settled,
+                    "it is {member:?}"
+                );
                 Ok(())
             };
             context

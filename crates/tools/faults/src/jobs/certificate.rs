@@ -5,6 +5,7 @@ use std::fs;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
+use super::audit::Rewrites;
 use super::key_files;
 use crate::cluster::{Node, execute};
 use crate::context::Context;
@@ -52,13 +53,15 @@ impl Certificate {
         Ok(certificate)
     }
 
-    /// Those that a sweep must have opened. One that could not be read is replaced from a peer, with no unwrap.
-    pub fn copies_opened(&self, context: &Context<'_>, since_us: u64) -> u64 {
-        let mut sound = context.cluster.nodes();
-        sound.retain(|node| !context.was_hit(node, since_us, Kind::spoils_reads));
-        let reports =
-            self.nodes.iter().filter(|disk| sound.iter().any(|node| node.name == disk.node));
-        reports.filter_map(|disk| disk.copies_rewritten).sum()
+    pub fn rewrites(&self, context: &Context<'_>, since_us: u64) -> Vec<Rewrites> {
+        let mut spoiled = context.cluster.nodes_ever();
+        spoiled.retain(|node| context.was_hit(node, since_us, Kind::spoils_reads));
+        let rewrites = |disk: &Disk| Rewrites {
+            node: disk.node.clone(),
+            copies: disk.copies_rewritten.unwrap_or(0),
+            reads_were_spoiled: spoiled.iter().any(|node| node.name == disk.node),
+        };
+        self.nodes.iter().map(rewrites).collect()
     }
 
     /// `nodes` are those that the cluster had when the job began, at `since_us`.

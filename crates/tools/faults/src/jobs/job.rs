@@ -185,15 +185,15 @@ impl<'a> Job<'a> {
     async fn check_certificate(self) -> Trace {
         let Self { context, tenant, since_us, nodes, versions, fingerprints, chunks_read, .. } =
             self;
-        let mut copies_rewritten = 0;
+        let mut rewrites = Vec::new();
         match Certificate::fetch(context, tenant, &versions).await {
             Ok(certificate) => {
                 certificate.check(context, &nodes, &fingerprints, since_us).await;
-                copies_rewritten = certificate.copies_opened(context, since_us);
+                rewrites = certificate.rewrites(context, since_us);
             }
             Err(error) => context.find(Problem::BadEvidence, format!("{error:#}")),
         }
-        Trace { tenant: tenant.to_owned(), versions, copies_rewritten, chunks_read }
+        Trace { tenant: tenant.to_owned(), versions, rewrites, chunks_read }
     }
 
     /// `whom` names the tenants of `jobs` on the command line.

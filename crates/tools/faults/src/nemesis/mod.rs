@@ -34,8 +34,6 @@ use crate::history::now_us;
 
 /// Of each role. Three new key nodes may replace all the founders.
 const MAX_ADDED_NODES: usize = 3;
-/// Each new leader of control counts a node's silence afresh. After this long, one is left to finish.
-const MAX_HARASSED_SILENCE_US: u64 = 40_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Overlap {
@@ -91,9 +89,6 @@ impl Lane<'_> {
                 return;
             }
             let role = *self.roles.choose(&mut self.rng).unwrap_or(&Role::Storage);
-            if role == Role::Key && self.is_eviction_overdue() {
-                continue;
-            }
             let Some(kind) = self.draw_kind(role) else { continue };
             let _turn = match kind.comes_alone() {
                 true => (Some(whole_cluster.write().await), None),
@@ -106,14 +101,6 @@ impl Lane<'_> {
                 context.give_up(format!("{error:#}")).await;
             }
         }
-    }
-
-    fn is_eviction_overdue(&self) -> bool {
-        let now_us = now_us();
-        self.context.faults.lock().iter().any(|(kind, fault)| {
-            *kind == Kind::Silence
-                && (fault.from_us + MAX_HARASSED_SILENCE_US..fault.until_us).contains(&now_us)
-        })
     }
 
     fn draw_kind(&mut self, role: Role) -> Option<Kind> {

@@ -18,6 +18,7 @@ use super::inject::{cuts, draw_losses};
 use crate::cluster::sickness::{CHANGES, HANG, LOOKUPS, READS, SYNCS, SickDisk};
 use crate::cluster::{Node, disk, network};
 use crate::context::{Context, SWEPT_TENANTS};
+use crate::jobs::key_files::STRAY_MARK;
 use crate::report::Problem;
 
 const TIME_TO_NAME: Duration = Duration::from_secs(60);
@@ -106,6 +107,7 @@ async fn add_stray_file(context: &Context<'_>, node: &Node, rng: &mut SmallRng) 
     };
     let mut junk = vec![0; 5000];
     rng.fill_bytes(&mut junk);
+    junk[5000 - STRAY_MARK.len()..].copy_from_slice(STRAY_MARK);
     let incarnation = async || {
         let look = async || context.cluster.membership(node).await;
         context.eventually("`node list`", look).await.map(|member| member.incarnation)
