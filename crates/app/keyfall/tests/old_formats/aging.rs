@@ -75,7 +75,7 @@ pub async fn read_details(client: &Client) -> Value {
     for entry in client.list(BULK_BUCKET, "").await.unwrap() {
         let head = client.send(Request::new(Method::HEAD, BULK_BUCKET, &entry.key)).await.unwrap();
         assert_eq!(head.headers["x-amz-meta-bulk"].len(), METADATA_BYTES);
-        bulk.push(json!([entry.key, crate::whole_seconds(entry.modified_ms)]));
+        bulk.push(json!([entry.key, entry.modified_ms]));
     }
     details.insert("bulk".into(), bulk.into());
     details.into()

@@ -10,6 +10,7 @@
 mod aging;
 #[path = "../common/mod.rs"]
 mod common;
+mod purged;
 mod records;
 
 use std::fs;
@@ -118,14 +119,7 @@ async fn read_objects(cluster: &Cluster) -> Value {
                 }
                 content = Some((String::from_utf8(object.body.into()).unwrap(), object.meta.held));
             }
-            versions.push(json!([
-                tenant,
-                key,
-                id,
-                entry.etag,
-                whole_seconds(entry.modified_ms),
-                content
-            ]));
+            versions.push(json!([tenant, key, id, entry.etag, entry.modified_ms, content]));
         }
     }
     versions.into()
@@ -196,9 +190,13 @@ async fn make_fixture(archive: &Path, ages: bool) {
     // One crash leaves what a clean stop does not: segments without a footer, and an unapplied log.
     cluster.dev("stop storage-3 --kill");
     cluster.dev("down");
+    pack(&cluster, archive);
+}
+
+fn pack(cluster: &Cluster, archive: &Path) {
     let leave_out = ["--exclude=ballast", "--exclude=keyfall.log", "--exclude=keyfall.pid"];
     let anonymous = ["--sparse", "--owner=0", "--group=0", "--numeric-owner", "."];
-    tar(&cluster, "-cJf", archive, &[&leave_out[..], &anonymous].concat());
+    tar(cluster, "-cJf", archive, &[&leave_out[..], &anonymous].concat());
 }
 
 fn unpack(archive: &Path) -> (Cluster, Seen) {
@@ -308,7 +306,8 @@ async fn assert_its_backup_restores(archive: &Path) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn b1_every_released_format_is_read_back_and_comes_to_be_sealed() {
-    let archives = files_under(&fixtures_dir());
+    let mut archives = files_under(&fixtures_dir());
+    archives.retain(|archive| !archive.ends_with(purged::ARCHIVE));
     assert!(!archives.is_empty());
     for archive in archives {
         assert_opens(&archive).await;

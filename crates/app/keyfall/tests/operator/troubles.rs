@@ -1,7 +1,14 @@
 //! What `status` and the metrics say when something is wrong.
 
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::process::Stdio;
+use std::sync::mpsc::{Sender, channel};
+
+use keyfall_net::pki::Identity;
+use serde_json::Value;
 
 use crate::api::Http;
 use crate::common::{Cluster, eventually};
@@ -139,4 +146,50 @@ fn a_key_node_that_cannot_read_its_admins_is_not_ready() {
     std::fs::write(cluster.dir().join(file), "no table").unwrap();
     let (code, said) = readiness();
     assert!(code == 503 && said.contains("file of admins"), "{code}: {said}");
+}
+
+type Tls = rustls::StreamOwned<rustls::ServerConnection, TcpStream>;
+
+/// Answers `/healthz` with `health`, and hands over the connection of any other request unanswered.
+fn hold_requests(listener: TcpListener, identity: &Path, health: &str, held: Sender<Tls>) {
+    let (config, _) = Identity::load_for_https(identity).unwrap();
+    for tcp in listener.incoming() {
+        let session = rustls::ServerConnection::new(config.clone()).unwrap();
+        let (mut stream, mut head) = (Tls::new(session, tcp.unwrap()), [0; 4096]);
+        if stream.read(&mut head).is_err() {
+            continue;
+        } else if head.starts_with(b"GET /healthz") {
+            _ = write!(
+                stream,
+                "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{health}",
+                health.len()
+            );
+        } else if held.send(stream).is_err() {
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_command_goes_on_to_another_key_node_if_its_own_is_not_ready() {
+    let cluster = Cluster::up(3);
+    let (_, health) = Http::to(&cluster, "key-1", false).send("GET", "/healthz", "");
+    let mut health: Value = serde_json::from_str(&health).unwrap();
+    (health["ready"], health["leader_silent"]) = (false.into(), false.into());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let first = format!("endpoints = [\"https://{}\", ", listener.local_addr().unwrap());
+    let config = std::fs::read_to_string(cluster.dir().join("admin.toml")).unwrap();
+    std::fs::write(cluster.dir().join("other.toml"), config.replace("endpoints = [", &first))
+        .unwrap();
+    let identity = cluster.key_nodes()[0].dir().join("identity/node.pem");
+    let (hold, held) = channel();
+    std::thread::spawn(move || hold_requests(listener, &identity, &health.to_string(), hold));
+
+    // On a busy machine a command may connect to the second address first.
+    eventually("a command that was held", || {
+        let mut command = cluster.command("--config other.toml node list");
+        let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+        assert!(eventually("the command's end", || child.try_wait().unwrap()).success());
+        held.try_recv().ok()
+    });
 }

@@ -231,3 +231,20 @@ async fn rule_11_two_restarted_voters_wait_for_the_third_or_an_audited_override(
         || cluster.audit.lock().iter().filter(|entry| entry.action == "skip-recovery").count();
     eventually(async || overrides() == 2).await;
 }
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct IsFounded;
+
+keyfall_net::requests! { IsFounded => bool, "control.is-founded", Consensus, [Key]; }
+
+/// A restored voter that joined after its backup asks this before it can register.
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_the_view_lacks_is_told_that_control_is_founded() {
+    let cluster = Cluster::new().await;
+    let stranger = cluster.network.join(NodeId(4), Role::Key);
+    for id in KEY_NODES.map(NodeId) {
+        let refusal = stranger.call(id, ListNodes, LEASE).await.err();
+        assert_eq!(refusal, Some(RpcError::NotJoined));
+        assert_eq!(stranger.call(id, IsFounded, LEASE).await, Ok(true));
+    }
+}
