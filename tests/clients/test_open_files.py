@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -37,9 +38,14 @@ def test_segments_leave_a_node_its_files(tmp_path: Path) -> None:
     with Cluster.running(tmp_path / "cluster", tls=False) as cluster:
         restart_with_few_files(cluster)
         url = cluster.urls()[0]
-        for keys in cluster.admin("tenant", "create", *(f"t{n}" for n in range(OPEN_FILES))):
+
+        def store(keys: dict[str, str]) -> Tenant:
             tenant = Tenant(cluster, keys["tenant"], keys["access_key"], keys["secret_key"], url)
             assert raw.send_signed(tenant, "PUT", "/data").status == 200
             assert raw.send_signed(tenant, "PUT", "/data/a", body=b"body").status == 200
-        tenant.reprotect()
+            return tenant
+
+        made = cluster.admin("tenant", "create", *(f"t{n}" for n in range(2 * OPEN_FILES)))
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(store, made))[-1].reprotect()
     shutil.rmtree(cluster.directory)

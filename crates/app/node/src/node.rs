@@ -87,7 +87,7 @@ impl Node {
             }
         };
         tokio::select! {
-            () = self.member().superseded() => "control no longer knows this start of the node".into(),
+            () = self.member().superseded() => "this start of the node is no longer valid".into(),
             cause = failed => cause,
         }
     }

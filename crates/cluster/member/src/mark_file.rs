@@ -149,14 +149,17 @@ impl MarkFile {
     }
 
     /// Syncs the next counter, and returns it. With no `clocks`, the last readings stay.
+    /// Fails with [`io::ErrorKind::Interrupted`] if the file has gone back.
     pub async fn advance(&self, clocks: Option<Clocks>) -> io::Result<DiskCounter> {
         let (slots, disk) = (self.slots.clone(), self.disk.clone());
         let advance = move || {
             let mut slots = slots.lock();
             slots.clocks = clocks.or(slots.clocks);
             let counter = slots.advance()?;
-            if let Err(error) = slots.restore_if_lost(&*disk) {
-                tracing::warn!(%error, "cannot check the file `{FILE_NAME}`");
+            match slots.restore_if_lost(&*disk) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => return Err(error),
+                Err(error) => tracing::warn!(%error, "cannot check the file `{FILE_NAME}`"),
+                Ok(()) => {}
             }
             Ok(counter)
         };
@@ -195,12 +198,19 @@ impl Slots {
 
     /// The name may no longer lead to the open file, and the next start would find an empty disk.
     fn restore_if_lost(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        if read_disk_mark(disk)? != Some(self.mark) {
-            tracing::warn!("the file `{FILE_NAME}` was deleted or replaced; writing it again");
-            disk.replace_file(FILE_NAME, &encode_slot(self.mark, self.clocks).repeat(4))?;
-            (self.file, self.has_copies) = (disk.open(FILE_NAME, Access::Cached)?, true);
+        match read_disk_mark(disk)? {
+            Some(found) if found == self.mark => Ok(()),
+            // It stays, as the only sign that other files may have gone back too.
+            Some(_) => {
+                Err(io::Error::new(io::ErrorKind::Interrupted, "an old copy has replaced it"))
+            }
+            None => {
+                tracing::warn!("the file `{FILE_NAME}` was deleted or emptied; writing it again");
+                disk.replace_file(FILE_NAME, &encode_slot(self.mark, self.clocks).repeat(4))?;
+                (self.file, self.has_copies) = (disk.open(FILE_NAME, Access::Cached)?, true);
+                Ok(())
+            }
         }
-        Ok(())
     }
 }
 

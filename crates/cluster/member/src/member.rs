@@ -321,7 +321,8 @@ impl Member {
         }
     }
 
-    /// Resolves when the process must restart: it was evicted, or control knows a newer start.
+    /// Resolves when the process must restart: it was evicted, control knows a newer start, or its
+    /// files have gone back.
     pub async fn superseded(&self) {
         self.shared.superseded.cancelled().await;
     }

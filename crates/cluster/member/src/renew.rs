@@ -167,6 +167,10 @@ impl Shared {
         let clocks = steady.map(|steady| Clocks { steady, boot: *self.boot_time.lock() });
         let counter = mark.advance(clocks).await;
         let cause = counter.as_ref().err().map(|e| format!("cannot sync the file `member`: {e}"));
+        if counter.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {
+            tracing::error!(cause, "the data directory has gone back");
+            self.superseded.cancel();
+        }
         self.report_trouble(Work::Lease, cause);
         counter
     }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::mark_file::MarkFile;
 use crate::member::{Member, Shared};
 
 /// In each folder that is stamped.
@@ -41,6 +42,11 @@ impl Stamp {
         u64::from_le_bytes(self.count)
     }
 
+    /// Each disk counts from zero, so the count of another incarnation says nothing.
+    fn is_behind(&self, other: &Self) -> bool {
+        self.incarnation != other.incarnation || self.count() < other.count()
+    }
+
     fn write(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
         match disk.open(name, Access::Cached) {
             Ok(file) => file.write_at(&self.encode(), 0).and_then(|()| file.sync()),
@@ -54,6 +60,8 @@ pub(crate) struct StampedFolder {
     note: String,
     folder: Arc<dyn Disk>,
     count: Mutex<u64>,
+    /// The last count that this process has synced in the folder.
+    written: AtomicU64,
     /// Stampings are numbered, so that all who wait for the next can share it.
     begun: AtomicU64,
     synced: tokio::sync::Mutex<u64>,
@@ -68,18 +76,28 @@ impl StampedFolder {
         *self.count.lock() = counts.max().unwrap_or(0);
         // A new incarnation relies on nothing that the folder should have.
         let noted = noted.filter(|it| it.incarnation == Stamp::new(incarnation, 0).incarnation);
-        noted.zip(found).is_some_and(|(noted, found)| {
-            // Each disk counts from zero, so the count of another incarnation says nothing.
-            found.is_none_or(|it| it.incarnation != noted.incarnation || it.count() < noted.count())
-        })
+        noted.zip(found).is_some_and(|(noted, found)| found.is_none_or(|it| it.is_behind(&noted)))
     }
 
     fn advance(&self, incarnation: Incarnation) -> io::Result<()> {
         let mut count = self.count.lock();
+        // To write over an old stamp would hide that the folder went back under the running node.
+        let written = Stamp::new(incarnation, self.written.load(Ordering::SeqCst));
+        let found = self.folder.load::<Stamp>(STAMP_FILE).ok().flatten();
+        if written.count() > 0 && found.is_some_and(|found| found.is_behind(&written)) {
+            return Err(self.went_back());
+        }
         *count += 1;
         let stamp = Stamp::new(incarnation, *count);
         stamp.write(&*self.folder, STAMP_FILE)?;
+        self.written.store(*count, Ordering::SeqCst);
         stamp.write(&*self.data_dir, &self.note)
+    }
+
+    fn went_back(&self) -> io::Error {
+        let path = self.folder.path().display();
+        let cause = format!("{path} is older than the rest of the data directory");
+        io::Error::new(io::ErrorKind::Interrupted, cause)
     }
 }
 
@@ -93,17 +111,16 @@ impl Member {
         folder: Arc<dyn Disk>,
     ) -> io::Result<()> {
         let (note, count) = (format!("{name}.{STAMP_FILE}"), Mutex::default());
-        let (begun, synced) = Default::default();
-        let stamped = Arc::new(StampedFolder { data_dir, note, folder, count, begun, synced });
+        let (written, begun, synced) = Default::default();
+        let stamped =
+            Arc::new(StampedFolder { data_dir, note, folder, count, written, begun, synced });
         let (member, checked) = (self.clone(), stamped.clone());
         let check = move || {
             if !checked.recall(member.incarnation()) {
                 return Ok(());
             }
             member.disown_disk();
-            let path = checked.folder.path().display();
-            let cause = format!("{path} is older than the rest of the data directory");
-            Err(io::Error::new(io::ErrorKind::Interrupted, cause))
+            Err(checked.went_back())
         };
         stamped.data_dir.run(Queue::Writes, check).await?;
         self.shared.stamp(&stamped).await;
@@ -138,7 +155,16 @@ impl Shared {
         if *synced <= begun_before {
             let number = stamped.begun.fetch_add(1, Ordering::SeqCst) + 1;
             let (incarnation, job) = (self.incarnation, stamped.clone());
-            stamped.folder.run(Queue::Writes, move || job.advance(incarnation)).await?;
+            let (mark, superseded) = (self.mark.clone(), self.superseded.clone());
+            let advance = move || match job.advance(incarnation) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {
+                    let disowned = mark.as_ref().map(MarkFile::disown).transpose();
+                    superseded.cancel();
+                    disowned.and(Err(error))
+                }
+                advanced => advanced,
+            };
+            stamped.folder.run(Queue::Writes, advance).await?;
             *synced = number;
         }
         Ok(())

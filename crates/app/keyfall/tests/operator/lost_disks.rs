@@ -70,3 +70,27 @@ async fn a6_a_range_is_rebuilt_from_its_last_replica_and_the_old_disks_never_vot
     cluster.run("reprotect acme --yes");
     assert_filled(&client).await;
 }
+
+#[tokio::test]
+async fn a_file_that_goes_back_under_a_running_node_makes_a_new_incarnation() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(1);
+    fill(&client).await;
+    let data = cluster.storage_nodes().remove(0).data_dir;
+    let new_disks = || {
+        let entries = cluster.json_lines("audit list");
+        entries.iter().filter(|entry| entry["action"] == "node-new-disk").count()
+    };
+    for file in ["member", "segments/stamp"].map(|name| data.join(name)) {
+        cluster.wait_until_settled();
+        let read = || std::fs::read(&file).ok();
+        let (old, before) = (eventually("the file", read), new_disks());
+        (0..4)
+            .fold(old.clone(), |last, _| eventually("a write", || read().filter(|it| *it != last)));
+        std::fs::write(cluster.dir().join("old"), old).unwrap();
+        std::fs::rename(cluster.dir().join("old"), &file).unwrap();
+        eventually("a new incarnation", || (new_disks() > before).then_some(()));
+    }
+    cluster.wait_until_settled();
+    assert_filled(&client).await;
+}
