@@ -16,6 +16,7 @@ mod lease;
 mod mark_file;
 mod member;
 mod memory;
+mod missing_folder;
 mod renew;
 mod sealing;
 mod stamps;

@@ -193,7 +193,7 @@ pub struct ViewPiece {
 pub struct ListVoters;
 
 requests! {
-    WhichProcess => Option<u64>, "member.which-process", Consensus, [Key], OPEN_TO_EVICTED;
+    WhichProcess => Option<u64>, "member.which-process", Consensus, [Key, Storage], OPEN_TO_EVICTED;
     ListVoters => Vec<(NodeId, String)>, "control.voters", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key], OPEN_TO_EVICTED;
     Renew => ControlResult<Grant>, "control.renew", Consensus, [Storage, Key], OPEN_TO_EVICTED;

@@ -74,17 +74,24 @@ pub(crate) fn hiding_of(name: SegmentName, member: &Member) -> Hiding<'_> {
 
 /// Each start leaves a file for the fences. So a witness whose folder is empty at a later start has
 /// lost it, though the rest of its disk is there (rule 11).
-fn check_folder_is_kept(disk: &dyn Disk, member: &Member) -> io::Result<()> {
+async fn check_folder_is_kept(disk: &Arc<dyn Disk>, member: &Member) -> io::Result<()> {
     let is_witness = |group: &Group| group.witnesses().any(|node| node == member.me());
+    let is_empty = |disk: &dyn Disk| Ok(disk.list()?.is_empty());
+    let folder = disk.clone();
     if member.start() == Start(1)
         || !member.view().groups.values().any(is_witness)
-        || !disk.list()?.is_empty()
+        || !disk.run(Queue::Reads, move || is_empty(&*folder)).await?
     {
         return Ok(());
     }
-    member.disown_disk();
-    // Or the next start might come to the same end.
-    disk.create(fence_file::RESERVE, Access::Cached)?;
+    member.wait_to_give_up(disk, is_empty).await?;
+    let (folder, member) = (disk.clone(), member.clone());
+    let give_up = move || {
+        member.disown_disk();
+        // Or the next start might come to the same end.
+        folder.create(fence_file::RESERVE, Access::Cached).map(drop)
+    };
+    disk.run(Queue::Writes, give_up).await?;
     let cause = format!("{} has lost all its files", disk.path().display());
     Err(io::Error::new(io::ErrorKind::Interrupted, cause))
 }
@@ -102,10 +109,10 @@ impl Store {
 
     /// Loads the segments in `disk`, and registers with `member` as a keeper of fences.
     pub async fn open(disk: Arc<dyn Disk>, member: Member) -> io::Result<Self> {
-        let (job_disk, job_member) = (disk.clone(), member.clone());
+        check_folder_is_kept(&disk, &member).await?;
+        let job_disk = disk.clone();
         let (fence_file, space) = disk
             .run(Queue::Reads, move || {
-                check_folder_is_kept(&*job_disk, &job_member)?;
                 io::Result::Ok((FenceFile::open(&*job_disk)?, SpaceKeeper::new(job_disk)?))
             })
             .await?;

@@ -94,3 +94,32 @@ async fn a_file_that_goes_back_under_a_running_node_makes_a_new_incarnation() {
     cluster.wait_until_settled();
     assert_filled(&client).await;
 }
+
+#[tokio::test]
+async fn nodes_that_all_start_without_one_folders_mount_give_up_no_disk() {
+    let cluster = Cluster::up(3);
+    let client = cluster.tenant("acme").remove(0);
+    fill(&client).await;
+    let nodes = cluster.storage_nodes();
+    for name in ["segments", "catalog"] {
+        cluster.wait_until_settled();
+        for node in &nodes {
+            cluster.dev(&format!("stop {}", node.name));
+            std::fs::rename(node.data_dir.join(name), node.dir().join("volume")).unwrap();
+        }
+        nodes.iter().for_each(|node| _ = cluster.dev(&format!("start {} --no-wait", node.name)));
+        for node in &nodes {
+            let log = || std::fs::read_to_string(node.dir().join("keyfall.log")).unwrap();
+            let waits = format!("/{name} has lost all its files, and");
+            eventually("the node to wait", || log().contains(&waits).then_some(()));
+        }
+        for node in &nodes {
+            cluster.dev(&format!("stop {} --kill", node.name));
+            std::fs::remove_dir_all(node.data_dir.join(name)).unwrap();
+            std::fs::rename(node.dir().join("volume"), node.data_dir.join(name)).unwrap();
+        }
+        cluster.dev("up");
+        assert_filled(&client).await;
+    }
+    assert!(!cluster.run("audit list").contains("node-new-disk"));
+}

@@ -93,6 +93,7 @@ impl Ranges {
         data_dir: Arc<dyn Disk>,
         rows_in: RowsIn,
     ) -> io::Result<Self> {
+        wait_if_folder_is_missing(&member, &data_dir).await?;
         let error = match Self::open(net, member.clone(), data_dir.clone(), rows_in).await {
             Ok(ranges) => return Ok(ranges),
             Err(error) => error,
@@ -211,6 +212,21 @@ impl Ranges {
         self.server.tasks.wait().await;
         self.server.hosted.write().clear();
         self.replicas.close().await;
+    }
+}
+
+/// To open an empty folder would make a catalog in it, which is then found to be damaged.
+async fn wait_if_folder_is_missing(member: &Member, data_dir: &Arc<dyn Disk>) -> io::Result<()> {
+    let is_empty = |folder: &dyn Disk| Ok(folder.list_folders()?.is_empty());
+    let (disk, incarnation) = (data_dir.clone(), member.incarnation());
+    let find = move || {
+        let folder = disk.folder(FOLDER)?;
+        let had_one = Database::was_synced(&disk, incarnation).unwrap_or(false);
+        io::Result::Ok((had_one && is_empty(&*folder)?).then_some(folder))
+    };
+    match data_dir.run(DiskQueue::Writes, find).await? {
+        Some(folder) => member.wait_to_give_up(&folder, is_empty).await,
+        None => Ok(()),
     }
 }
 
