@@ -58,6 +58,18 @@ async fn a_busy_range_splits_though_it_is_small() {
     cluster.stop().await;
 }
 
+fn spans(ranges: impl IntoIterator<Item = RangeDescriptor>) -> Vec<Span> {
+    let mut spans: Vec<_> = ranges.into_iter().map(|range| range.span).collect();
+    spans.sort_by(|a, b| a.start.cmp(&b.start));
+    spans
+}
+
+fn is_everything(spans: &[Span]) -> bool {
+    let starts = spans.iter().map(|span| Some(span.start.clone())).chain([None]);
+    let ends = spans.iter().map(|span| span.end.clone());
+    starts.eq([Some(Span::everything().start)].into_iter().chain(ends))
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_missed_splits_catches_up_and_leaders_even_out() {
     let settings = Settings { range_split_bytes: 30_000, ..Settings::default() };
@@ -71,7 +83,10 @@ async fn a_node_that_missed_splits_catches_up_and_leaders_even_out() {
         let counts =
             nodes(1..=3).into_iter().map(|id| leaders.iter().filter(|l| l.1 == id).count());
         let counts: Vec<_> = counts.collect();
-        cluster.ranges_on(NodeId(3)).len() == leaders.len()
+        // A range has no leader during a handover, and then the others must not pass for all.
+        let led = spans(leaders.iter().map(|(range, _)| range.clone()));
+        is_everything(&led)
+            && spans(cluster.ranges_on(NodeId(3))) == led
             && counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1
     };
     eventually("even leaders", even).await;
