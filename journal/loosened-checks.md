@@ -7,7 +7,7 @@ A model-run reading of the history listed the commits that made a check of the s
 | 9de6851 | A flipped bit in the audit while a voter is replaced | Back, in either order |
 | 9de6851, 8f206cd | A key node that loses a revoked key's file, or any file while no key node has a lease. A doubtful fill whenever control's state lagged | Back, and stricter than ever: no exception is left. All three excused a leader whose start had not ended, and whose state the oracle could not see. It now reads each replica from the moment that it opens |
 | 444f232, 710d528 | Deadlocks of recovery, since `skip-recovery` came every 20 s | No seed or scenario gives it. The scenario of 710d528 stops its node cleanly, because a voter that crashes beside one that is down must wait |
-| 444f232 | That no live chunk is called lost | Back, with the fix for damaged copies on full disks |
+| 444f232 | That no live chunk is called lost | Back, with the fix for damaged copies on full disks. It then found [one more](bugs/called-lost-beside-down-node.md) |
 | e015ab2 | That a repair of the audit drops nothing, whenever a voter came or went | Replaced. The first form was wrong: a source that falls silent in mid-repair still has the entries. Now it counts among the holders, and one that is down throughout does not. Also, after every attempt, whatever its answer, some voter must have each note that one had at the flip |
 | e015ab2 | A start that forgets a chunk whose record is in another segment than the indexed one | Left: that record is an older copy, which was dropped |
 | 0201b3d | The unwraps of a node whose reads were spoiled | Replaced, but not as strict as the first form, which was wrong: a copy that is replaced with a peer's counts as rewritten and needs no unwrap, and nothing says how many were. Such a node's copies must now be covered by all nodes' unwraps, and its own no longer make up for the others' |

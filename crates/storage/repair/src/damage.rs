@@ -61,11 +61,11 @@ impl Repair {
         unheld
     }
 
-    /// Those of which every other witness that is up says that it has no sound copy.
+    /// Those of which every other witness says that it has no sound copy. One that is down may have one.
     pub(crate) async fn lost_among(&self, id: GroupId, chunks: &[ChunkId]) -> Vec<ChunkId> {
         let (view, mut lost) = (self.member.view(), Vec::new());
         let Some(group) = view.groups.get(&id) else { return lost };
-        let others = self.peers_among(group.witnesses()).len();
+        let others = group.witnesses().filter(|node| *node != self.net.me()).count();
         for batch in chunks.chunks(CHUNKS_PER_INSPECTION) {
             let answers = self.inspect(id, group, batch).await;
             let is_lost = |at: &usize| {

@@ -83,6 +83,26 @@ fn rule_3_a_chunk_that_cannot_be_fetched_is_not_called_lost() {
     });
 }
 
+#[test]
+fn rule_3_a_chunk_is_not_called_lost_while_its_only_good_copy_is_on_a_node_that_is_down() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        scene.put_off_evictions().await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        let [rotten, lacker, holder] = [0, 1, 2].map(|at| &scene.nodes[at]);
+        holder.crash(&scene.cluster, Crash::Kill);
+        rot(rotten, &chunk, false);
+        lose(lacker, &chunk).await;
+        scene.reprotect().await;
+        eventually("the damage", || !has(rotten, &chunk)).await;
+        let store = rotten.storage().unwrap().store;
+        assert!(!until(LONG * 2, || store.is_lost(chunk.group, chunk.id)).await);
+        holder.start(&scene.cluster);
+        eventually("the destruction", || scene.is_destroyed()).await;
+        scene.come_to_rest().await;
+    });
+}
+
 /// From this start on, every read of the chunk's segment fails with an error that might pass.
 async fn restart_with_a_bad_segment(scene: &Scene, node: &Arc<Node>, chunk: &ChunkRef) -> String {
     let store = node.storage().unwrap().store;
