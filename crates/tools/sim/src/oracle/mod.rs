@@ -63,12 +63,26 @@ pub fn check_nothing_sound_is_called_lost(cluster: &Cluster) {
         return;
     }
     let (view, copies) = (cluster.control.view(), Copies::of(cluster));
+    // That was true of their group, and the word lags behind a former member's return.
+    called_lost.retain(|(_, id)| !cluster.left_behind.lock().contains(id));
     for (node, id) in called_lost {
         let chunks = copies.piece_in(id).map(|piece| copies.chunks_of(piece)).unwrap_or_default();
         let Some(chunk) = chunks.iter().find(|chunk| chunk.id == id) else { continue };
         let others = view.groups[&chunk.group].witnesses().filter(|other| *other != node);
         let holders = others.filter(|other| copies.is_kept(cluster, *other, chunk)).count();
         assert!(holders < MAJORITY, "rule 3: node {node} calls {chunk:?} lost");
+    }
+}
+
+/// A group may move on from a member that is down, though its other copy has rotted.
+fn note_rotted_chunks_left_behind(cluster: &Cluster, view: &ClusterView, copies: &Copies) {
+    let rotted = cluster.rotted.lock().clone();
+    let pieces = rotted.iter().filter_map(|id| copies.piece_in(*id));
+    for chunk in pieces.flat_map(|piece| copies.chunks_of(piece)) {
+        let keeps = |id| copies.is_kept(cluster, id, &chunk);
+        if rotted.contains(&chunk.id) && !view.groups[&chunk.group].witnesses().any(keeps) {
+            cluster.left_behind.lock().insert(chunk.id);
+        }
     }
 }
 
@@ -170,6 +184,7 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         |id| old.groups.get(&id).is_some_and(|was| was.members != new.groups[&id].members);
     if changes(&old.groups, &new.groups).any(|(id, _)| has_other_members(*id)) {
         let copies = Copies::of(cluster);
+        note_rotted_chunks_left_behind(cluster, new, &copies);
         for (_, piece) in live_pieces(cluster) {
             check_majority(cluster, &copies, piece, has_other_members);
         }
