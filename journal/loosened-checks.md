@@ -27,3 +27,6 @@ Three fixes had no test. Each of these fails with its fix taken out:
 | 2b7cec7 | `a_voter_that_restarts_between_two_answers_vouches_for_no_chain_that_it_cannot_read` |
 
 `old_formats` cut both the stored dates and the listed ones to whole seconds. Now it cuts only the stored ones.
+
+**Runs with these checks.** Of the simulation's seeds 0 to 1499, two failed as [described](bugs/called-lost-beside-down-node.md), and eight were killed when the machine ran out of memory.
+After that fix, seeds 0 to 259 passed; the change gave the two seeds other faults. Three rounds of the fault run passed, each run once: the upgrade, one of `silence`, `kill` and `freeze`, and one with damaged files and `--backups`.
