@@ -322,9 +322,14 @@ impl Member {
     }
 
     /// Resolves when the process must restart: it was evicted, control knows a newer start, or its
-    /// files have gone back.
+    /// files have gone, or gone back.
     pub async fn superseded(&self) {
         self.shared.superseded.cancelled().await;
+    }
+
+    /// For a part whose memory no longer matches the disk.
+    pub fn ask_for_restart(&self) {
+        self.shared.superseded.cancel();
     }
 
     /// Gives up the lease and ends the background tasks, as a crash would.

@@ -14,6 +14,7 @@ mod append;
 mod bulk;
 mod claim;
 mod data_keys;
+mod deleted;
 mod discard;
 mod door;
 mod drops;

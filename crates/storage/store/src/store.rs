@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use crate::append::Appenders;
 use crate::data_keys::DataKeys;
+use crate::deleted::watch_for_deleted_files;
 use crate::door::Door;
 use crate::drops::DropLog;
 use crate::fence_file::{self, FenceFile};
@@ -151,6 +152,7 @@ impl Store {
         }
         member.add_fence_keeper(Arc::new(Keeper(Arc::downgrade(&shared))));
         tokio::spawn(keep_tending(Arc::downgrade(&shared)));
+        tokio::spawn(watch_for_deleted_files(Arc::downgrade(&shared)));
         tokio::spawn(keep_reloading(Arc::downgrade(&shared)));
         shared.announce_any_damage();
         Ok(store)

@@ -486,3 +486,16 @@ async fn a_bad_block_in_the_fences_stops_no_start_and_spares_the_other_slot() {
         assert!(matches!(node.put(&record(0, 3, 500)).await, Err(StoreError::Fenced(_))));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_restarts_once_a_segments_file_is_deleted_under_it() {
+    let (disk, (member, control)) = (MemoryDisk::new(DISK_BYTES), Member::fake(ME, view(1)));
+    let store = Store::open(Arc::new(disk.clone()), member.clone()).await.unwrap();
+    let node = Node { disk, store, control };
+    node.fill(3, 100).await;
+    let restart = || tokio::time::timeout(Duration::from_mins(1), member.superseded());
+    assert!(restart().await.is_err());
+
+    node.disk.remove(&node.store.segment_infos()[0].name.file_name()).unwrap();
+    restart().await.unwrap();
+}
