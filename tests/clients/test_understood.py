@@ -215,6 +215,29 @@ def test_a_key_that_xml_cannot_hold_can_be_uploaded_in_parts(s3: S3Client) -> No
     assert s3.delete_objects(Bucket="data", Delete={"Objects": [{"Key": "a\x1bb"}]})["Deleted"]
 
 
+@pytest.mark.parametrize("character", ["\x01", "\x0c", "\uffff"])
+def test_a_delete_may_refer_to_a_character_that_xml_lacks(
+    tenant: Tenant, s3: S3Client, character: str
+) -> None:
+    for key in (character, f"a{character}", "a"):
+        s3.put_object(Bucket="data", Key=key)
+    keys = [b"%s&#%d;" % (start, ord(character)) for start in (b"", b"a")]
+    body = b"<Delete>%s</Delete>" % b"".join(b"<Object><Key>%s</Key></Object>" % k for k in keys)
+    md5 = {"Content-MD5": encoded("md5", body)}
+    assert raw.send_signed(tenant, "POST", "/data?delete=", md5, body).status == 200
+    assert [entry["Key"] for entry in s3.list_objects_v2(Bucket="data")["Contents"]] == ["a"]
+
+
+def test_a_prefix_that_xml_cannot_hold_can_be_listed(s3: S3Client) -> None:
+    s3.put_object(Bucket="data", Key="a\uffffb")
+    assert s3.list_objects(Bucket="data", Prefix="a\uffff")["Contents"][0]["Key"] == "a\uffffb"
+
+
+def test_a_tag_that_xml_cannot_hold_is_refused(s3: S3Client) -> None:
+    with refused("InvalidTag"):
+        s3.put_object(Bucket="data", Key="key", Tagging="a=" + quote("\uffff"))
+
+
 def test_each_checksum_that_a_completion_lists_is_checked(s3: S3Client) -> None:
     upload: dict[str, Any] = {"Bucket": "data", "Key": "key"}
     started = s3.create_multipart_upload(**upload, ChecksumAlgorithm="SHA256")

@@ -39,10 +39,13 @@ pub(super) fn modified(time: Timestamp) -> Option<dto::Timestamp> {
     date(Timestamp(time.0 / 1000 * 1000))
 }
 
+pub(super) fn fits_in_xml(character: char) -> bool {
+    matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..)
+}
+
 /// `None` if XML cannot hold the key, so that the rest of the answer can still be parsed.
 pub(super) fn echoed_key(key: String) -> Option<String> {
-    let fits = |c| matches!(c, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
-    key.chars().all(fits).then_some(key)
+    key.chars().all(fits_in_xml).then_some(key)
 }
 
 pub(super) fn http_date(time: Timestamp) -> String {

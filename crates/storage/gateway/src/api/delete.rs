@@ -73,7 +73,7 @@ impl Caller {
                 }),
                 Err(error) => errors.push(dto::Error {
                     key: convert::echoed_key(key),
-                    version_id,
+                    version_id: version_id.and_then(convert::echoed_key),
                     code: Some(error.code().as_str().to_owned()),
                     message: error.message().map(str::to_owned),
                 }),

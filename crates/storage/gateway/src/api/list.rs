@@ -165,7 +165,9 @@ impl Caller {
         let page = self.page(Listed::Objects, &ask, input.max_keys, marker, None).await?;
         // Here boto3 does not decode the prefix and other clients do, so encode only if need be.
         let prefix = ask.prefix.unwrap_or_default();
-        let is_unsafe = |c: char| matches!(c, '%' | '+') || (c.is_control() && c != '\n');
+        let is_unsafe = |c: char| {
+            matches!(c, '%' | '+') || (c.is_control() && c != '\n') || !convert::fits_in_xml(c)
+        };
         let output = ListObjectsOutput {
             name: Some(input.bucket.clone()),
             prefix: if prefix.contains(is_unsafe) {

@@ -103,7 +103,7 @@ fn checked(mut tags: Pairs, limit: usize) -> S3Result<Pairs> {
     let fits = |(key, value): &(String, String)| {
         (1..=MAX_KEY_CHARS).contains(&key.chars().count())
             && value.chars().count() <= MAX_VALUE_CHARS
-            && !key.chars().chain(value.chars()).any(char::is_control)
+            && key.chars().chain(value.chars()).all(|c| !c.is_control() && convert::fits_in_xml(c))
     };
     if tags.len() > limit || !tags.iter().all(fits) || !tags.is_sorted_by(|a, b| a.0 < b.0) {
         return Err(s3_error!(

@@ -124,7 +124,12 @@ fn malformed(why: &str) -> S3Error {
     s3_error!(MalformedXML, "The XML body {why}.")
 }
 
-/// Returns where the references to characters past U+FFFF are, which s3s would refuse.
+/// A key may have any character. Those that XML itself lacks can be named in no other way.
+fn is_refused_as_reference(character: char) -> bool {
+    character >= '\u{fffe}' || character < ' ' && !matches!(character, '\t' | '\n' | '\r')
+}
+
+/// Returns where the references to characters are that s3s would refuse.
 fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
     let (mut reader, mut path) = (Reader::from_reader(xml), Vec::<Open>::new());
     reader.config_mut().expand_empty_elements = true;
@@ -158,7 +163,9 @@ fn check(xml: &[u8]) -> S3Result<Vec<(Range<usize>, char)>> {
             // s3s skips such a section, so `<Key>a<![CDATA[b]]></Key>` would delete the object `a`.
             Event::CData(_) => return Err(lacking("CDATA sections; escape the text instead")),
             Event::GeneralRef(name) => {
-                if let Ok(Some(character @ '\u{10000}'..)) = name.resolve_char_ref() {
+                if let Ok(Some(character)) = name.resolve_char_ref()
+                    && is_refused_as_reference(character)
+                {
                     let end = skipped + reader.buffer_position() as usize;
                     let reference = [b"&", &*name, b";"].concat();
                     // A replacement in any other place would name another key.
