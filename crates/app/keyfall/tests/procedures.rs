@@ -278,3 +278,21 @@ fn a_voter_that_leaves_without_its_root_key_erases_its_keys_and_identity() {
     common::eventually("the erasure", || (!identity.exists()).then_some(()));
     assert_eq!(key_files(), 0);
 }
+
+#[test]
+fn an_archive_whose_last_copy_was_torn_is_listed_and_said_to_be_cut_short() {
+    let cluster = Cluster::up(3);
+    cluster.run("sweep pause --all");
+    let config = cluster.key_nodes()[0].config_path();
+    cluster.run(&format!("audit archive old --node {} --yes", config.display()));
+    let whole = cluster.run("audit list --archive old");
+    assert!(!whole.is_empty());
+    for file in keyfall_testing::files_under(&cluster.dir().join("old/audit")) {
+        let bytes = std::fs::read(&file).unwrap();
+        if file.extension().is_some_and(|it| it == "chain") && !bytes.is_empty() {
+            std::fs::write(file, [&bytes[..], &bytes[..3]].concat()).unwrap();
+        }
+    }
+    let (code, said) = cluster.try_run("audit list --archive old");
+    assert!(code == 1 && said.contains(&whole) && said.contains("cut short"), "{code}: {said}");
+}

@@ -16,25 +16,34 @@ use crate::library::FOLDER;
 use crate::list;
 use crate::verify::check_against;
 
-pub struct Archive(Vec<Arc<ChainCopy>>);
+pub struct Archive {
+    copies: Vec<Arc<ChainCopy>>,
+    /// The chains that end within an entry, as after a copy that was interrupted.
+    pub torn: Vec<String>,
+}
 
 impl Archive {
     pub fn open(dir: &Path) -> io::Result<Self> {
         let disk: Arc<dyn Disk> = RealDisk::read_only(dir)?.folder(FOLDER)?;
         let names = disk.list()?;
         let chains = names.iter().filter_map(|name| name.strip_suffix(CHAIN_SUFFIX));
-        let open = |chain: &str| ChainCopy::peek(disk.clone(), chain.into()).map(Arc::new);
-        chains.map(open).collect::<io::Result<_>>().map(Self)
+        let (mut copies, mut torn) = (Vec::new(), Vec::new());
+        for chain in chains {
+            let copy = ChainCopy::peek(disk.clone(), chain.into())?;
+            torn.extend(copy.pass_over_torn_end()?.then(|| chain.to_owned()));
+            copies.push(Arc::new(copy));
+        }
+        Ok(Self { copies, torn })
     }
 
     /// Where each chain's sound entries end.
     pub fn heads(&self) -> Vec<ChainHead> {
-        self.0.iter().map(|copy| copy.tip().head_of(&copy.name)).collect()
+        self.copies.iter().map(|copy| copy.tip().head_of(&copy.name)).collect()
     }
 
     /// Those that its entries concern.
     pub fn tenants(&self) -> BTreeSet<TenantId> {
-        self.0.iter().flat_map(|copy| copy.tenants()).collect()
+        self.copies.iter().flat_map(|copy| copy.tenants()).collect()
     }
 
     /// Reads every chain in full, and compares it with those of `heads` that name it.
@@ -48,7 +57,7 @@ impl Archive {
                 fault,
             })
         };
-        self.0.iter().filter_map(check).collect()
+        self.copies.iter().filter_map(check).collect()
     }
 
     /// Oldest first.
@@ -60,7 +69,7 @@ impl Archive {
         let mut next = Some(AuditCursor::default());
         std::iter::from_fn(move || {
             let asked = ListAudit { tenant, cursor: next.take()?, limit: u32::MAX };
-            Some(list::page(&self.0, names, asked).map(|page| {
+            Some(list::page(&self.copies, names, asked).map(|page| {
                 next = page.next;
                 page.lines
             }))

@@ -155,6 +155,13 @@ impl ChainCopy {
         Ok(copy)
     }
 
+    /// Lets a peeked copy be read up to a torn write at its end. Says whether it has one.
+    pub fn pass_over_torn_end(&self) -> io::Result<bool> {
+        let is_torn = self.is_stuck() && self.sound_end(self.tip())?.1.is_none();
+        self.stuck.fetch_and(!is_torn, Ordering::Relaxed);
+        Ok(is_torn)
+    }
+
     /// Reads the file from `from` on. Returns where its sound entries end, and the damage there. A torn
     /// write is none. Changes nothing, so its node may be writing to it.
     pub fn sound_end(&self, from: Tip) -> io::Result<(Tip, Option<ChainFault>)> {

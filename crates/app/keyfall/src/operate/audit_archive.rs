@@ -106,6 +106,13 @@ pub fn each_entry(
     for page in archive.lines(&names, tenant.map(id_of).transpose()?) {
         page?.into_iter().try_for_each(&mut visit)?;
     }
+    // Only the cluster knows whether what is cut off had been archived.
+    ensure!(
+        archive.torn.is_empty(),
+        "the list may lack the last entries of {}, whose copy is cut short; run `keyfall audit \
+         archive` on this folder again, or use another copy of it",
+        output::list(&archive.torn)
+    );
     Ok(())
 }
 
