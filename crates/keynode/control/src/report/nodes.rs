@@ -43,6 +43,8 @@ impl Reporter {
         let votes =
             node.kind != NodeKind::KeyVoter || self.voters.contains(&(id, node.incarnation));
         let standing = self.state.nodes[&id].standing.clone().unwrap_or_default();
+        // No gap names a learner, since nothing relies on its disk.
+        let is_sick_learner = node.kind == NodeKind::KeyLearner && standing.is_sick();
         let mut blockers = match node.up {
             _ if is_leaving => self.departure_blockers(id),
             true => self.explain_gaps(gaps),
@@ -53,7 +55,11 @@ impl Reporter {
             id,
             state,
             up: node.up,
-            settled: !self.seems_down(id) && votes && gaps.is_empty() && !is_leaving,
+            settled: !self.seems_down(id)
+                && votes
+                && gaps.is_empty()
+                && !is_leaving
+                && !is_sick_learner,
             silent_s: self
                 .silence(id)
                 .max(if node.up { Duration::ZERO } else { self.state.unfit_for(id) })

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_control::planner;
-use keyfall_control::state::Command;
+use keyfall_control::state::{Command, Outcome};
 use keyfall_proto::control::{NodeLoad, SweepProgress, SweepTotals};
-use keyfall_proto::lease::CleanReport;
+use keyfall_proto::lease::{CleanReport, Register};
 use keyfall_proto::operator::{Blocker, NodeChange, Steer};
 use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::Membership::{Evicted, Leaving, Member};
+use keyfall_proto::view::NodeKind;
 use keyfall_types::NodeId;
 
 use crate::world::{KEY_NODES, TENANT, World, order};
@@ -268,4 +269,17 @@ fn a_group_that_has_lost_every_disk_names_the_order_that_gives_it_up() {
     assert_eq!(named(&world.info(11).blockers, "other-disk"), ["node-11"]);
     world.change_node(11, NodeChange::Resume).unwrap();
     assert_eq!(named(&world.info(11).blockers, "other-disk"), [""; 0]);
+}
+
+#[test]
+fn a_learner_is_not_settled_while_it_has_trouble_with_its_keys() {
+    let mut world = World::new(3);
+    let learner = Register { kind: NodeKind::KeyLearner, ..world.registration(4) };
+    let outcome = world.apply(Command::Register(NodeId(4), learner));
+    let Ok(Outcome::Registered(registered)) = outcome else { panic!("{outcome:?}") };
+    world.disks.insert(4, registered.disk);
+    world.stand(4, troubled(Work::Keys));
+    assert!(!world.info(4).settled);
+    world.stand(4, Standing::default());
+    assert!(world.info(4).settled);
 }
