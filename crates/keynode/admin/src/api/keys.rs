@@ -57,10 +57,27 @@ pub async fn reprotect(
         (_, true) => newest_jobs(&caller, tenants).await.map(Json),
         (_, false) => {
             let order = Reprotect { order: caller.order(), tenants: tenants.into(), again };
-            let Json(changes) = caller.control(order).await?;
+            let Json(mut changes) = caller.control(order).await?;
+            if caller.member()?.view().format < FormatVersion::V2 {
+                revoke_after_ended_jobs(&caller, &mut changes).await?;
+            }
             ApiError::unless_all_revoked(&changes).map(|()| Json(changes))
         }
     }
+}
+
+/// A leader of 0.1.0 also leaves a tenant as it is if its last job has ended.
+async fn revoke_after_ended_jobs(
+    caller: &Caller,
+    changes: &mut [KeyChange],
+) -> Result<(), ApiError> {
+    for change in changes.iter_mut().filter(|it| it.attached && it.revoked_versions.is_empty()) {
+        let tenants = Which::Named(vec![change.tenant.clone()]).into();
+        let Json(made) =
+            caller.control(Reprotect { order: caller.order(), tenants, again: true }).await?;
+        made.into_iter().for_each(|made| *change = made);
+    }
+    Ok(())
 }
 
 /// Of all tenants, those that never had a job are left out.
