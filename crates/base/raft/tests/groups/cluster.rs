@@ -26,6 +26,8 @@ pub struct Cluster {
     pub network: Network,
     pub checkpoint_entries: u64,
     pub ages_are_checked: bool,
+    /// As on storage nodes, and not on key nodes.
+    pub starts_are_known: bool,
     pub given_up: Arc<Mutex<BTreeSet<u32>>>,
     pub vote_gates: BTreeMap<u32, VoteGate>,
     pub entry_gates: BTreeMap<u32, VoteGate>,
@@ -47,6 +49,7 @@ impl Cluster {
             network,
             checkpoint_entries: 40,
             ages_are_checked: true,
+            starts_are_known: true,
             given_up: Arc::default(),
             vote_gates: BTreeMap::new(),
             entry_gates: BTreeMap::new(),
@@ -93,7 +96,7 @@ impl Cluster {
         let given_up = self.given_up.clone();
         self.starts.entry(NodeId(node)).or_default().0 += 1;
         let config = HostConfig {
-            starts: self.starts.clone(),
+            starts: if self.starts_are_known { self.starts.clone() } else { BTreeMap::new() },
             is_given_up: Arc::new(move |node| given_up.lock().contains(&node.0)),
             format: FormatVersion::NEWEST,
             clean_stop,

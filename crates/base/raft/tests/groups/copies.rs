@@ -48,3 +48,37 @@ async fn a_leader_that_never_heard_a_copy_does_not_count_its_original() {
         seconds(1).await;
     }
 }
+
+/// The copy of node 2 and node 3 commit, while the leader and the original still hear each other.
+async fn read_beside_a_copy(starts_are_known: bool) {
+    let mut cluster = Cluster::new(0);
+    cluster.starts_are_known = starts_are_known;
+    // The original never campaigns, which would tell it of the later term.
+    let may_vote = Arc::new(AtomicBool::new(true));
+    let gate = may_vote.clone();
+    cluster.vote_gates.insert(2, Arc::new(move |_| gate.load(Ordering::SeqCst)));
+    let mut cluster = cluster.found(3).await;
+    may_vote.store(false, Ordering::SeqCst);
+    cluster.vote_gates.clear();
+    let _original = cluster.start_copy(2, &[1]).await;
+    eventually("its recovery", || !cluster.group(2).status().recovering).await;
+    cluster.network.drop_calls_to(NodeId(1));
+    cluster.cut(1, &[3]);
+    let later_leader =
+        || [2, 3].map(|node| cluster.group(node)).into_iter().find(|it| it.is_leader());
+    eventually("an election", || later_leader().is_some()).await;
+    later_leader().unwrap().propose("b".into()).await.unwrap();
+    assert!(cluster.group(1).read_barrier().await.is_err(), "an old answer");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storage_node_and_its_copy_give_no_old_answer() {
+    read_beside_a_copy(true).await;
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an old answer")]
+async fn a_key_voter_and_its_copy_give_no_old_answer() {
+    read_beside_a_copy(false).await;
+}

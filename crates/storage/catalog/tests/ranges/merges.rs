@@ -4,20 +4,25 @@ use std::time::Duration;
 
 use keyfall_catalog::machine::RangeOrder;
 use keyfall_catalog::wire::Target;
+use keyfall_objects::{Query, Wanted};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::settings::Settings;
 use keyfall_types::NodeId;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, eventually};
-use crate::traffic::{all_versions, put_many, put_padded};
+use crate::cluster::{Cluster, eventually, nodes};
+use crate::traffic::{all_versions, bucket, put_many, put_padded};
 
 type Led = (RangeDescriptor, NodeId);
 
 /// Neighbours with different leaders, neither of which is node 1.
 async fn neighbours() -> (Cluster, Led, Led) {
+    neighbours_among(3).await
+}
+
+async fn neighbours_among(count: u32) -> (Cluster, Led, Led) {
     let settings = Settings { range_split_bytes: 30_000, ..Settings::default() };
-    let cluster = Cluster::in_memory(3, 3, settings).await;
+    let cluster = Cluster::in_memory(count, 3, settings).await;
     put_many(&cluster.catalog, 200).await;
     eventually("a split", || cluster.leaders().len() >= 2).await;
     sleep(Duration::from_secs(5)).await;
@@ -78,4 +83,36 @@ async fn a_large_range_whose_estimate_is_too_low_is_not_frozen() {
     assert_eq!(all_versions(&cluster.catalog).await.len(), 300);
     assert_eq!(cluster.leaders().len(), 2);
     cluster.stop().await;
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a range with all its voters does not serve")]
+async fn a_merging_range_serves_while_its_neighbour_has_no_majority() {
+    let (mut cluster, ..) = neighbours_among(5).await;
+    let mut ranges = cluster.ranges_on(NodeId(1));
+    ranges.sort_by(|a, b| a.span.start.cmp(&b.span.start));
+    let [.., left, right] = &ranges[..] else { panic!("no split") };
+    cluster.world.lock().placed_apart.insert(right.id, nodes(3..=5));
+    let has_moved = |(range, _): &Led| {
+        range.id == right.id && nodes(1..=2).iter().all(|node| !range.voters.contains(node))
+    };
+    eventually("the move", || cluster.leaders().iter().any(has_moved)).await;
+    sleep(Duration::from_secs(5)).await;
+    for node in nodes(1..=2) {
+        cluster.kill(node).await;
+    }
+    let (name, bytes) = (bucket().object("z"), Wanted::Nothing);
+    let query = Query::Version { name, version: None, bytes };
+    cluster.catalog.read(query.clone()).await.unwrap().unwrap_err();
+
+    // The left range had agreed just before.
+    let (_, leader) = cluster.leaders().into_iter().find(has_moved).unwrap();
+    let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
+    cluster.ranges(leader).replica(right.id).propose(&freeze).await.unwrap();
+    cluster.lead_at(right.id, NodeId(if leader == NodeId(4) { 5 } else { 4 })).await;
+    assert!(
+        cluster.catalog.read(query).await.is_ok(),
+        "a range with all its voters does not serve"
+    );
 }

@@ -21,6 +21,8 @@ pub struct World {
     pub reports_to_lose: u32,
     /// Where every range should be.
     pub placement: Vec<NodeId>,
+    /// But for these.
+    pub placed_apart: BTreeMap<RangeId, Vec<NodeId>>,
     pub findings: BTreeMap<(SurveyId, RangeId), SurveyFinding>,
     /// Stores hold every chunk but these.
     pub absent: BTreeSet<(NodeId, ChunkId)>,
@@ -58,7 +60,10 @@ pub fn serve_control(net: &Net, world: &Arc<Mutex<World>>) {
         ready(Ok(()))
     });
     let shared = world.clone();
-    net.handle(move |_, _: PlaceRange| ready(Ok(shared.lock().placement.clone())));
+    net.handle(move |_, PlaceRange { range }| {
+        let world = shared.lock();
+        ready(Ok(world.placed_apart.get(&range.id).unwrap_or(&world.placement).clone()))
+    });
     let shared = world.clone();
     net.handle(move |_, ReportSurveys { findings }| {
         shared.lock().findings.extend(findings.into_iter().map(|f| ((f.survey, f.range), f)));
