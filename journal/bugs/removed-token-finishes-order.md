@@ -11,7 +11,5 @@ control also refuses an order whose actor's token is withdrawn.
 
 **Cost.** Each admin request reads `admins.toml` twice.
 
-**Left.** Control goes by the name. If a name is given a new token while an order of the old one is still on its way, that order applies.
-
 **Tests.** `a_token_that_is_removed_finishes_no_request_that_it_had_begun` (`operator`) and `an_order_that_arrives_after_the_removal_of_its_token_is_refused`
 (control's `state`) failed before the fix and pass with it. The script held.

@@ -60,6 +60,7 @@ impl FakeKeyService {
             is_at_quota: false,
             exposure: None,
             deletion: None,
+            deletion_order: None,
             name: "acme".into(),
             active: KeyVersion(active),
             live_keys: (1..=active).map(|version| (KeyVersion(version), key(version))).collect(),

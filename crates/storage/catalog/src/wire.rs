@@ -135,14 +135,18 @@ pub struct Commit {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Warrant {
     AccessKey(String),
-    Deletion(TenantId),
+    /// With the id of its order.
+    Deletion(TenantId, #[serde(with = "keyfall_types::since_v4")] Option<u64>),
 }
 
 impl Warrant {
     pub(crate) fn holds_in(&self, view: &ClusterView) -> bool {
         match self {
             Self::AccessKey(id) => view.usable_access_key(id).is_some(),
-            Self::Deletion(id) => view.tenants.get(id).is_some_and(|it| it.deletion.is_some()),
+            Self::Deletion(id, order) => view
+                .tenants
+                .get(id)
+                .is_some_and(|it| it.deletion.is_some() && it.deletion_order == *order),
         }
     }
 }
@@ -164,6 +168,13 @@ pub enum Outcome {
     /// It would add to a range whose disks are full.
     #[serde(with = "keyfall_types::only_v2")]
     Full(()),
+}
+
+impl Outcome {
+    /// A leader gives these refusals without asking whether an earlier send has applied.
+    pub(crate) fn may_refuse_what_applied(&self) -> bool {
+        matches!(self, Self::Full(()) | Self::Closed)
+    }
 }
 
 /// For each chunk: is it garbage for good (rule 7)? `None` if it belongs to another range.

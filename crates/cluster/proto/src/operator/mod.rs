@@ -32,11 +32,14 @@ pub struct Order {
     /// Stands for the client's idempotency key, which must not serve for two different orders.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub key: Option<u64>,
+    /// The hash of the admin's token, since the name may have another by the time the order arrives.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub token_hash: Option<String>,
 }
 
 impl Order {
     pub fn by(actor: impl Into<String>) -> Self {
-        Self { actor: actor.into(), id: rand::random(), key: None }
+        Self { actor: actor.into(), id: rand::random(), key: None, token_hash: None }
     }
 }
 

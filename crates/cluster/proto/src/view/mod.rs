@@ -286,6 +286,9 @@ pub struct Tenant {
     pub exposure: Option<crate::exposure::Exposure>,
     #[serde(default, with = "keyfall_types::since_v2")]
     pub deletion: Option<Deletion>,
+    /// The id of the order behind `deletion`, which tells it from one that was abandoned.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub deletion_order: Option<u64>,
 }
 
 /// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.

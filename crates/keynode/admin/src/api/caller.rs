@@ -69,7 +69,8 @@ pub(super) async fn authenticate(
         Err(_) => return Err(ApiError::new(ErrorCode::Invalid, "the body did not come in time")),
     };
     let (actor, admins) = check().await?;
-    let mut caller = Caller { order: Order::by(&actor), admins: Arc::new(admins), node };
+    let order = Order { token_hash: admins.hash_of(&actor).map(String::from), ..Order::by(&actor) };
+    let mut caller = Caller { order, admins: Arc::new(admins), node };
     if !is_way_out {
         caller.have_token_adopted().await?;
     }

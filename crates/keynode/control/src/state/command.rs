@@ -111,21 +111,36 @@ pub enum Command {
     Recall(super::MemoryPiece),
 }
 
-impl Command {
-    pub(super) fn order(&self) -> Option<&Order> {
-        match self {
-            Self::CreateTenants { order, .. }
-            | Self::AddAccessKey { order, .. }
-            | Self::RevokeAccessKey { order, .. }
-            | Self::ChangeKeys { order, .. }
-            | Self::ScheduleRotation { order, .. }
-            | Self::Steer { order, .. }
-            | Self::Destroy { order, .. }
-            | Self::ChangeNode { order, .. }
-            | Self::DeleteTenant(super::DeletionStep::Begin(order, _))
-            | Self::Administer(Administer { order, .. }) => Some(order),
+/// For a shared or a mutable reference alike.
+macro_rules! order_of {
+    ($command:expr) => {
+        match $command {
+            Command::CreateTenants { order, .. }
+            | Command::AddAccessKey { order, .. }
+            | Command::RevokeAccessKey { order, .. }
+            | Command::ChangeKeys { order, .. }
+            | Command::ScheduleRotation { order, .. }
+            | Command::Steer { order, .. }
+            | Command::Destroy { order, .. }
+            | Command::ChangeNode { order, .. }
+            | Command::DeleteTenant(super::DeletionStep::Begin(order, _))
+            | Command::Administer(Administer { order, .. }) => Some(order),
             _ => None,
         }
+    };
+}
+
+impl Command {
+    pub(super) fn order(&self) -> Option<&Order> {
+        order_of!(self)
+    }
+
+    /// `None` if it names no token.
+    pub(super) fn without_token(&self) -> Option<Self> {
+        self.order()?.token_hash.as_ref()?;
+        let mut command = self.clone();
+        order_of!(&mut command)?.token_hash = None;
+        Some(command)
     }
 
     /// Those that an operator named, or meant by "all".

@@ -34,6 +34,8 @@ impl State {
                 // From format 4 they are only out of use, until the deletion is sure to go on.
                 if self.format() < FormatVersion::V4 {
                     self.revoke_access_keys(&order, id)?;
+                } else {
+                    self.tenant_mut(id).deletion_order = Some(order.id);
                 }
                 self.tenant_mut(id).deletion = Some(Deletion::Emptying);
                 let record = self.record_mut(id);
@@ -52,7 +54,8 @@ impl State {
                     About::Tenant(id),
                     "a version is locked",
                 );
-                self.tenant_mut(id).deletion = None;
+                let tenant = self.tenant_mut(id);
+                (tenant.deletion, tenant.deletion_order) = (None, None);
                 self.record_mut(id).deleted_by = None;
             }
             (DeletionStep::Emptied(_), Some(Deletion::Emptying), Some(order)) => {

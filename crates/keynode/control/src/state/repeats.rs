@@ -4,7 +4,7 @@
 use imbl::Vector;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::Administration::GiveUpDisks;
-use keyfall_proto::operator::{Administer, Destruction};
+use keyfall_proto::operator::{Administer, Destruction, Order};
 use keyfall_types::{FormatVersion, TenantId, to_marked};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,9 @@ struct OrderDigest([u8; 16]);
 impl OrderDigest {
     fn of(command: &Command, format: FormatVersion) -> Option<Self> {
         let is_v3 = format >= FormatVersion::V3;
+        // An admin may repeat an order with a later token.
+        let bare = command.without_token();
+        let command = bare.as_ref().unwrap_or(command);
         let bytes = match command {
             // Each copy finds its own lost ranges, or its own tenants for "all".
             Command::Administer(Administer { order, change: GiveUpDisks { .. } }) if is_v3 => {
@@ -72,10 +75,12 @@ impl State {
     }
 
     /// An order may wait for minutes after the key node that took it has checked its token.
-    fn is_withdrawn(&self, actor: &str) -> bool {
+    fn is_withdrawn(&self, Order { actor, token_hash, .. }: &Order) -> bool {
+        let is_another =
+            |now: &Option<String>| now.is_none() || token_hash.is_some() && now != token_hash;
         self.format() >= FormatVersion::V4
             && actor != CLUSTER_ACTOR
-            && self.view.admins.get(actor) == Some(&None)
+            && self.view.admins.get(actor).is_some_and(is_another)
     }
 
     pub(super) fn dispatch_once(&mut self, command: Command) -> ControlResult<Outcome> {
@@ -89,7 +94,7 @@ impl State {
         if self.has_obeyed(&command) {
             return Ok(Outcome::Done);
         }
-        if let Some(order) = command.order().filter(|order| self.is_withdrawn(&order.actor)) {
+        if let Some(order) = command.order().filter(|order| self.is_withdrawn(order)) {
             let actor = &order.actor;
             return invalid(format!("the token of {actor} was removed before this took effect"));
         }

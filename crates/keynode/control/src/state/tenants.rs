@@ -112,7 +112,8 @@ impl State {
         let earlier = namesakes.find(|(_, id)| {
             let TenantRecord { orders, deleted_by, .. } = &*self.tenants[*id];
             self.view.tenants[*id].name == name
-                && (orders.contains(&order.id) || deleted_by.as_ref() == Some(order))
+                && (orders.contains(&order.id)
+                    || deleted_by.as_ref().is_some_and(|it| it.id == order.id))
         });
         earlier.map_or_else(|| self.tenant_named(name), |(_, id)| Ok(*id))
     }
@@ -212,6 +213,7 @@ impl State {
             job: None,
             steering,
             deletion: None,
+            deletion_order: None,
         };
         self.view.tenants.insert(id, Arc::new(tenant));
         self.tenants.insert(id, Arc::default());

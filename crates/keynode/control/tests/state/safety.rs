@@ -245,6 +245,28 @@ fn an_order_that_arrives_after_the_removal_of_its_token_is_refused() {
 }
 
 #[test]
+fn an_order_that_arrives_after_its_admin_got_a_new_token_is_refused() {
+    let mut world = World::new(5);
+    let set = |order: &Order, name: &str, hash: Option<&str>| {
+        let change =
+            Administration::SetAdmin { name: name.into(), token_hash: hash.map(Into::into) };
+        Command::Administer(Administer { order: order.clone(), change })
+    };
+    let with = |hash: &str, order: &Order| Order { token_hash: Some(hash.into()), ..order.clone() };
+    let (done, late) = (Order::by("dana"), Order::by("dana"));
+    world.apply(set(&Order::by("olga"), "dana", Some("old"))).unwrap();
+    world.apply(set(&with("old", &done), "spare", Some("hash"))).unwrap();
+    for (name, hash) in [("spare", None), ("dana", None), ("dana", Some("new"))] {
+        world.apply(set(&Order::by("olga"), name, hash)).unwrap();
+    }
+    assert!(world.apply(set(&with("old", &late), "spare", Some("hash"))).is_err());
+    world.apply(set(&with("new", &done), "spare", Some("hash"))).unwrap();
+    assert_eq!(world.state.view.admins["spare"], None, "a repeat was obeyed again");
+    world.apply(set(&with("new", &late), "spare", Some("hash"))).unwrap();
+    assert!(world.state.view.admins["spare"].is_some());
+}
+
+#[test]
 fn a_certificate_does_not_say_that_every_file_has_its_names_sealed() {
     let mut world = World::new(3);
     world.reprotect();

@@ -209,8 +209,8 @@ impl Client {
                 Outcome::Elsewhere if attempts > 0 => _ = self.look_up(&route, position.clone()),
                 Outcome::Elsewhere => {}
                 Outcome::Again => may_have_applied = true,
-                Outcome::Full(()) if may_have_applied => {
-                    let cause = "an answer was lost, and the disks have filled since";
+                last if may_have_applied && last.may_refuse_what_applied() => {
+                    let cause = "an answer was lost, and the write cannot be repeated now";
                     return Err(CatalogError::Unavailable(cause.into()));
                 }
                 last => return Ok(last),

@@ -84,9 +84,8 @@ impl RangeCall for Write {
         if self.may_relay { Asked::Follower } else { Asked::Leader }
     }
 
-    /// A full range refuses a commit without asking whether it has applied it.
     fn note_doubt(outcomes: &mut Vec<Outcome>) {
-        for outcome in outcomes.iter_mut().filter(|outcome| **outcome == Outcome::Full(())) {
+        for outcome in outcomes.iter_mut().filter(|outcome| outcome.may_refuse_what_applied()) {
             *outcome = Outcome::Again;
         }
     }

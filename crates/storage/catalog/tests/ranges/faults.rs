@@ -1,12 +1,15 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use keyfall_catalog::{CatalogError, Warrant};
+use keyfall_objects::{Command, Commit, ObjectChange};
 use keyfall_proto::settings::Settings;
-use keyfall_types::NodeId;
+use keyfall_proto::view::{AccessKey, ClusterView, Deletion, Rights, Tenant};
+use keyfall_types::{ChunkId, KeyVersion, NodeId};
 use tokio::time::sleep;
 
 use crate::cluster::{CONTROL, Cluster, GATEWAY, eventually, nodes};
-use crate::traffic::{Traffic, all_versions, newest, put, put_many};
+use crate::traffic::{Traffic, all_versions, bucket, newest, put, put_command, put_many};
 
 const PAUSE: Duration = Duration::from_millis(20);
 
@@ -158,5 +161,74 @@ async fn a_start_finishes_the_removal_of_an_earlier_catalog() {
     std::fs::create_dir_all(left.join("rows")).unwrap();
     cluster.start_node(node).await.unwrap();
     assert!(!left.exists());
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_whose_answer_was_lost_is_not_refused_once_its_access_key_is_revoked() {
+    let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let (catalog, rights) = (cluster.catalog.clone(), Rights { write: true, release_locks: false });
+    let key =
+        AccessKey { tenant: bucket().tenant, rights, salt: [0; 16], credential_version: None };
+    cluster.change_view(|view| _ = view.access_keys.insert("id".into(), key));
+    put(&catalog, "first").await;
+    nodes(1..=3).into_iter().for_each(|node| cluster.network.cut_one_way(node, GATEWAY));
+    let revoke = async {
+        sleep(Duration::from_millis(500)).await;
+        cluster.change_view(|view| view.access_keys.clear());
+        sleep(Duration::from_secs(3)).await;
+        cluster.network.heal();
+    };
+    let ticket = catalog.begin_write();
+    let command = put_command("key", ticket.id(), ChunkId::random());
+    let write = catalog.write_under(Some(Warrant::AccessKey("id".into())), command);
+    let (answer, ()) = tokio::join!(write, revoke);
+    assert_eq!(all_versions(&catalog).await.len(), 2);
+    assert!(matches!(answer, Ok(Ok(_)) | Err(CatalogError::Unavailable(_))), "{answer:?}");
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_up_delete_of_an_abandoned_deletion_does_not_apply_during_the_next() {
+    let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let (catalog, id) = (cluster.catalog.clone(), bucket().tenant);
+    let begin = |order| {
+        let (name, live_keys, job, steering, quota, is_at_quota, exposure) = Default::default();
+        let (active, deletion, deletion_order) =
+            (KeyVersion(1), Some(Deletion::Emptying), Some(order));
+        let tenant = Tenant {
+            name,
+            active,
+            live_keys,
+            job,
+            steering,
+            quota,
+            is_at_quota,
+            exposure,
+            deletion,
+            deletion_order,
+        };
+        move |view: &mut ClusterView| _ = view.tenants.insert(id, tenant.into())
+    };
+    put(&catalog, "key").await;
+    let version = Some(newest(&catalog, "key").await);
+    let delete = |order| {
+        let change =
+            ObjectChange::Delete { version, bypass_governance: false, commit: Commit::default() };
+        let command = Command::Object(bucket().object("key"), change);
+        catalog.write_under(Some(Warrant::Deletion(id, Some(order))), command)
+    };
+    cluster.change_view(begin(1));
+    nodes(1..=3).into_iter().for_each(|node| cluster.network.cut_one_way(GATEWAY, node));
+    let begin_again = async {
+        sleep(Duration::from_millis(500)).await;
+        cluster.change_view(begin(2));
+        cluster.network.heal();
+    };
+    let (answer, ()) = tokio::join!(delete(1), begin_again);
+    assert!(answer.is_err(), "{answer:?}");
+    assert_eq!(all_versions(&catalog).await.len(), 1);
+    delete(2).await.unwrap().unwrap();
+    assert_eq!(all_versions(&catalog).await, []);
     cluster.stop().await;
 }

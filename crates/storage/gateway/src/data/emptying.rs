@@ -43,6 +43,8 @@ impl Backend {
 
     /// A page of versions, or else the bucket, which takes its unfinished uploads along.
     async fn delete_some(&self, bucket: BucketName) -> Result<(), Failure> {
+        // Before control is asked, so that this is never a later deletion than the one that it means.
+        let order = self.member.view().tenants.get(&bucket.tenant).and_then(|it| it.deletion_order);
         self.home(&bucket).await?;
         let (from, prefix, delimiter) = (bucket.span("").start, String::new(), String::new());
         let listing = Listing {
@@ -59,7 +61,7 @@ impl Backend {
         if !goes_on.map_err(|error| Failure::Unknown(unavailable("key service", error)))? {
             return Err(Failure::Unknown(s3_error!(OperationAborted, "The deletion has ended.")));
         }
-        let warrant = || Warrant::Deletion(bucket.tenant);
+        let warrant = || Warrant::Deletion(bucket.tenant, order);
         if entries.is_empty() {
             return self.delete_bucket(warrant(), &bucket).await.map(drop);
         }
