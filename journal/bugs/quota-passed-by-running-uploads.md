@@ -11,3 +11,5 @@ Script: `repro/cases/clients-quota_passed_by_running_uploads.py`. Found by a mod
 **Cost.** One look at the view for each chunk.
 
 **Test.** `test_a_running_upload_stops_at_the_quota` in `tests/clients/known_issues`. It fails without the fix and passes with it, and the script holds.
+
+That left [uploads that pass the quota by themselves](slow-uploads-pass-quota.md).

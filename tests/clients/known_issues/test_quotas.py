@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import time
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 
 from cluster import MIB
 from raw import connect, sign
@@ -37,3 +37,18 @@ def test_a_running_upload_stops_at_the_quota(lab: Lab) -> None:
 
     stored = bucket.send("HEAD", "slow").status == 200
     expect(not stored, "20 MiB were taken 12 s after a quota of 1 MiB was reached")
+
+
+def test_running_uploads_count_together_and_only_while_they_run(lab: Lab) -> None:
+    lab.found()
+    bucket = lab.bucket("acme")
+    lab.order("tenant", "quota", "acme", "--bytes", "5MiB")
+
+    with ExitStack() as uploads:
+        for name in ("one", "two"):
+            headers = sign(bucket.tenant, "PUT", f"/data/{name}", {"Content-Length": str(4 * MIB)})
+            connection = uploads.enter_context(closing(connect(bucket.tenant)))
+            connection.request("PUT", f"/data/{name}", bytes(3 * MIB), headers)
+        expect(within(20, lambda: is_refused(bucket)), "6 MiB have come under a quota of 5")
+
+    expect(within(20, lambda: not is_refused(bucket)), "uploads that were given up still count")

@@ -279,6 +279,9 @@ pub struct NodeLoad {
     /// The highest group that it has copies of, though its view does not keep that group on it.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub stray_group: Option<GroupId>,
+    /// The bytes that running uploads have brought so far, of tenants with a quota.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub uploading: std::collections::BTreeMap<TenantId, u64>,
 }
 
 /// Answered once no gateway can take a lone answer that `leader` gives in that pairing (rule 13).

@@ -9,13 +9,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keyfall_net::Peer;
-use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::operator::{Administer, Administration, Order};
 use keyfall_proto::quota::{Activity, GetUsage, Quota, TenantUsage, Usage};
 use keyfall_proto::view::Tenant;
-use keyfall_types::TenantId;
+use keyfall_types::{NodeId, TenantId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::service::Service;
 use crate::state::{CLUSTER_ACTOR, Command};
@@ -44,7 +44,11 @@ struct Counted {
     took: Duration,
 }
 
-fn is_due(tenant: &Tenant, counted: Option<&Counted>, since: Activity) -> bool {
+fn plus(usage: Usage, bytes: u64) -> Usage {
+    Usage { bytes: usage.bytes.saturating_add(bytes), ..usage }
+}
+
+fn is_due(tenant: &Tenant, counted: Option<&Counted>, since: Activity, uploading: u64) -> bool {
     let Some(Counted { usage, ended, took, .. }) = counted.filter(|it| it.quota == tenant.quota)
     else {
         return true;
@@ -56,7 +60,7 @@ fn is_due(tenant: &Tenant, counted: Option<&Counted>, since: Activity) -> bool {
     };
     let (may_have_crossed, lapse) = match tenant.is_at_quota {
         true => (since.has_deleted, LAPSE_AT_QUOTA),
-        false => (tenant.quota.is_reached_by(at_most), LAPSE_BELOW_QUOTA),
+        false => (tenant.quota.is_reached_by(plus(at_most, uploading)), LAPSE_BELOW_QUOTA),
     };
     let rest = match may_have_crossed {
         true => *took * REST_PER_COUNT,
@@ -119,9 +123,21 @@ impl Service {
         let tenants = self.replica.with(|state| state.view.tenants.clone()).into_iter();
         let due = tenants.filter(|(id, tenant)| {
             let since = self.activity.lock().get(id).copied().unwrap_or_default();
-            tenant.quota != Quota::default() && is_due(tenant, counts.0.lock().get(id), since)
+            tenant.quota != Quota::default() && {
+                let uploading = self.uploading(*id);
+                is_due(tenant, counts.0.lock().get(id), since, uploading)
+            }
         });
         due.map(|(id, _)| id).collect()
+    }
+
+    /// The bytes of the tenant's running uploads, as of each node's last renewal.
+    fn uploading(&self, id: TenantId) -> u64 {
+        let of_node =
+            |(node, load): (&NodeId, &Arc<NodeLoad>)| Some((*node, *load.uploading.get(&id)?));
+        let reported: Vec<_> = self.loads.lock().iter().filter_map(of_node).collect();
+        let is_up = |node| self.replica.with(|state| state.is_up(node));
+        reported.into_iter().filter(|(node, _)| is_up(*node)).map(|(_, bytes)| bytes).sum()
     }
 
     async fn enforce_quota(&self, counts: &Counts, id: TenantId) -> ControlResult<()> {
@@ -130,17 +146,22 @@ impl Service {
         counts.0.lock().remove(&id);
         self.activity.lock().remove(&id);
         let began = Instant::now();
-        let usage = self.count_usage(id).await?;
-        if tenant.quota.is_reached_by(usage) != tenant.is_at_quota {
-            let change = Administration::NoteUsage { tenant: tenant.name.clone(), usage };
+        let (usage, took) = (self.count_usage(id).await?, began.elapsed());
+        let (mut all, quota) = (usage, tenant.quota);
+        if !quota.is_reached_by(usage) && quota.is_reached_by(plus(usage, self.uploading(id))) {
+            // Only renewals from after the count leave out the uploads that it found complete.
+            sleep(self.replica.with(|state| state.view.settings.lease) / 2).await;
+            all = plus(usage, self.uploading(id));
+        }
+        if quota.is_reached_by(all) != tenant.is_at_quota {
+            let change = Administration::NoteUsage { tenant: tenant.name.clone(), usage: all };
             self.commit(Command::Administer(Administer {
                 order: Order::by(CLUSTER_ACTOR),
                 change,
             }))
             .await?;
         }
-        let (ended, took) = (Instant::now(), began.elapsed());
-        counts.0.lock().insert(id, Counted { quota: tenant.quota, usage, ended, took });
+        counts.0.lock().insert(id, Counted { quota, usage, ended: Instant::now(), took });
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 mod buckets;
 mod download;
 mod emptying;
+mod quota;
 mod upload;
 
 use std::pin::pin;
@@ -14,9 +15,8 @@ use keyfall_objects::{
 };
 use keyfall_proto::catalog::{ObjectName, Position};
 use keyfall_proto::chunk::MAX_CHUNK_BYTES;
-use keyfall_proto::quota::{Activity, Quota, Usage};
+use keyfall_proto::quota::{Activity, Usage};
 use keyfall_replicas::Replicas;
-use keyfall_types::TenantId;
 use s3s::{S3Error, S3Result, s3_error};
 
 pub(crate) use self::download::{DOWNLOAD_LEASE_PATIENCE, download, download_bytes};
@@ -133,22 +133,10 @@ impl Backend {
         let (tenant, activity) = (name.tenant, activity_of(&change));
         let changed =
             self.write_in(warrant, &BucketName::of(&name), Command::Object(name, change)).await;
-        if self.member.view().tenants.get(&tenant).is_some_and(|it| it.quota != Quota::default()) {
+        if self.has_quota(tenant) {
             self.member.update_load(|load| load.activity.entry(tenant).or_default().add(activity));
         }
         changed
-    }
-
-    pub fn check_quota(&self, tenant: TenantId) -> S3Result {
-        if self.member.view().tenants.get(&tenant).is_some_and(|tenant| tenant.is_at_quota) {
-            let message = "This account has reached its quota. Delete objects, or have it raised.";
-            return Err(crate::error::custom(
-                http::StatusCode::FORBIDDEN,
-                "QuotaExceeded",
-                message,
-            ));
-        }
-        Ok(())
     }
 
     /// Up to `listing.limit` entries, from as many ranges as that takes.

@@ -15,6 +15,7 @@ use keyfall_types::{FormatVersion, KeyVersion};
 use s3s::{S3Result, s3_error};
 use tokio::task::JoinHandle;
 
+use super::quota::Uploading;
 use super::{Backend, CHUNKS_IN_FLIGHT};
 use crate::checksum::Digests;
 use crate::error::{not_stored, unavailable};
@@ -60,7 +61,8 @@ pub(crate) async fn stage(
         _ticket: ticket,
     };
     let mut digests = Digests::new(algorithm);
-    chunks.receive(size, body, &mut digests).await?;
+    let mut uploading = Uploading::new(backend, chunks.owner.object.tenant);
+    chunks.receive(size, body, &mut digests, &mut uploading).await?;
     chunks.wait_until_storing(0).await?;
     backend.check_quota(chunks.owner.object.tenant)?;
     let (md5, checksum) = digests.finish();
@@ -90,6 +92,7 @@ impl Chunks {
         size: u64,
         body: impl Stream<Item = S3Result<Bytes>>,
         digests: &mut Digests,
+        uploading: &mut Uploading<'_>,
     ) -> S3Result {
         let wrong_size = || s3_error!(IncompleteBody, "The body is not of the announced length.");
         let mut body = pin!(body);
@@ -105,6 +108,7 @@ impl Chunks {
                 chunk.extend_from_slice(
                     &unused.split_to(unused.len().min(chunk_bytes - chunk.len())),
                 );
+                uploading.reach(size - left + chunk.len() as u64);
             }
             left -= chunk_bytes as u64;
             self.store(chunk.freeze(), digests).await?;

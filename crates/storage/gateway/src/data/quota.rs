@@ -1,0 +1,65 @@
+//! Refuses data at a tenant's quota, and tells control of bytes that no count of the catalog finds yet.
+
+use keyfall_proto::quota::Quota;
+use keyfall_types::TenantId;
+use s3s::S3Result;
+
+use super::Backend;
+
+impl Backend {
+    pub(super) fn has_quota(&self, tenant: TenantId) -> bool {
+        self.member.view().tenants.get(&tenant).is_some_and(|it| it.quota != Quota::default())
+    }
+
+    pub fn check_quota(&self, tenant: TenantId) -> S3Result {
+        if self.member.view().tenants.get(&tenant).is_some_and(|tenant| tenant.is_at_quota) {
+            let message = "This account has reached its quota. Delete objects, or have it raised.";
+            return Err(crate::error::custom(
+                http::StatusCode::FORBIDDEN,
+                "QuotaExceeded",
+                message,
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// One upload's share of its node's `uploading`. It must be dropped before the commit, or the bytes
+/// would count twice.
+pub(super) struct Uploading<'a> {
+    backend: &'a Backend,
+    tenant: TenantId,
+    reported: u64,
+}
+
+impl<'a> Uploading<'a> {
+    pub fn new(backend: &'a Backend, tenant: TenantId) -> Self {
+        Self { backend, tenant, reported: 0 }
+    }
+
+    /// `bytes` is all that has come so far.
+    pub fn reach(&mut self, bytes: u64) {
+        if bytes > self.reported && self.backend.has_quota(self.tenant) {
+            let more = bytes - std::mem::replace(&mut self.reported, bytes);
+            let member = &self.backend.member;
+            member.update_load(|load| *load.uploading.entry(self.tenant).or_default() += more);
+        }
+    }
+}
+
+impl Drop for Uploading<'_> {
+    fn drop(&mut self) {
+        if self.reported == 0 {
+            return;
+        }
+        let is_at_quota = self.backend.check_quota(self.tenant).is_err();
+        self.backend.member.update_load(|load| {
+            let all = load.uploading.remove(&self.tenant).unwrap_or_default();
+            if all > self.reported {
+                load.uploading.insert(self.tenant, all - self.reported);
+            }
+            // These bytes may be what took the tenant to its quota.
+            load.activity.entry(self.tenant).or_default().has_deleted |= is_at_quota;
+        });
+    }
+}
