@@ -10,4 +10,7 @@ Found by a model-run test of the S3 clients.
 
 **Cost.** One more look at the query for each signed header.
 
-**Test.** `a_signed_header_that_was_moved_into_the_query_counts_as_sent`. It fails without the fix and passes with it, and the case that showed the bug holds on real processes.
+**Test.** `a_signed_header_that_was_moved_into_the_query_counts_as_sent_only_if_it_is_heeded_there`. It fails without the fix and passes with it, and the case that showed the bug holds on real processes.
+
+A model-run test of the fix found that it took any header from the query. So a signed `Range` that was only there passed the check, and the whole object was sent.
+The signature now takes only the headers that the request takes: `x-amz-` and content headers. The same test covers that.

@@ -99,6 +99,11 @@ fn is_content_header(name: &str) -> bool {
     api::DESCRIPTIVE.iter().chain(&["content-md5"]).any(|known| known.eq_ignore_ascii_case(name))
 }
 
+/// Whether this header, in lower case, is heeded if it comes in the query.
+pub(super) fn counts_in_query(name: &str) -> bool {
+    name.starts_with("x-amz-") || is_content_header(name)
+}
+
 /// An SDK that presigns an upload does not know the body, and adds the checksum of an empty one: a
 /// CRC32, or else one whose algorithm it names.
 fn is_placeholder(name: &str, value: &str, parameters: &Parameters) -> bool {
@@ -120,12 +125,9 @@ fn adopt_query_headers(head: &mut Parts, parameters: &Parameters) -> S3Result {
     }
     for (name, value) in parameters {
         let name = name.to_ascii_lowercase();
-        let is_header = name.starts_with("x-amz-") && !SIGNATURE_PARAMETERS.contains(&&*name);
+        let is_header = counts_in_query(&name) && !SIGNATURE_PARAMETERS.contains(&&*name);
         let is_content = is_content_header(&name);
-        if is_header && !is_placeholder(&name, value, parameters)
-            || is_content
-            || name.starts_with("response-")
-        {
+        if is_header && !is_placeholder(&name, value, parameters) || name.starts_with("response-") {
             let header =
                 HeaderName::try_from(name).ok().zip(HeaderValue::from_bytes(value.as_bytes()).ok());
             let (name, value) = header.ok_or_else(|| {

@@ -14,7 +14,7 @@ use keyfall_types::Timestamp;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use s3s::{S3Error, S3Result, s3_error};
 
-use super::guards::Parameters;
+use super::guards::{Parameters, counts_in_query};
 use crate::config::{MAX_CLOCK_SKEW, MAX_PRESIGNED_SECONDS};
 use crate::dates;
 
@@ -142,9 +142,10 @@ impl<'a> Claim<'a> {
             text.push(b':');
             let sent = head.headers.get_all(*name).iter().map(|value| value.as_bytes());
             // Some SDKs move a header into the query, and still sign it as a header.
-            let moved = parameters.iter().filter(|(other, _)| {
-                !head.headers.contains_key(*name) && other.eq_ignore_ascii_case(name)
-            });
+            let may_have_moved = !head.headers.contains_key(*name) && counts_in_query(name);
+            let moved = parameters
+                .iter()
+                .filter(|(other, _)| may_have_moved && other.eq_ignore_ascii_case(name));
             for (index, value) in sent.chain(moved.map(|pair| pair.1.as_bytes())).enumerate() {
                 text.extend((index > 0).then_some(b','));
                 let words = value.split(u8::is_ascii_whitespace);
@@ -374,18 +375,22 @@ mod tests {
     }
 
     #[test]
-    fn a_signed_header_that_was_moved_into_the_query_counts_as_sent() {
-        let uri = format!("{PRESIGNED}9&x-amz-meta-a=b").replace("=host", "=host%3Bx-amz-meta-a");
-        let signed_text = |sent: Option<&str>| {
+    fn a_signed_header_that_was_moved_into_the_query_counts_as_sent_only_if_it_is_heeded_there() {
+        let signed_text = |name: &str, sent: Option<&str>| {
+            let uri = format!("{PRESIGNED}9&{name}=b").replace("=host", &format!("=host%3B{name}"));
             let request = http::Request::put(&uri).header("host", "h");
-            let request =
-                sent.into_iter().fold(request, |it, sent| it.header("x-amz-meta-a", sent));
+            let request = sent.into_iter().fold(request, |it, sent| it.header(name, sent));
             let head = request.body(()).unwrap().into_parts().0;
             let parameters: Vec<_> = parameters(&head.uri).collect();
             Claim::of(&head, &parameters, NOW).unwrap().canonical_request(&head, "/", &parameters)
         };
-        assert_eq!(signed_text(None), signed_text(Some("b")));
-        assert_ne!(signed_text(None), signed_text(Some("c")));
+        for name in ["x-amz-meta-a", "content-type"] {
+            assert_eq!(signed_text(name, None), signed_text(name, Some("b")));
+            assert_ne!(signed_text(name, None), signed_text(name, Some("c")));
+        }
+        for name in ["range", "if-none-match", "content-length"] {
+            assert_ne!(signed_text(name, None), signed_text(name, Some("b")), "{name}");
+        }
     }
 
     #[test]
