@@ -19,8 +19,8 @@ pub struct Exposure {
     /// Included versions whose copies an earlier job spread over several, not all of which are exposed.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub doubtful: BTreeSet<KeyVersion>,
-    /// The revision that began the job's latest count, or [`Self::UNCOUNTED`]. `None` before format 4,
-    /// where no version is marked as late.
+    /// The revision that began the first count since the latest revocation, or [`Self::UNCOUNTED`].
+    /// `None` before format 4, where no version is marked as late.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub counted_at: Option<Revision>,
 }

@@ -50,6 +50,7 @@ impl State {
             if raise.to >= FormatVersion::V4 {
                 self.close_starts_except(&raise.readers);
                 self.time_open_destructions();
+                self.begin_marking_late_uploads();
             }
         }
     }

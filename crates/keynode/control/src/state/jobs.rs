@@ -97,9 +97,27 @@ impl State {
 
     /// When the open job's time began to run: from format 4, at its latest revocation.
     pub(super) fn job_timed_from(&self, id: TenantId) -> Timestamp {
-        let revoked = self.tenants[&id].versions.values().filter_map(|it| it.revoked.as_ref());
-        let times = revoked.map(|act| act.time).filter(|_| self.format() >= FormatVersion::V4);
-        times.fold(self.jobs[&id].started_at, Timestamp::max)
+        let (job, versions) = (&self.jobs[&id], &self.tenants[&id].versions);
+        // Times cannot tell which was the latest, since a clock may have been wrong at another.
+        let made = versions.values().rev().find(|it| it.created_revision == job.revoked_revision);
+        // A tenant's deletion makes no version, and revokes the newest.
+        let newest = || versions.values().rev().find_map(|it| Some(it.revoked.as_ref()?.time));
+        let latest = made.map(|it| it.created_at).or_else(newest);
+        latest.filter(|_| self.format() >= FormatVersion::V4).unwrap_or(job.started_at)
+    }
+
+    /// As the format rises to 4. Until now nothing has marked the uploads that ended after a count,
+    /// so an open job counts again. For one that has ended, whatever comes from now on is late.
+    pub(super) fn begin_marking_late_uploads(&mut self) {
+        let listed = self.view.tenants.iter().filter(|(_, tenant)| tenant.exposure.is_some());
+        for id in listed.map(|(id, _)| *id).collect::<Vec<_>>() {
+            if self.jobs.contains_key(&id) {
+                self.void_catalog_proof(id);
+                self.advance_jobs([id]);
+            } else if let Some(exposure) = &mut self.tenant_mut(id).exposure {
+                exposure.counted_at = Some(Revision(0));
+            }
+        }
     }
 
     /// False while a prune runs beside the list of an earlier leak.
@@ -284,8 +302,11 @@ impl State {
         let survey = self.start_survey(SurveyPurpose::Destruction(tenant), survey);
         self.jobs[&tenant].stage = Stage::Verifying(survey);
         if self.format() >= FormatVersion::V4 && self.is_exposure_of_job(tenant) {
-            let revision = Some(self.next_revision());
-            self.tenant_mut(tenant).exposure.iter_mut().for_each(|it| it.counted_at = revision);
+            // A certificate may have the first count already, so a further one leaves out the same.
+            let revision = self.next_revision();
+            if let Some(Exposure { counted_at, .. }) = &mut self.tenant_mut(tenant).exposure {
+                *counted_at = Some(counted_at.map_or(revision, |first| first.min(revision)));
+            }
         }
     }
 }

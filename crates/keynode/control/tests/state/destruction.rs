@@ -7,7 +7,7 @@ use keyfall_proto::control::{ControlError, LackingChunk, SurveyFinding};
 use keyfall_proto::lease::{CleanReport, Renewal};
 use keyfall_proto::operator::{Destruction, NodeChange};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Revoked};
-use keyfall_types::{ChunkId, KeyVersion, NodeId, Revision, Timestamp};
+use keyfall_types::{ChunkId, FormatVersion, KeyVersion, NodeId, Revision, Timestamp};
 
 use crate::world::{KEY_NODES, TENANT, World, finding, order};
 
@@ -225,19 +225,64 @@ fn attaching_to_a_job_undoes_neither_a_cancellation_nor_a_schedule_and_says_so()
     }
 }
 
+fn raise_to_format_4(world: &mut World) {
+    let readers = world.state.view.nodes.iter().map(|(id, node)| (*id, node.start)).collect();
+    let raise = keyfall_control::state::RaiseFormat { to: FormatVersion::V4, readers };
+    world.apply(Command::RaiseFormat(raise)).unwrap();
+    assert_eq!(world.state.format(), FormatVersion::V4);
+}
+
+fn counted_at(world: &World) -> Option<Revision> {
+    world.state.view.tenants[&TENANT].exposure.as_ref().unwrap().counted_at
+}
+
+#[test]
+fn a_job_that_was_proven_before_format_4_counts_again() {
+    let mut world = World::in_format(3, 3, FormatVersion::V3);
+    world.revoke();
+    world.prove();
+    raise_to_format_4(&mut world);
+    assert_eq!(counted_at(&world), Some(world.state.view.revision));
+    world.destroy(Destruction::Now).unwrap_err();
+    world.pass_surveys();
+    world.destroy(Destruction::Now).unwrap();
+}
+
+#[test]
+fn an_upload_is_late_for_a_job_that_ended_before_format_4() {
+    let mut world = World::in_format(3, 3, FormatVersion::V3);
+    world.reprotect();
+    world.prove();
+    raise_to_format_4(&mut world);
+    assert_eq!(counted_at(&world), Some(Revision(0)));
+}
+
+#[test]
+fn a_count_after_a_lost_disk_leaves_out_the_same_uploads_as_the_first() {
+    let mut world = World::new(3);
+    world.revoke();
+    world.prove();
+    let first = counted_at(&world);
+    assert!(first <= Some(world.state.view.revision));
+    world.wipe(11);
+    world.report_clean(&world.live_storage());
+    assert!(matches!(world.state.jobs[&TENANT].stage, keyfall_control::state::Stage::Verifying(_)));
+    assert_eq!(counted_at(&world), first);
+    world.revoke();
+    world.prove();
+    assert!(counted_at(&world) > first);
+}
+
 #[test]
 fn the_rise_to_format_4_adds_no_earlier_downtime_to_a_scheduled_destruction() {
-    use keyfall_types::FormatVersion;
     let (mut world, hour) = (World::in_format(3, 3, FormatVersion::V3), Duration::from_hours(1));
     world.pass(hour);
     world.now = world.now.plus(hour * 24);
     world.revoke();
     world.destroy(Destruction::At(world.now.plus(hour))).unwrap();
     world.prove();
-    let readers = world.state.view.nodes.iter().map(|(id, node)| (*id, node.start)).collect();
-    let raise = keyfall_control::state::RaiseFormat { to: FormatVersion::V4, readers };
-    world.apply(Command::RaiseFormat(raise)).unwrap();
-    assert_eq!(world.state.format(), FormatVersion::V4);
+    raise_to_format_4(&mut world);
+    world.pass_surveys();
     for expected in [Revoked, Destroyed] {
         world.pass(hour / 2);
         world.apply(Command::Advance(vec![TENANT])).unwrap();

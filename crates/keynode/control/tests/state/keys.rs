@@ -272,6 +272,27 @@ fn a_second_leak_gets_a_deadline_of_its_own() {
 }
 
 #[test]
+fn no_earlier_revocation_under_a_clock_that_was_ahead_sets_a_deadline() {
+    for has_ended in [true, false] {
+        let (mut world, hour) = (World::new(3), Duration::from_hours(1));
+        let now = world.now;
+        world.now = now.plus(720 * hour);
+        world.reprotect();
+        if has_ended {
+            world.prove();
+        }
+        world.now = now;
+        world.revoke();
+        world.pass(hour / 2);
+        world.change_keys(order(), KeyOrder::Rotate).unwrap();
+        let change = SettingsChange { job_deadline: Some(hour), ..SettingsChange::default() };
+        let change = Administration::Settings(change);
+        world.apply(Command::Administer(Administer { order: order(), change })).unwrap();
+        assert_eq!(world.state.view.tenants[&TENANT].job.unwrap().deadline, now.plus(hour));
+    }
+}
+
+#[test]
 fn a_late_copy_of_a_refused_destruction_does_not_undo_a_later_order() {
     for is_put_off in [true, false] {
         let mut world = World::new(3);
