@@ -10,6 +10,8 @@ Partly open. Script: `t2cat-earlier_downtime_delays_dates.py`. The cost of [the 
 So any one machine that stays up measures an outage, whether or not its process runs. Control keeps the sum as its known downtime, which is taken off each new date.
 Its own wall clock caps that sum, so a boot clock that runs fast adds nothing. The steady clock itself does not catch up, since that would shorten the periods that were set on it.
 
+A destruction that is set for a date [has this bound too](destruction-date-under-fast-clocks.md), and a node [keeps its measurement](clock-behind-forgets-outage.md) until control has taken it.
+
 **Left.** Nothing measures an outage in which every machine was rebooted, one from before format 4, or a clock that was behind at the founding. New dates are late by those.
 No sound fix exists. After each, the disks and all clocks are exactly as they would be had no time been lost and every wall clock jumped ahead, and then the date must bind.
 The client's clock is no witness either, as SDKs sign with the server's time. Trusting the wall once, as the format rises, was dropped for the same reason.

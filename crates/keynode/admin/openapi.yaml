@@ -108,7 +108,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     post:
       summary: Revoke those of these versions that are retired, to be destroyed on proof. Irreversible
-      description: A tenant with an open job is left as it is, and reported as `attached`. Answers 409 before format 4
+      description: A tenant with an open job, or with none of these versions retired, is left as it is, and reported as `attached`. Answers 409 before format 4
       parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
       requestBody:
         required: true
@@ -124,7 +124,12 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     post:
       summary: Destroy revoked versions on proof. Without proof, `now` answers 409 with the blockers
-      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - name: delay
+          in: query
+          description: The time was reckoned from the `Date` header, and only the wait between the two is meant
+          schema: { type: boolean, default: false }
       requestBody:
         required: true
         content:
@@ -135,8 +140,8 @@ paths:
                 versions: { $ref: "#/components/schemas/Versions", description: Empty for every revoked version }
                 when:
                   description: >-
-                    A time schedules it, and `never` cancels an earlier order. Send a `Date` header
-                    with a time, or the wait is longer by earlier outages of control that no machine has measured
+                    A time schedules it, and `never` cancels an earlier order. Without `delay` and a `Date`
+                    header, the wait is longer by earlier outages of control that no machine has measured
                   default: now
                   anyOf: [{ enum: [now, never] }, { $ref: "#/components/schemas/Time" }]
       responses: { "200": { $ref: "#/components/responses/Keys" }, default: { $ref: "#/components/responses/Error" } }

@@ -10,6 +10,7 @@ import uuid
 
 from cluster import run
 
+from .faults import WallClock
 from .lab import STORAGE, VOTERS, Lab
 from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
@@ -31,8 +32,8 @@ def begin(lab: Lab, *arguments: str) -> subprocess.Popen[bytes]:
     return subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
 
 
-def soon() -> str:
-    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 4))
+def soon(ahead_s: int = 0) -> str:
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + ahead_s + 4))
 
 
 def have_an_outage(lab: Lab) -> None:
@@ -103,6 +104,43 @@ def test_an_earlier_outage_does_not_delay_a_destruction(lab: Lab) -> None:
 
     destroyed = within(OUTAGE_S / 2, lambda: first_version(lab) == "destroyed")
     expect(destroyed, "the key is still there 16 s after its time")
+
+
+def test_a_date_binds_though_every_clock_is_ahead_and_a_delay_is_only_a_delay(lab: Lab) -> None:
+    clock, month_s = WallClock(lab), 30 * 86400
+    lab.plan()
+    lab.up(clock.env)
+    lab.order("tenant", "create", "acme")
+    lab.order("key", "revoke", "acme", "--yes")
+    await_proof(lab)
+    clock.shift(month_s)
+    time.sleep(2)
+
+    def destroy(*when: str) -> None:
+        done = lab.attempt("key", "destroy", "acme", *when, "--yes", env=clock.env)
+        require(done.returncode == 0, done.stderr)
+
+    def is_destroyed() -> bool:
+        return first_version(lab) == "destroyed"
+
+    destroy("--at", soon(month_s))
+    expect(not within(15, is_destroyed), "the key went a month before its date")
+    destroy("--after", "2s")
+    expect(within(30, is_destroyed), "the key outlasted its delay")
+
+
+def test_an_outage_is_remembered_though_control_returns_with_clocks_behind(lab: Lab) -> None:
+    clock = WallClock(lab)
+    lab.found()
+    lab.dev("down")
+    time.sleep(OUTAGE_S)
+    clock.shift(-600)
+    lab.up(clock.env)
+    time.sleep(3)
+    clock.shift(0)
+    time.sleep(5)
+
+    expect_a_retention_to_end_on_time(lab)
 
 
 def test_a_running_prune_gives_way_to_an_order_that_puts_its_destruction_off(lab: Lab) -> None:

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use keyfall_types::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -27,9 +28,19 @@ pub(crate) struct BootTime {
 
 impl BootTime {
     /// From a time that has surely come.
-    pub fn at_least(now: Timestamp) -> Option<Self> {
+    fn at_least(now: Timestamp) -> Option<Self> {
         let began = Timestamp(now.0.checked_sub(since_boot().as_millis() as u64 + 1)?);
         Some(Self { boot: (*THIS_BOOT)?, began })
+    }
+
+    /// What to keep once a lease has `told` a time, after control `ran` for that long since the last.
+    /// Control takes no measurement that is ahead of its wall clock, which may be behind for now. So a
+    /// later one is kept, less the 2% by which this machine's clock may have gained meanwhile.
+    pub fn renewed(kept: Option<Self>, told: Timestamp, ran: Duration) -> Option<Self> {
+        let told = Self::at_least(told)?;
+        let kept = kept.filter(|kept| kept.boot == told.boot).map_or(0, |kept| kept.began.0);
+        let gained = (ran.as_millis() as u64).div_ceil(50);
+        Some(Self { began: told.began.max(Timestamp(kept.saturating_sub(gained))), ..told })
     }
 
     /// A time that has surely come. `None` after a reboot, or on another machine.
@@ -40,7 +51,7 @@ impl BootTime {
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, Instant};
+    use std::time::Instant;
 
     use super::*;
 
@@ -52,5 +63,19 @@ mod tests {
         let passed = noted.least_time().unwrap().since(told);
         assert!(Duration::from_millis(48) <= passed && passed <= since.elapsed(), "{passed:?}");
         assert_eq!(BootTime { boot: noted.boot ^ 1, ..noted }.least_time(), None);
+    }
+
+    #[test]
+    fn a_measured_outage_outlasts_a_lease_that_lacks_it_but_not_the_drift_that_could_explain_it() {
+        let (told, hour) = (Timestamp(1_800_000_000_000), Duration::from_hours(1));
+        let measured = BootTime::at_least(told.plus(hour)).unwrap();
+        let renewed = |kept, ran| BootTime::renewed(Some(kept), told, ran).unwrap();
+        assert_eq!(renewed(measured, Duration::ZERO), measured);
+        assert_eq!(measured.began.since(renewed(measured, 25 * hour).began), hour / 2);
+        let of_another_boot = BootTime { boot: measured.boot ^ 1, ..measured };
+        for forgotten in [renewed(measured, 100 * hour), renewed(of_another_boot, Duration::ZERO)] {
+            let least = forgotten.least_time().unwrap();
+            assert!(least.plus(hour / 4) > told && least < told.plus(hour / 4));
+        }
     }
 }

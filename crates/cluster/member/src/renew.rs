@@ -120,10 +120,12 @@ impl Shared {
         match reply?.map_err(io::Error::other)? {
             Grant::Lease { revision, time, steady, common_time, least_time } => {
                 self.check_clock(common_time);
-                *self.steady_clock.lock() = steady.into();
+                let before = std::mem::replace(&mut *self.steady_clock.lock(), steady.into());
+                let ran = steady.zip(before.last_reading()).map(|(now, then)| now.since(then));
                 let downtime = least_time.zip(steady).map(|(least, steady)| least.since(steady));
                 *self.known_downtime.lock() = downtime.unwrap_or_default();
-                *self.boot_time.lock() = least_time.and_then(BootTime::at_least);
+                let (kept, ran) = (*self.boot_time.lock(), ran.unwrap_or_default());
+                *self.boot_time.lock() = least_time.and_then(|it| BootTime::renewed(kept, it, ran));
                 self.want(revision);
                 *self.control_clock.lock() = Some((time, Instant::now()));
                 self.note_attendance();

@@ -165,7 +165,8 @@ async fn destroy(api: &Api, args: DestroyArgs, session: &Session) -> Result<()> 
             &format!("This destroys {what} of {tenant}, once no data needs them."),
         )?;
     }
-    let path = tenant_path(tenant, "/destroy");
+    let route = if args.after.is_some() { "/destroy?delay=true" } else { "/destroy" };
+    let path = tenant_path(tenant, route);
     let mut result = api.post::<Vec<KeyInfo>>(&path, &order).await;
     if *wait && not_safe_yet(&result).is_some() {
         destroy_on_proof(api, tenant, &order.versions).await?;

@@ -1,7 +1,7 @@
 //! The life of a tenant's key.
 
 use axum::Json;
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, header};
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::operator::*;
@@ -114,17 +114,30 @@ async fn newest_job(caller: &Caller, tenant: String) -> Result<KeyChange, ApiErr
     })
 }
 
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Timing {
+    /// The time was reckoned from the caller's clock, so only its distance from `Date` is meant.
+    #[serde(default)]
+    delay: bool,
+}
+
 pub async fn destroy(
     caller: Caller,
     Path(tenant): Path<String>,
+    Query(Timing { delay }): Query<Timing>,
     headers: HeaderMap,
     Json(body): Json<bodies::Destroy>,
 ) -> Answer<Vec<KeyInfo>> {
     // A key node's clock may be ahead, so only the caller's can say how long the wait is.
     let date = headers.get(header::DATE).and_then(|date| date.to_str().ok());
     let date = date.and_then(|date| httpdate::parse_http_date(date).ok());
-    let takes_waits = caller.member()?.view().format >= FormatVersion::V4;
-    let from = date.filter(|_| takes_waits).map(Timestamp::from);
+    let member = caller.member()?;
+    let takes_waits = member.view().format >= FormatVersion::V4;
+    // That may be ahead too, so a date is taken as a wait only if this makes it no earlier.
+    let least_time = member.steady_clock().map(|steady| steady.plus(member.known_downtime()));
+    let from = date.map(Timestamp::from);
+    let from = from.filter(|from| takes_waits && (delay || Some(*from) <= least_time));
     let when = match body.when {
         When::Now => Destruction::Now,
         When::Never => Destruction::Cancel,
