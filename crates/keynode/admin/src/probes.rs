@@ -150,3 +150,39 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let text = crate::metrics::encode(&node).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR);
     ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
 }
+
+#[cfg(test)]
+mod tests {
+    use keyfall_net::Role;
+    use keyfall_net::memory::Network;
+    use keyfall_proto::view::{self, ClusterView, Membership, NodeKind};
+    use keyfall_types::{Incarnation, NodeId, Start};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_voter_with_a_lease_is_ready_only_once_it_can_vote() {
+        let (me, mut view) = (NodeId(1), ClusterView::default());
+        let voter = view::Node {
+            name: "key-1".into(),
+            kind: NodeKind::KeyVoter,
+            address: String::new(),
+            zone: String::new(),
+            incarnation: Incarnation::FIRST,
+            start: Start(1),
+            membership: Membership::Member,
+            up: true,
+        };
+        view.nodes.insert(me, voter);
+        for (wait, status) in [(Some(NoVote::Restarted), 503), (None, 200)] {
+            let network = Network::new(0);
+            let net = network.join(me, Role::Key);
+            net.handle(move |_, WhyNoVote| std::future::ready(wait.clone()));
+            let member = Member::fake(me, view.clone()).0.into();
+            let (name, tokens, is_stopping, s3_certificate_expires) = Default::default();
+            let node = Node { name, net, tokens, member, is_stopping, s3_certificate_expires };
+            assert_eq!(node.readiness(), Ok(()));
+            assert_eq!(readiness(State(node.into())).await.0, status);
+        }
+    }
+}

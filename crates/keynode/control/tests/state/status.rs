@@ -4,13 +4,13 @@ use std::time::Duration;
 use keyfall_control::planner;
 use keyfall_control::report::Reporter;
 use keyfall_control::state::{Command, Destroyed, KeyOrder};
-use keyfall_proto::catalog::ObjectName;
-use keyfall_proto::control::{LackingChunk, NodeLoad, SweepProgress, SweepTotals};
+use keyfall_proto::catalog::{ObjectName, Span};
+use keyfall_proto::control::{LackingChunk, NodeLoad, SurveyFinding, SweepProgress, SweepTotals};
 use keyfall_proto::lease::CleanReport;
 use keyfall_proto::operator::{Holdings, Phase, Steer, TenantStatus};
-use keyfall_types::{ChunkId, NodeId, TenantId};
+use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 
-use crate::world::{KEY_NODES, TENANT, World, order};
+use crate::world::{KEY_NODES, TENANT, World, finding, order};
 
 /// Ten seconds into the job, with each node's rate and progress.
 fn status(world: &World, sweeps: Vec<(u32, u64, SweepProgress)>) -> TenantStatus {
@@ -140,6 +140,28 @@ fn rule_3_blockers_name_the_object_and_the_command_that_helps() {
     assert_eq!(blockers[0].object.as_deref(), Some("photos/cat"));
     assert!(blockers[1].advice.contains("`keyfall node evict node-13`"));
     assert!(blockers[2].advice.contains("`keyfall sweep resume acme`"));
+}
+
+#[test]
+fn no_object_is_given_up_while_copies_are_handed_over_after_a_restore() {
+    let mut world = World::new(3);
+    world.restore(&world.state.clone());
+    (11..14).for_each(|id| _ = world.start(id));
+    world.revoke();
+    world.report_keys(&KEY_NODES);
+    world.report_clean(&[11, 12, 13]);
+    let object = ObjectName { tenant: TENANT, bucket: "photos".into(), key: "cat".into() };
+    let lacking = vec![LackingChunk { chunk: ChunkId::default(), object, good_copies: 0 }];
+    let found = SurveyFinding { lacking, ..finding(world.survey(), Span::everything()) };
+    world.apply(Command::Findings(vec![found])).unwrap();
+    let advice = |stray_group| {
+        let mut reporter = world.reporter();
+        reporter.loads.insert(NodeId(12), NodeLoad { stray_group, ..NodeLoad::default() }.into());
+        let mut blockers = reporter.destruction_blockers(TENANT).into_iter();
+        blockers.find(|blocker| blocker.object.is_some()).unwrap().advice
+    };
+    assert!(advice(Some(GroupId(99))).contains("delete nothing"));
+    assert!(advice(None).contains("delete the version"));
 }
 
 #[test]
