@@ -159,3 +159,43 @@ pub async fn steer(caller: Caller, Json(body): Json<bodies::Sweep>) -> Answer<Do
     let steer = SteerSweep { order: caller.order(), tenants: body.tenants.into(), steer };
     caller.control(steer).await.map(|_| Json(Done {}))
 }
+
+#[cfg(test)]
+mod tests {
+    use keyfall_member::Member;
+    use keyfall_net::Role;
+    use keyfall_net::memory::Network;
+    use keyfall_types::{KeyVersion, NodeId};
+
+    use super::*;
+    use crate::Node;
+
+    /// Answers as 0.1.0 does for a tenant that has had a job.
+    async fn reprotect_under_the_first_release(is_open: bool) -> Answer<Vec<KeyChange>> {
+        let network = Network::new(0);
+        let [net, leader] = [1, 2].map(|id| network.join(NodeId(id), Role::Key));
+        leader.handle(move |_, Reprotect { again, .. }| async move {
+            Ok(vec![KeyChange {
+                tenant: "acme".into(),
+                active_version: KeyVersion(2 + u32::from(again)),
+                revoked_versions: Vec::from_iter((is_open || again).then_some(KeyVersion(1))),
+                kept_versions: Vec::new(),
+                job: None,
+                attached: !again,
+            }])
+        });
+        let member = Member::fake_calling(net.clone(), leader.me(), Default::default()).0.into();
+        let (name, tokens, is_stopping, s3_certificate_expires, admins) = Default::default();
+        let node = Node { name, net, tokens, member, is_stopping, s3_certificate_expires }.into();
+        let body = bodies::Reprotect { tenants: Which::All, again: false, attach: false };
+        reprotect(Caller { node, order: Order::by("olga"), admins }, Json(body)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_open_job_stops_a_reprotection_while_the_first_release_leads() {
+        let changes = reprotect_under_the_first_release(false).await.unwrap();
+        assert_eq!(changes[0].active_version, KeyVersion(3));
+        let refusal = reprotect_under_the_first_release(true).await.unwrap_err();
+        assert_eq!(refusal.blockers[0].kind, "job-open");
+    }
+}

@@ -66,6 +66,21 @@ async fn a14_a_sweeps_totals_are_exact_after_a_crash_or_power_cut_at_any_step() 
     }
 }
 
+/// An open bug: see the README's known issues.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "too few are counted")]
+async fn a_sweeps_totals_outlast_a_restart_in_format_1() {
+    let view = |active| ClusterView { format: FormatVersion::V1, ..view(active) };
+    let node = Node::start(MemoryDisk::new(DISK_BYTES), view(1)).await;
+    node.fill(60, 20_000).await;
+    node.set_view(view(2)).await;
+    node.swept(2).await;
+    assert_eq!(node.control.clean_reports()[0].totals.copies, 60);
+    let next = Node::start(node.disk.crash(), view(2)).await;
+    next.swept(2).await;
+    assert_eq!(next.control.clean_reports()[0].totals.copies, 60, "too few are counted");
+}
+
 #[tokio::test(start_paused = true)]
 async fn rule_2_a_power_cut_or_crash_at_any_step_of_a_swap_loses_nothing() {
     let node = Node::new().await;

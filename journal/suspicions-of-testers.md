@@ -1,0 +1,10 @@
+# Suspicions that testers left
+
+Those that were real have their files in `bugs/`. These were not, by reading.
+
+| Suspicion | What rules it out |
+|---|---|
+| A resent commit whose access key is revoked gets 403, though it applied | The gateway answers every refusal of a warrant with 503. Only [its text](bugs/applied-write-said-to-have-lost-its-right.md) was wrong. A client's own retry is a new request, and is rightly refused |
+| A stuck survey stops all merges | It does, on purpose: a survey would have to read both ranges again. No range freezes for that, so it only leaves small ranges apart for longer |
+
+Two behaviours had no test. They now have `a_voter_with_a_lease_is_ready_only_once_it_can_vote` and `no_object_is_given_up_while_copies_are_handed_over_after_a_restore`. Each was seen to fail with its check switched off.
