@@ -3,8 +3,7 @@
 //! All copying is a pull: a node finds what a peer has and it lacks (`compare`), fetches it
 //! (`copy`), and passes it through its own store's door. `groups` decides when, for moves, new
 //! disks and anti-entropy. `mend` replaces single copies, `damage` decides about those that it
-//! cannot, `unread` about blocks that no start could read, and `scrub` and `abandoned` find
-//! damage and garbage.
+//! cannot, and `scrub` and `abandoned` find damage and garbage.
 
 mod abandoned;
 mod compare;
@@ -15,7 +14,6 @@ mod groups;
 mod mend;
 mod scrub;
 mod serve;
-mod unread;
 mod wire;
 
 use std::sync::Arc;
@@ -94,7 +92,6 @@ impl Repair {
             self.tend_groups(),
             mend,
             scheduler.run(scrub::Scrub::new(self.clone())),
-            self.write_off_bad_blocks(),
             self.drop_abandoned(take_abandoned)
         );
     }

@@ -12,10 +12,7 @@ use crate::store::Shared;
 pub const PROBE: &str = "probe";
 
 #[derive(Default)]
-pub struct Health {
-    failures: Mutex<Failures>,
-    probing: Mutex<()>,
-}
+pub struct Health(Mutex<Failures>);
 
 /// Since the last report.
 #[derive(Default)]
@@ -28,18 +25,12 @@ struct Failures {
 impl Health {
     pub fn note_failed_append(&self, file_name: &str, error: &io::Error) {
         if error.kind() != io::ErrorKind::StorageFull {
-            self.failures.lock().append = Some(format!("{file_name}: {error}"));
+            self.0.lock().append = Some(format!("{file_name}: {error}"));
         }
     }
 
     pub fn note_failure(&self) {
-        self.failures.lock().other = true;
-    }
-
-    /// Blocks.
-    pub fn probe(&self, disk: &dyn Disk) -> io::Result<()> {
-        let _one_at_a_time = self.probing.lock();
-        probe(disk)
+        self.0.lock().other = true;
     }
 }
 
@@ -57,13 +48,13 @@ fn probe(disk: &dyn Disk) -> io::Result<()> {
 impl Shared {
     /// `free_bytes` are those for new records. Blocks.
     pub fn report_health(&self, free_bytes: u64) {
-        let Failures { append, other } = std::mem::take(&mut *self.health.failures.lock());
+        let Failures { append, other } = std::mem::take(&mut *self.health.0.lock());
         let folder = self.disk.path().display();
         let failure = append.or_else(|| {
-            let error = other.then(|| self.health.probe(&*self.disk).err())??;
+            let error = other.then(|| probe(&*self.disk).err())??;
             (error.kind() != io::ErrorKind::StorageFull).then(|| format!("{PROBE}: {error}"))
         });
-        self.health.failures.lock().other |= failure.is_some();
+        self.health.0.lock().other |= failure.is_some();
         self.member.report_trouble(Work::Store, failure.map(|cause| format!("{folder}/{cause}")));
         let is_full = free_bytes < self.space.segment_bytes() / 64;
         let lack = match self.space.lacks_inodes() {

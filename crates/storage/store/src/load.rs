@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::append::append_footer;
 use crate::drops;
 use crate::format::footer::{Entry, Footer, footer_len};
-use crate::format::window::{Window, is_about_the_bytes};
+use crate::format::window::Window;
 use crate::format::{Hiding, Place, SegmentHeader, SegmentId, SegmentKey, SegmentName, scan};
 use crate::index::IndexBuilder;
 use crate::inventory::{Inventory, Phase};
@@ -31,14 +31,6 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub struct Loaded {
     pub file_bytes: u64,
     pub entries: Vec<(GroupId, Entry)>,
-}
-
-/// What to make of blocks that the disk refuses, without saying that they are lost.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Refusals {
-    MayPass,
-    /// Whatever is live in them is known to be safe elsewhere.
-    WrittenOff,
 }
 
 /// Also returns the segments with a second record of some chunk. They are unread until a reload
@@ -62,9 +54,7 @@ pub async fn load(
     }
     let load_one = |name| {
         let (job_disk, member) = (disk.clone(), member.clone());
-        let job = move || {
-            (name, load_segment(&*job_disk, name, hiding_of(name, &member), Refusals::MayPass))
-        };
+        let job = move || (name, load_segment(&*job_disk, name, hiding_of(name, &member)));
         disk.run(Queue::Reads, job)
     };
     let mut files = stream::iter(names).map(load_one).buffered(FILES_AT_ONCE);
@@ -167,12 +157,7 @@ async fn recorded_fingerprints(
     BTreeMap::new()
 }
 
-pub fn load_segment(
-    disk: &dyn Disk,
-    name: SegmentName,
-    hiding: Hiding,
-    refusals: Refusals,
-) -> io::Result<Loaded> {
+pub fn load_segment(disk: &dyn Disk, name: SegmentName, hiding: Hiding) -> io::Result<Loaded> {
     let file = disk.open(&name.file_name(), Access::Direct)?;
     let mut window = Window::new(&*file, name.id, hiding)?;
     if let Some(entries) = Footer::at_end(&mut window, Footer::entries)? {
@@ -182,13 +167,8 @@ pub fn load_segment(
     SegmentHeader::read(&mut window)?;
     // Likewise, the page cache may hold records that the disk does not.
     file.sync()?;
-    let records = match (scan::listing(&mut window), refusals) {
-        (Err(error), Refusals::WrittenOff) if is_about_the_bytes(&error) => Vec::new(),
-        (records, Refusals::WrittenOff) => records?,
-        (records, Refusals::MayPass) => {
-            records.and_then(|records| window.check_nothing_is_unknown().map(|()| records))?
-        }
-    };
+    let records = scan::listing(&mut window)?;
+    window.check_nothing_is_unknown()?;
     // A footer only speeds up the next start, and each power cut may tear one and ask for another.
     if can_spare(disk, footer_len(records.len()) as u64)? {
         let cached = disk.open(&name.file_name(), Access::Cached)?;

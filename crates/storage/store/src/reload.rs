@@ -12,11 +12,10 @@ use tokio::time::sleep;
 
 use crate::bulk::ENTRIES_PER_LOCK;
 use crate::format::footer::Entry;
-use crate::format::window::is_about_the_bytes;
 use crate::format::{Place, SegmentId, SegmentName, scan};
 use crate::index::Damage;
 use crate::inventory::Phase;
-use crate::load::{Loaded, Refusals, load_segment};
+use crate::load::{Loaded, load_segment};
 use crate::store::{Shared, Store};
 
 const RETRY: Backoff = Backoff::between(Duration::from_millis(250), Duration::from_secs(30));
@@ -40,27 +39,12 @@ impl Store {
 
     /// Tries again to load an unread segment. Does nothing while another call is at work on it.
     pub async fn reload(&self, id: SegmentId) -> io::Result<()> {
-        self.load_again(id, Refusals::MayPass).await
-    }
-
-    /// Whether the disk takes a new file and gives it back, so that what it refuses is bad blocks.
-    pub async fn disk_works(&self) -> bool {
-        self.0.run(Queue::Writes, |shared| shared.health.probe(&*shared.disk).is_ok()).await
-    }
-
-    /// Loads what can be read of an unread segment, and gives the rest up. Only for a caller that
-    /// knows every acknowledged write to be on two witnesses without it.
-    pub async fn write_off_bad_blocks(&self, id: SegmentId) -> io::Result<()> {
-        self.load_again(id, Refusals::WrittenOff).await
-    }
-
-    async fn load_again(&self, id: SegmentId, refusals: Refusals) -> io::Result<()> {
         // Claimed within the job, so a caller that gives up leaves it unowned.
         let job = self.0.run(Queue::Reads, move |shared| {
             let Some(info) = shared.inventory.lock().claim(id, Phase::Unread) else {
                 return Ok(());
             };
-            let outcome = shared.take_in(info.name, refusals);
+            let outcome = shared.take_in(info.name);
             let phase = if outcome.is_ok() { Phase::Sealed } else { Phase::Unread };
             shared.inventory.lock().release(id, phase);
             shared.announce_any_damage();
@@ -89,8 +73,8 @@ pub async fn keep_reloading(shared: Weak<Shared>) {
 }
 
 impl Shared {
-    fn take_in(&self, name: SegmentName, refusals: Refusals) -> io::Result<()> {
-        let loaded = match load_segment(&*self.disk, name, self.hiding(name), refusals) {
+    fn take_in(&self, name: SegmentName) -> io::Result<()> {
+        let loaded = match load_segment(&*self.disk, name, self.hiding(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Loaded::default(),
             other => other?,
         };
@@ -111,12 +95,7 @@ impl Shared {
         let segments: BTreeSet<_> =
             contests.iter().flat_map(|c| [c.rival.segment, c.holder.segment]).collect();
         let mut sound = BTreeSet::new();
-        for id in segments {
-            match self.add_sound_places(id, &mut sound) {
-                Err(error) if refusals == Refusals::WrittenOff && is_about_the_bytes(&error) => {}
-                other => other?,
-            }
-        }
+        segments.into_iter().try_for_each(|id| self.add_sound_places(id, &mut sound))?;
         contests.into_iter().try_for_each(|contest| self.decide(&contest, &sound))
     }
 

@@ -118,22 +118,36 @@ async fn restart_with_a_bad_segment(scene: &Scene, node: &Arc<Node>, chunk: &Chu
 }
 
 #[test]
-fn a_job_ends_beside_a_segment_that_no_start_can_read() {
+fn a_segment_that_cannot_be_read_stays_though_no_peer_lists_its_chunk() {
     simulate(async {
-        for is_full in [false, true] {
+        for has_job in [false, true] {
             let scene = Scene::of(3).await;
-            let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
-            let [node, missed, _] = &scene.nodes[..] else { unreachable!() };
-            if is_full {
-                scene.nodes.iter().for_each(|node| fill_disk(node));
-                lose(missed, &chunk).await;
+            scene.put_off_evictions().await;
+            let object = name(PLAIN_BUCKET, "0");
+            let chunk = scene.put(&object).await;
+            let [node, missed, holder] = &scene.nodes[..] else { unreachable!() };
+            scene.cluster.rotted.lock().insert(chunk.id);
+            let network = &scene.cluster.network;
+            network.watch(|message| LONG * u32::from(message.method == "repair.fetch"));
+            lose(missed, &chunk).await;
+            // With no footer, a start passes over a record whose head is bad.
+            holder.crash(&scene.cluster, Crash::Kill);
+            rot(holder, &chunk, true);
+            let file_name = restart_with_a_bad_segment(&scene, node, &chunk).await;
+            holder.start(&scene.cluster);
+            eventually("its start", || holder.serving().is_some()).await;
+            assert!(holder.storage().unwrap().store.entry(chunk.group, chunk.id).is_none());
+            network.watch(|_| Duration::ZERO);
+            if has_job {
+                scene.reprotect().await;
             }
-            restart_with_a_bad_segment(&scene, node, &chunk).await;
-            eventually("the write-off", || !node.storage().unwrap().store.has_unread_segments())
-                .await;
-            assert!(has(node, &chunk));
-            scene.reprotect().await;
-            eventually("the destruction", || scene.is_destroyed()).await;
+            sleep(LONG * 3).await;
+            node.drive.lock().files.at(&file_name).fail_reads(false);
+            eventually("the good copy", || has(node, &chunk)).await;
+            if has_job {
+                eventually("the destruction", || scene.is_destroyed()).await;
+            }
+            scene.clients.get(&scene.gateway(), &object).await.unwrap();
         }
     });
 }
