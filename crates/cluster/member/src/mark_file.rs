@@ -148,6 +148,11 @@ impl MarkFile {
         Ok(Self { disk: disk.clone(), slots: Arc::new(Mutex::new(slots)) })
     }
 
+    /// Each start begins far above the one before.
+    pub fn counter(&self) -> DiskCounter {
+        self.slots.lock().mark.counter
+    }
+
     /// Syncs the next counter, and returns it. With no `clocks`, the last readings stay.
     /// Fails with [`io::ErrorKind::Interrupted`] if the file has gone back.
     pub async fn advance(&self, clocks: Option<Clocks>) -> io::Result<DiskCounter> {

@@ -68,12 +68,21 @@ pub(crate) struct StampedFolder {
 }
 
 impl StampedFolder {
+    /// It counts on from `floor`, which is above any count of an earlier start. A stamp that could
+    /// not be read would otherwise be followed by a lower one.
+    fn new(data_dir: Arc<dyn Disk>, name: &str, folder: Arc<dyn Disk>, floor: u64) -> Self {
+        let (note, count) = (format!("{name}.{STAMP_FILE}"), Mutex::new(floor));
+        let (written, begun, synced) = Default::default();
+        Self { data_dir, note, folder, count, written, begun, synced }
+    }
+
     /// Whether the folder has gone back. A stamp that does not read shows nothing.
     fn recall(&self, incarnation: Incarnation) -> bool {
         let noted = self.data_dir.load::<Stamp>(&self.note).ok().flatten();
         let found = self.folder.load::<Stamp>(STAMP_FILE).ok();
         let counts = found.iter().flatten().chain(&noted).map(Stamp::count);
-        *self.count.lock() = counts.max().unwrap_or(0);
+        let mut count = self.count.lock();
+        *count = counts.fold(*count, u64::max);
         // A new incarnation relies on nothing that the folder should have.
         let noted = noted.filter(|it| it.incarnation == Stamp::new(incarnation, 0).incarnation);
         noted.zip(found).is_some_and(|(noted, found)| found.is_none_or(|it| it.is_behind(&noted)))
@@ -90,6 +99,10 @@ impl StampedFolder {
         *count += 1;
         let stamp = Stamp::new(incarnation, *count);
         stamp.write(&*self.folder, STAMP_FILE)?;
+        // A try that failed, or an earlier process, may have left the file's name unsynced.
+        if written.count() == 0 || written.count() + 1 != *count {
+            self.folder.sync_dir()?;
+        }
         self.written.store(*count, Ordering::SeqCst);
         stamp.write(&*self.data_dir, &self.note)
     }
@@ -110,10 +123,8 @@ impl Member {
         name: &str,
         folder: Arc<dyn Disk>,
     ) -> io::Result<()> {
-        let (note, count) = (format!("{name}.{STAMP_FILE}"), Mutex::default());
-        let (written, begun, synced) = Default::default();
-        let stamped =
-            Arc::new(StampedFolder { data_dir, note, folder, count, written, begun, synced });
+        let floor = self.shared.mark.as_ref().map_or(0, |mark| mark.counter().0);
+        let stamped = Arc::new(StampedFolder::new(data_dir, name, folder, floor));
         let (member, checked) = (self.clone(), stamped.clone());
         let check = move || {
             if !checked.recall(member.incarnation()) {
@@ -189,6 +200,40 @@ mod tests {
     use keyfall_disk::MemoryDisk;
 
     use super::*;
+
+    #[test]
+    fn a_stamp_whose_name_was_never_synced_does_not_make_its_folder_look_old() {
+        let stamped_on = |disk: MemoryDisk| {
+            let folder = disk.folder("segments").unwrap();
+            StampedFolder::new(Arc::new(disk), "segments", folder, 0)
+        };
+        let disk = MemoryDisk::new(1 << 20);
+        let stamped = stamped_on(disk.clone());
+        stamped.folder.create(STAMP_FILE, Access::Cached).unwrap();
+        stamped.advance(Incarnation::FIRST).unwrap();
+        assert!(!stamped_on(disk.synced_image()).recall(Incarnation::FIRST));
+    }
+
+    #[test]
+    fn a_start_that_cannot_read_its_stamps_counts_on_from_above_them() {
+        let disk = MemoryDisk::new(1 << 20);
+        let start = |floor| {
+            let folder = disk.folder("segments").unwrap();
+            StampedFolder::new(Arc::new(disk.clone()), "segments", folder, floor)
+        };
+        let first = start(100);
+        (0..3).for_each(|_| first.advance(Incarnation::FIRST).unwrap());
+        let note = disk.files()[&first.note].clone();
+
+        let second = start(200);
+        disk.fail_reads(true);
+        assert!(!second.recall(Incarnation::FIRST));
+        disk.fail_reads(false);
+        second.advance(Incarnation::FIRST).unwrap();
+        // As if it had ended before it noted that stamp.
+        second.data_dir.replace_file(&second.note, &note).unwrap();
+        assert!(!start(300).recall(Incarnation::FIRST));
+    }
 
     #[test]
     fn a_stamp_that_is_written_in_place_outlasts_a_power_cut() {
