@@ -1,0 +1,93 @@
+"""No node ends when the last bytes of its disk go, whoever takes them."""
+
+from __future__ import annotations
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from cluster import MIB
+
+from .faults import found_on_small_disks, free_bytes, mount_disk
+from .lab import STORAGE, Lab, in_parallel
+from .test_full_disks import put_metadata
+from .verdicts import expect, open_bug, require, within
+
+
+def spooled_bytes(pid: int) -> int:
+    """A snapshot's spool has no name, so only its process shows it."""
+    files = Path(f"/proc/{pid}/fd").iterdir()
+    return sum(file.stat().st_size for file in files if "spool-" in str(file.readlink()))
+
+
+def take_all_that_comes_free(lab: Lab, name: str, pid: int, seconds: float) -> None:
+    """The node runs only in short steps, so that it cannot take the space first."""
+    deadline = time.monotonic() + seconds
+    with (lab.data(name) / "foreign").open("wb") as file:
+        while time.monotonic() < deadline:
+            with suppress(OSError):
+                os.kill(pid, signal.SIGSTOP)
+                try:
+                    end = os.fstat(file.fileno()).st_size
+                    os.posix_fallocate(file.fileno(), end, free_bytes(lab, name))
+                finally:
+                    os.kill(pid, signal.SIGCONT)
+            time.sleep(0.001)
+
+
+@open_bug("disk-filled-during-install")
+@pytest.mark.time_limit(180)
+def test_a_disk_that_fills_during_an_install_ends_no_node(lab: Lab) -> None:
+    found_on_small_disks(lab, 400)
+    bucket = lab.bucket("acme")
+    lab.dev("stop", "storage-3")
+    in_parallel(partial(put_metadata, bucket), map(str, range(6500)))
+    most = 0
+
+    def is_installing(pid: int) -> bool:
+        """The install frees the spool bit by bit."""
+        nonlocal most
+        now = spooled_bytes(pid)
+        most = max(most, now)
+        return now < most and most > 30 * MIB
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(lab.start, "storage-3")
+        require(within(20, lambda: lab.process("storage-3")["pid"], every=0.01), "no start")
+        pid = lab.process("storage-3")["pid"]
+        require(within(40, lambda: is_installing(pid), every=0.002), "no install was seen")
+        take_all_that_comes_free(lab, "storage-3", pid, seconds=5)
+
+    ended = within(10, lambda: "(os error 28); restarting" in lab.log("storage-3"))
+    expect(not ended, "the node ran out of space and restarted")
+
+
+@open_bug("metadata-fills-tiny-disk")
+@pytest.mark.time_limit(240)
+def test_a_node_starts_on_a_tiny_disk_that_its_own_metadata_filled(lab: Lab) -> None:
+    lab.plan()
+    for name in STORAGE:
+        mount_disk(lab, name, 105 if name == "storage-1" else 120)
+    lab.up()
+    bucket, keys = lab.bucket("acme").through("storage-2"), list[str]()
+    while True:
+        batch = [os.urandom(6).hex() for _ in range(200)]
+        keys += batch
+        if in_parallel(partial(put_metadata, bucket), batch).count(200) < 100:
+            break
+
+    for turn in range(14):
+        in_parallel(partial(bucket.send, "DELETE"), keys[200 * turn : 200 * (turn + 1)])
+        time.sleep(2)
+        lab.kill("storage-1")
+        lab.start("storage-1")
+        time.sleep(2)
+        log = lab.log("storage-1")
+        ends = [sign for sign in ("cannot open the catalog", "28); restarting") if sign in log]
+        expect(not ends, f"with {free_bytes(lab, 'storage-1')} bytes free, it ends: {ends}")
