@@ -2,6 +2,7 @@
 
 mod https;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use http::{Method, Request, Response, header};
 use keyfall_admin::Health;
 use keyfall_admin::bodies::{ApiError, ErrorCode, IDEMPOTENCY_HEADER};
 use keyfall_net::pki::Trust;
+use keyfall_types::FormatVersion;
 use parking_lot::Mutex;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
@@ -156,6 +158,7 @@ impl Api {
         request: &Request<Bytes>,
         give_up_at: Instant,
     ) -> Result<T> {
+        let mut too_old = BTreeSet::new();
         loop {
             let mut connection = self.connect().await?;
             let address = connection.address.clone();
@@ -175,6 +178,17 @@ impl Api {
                 Err(cause) => format!("{cause:#}"),
                 Ok(response) => match decode(&response)? {
                     Err(error) if error.code == ErrorCode::Unavailable => error.message,
+                    Err(error) if self.is_too_old(&address, &error).await => {
+                        too_old.insert(address.clone());
+                        if too_old.len() == self.addresses.lock().len()
+                            || Instant::now() > give_up_at
+                        {
+                            return Err(exit::not_safe_yet(
+                                "the key nodes that answer run an earlier release, which cannot do this; upgrade them first",
+                            ));
+                        }
+                        error.message
+                    }
                     answer => {
                         *self.idle.lock() = Some(connection);
                         return Ok(answer.map_err(Refused)?);
@@ -187,6 +201,13 @@ impl Api {
             pass_over();
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Whether that key node refused a request only because its release lacks the route.
+    async fn is_too_old(&self, address: &str, error: &ApiError) -> bool {
+        error.code == ErrorCode::NotFound
+            && error.message.starts_with("no such route")
+            && self.https.health(address).await.is_none_or(|it| it.format < FormatVersion::NEWEST)
     }
 
     async fn connect(&self) -> Result<Connection> {

@@ -366,6 +366,7 @@ async fn a_restore_before_format_4_revives_no_access_key_and_no_token() {
     cluster.run("admin-token remove dana --dir .");
     cluster.run("admin-token add dana --dir .");
     assert_eq!(cluster.json("status")["format"], 3);
+    assert_eq!(cluster.try_run("access-key confirm --yes").0, 3, "it must wait for format 4");
     cluster.dev("down");
     for node in cluster.key_nodes() {
         fs::remove_dir_all(&node.data_dir).unwrap();

@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Stdio;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 
 use keyfall_net::pki::Identity;
 use serde_json::Value;
@@ -170,20 +170,57 @@ fn hold_requests(listener: TcpListener, identity: &Path, health: &str, held: Sen
     }
 }
 
-#[test]
-fn a_command_goes_on_to_another_key_node_if_its_own_is_not_ready() {
-    let cluster = Cluster::up(3);
-    let (_, health) = Http::to(&cluster, "key-1", false).send("GET", "/healthz", "");
+/// Such a key node, whose health is key-1's but for `change`. It is first in `other.toml`, and alone in `only.toml`.
+fn stand_in_key_node(cluster: &Cluster, change: impl FnOnce(&mut Value)) -> Receiver<Tls> {
+    let (_, health) = Http::to(cluster, "key-1", false).send("GET", "/healthz", "");
     let mut health: Value = serde_json::from_str(&health).unwrap();
-    (health["ready"], health["leader_silent"]) = (false.into(), false.into());
+    change(&mut health);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let first = format!("endpoints = [\"https://{}\", ", listener.local_addr().unwrap());
     let config = std::fs::read_to_string(cluster.dir().join("admin.toml")).unwrap();
-    std::fs::write(cluster.dir().join("other.toml"), config.replace("endpoints = [", &first))
-        .unwrap();
+    let mut config: toml::Table = config.parse().unwrap();
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    config["endpoints"].as_array_mut().unwrap().insert(0, url.into());
+    std::fs::write(cluster.dir().join("other.toml"), config.to_string()).unwrap();
+    config["endpoints"].as_array_mut().unwrap().truncate(1);
+    std::fs::write(cluster.dir().join("only.toml"), config.to_string()).unwrap();
     let identity = cluster.key_nodes()[0].dir().join("identity/node.pem");
     let (hold, held) = channel();
     std::thread::spawn(move || hold_requests(listener, &identity, &health.to_string(), hold));
+    held
+}
+
+#[test]
+fn u10_a_command_goes_on_to_another_key_node_if_its_own_is_too_old_for_it() {
+    let cluster = Cluster::up(3);
+    let held = stand_in_key_node(&cluster, |health| health["format"] = 3.into());
+    let (count, refusals) = channel();
+    std::thread::spawn(move || {
+        let body = r#"{"code":"not-found","message":"no such route; /openapi.yaml lists them","blockers":[]}"#;
+        for mut stream in held {
+            _ = count.send(());
+            _ = write!(
+                stream,
+                "HTTP/1.1 404 Not Found\r\ncontent-length: {}\r\n\r\n{body}",
+                body.len()
+            );
+            // A close with unread bytes could reset the connection before the answer is read.
+            _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    eventually("a command that was refused at first", || {
+        cluster.run("--config other.toml node list");
+        refusals.try_recv().ok()
+    });
+    let (code, said) = cluster.try_run("--config only.toml node list");
+    assert!(code == 3 && said.contains("earlier release"), "{code}: {said}");
+}
+
+#[test]
+fn a_command_goes_on_to_another_key_node_if_its_own_is_not_ready() {
+    let cluster = Cluster::up(3);
+    let held = stand_in_key_node(&cluster, |health| {
+        (health["ready"], health["leader_silent"]) = (false.into(), false.into());
+    });
 
     // On a busy machine a command may connect to the second address first.
     eventually("a command that was held", || {

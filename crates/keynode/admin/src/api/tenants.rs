@@ -12,6 +12,7 @@ use keyfall_proto::operator::{
 };
 use keyfall_proto::quota::{GetUsage, Quota, TenantUsage};
 use keyfall_proto::view::Rights;
+use keyfall_types::FormatVersion;
 
 use super::bodies::{ApiError, Done, NewAccessKey, NewTenants, TenantCredentials};
 use super::caller::Caller;
@@ -76,6 +77,7 @@ pub async fn revoke_access_key(
 }
 
 pub async fn confirm_access_keys(caller: Caller) -> Answer<Done> {
+    caller.refuse_before(FormatVersion::V4)?;
     caller.administer(Administration::ConfirmAccessKeys(())).await
 }
 
