@@ -322,3 +322,28 @@ async fn a2_a_control_that_was_restored_does_not_overwrite_the_state_in_a_newer_
     let files = files_under(&cluster.dir().join("new"));
     assert!(files.iter().any(|file| *file != newer && fs::read(file).unwrap() == state));
 }
+
+#[test]
+fn x13_a_voter_that_has_left_erases_its_keys_and_identity_though_its_root_key_hangs() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    cluster.wait_until_settled();
+    let leaver = cluster.key_nodes().remove(2);
+    let has_keys = || {
+        let files = keyfall_testing::files_under(&leaver.data_dir);
+        files.iter().any(|file| file.extension().is_some_and(|it| it == "key"))
+    };
+    assert!(has_keys());
+    cluster.dev(&format!("stop {}", leaver.name));
+    let evict = format!("node evict {} --yes", leaver.name);
+    common::eventually("the eviction", || (cluster.try_run(&evict).0 == 0).then_some(()));
+    // Opening a pipe that nobody writes to never returns.
+    let root_key = common::root_key(&leaver);
+    std::fs::remove_file(&root_key).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &root_key, rustix::fs::Mode::RWXU).unwrap();
+    cluster.dev(&format!("start {} --no-wait", leaver.name));
+
+    let identity = leaver.dir().join("identity/node.pem");
+    common::eventually("the erasure", || (!identity.exists()).then_some(()));
+    assert!(!has_keys());
+}

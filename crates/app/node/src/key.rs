@@ -5,7 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use keyfall_audit::{Audit, Reserve};
 use keyfall_control::{Control, ControlConfig, StartError};
-use keyfall_keys::{Erased, KeyRing, KeyService, erase_unopened_if_it_has_left};
+use keyfall_keys::{
+    Erased, KeyRing, KeyService, SUSPECT_AFTER, erase_unopened_if_it_has_left,
+    wait_until_unopened_has_left,
+};
 use keyfall_member::{Applicant, JoinError, Member, MemberConfig};
 use keyfall_net::Net;
 use keyfall_proto::settings::Genesis;
@@ -44,13 +47,23 @@ impl KeyParts {
         let (data, root_key) = (host.data, host.root_key.context("a key node needs `root_key`")?);
         let mut reserve = Reserve::start(data.clone()).await;
         let voters: Vec<_> = config.key_nodes.iter().map(|(id, _)| *id).collect();
-        let ring = match KeyRing::open(net.clone(), data.clone(), root_key.clone()).await {
+        // An applicant tells the network where the voters are.
+        let has_left_meanwhile = async {
+            tokio::time::sleep(SUSPECT_AFTER).await;
+            let _applicant = Applicant::new(net.clone(), config.clone()).await;
+            wait_until_unopened_has_left(&net, data.clone(), &voters).await
+        };
+        let opened = tokio::select! {
+            biased;
+            opened = KeyRing::open(net.clone(), data.clone(), root_key.clone()) => opened.map_err(Into::into),
+            Ok(()) = has_left_meanwhile => Err(anyhow::Error::new(Evicted)),
+        };
+        let ring = match opened {
             Ok(ring) => ring,
             Err(error) => {
-                // It tells the network where the voters are.
                 let _applicant = Applicant::new(net.clone(), config).await;
                 let erased = erase_unopened_if_it_has_left(&net, data, root_key, &voters).await;
-                return Err(erased.ok().flatten().map_or(error.into(), has_left));
+                return Err(erased.ok().flatten().map_or(error, has_left));
             }
         };
         let joined = tokio::select! {

@@ -11,23 +11,24 @@ use keyfall_net::Net;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::keys::MustEraseKeys;
 use keyfall_types::NodeId;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::files::KeyFiles;
 use crate::ring::KeyRing;
 use crate::root::RootKeyFile;
+use crate::tending::STALL;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// For a leader to be found. A node that is told to wait waits for as long as that lasts.
 const TRIES: usize = 10;
 /// Few starts take this long.
-const SUSPECT_AFTER: Duration = Duration::from_secs(5);
+pub const SUSPECT_AFTER: Duration = Duration::from_secs(5);
 
 /// The node has left, and has erased its key files.
 #[derive(Debug)]
 pub struct Erased {
-    /// It may be gone, or on a volume that is only for reading.
+    /// It may be gone, or on a volume that hangs or is only for reading.
     pub root_key: io::Result<()>,
 }
 
@@ -39,12 +40,24 @@ pub async fn erase_unopened_if_it_has_left(
     configured: &[NodeId],
 ) -> io::Result<Option<Erased>> {
     let files = KeyFiles::open(data).await?;
-    let known = files.load_roster().await?.voters;
-    let voters = Voters { net, ids: known.iter().chain(configured).copied().collect() };
+    let voters = Voters::new(net, &files.load_roster().await?.voters, configured);
     match voters.have_it_erase().await {
         true => voters.erase(&files, root_key).await.map(Some),
         false => Ok(None),
     }
+}
+
+/// For a node whose ring is slow to open, as when its root key's volume hangs.
+pub async fn wait_until_unopened_has_left(
+    net: &Net,
+    data: Arc<dyn Disk>,
+    configured: &[NodeId],
+) -> io::Result<()> {
+    let known = KeyFiles::open(data).await?.load_roster().await?.voters;
+    while !Voters::new(net, &known, configured).say_it_has_left().await {
+        sleep(SUSPECT_AFTER).await;
+    }
+    Ok(())
 }
 
 impl KeyRing {
@@ -53,7 +66,7 @@ impl KeyRing {
     pub async fn wait_until_it_has_left(&self, configured: &[NodeId]) {
         loop {
             sleep(SUSPECT_AFTER).await;
-            if matches!(self.voters_to_ask(configured).ask(false).await, Some(Ok(true) | Err(_))) {
+            if self.voters_to_ask(configured).say_it_has_left().await {
                 return;
             }
         }
@@ -73,8 +86,7 @@ impl KeyRing {
     }
 
     fn voters_to_ask(&self, configured: &[NodeId]) -> Voters<'_> {
-        let ids = self.roster().voters.iter().chain(configured).copied().collect();
-        Voters { net: self.net(), ids }
+        Voters::new(self.net(), &self.roster().voters, configured)
     }
 }
 
@@ -83,7 +95,15 @@ struct Voters<'a> {
     ids: BTreeSet<NodeId>,
 }
 
-impl Voters<'_> {
+impl<'a> Voters<'a> {
+    fn new(net: &'a Net, known: &[NodeId], configured: &[NodeId]) -> Self {
+        Self { net, ids: known.iter().chain(configured).copied().collect() }
+    }
+
+    async fn say_it_has_left(&self) -> bool {
+        matches!(self.ask(false).await, Some(Ok(true) | Err(_)))
+    }
+
     async fn have_it_erase(&self) -> bool {
         let mut tries = 0;
         loop {
@@ -99,7 +119,11 @@ impl Voters<'_> {
 
     async fn erase(&self, files: &KeyFiles, root_key: RootKeyFile) -> io::Result<Erased> {
         files.erase(files.list().await?).await?.check()?;
-        let root_key = root_key.clone().run(move || root_key.erase()).await;
+        let path = root_key.path();
+        let erased = timeout(STALL, root_key.clone().run(move || root_key.erase())).await;
+        let root_key = erased.unwrap_or_else(|_| {
+            Err(io::Error::other(format!("the root key file {} does not answer", path.display())))
+        });
         self.ask(true).await;
         Ok(Erased { root_key })
     }

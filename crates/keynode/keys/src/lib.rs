@@ -16,7 +16,9 @@ mod upkeep;
 
 pub use backup::{KeyPlace, Restored, back_up_keys, erase_from_backup, restore_keys};
 pub use files::{name_in_key_file, read_key_file};
-pub use leaving::{Erased, erase_unopened_if_it_has_left};
+pub use leaving::{
+    Erased, SUSPECT_AFTER, erase_unopened_if_it_has_left, wait_until_unopened_has_left,
+};
 pub use ring::KeyRing;
 pub use root::{RootKeyFile, RootKeys, create_root_key};
 pub use roster::{KeyName, live_keys};

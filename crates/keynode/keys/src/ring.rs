@@ -102,7 +102,7 @@ impl KeyRing {
     /// `data` is the node's data directory. The ring keeps its files in the folder `keys` there.
     pub async fn open(net: Net, data: Arc<dyn Disk>, root_key: RootKeyFile) -> io::Result<Self> {
         let files = KeyFiles::open(data).await?;
-        let roots = Arc::new(files.run(move |_| root_key.load()).await?);
+        let roots = Arc::new(root_key.clone().run(move || root_key.load()).await?);
         let roster = Arc::new(files.load_roster().await?);
         let mut state = State { roster: roster.clone(), ..State::default() };
         if let Ok(found) =
