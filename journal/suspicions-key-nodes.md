@@ -5,7 +5,7 @@ Each came from reading the code, or from one run.
 | Suspicion | Finding |
 |---|---|
 | After a restore, a job names readable objects as lost | Real. Fixed [where disks have a view](bugs/restore-takes-old-nodes-and-groups.md), and [where they have none](bugs/restore-before-format-4.md) |
-| An offline backup applies uncommitted entries | Real, and [fixed](bugs/offline-backup-outranks-later-orders.md) for what they hid. It needs an order that reaches the leader just as that is cut off: a cut alone did not show it. Such an order still takes effect after the restore, as any may that got no answer. Not tried: a rotation that is cut between storing its key and its commit, while the other voters give that number to another key |
+| An offline backup applies uncommitted entries | Real, and [fixed](bugs/offline-backup-outranks-later-orders.md) for what they hid. It needs an order that reaches the leader just as that is cut off: a cut alone did not show it. Such an order still takes effect after the restore, as any may that got no answer. A rotation that is cut between storing its key and its commit, while the other voters give that number to another key, was real too, and is [fixed](bugs/offline-backup-has-other-key.md) |
 | A sealing key is taken from one key node, unchecked | Not shown. The node derives it from a key that it finds by fingerprint. A key's file opens only under its own name, and a key from a peer is checked against the name. On real processes, the first voter's credential key and a tenant's key had their files swapped: over two restarts every object was read, and no disk was given up. A wrong answer takes a key node that lies, or whose memory is damaged |
 | A key node's eviction waits for no fence | Real, and [fixed](bugs/key-node-eviction-without-fence.md) |
 | A delivery puts a removed token back | Real, and [fixed](bugs/delivery-revives-removed-token.md) |

@@ -20,6 +20,10 @@ Revoking every access key would be as safe, but every client would need new cred
 
 **Open.** No surviving disk records a later eviction, or the removal of a token that an old copy of `admins.toml` still has. To refuse every node and token would leave nobody to confirm them.
 
+A model-run test (`t4restore-old_format_restore_cannot_evict_retired_nodes.py`) found that two or three nodes of one group, all retired since the backup, cannot be evicted again. The backup's group names them,
+a rebuild takes two of its members, and the nodes with the copies hand over only to members. With three, the group's objects time out. No fix was tried, since it would change when a group may be rebuilt.
+The manual now has the way out, which is to start those names on empty disks.
+
 **Tests.** `a_restore_before_format_4_revives_no_access_key_and_no_token` and `disks_with_no_stored_view_bring_back_the_groups_that_the_backup_lacks`.
 Both failed with the fix switched off, and pass with it. The test of stored backups, and the script `repro/cases/operator-restore_after_old_release_reuses_version.py`, now take the step of confirming; that form of the script holds.
-The two in `tests/clients/known_issues/test_restores.py` are expected to fail.
+The three in `tests/clients/known_issues/test_restores.py` are expected to fail.

@@ -60,3 +60,30 @@ def test_a_restore_before_format_4_refuses_a_removed_token(lab: Lab) -> None:
     restore_and_start(lab, backup)
 
     expect(lab.attempt("audit", "list", "--config", kept).returncode != 0, "the token works")
+
+
+@open_bug("restore-before-format-4")
+def test_a_restore_without_stored_views_evicts_two_retired_nodes_again(lab: Lab) -> None:
+    lab.found()
+    lab.bucket("acme").store(5)
+    backup, retired = back_up(lab, "backup"), STORAGE[:2]
+    lab.dev("add", "--count", "2")
+    lab.settle()
+    for name in retired:
+        lab.order("node", "drain", name, "--wait", "--yes")
+        lab.dev("stop", name)
+    restore(lab, backup, backup, backup)
+    staying = (STORAGE[2], "storage-4", "storage-5")
+    for name in staying:
+        for view in lab.data(name).glob("last-view.*"):  # As before format 4.
+            view.unlink()
+    for name in (*VOTERS, *staying):
+        lab.dev("start", name, "--no-wait")
+    require(
+        within(30, lambda: all(lab.order("node", "resume", it) for it in retired)), "no control"
+    )
+    require(within(45, lambda: lab.admin("tenant", "create", "other")), "orders are still refused")
+
+    evicted = within(20, lambda: lab.order("node", "evict", retired[0], "--yes"))
+
+    expect(evicted, "the eviction is refused")

@@ -55,6 +55,21 @@ fn an_archive_leaves_a_damaged_chain_on_the_key_nodes_and_takes_the_others() {
 }
 
 #[test]
+fn an_earlier_copy_of_an_archive_lacks_later_chains_but_is_not_damaged() {
+    let cluster = Cluster::up(3);
+    let archive = archive(&cluster.key_nodes()[0]);
+    cluster.tenant("acme");
+    cluster.run(&archive);
+    fs::rename(cluster.dir().join("old"), cluster.dir().join("copy")).unwrap();
+    cluster.run("key rotate acme");
+    cluster.run(&archive);
+    let (code, said) = cluster.try_run("audit verify --archive copy");
+    assert!(code == 1 && said.contains("not in that folder"), "{code}: {said}");
+    assert!(!said.to_lowercase().contains("damaged"), "{said}");
+    cluster.run(&archive.replace(" old ", " copy "));
+}
+
+#[test]
 fn a_reused_name_lists_the_entries_of_its_last_holder() {
     let cluster = Cluster::up(3);
     let create = || cluster.json("tenant create acme")["access_key"].clone();

@@ -50,6 +50,8 @@ impl Admins {
     /// The file's admins, overruled by what the cluster has been told. While a restored control may be
     /// the older of the two, a token counts only if both have it.
     pub(crate) fn under(mut self, view: &ClusterView) -> Self {
+        self.0
+            .retain(|name, hash| hash.is_empty() || !view.restoration.rules_out_token(name, hash));
         for (name, hash) in &view.admins {
             let is_doubted = view.restoration.awaits_disks && self.0.get(name) != hash.as_ref();
             self.0.insert(name.clone(), hash.clone().filter(|_| !is_doubted).unwrap_or_default());
@@ -110,5 +112,22 @@ pub(crate) async fn keep_file_current(path: PathBuf, member: Member) {
         if views.wait_for(|view| view.admins != admins).await.is_err() {
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn x5_after_a_restore_a_files_token_counts_only_if_it_is_the_last_of_its_name() {
+        let (mut stale, mut current) = (Admins::default(), Admins::default());
+        let (leaked, fresh) = (stale.add("dana").unwrap(), current.add("dana").unwrap());
+        let mut view = ClusterView::default();
+        view.restoration.later_admins.insert("dana".into(), hash(&fresh));
+        let stale = stale.under(&view);
+        assert_eq!((stale.holder(&leaked), stale.holder(&fresh)), (None, None));
+        assert_eq!(stale.withdrawn().count(), 0, "the last token may yet be delivered");
+        assert_eq!(current.under(&view).holder(&fresh), Some("dana"));
     }
 }

@@ -54,18 +54,18 @@ impl Copied {
 /// copy in `to` stays as it is. Blocks. `from` is only read, so its node may be running.
 pub fn copy_chains(from: &Path, to: &Path) -> io::Result<Copied> {
     let [source, target] = open_both(from, to)?;
-    copy(&source, &target)
+    copy(&source, &target, &[])
 }
 
 /// The same, for a folder that no node tends. It is read in full, and its damage is mended.
-pub fn update_chains(from: &Path, to: &Path) -> io::Result<Copied> {
+pub fn update_chains(from: &Path, to: &Path, left_out: &[String]) -> io::Result<Copied> {
     let [source, target] = open_both(from, to)?;
     let mut damaged = Vec::new();
     for chain in chains_on(&*target)? {
         damaged.push((mend(&source, &target, &chain)?, chain));
     }
     damaged.retain(|((_, fault), _)| fault.is_some());
-    let mut copied = copy(&source, &target)?;
+    let mut copied = copy(&source, &target, left_out)?;
     for (flaw, chain) in damaged {
         copied.entries.entry(chain.clone()).and_modify(|entries| *entries = flaw.0.entries);
         copied.note(&*target, &chain, flaw);
@@ -113,9 +113,9 @@ fn mend(
     ours.sound_end(start)
 }
 
-fn copy(source: &Arc<dyn Disk>, target: &Arc<dyn Disk>) -> io::Result<Copied> {
+fn copy(source: &Arc<dyn Disk>, target: &Arc<dyn Disk>, left_out: &[String]) -> io::Result<Copied> {
     let (present, mut copied) = (chains_on(&**target)?, Copied::default());
-    for chain in chains_on(&**source)? {
+    for chain in chains_on(&**source)?.into_iter().filter(|chain| !left_out.contains(chain)) {
         let ours = match present.contains(&chain) {
             true => ChainCopy::open(target.clone(), chain.clone())?,
             false => ChainCopy::empty(target.clone(), chain.clone()),
@@ -159,7 +159,7 @@ mod tests {
         for disk in [&source, &target] {
             disk.create("a.chain", Access::Cached).unwrap().write_at(&bytes, 0).unwrap();
         }
-        copy(&(Arc::new(source.clone()) as _), &(Arc::new(target.clone()) as _)).unwrap();
+        copy(&(Arc::new(source.clone()) as _), &(Arc::new(target.clone()) as _), &[]).unwrap();
         assert_eq!(target.synced_image().files(), source.files());
     }
 }

@@ -68,8 +68,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             ensure!(report.problems.is_empty(), "the archive is damaged; use another copy of it");
             ensure!(
                 absent.is_empty(),
-                "these archived chains are not in that folder: {}; their `audit-archive` entries \
-                 say where they went",
+                "these archived chains are not in that folder: {}; it may be a copy from before they \
+                 were archived, and their `audit-archive` entries say where they went",
                 output::list(absent)
             );
             Ok(())

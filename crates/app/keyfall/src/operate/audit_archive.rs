@@ -40,7 +40,8 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     let ClosedAudit { open_chains, mut names } = api.post("/audit/close", &()).await?;
     // This also has every voter fetch what it lacks.
     let mut problems = super::audit::verify(&api, false).await?.problems;
-    let copied = update_chains(&config.data_dir, &dir)?;
+    // The start of an open chain would pass for a damaged copy once the whole is archived.
+    let copied = update_chains(&config.data_dir, &dir, &open_chains)?;
     problems.extend(copied.problems);
     let earlier = load_names(&dir)?;
     names.tenants = earlier.tenants.into_iter().chain(names.tenants).collect();
@@ -54,7 +55,7 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     heads.retain(|ChainHead { chain, .. }| {
         // Damage is evidence and stays, but must not keep the other chains on a disk that fills.
         let is_sound = problems.iter().all(|problem| problem.chain != *chain);
-        is_sound && copied.entries.contains_key(chain) && !open_chains.contains(chain)
+        is_sound && copied.entries.contains_key(chain)
     });
     for heads in heads.chunks(HEADS_PER_CALL) {
         let order = ArchiveAudit { place: place(&config, &dir), heads: heads.into() };
@@ -136,7 +137,7 @@ fn check_names(archive: &Archive, dir: &Path, real: &Names) -> Result<()> {
     Ok(())
 }
 
-/// An archive also has the start of chains that were still open. Only the cluster's own entries
+/// An earlier release's archive also has the start of chains that were still open. Only the cluster's own entries
 /// vouch for those, and for any past a recorded head.
 async fn check_unrecorded(
     archive: &Archive,

@@ -272,7 +272,7 @@ fn certified_heads(Backup(state): &Backup) -> impl Iterator<Item = &ChainHead> {
 async fn copy_certified_audit(data_dir: &Path, dir: &Path, backup: &Backup) -> io::Result<Copied> {
     // A chain that cannot be read is named by the copying.
     _ = timeout(AUDIT_PATIENCE, wait_for_heads(data_dir, certified_heads(backup))).await;
-    update_chains(data_dir, dir)
+    update_chains(data_dir, dir, &[])
 }
 
 /// Names the entries that damage has cost, and those of the backup's certificates that are not there.

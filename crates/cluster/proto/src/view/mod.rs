@@ -69,6 +69,14 @@ pub struct Restoration {
     /// They are from before disks stored views, so any may have been revoked since. They are refused
     /// until a later view has them, or an operator confirms them.
     pub unconfirmed_access_keys: OrdSet<String>,
+    /// For names that the backup lacks, the hash of the last token. It counts only if a key node's file has it too.
+    pub later_admins: OrdMap<String, String>,
+}
+
+impl Restoration {
+    pub fn rules_out_token(&self, name: &str, hash: &str) -> bool {
+        self.later_admins.get(name).is_some_and(|last| last != hash)
+    }
 }
 
 impl ClusterView {

@@ -78,8 +78,10 @@ pub async fn add_admin(
 
 pub async fn remove_admin(caller: Caller, Path(name): Path<String>) -> Answer<Done> {
     // A typing error must not pass for a withdrawal.
-    if caller.admins.hash_of(&name).is_none() && !caller.member()?.view().admins.contains_key(&name)
-    {
+    let view = caller.member()?.view();
+    let is_known =
+        view.admins.contains_key(&name) || view.restoration.later_admins.contains_key(&name);
+    if caller.admins.hash_of(&name).is_none() && !is_known {
         return Err(ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}")));
     }
     if caller.admins.names().all(|other| other == name) {

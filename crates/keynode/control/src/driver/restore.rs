@@ -54,10 +54,10 @@ pub async fn salvage(disk: Arc<dyn Disk>) -> io::Result<Backup> {
     };
     let (certain, doubtful) = commands.split_at(count_committed(&commands));
     replica.apply(entries(certain), applied.clone()).await?;
-    let committed = replica.with(|state| state.view.revision);
+    let committed = replica.state().view;
     replica.apply(entries(doubtful), applied).await?;
     let mut state = Some(replica.state()).filter(|it| it.cluster.is_some()).ok_or_else(nothing)?;
-    state.doubt_revisions_after(committed);
+    state.doubt_changes_since(&committed);
     Ok(Backup(state))
 }
 

@@ -3,6 +3,7 @@
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::keys::{CREDENTIAL_KEY, UNUSED_KEY};
 use keyfall_proto::operator::{Blocker, FoundKey, quoted};
+use keyfall_proto::view::LiveKey;
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, TenantId};
 
 use super::certificate::name_to_ask_by;
@@ -112,12 +113,21 @@ impl Reporter {
     /// Advice, if the tenant has a live key that is lost.
     pub(super) fn lost_key(&self, tenant: TenantId) -> Option<String> {
         let facts = &self.state.view.tenants[&tenant];
-        let (version, key) = facts.live_keys.iter().rfind(|(it, _)| self.is_lost(tenant, **it))?;
+        let mut lost = facts.live_keys.iter().rev().filter(|(it, _)| self.is_lost(tenant, **it));
+        let (version, key) = lost.next()?;
         let (name, way_back) = (quoted(&facts.name), way_back(key.fingerprint));
-        Some(format!(
+        let mut advice = format!(
             "No key node that is up has version {version} of the key of {name}, so data under it \
              cannot be read. {way_back}"
-        ))
+        );
+        let describe = |(version, key): (_, &LiveKey)| format!("{version} ({})", key.fingerprint);
+        let mut others = Vec::from_iter(lost.by_ref().take(MAX_LOST).map(describe));
+        others
+            .extend(Some(lost.count()).filter(|more| *more > 0).map(|more| format!("{more} more")));
+        if !others.is_empty() {
+            advice += &format!(" These versions are lost too: {}.", others.join(", "));
+        }
+        Some(advice)
     }
 
     fn lost_cluster_keys(&self) -> impl Iterator<Item = String> {

@@ -20,13 +20,16 @@ impl State {
                 return Ok(());
             }
             Administration::AdoptAdmin { name, token_hash } => {
-                self.view.admins.insert(name.clone(), Some(token_hash));
+                if self.view.restoration.rules_out_token(&name, &token_hash) {
+                    return invalid(format!("that token of {name} has been replaced"));
+                }
+                self.set_admin(&name, Some(token_hash));
                 ("adopt-admin-token".into(), name)
             }
             Administration::SetAdmin { name, token_hash } => {
                 check_name("token", &name)?;
                 let action = if token_hash.is_some() { "add" } else { "remove" };
-                self.view.admins.insert(name.clone(), token_hash);
+                self.set_admin(&name, token_hash);
                 (format!("{action}-admin-token"), name)
             }
             Administration::GiveUpDisks { nodes, detail } => {
@@ -67,6 +70,11 @@ impl State {
         };
         self.audit(&order.actor, &action, About::Cluster, detail);
         Ok(())
+    }
+
+    pub(super) fn set_admin(&mut self, name: &str, token_hash: Option<String>) {
+        self.view.restoration.later_admins.remove(name);
+        self.view.admins.insert(name.into(), token_hash);
     }
 
     fn change_settings(&mut self, change: &SettingsChange) -> ControlResult<()> {

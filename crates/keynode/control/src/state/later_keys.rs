@@ -1,5 +1,5 @@
-//! What a restored control takes from the disks about keys. Nothing is ever taken back, so disks
-//! may answer in any order, and at any time.
+//! What a restored control takes from the disks about keys. Nothing that was committed is ever taken
+//! back, so disks may answer in any order, and at any time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,25 +22,30 @@ fn is_emptied(known: &KnownKeys) -> bool {
     !known.live.contains_key(&known.active)
 }
 
-fn has_unknown_key(tenant: &Tenant) -> bool {
-    tenant.live_keys.values().any(|key| key.fingerprint == Fingerprint::UNKNOWN)
-}
-
 impl State {
+    /// Whether it is for the disks to say which key has that number.
+    fn is_unidentified(&self, id: TenantId, version: KeyVersion, key: &LiveKey) -> bool {
+        key.fingerprint == Fingerprint::UNKNOWN || self.doubts_key((id, version))
+    }
+
     /// Leaves out what the state has, since most disks remember the same.
     pub fn news_in(&self, mut memory: Memory) -> Memory {
-        let adds_to = |known: &KnownKeys, tenant: &Tenant| {
+        let adds_to = |id: TenantId, known: &KnownKeys, tenant: &Tenant| {
             let mut merged = KnownKeys::of(tenant);
             merged.merge(known);
-            merged != KnownKeys::of(tenant) || has_unknown_key(tenant)
+            merged != KnownKeys::of(tenant)
+                || tenant
+                    .live_keys
+                    .iter()
+                    .any(|(version, key)| self.is_unidentified(id, *version, key))
         };
         let tenant = |id: &TenantId| self.view.tenants.get(id);
-        memory.keys.retain(|id, known| tenant(id).is_none_or(|it| adds_to(known, it)));
+        memory.keys.retain(|id, known| tenant(id).is_none_or(|it| adds_to(*id, known, it)));
         // One with copies stays, to show that the disk has any.
         let used = memory.traces.iter().find(|(_, it)| !it.used.is_empty()).map(|(id, _)| *id);
         memory.traces.retain(|id, traces| {
             Some(*id) == used
-                || tenant(id).is_none_or(|it| adds_to(&self.traced_keys(*id, traces), it))
+                || tenant(id).is_none_or(|it| adds_to(*id, &self.traced_keys(*id, traces), it))
         });
         memory
     }
@@ -50,6 +55,9 @@ impl State {
         let sealing = keys.remove(&CREDENTIAL_KEY.0);
         if let Some(key) = sealing.and_then(|known| known.live.into_values().next()) {
             // The disks are sealed under it, so no other may take its place.
+            if self.recall_mut().doubtful_keys.remove(&CREDENTIAL_KEY).is_some() {
+                self.view.credential_key = None;
+            }
             self.view.credential_key.get_or_insert(key.fingerprint);
         }
         // A deleted tenant leaves its name to a later one.
@@ -88,9 +96,9 @@ impl State {
         known.active = known.active.max(highest);
         for (version, key) in &mut known.live {
             key.revoked |= traces.fences(*version);
-            if key.fingerprint == Fingerprint::UNKNOWN {
+            if self.is_unidentified(id, *version, key) {
                 key.fingerprint =
-                    traces.used.get(version).copied().flatten().unwrap_or(key.fingerprint);
+                    traces.used.get(version).copied().flatten().unwrap_or(Fingerprint::UNKNOWN);
             }
         }
         known
@@ -141,6 +149,15 @@ impl State {
                 self.tenant_names.insert(tenant.name_once_taken(holder), holder);
                 known.name.clone()
             }
+            // The order that made the holder was cut short, and given again.
+            Some((holder, _))
+                if self.doubts_key((holder, KeyVersion::FIRST)) && !is_emptied(known) =>
+            {
+                let other = format!("{}-{holder}", known.name);
+                self.tenant_names.insert(other.clone(), holder);
+                self.tenant_mut(holder).name = other;
+                known.name.clone()
+            }
             Some(_) => format!("{}-{id}", known.name),
             None => known.name.clone(),
         };
@@ -166,7 +183,7 @@ impl State {
         }
     }
 
-    /// Gives a version that was known only by its number a fingerprint.
+    /// Gives a version that was known only by its number, or whose key is doubtful, a fingerprint.
     fn identify_key(
         &mut self,
         id: TenantId,
@@ -175,9 +192,14 @@ impl State {
         source: &str,
     ) {
         let key = self.view.tenants.get(&id).and_then(|tenant| tenant.live_keys.get(&version));
-        if found != Fingerprint::UNKNOWN
-            && key.is_some_and(|it| it.fingerprint == Fingerprint::UNKNOWN)
-        {
+        let Some(key) = key
+            .copied()
+            .filter(|key| found != Fingerprint::UNKNOWN && self.is_unidentified(id, version, key))
+        else {
+            return;
+        };
+        self.recall_mut().doubtful_keys.remove(&(id, version));
+        if key.fingerprint != found {
             let revision = self.next_revision();
             self.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.fingerprint = found);
             let record = &mut self.record_mut(id).versions[&version];

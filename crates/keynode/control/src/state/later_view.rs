@@ -45,15 +45,22 @@ impl State {
         let lost = &mut self.view.restoration.lost_access_keys;
         // One that is missing here after the wait has been revoked since.
         *lost = if waits { valid } else { lost.clone().intersection(valid) };
-        for (name, theirs) in &later.admins {
+        let unused =
+            later.restoration.later_admins.iter().map(|(name, it)| (name, Some(it.clone())));
+        for (name, theirs) in unused.chain(later.admins.iter().map(|(name, it)| (name, it.clone())))
+        {
             let mine = self.view.admins.get(name);
-            let is_withdrawn = match mine {
-                Some(mine) => mine.is_some() && mine != theirs,
-                None => theirs.is_none(),
+            let is_withdrawn = match (mine, theirs) {
+                (Some(mine), theirs) => mine.is_some() && *mine != theirs,
+                (None, Some(hash)) => {
+                    self.view.restoration.later_admins.insert(name.clone(), hash);
+                    continue;
+                }
+                (None, None) => true,
             };
             if is_withdrawn && (waits || recall.admins.get(name).is_none_or(|it| Some(it) == mine))
             {
-                self.view.admins.insert(name.clone(), None);
+                self.set_admin(name, None);
                 let detail = format!("{name}, {source}");
                 self.audit(CLUSTER_ACTOR, "remove-admin-token", About::Cluster, detail);
             }

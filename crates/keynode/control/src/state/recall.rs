@@ -15,9 +15,10 @@ use imbl::{OrdMap, OrdSet};
 use keyfall_disk::Format;
 use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::lease::{DiskMark, Register};
 use keyfall_proto::operator::{Administer, Administration, Blocker, NodeChange, quoted};
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,9 @@ pub struct Recall {
     /// As of the end of the wait. No earlier view can have withdrawn later ones.
     pub(super) access_keys: OrdSet<String>,
     pub(super) admins: OrdMap<String, Option<String>>,
+    /// The backup has them from entries that may never have been committed, so another key may have
+    /// had that number. The first disk that knows the number decides.
+    pub(super) doubtful_keys: OrdSet<(TenantId, KeyVersion)>,
 }
 
 /// Part of an encoded [`Memory`], from the process that registers with this nonce and this disk.
@@ -90,12 +94,25 @@ impl State {
 
     /// For a backup from a log whose end may never have been committed. The control that went on may
     /// have used those revisions for other orders, so a disk's view of such a revision counts as later.
-    pub fn doubt_revisions_after(&mut self, committed: Revision) {
-        if committed < self.view.revision && !self.is_gathering() {
-            let id = self.least_start.0;
-            let recall = self.recall.get_or_insert_with(|| Recall { id, ..Recall::default() });
-            (recall.is_gathering, recall.newest) = (true, committed.max(recall.newest));
+    pub fn doubt_changes_since(&mut self, committed: &ClusterView) {
+        if committed.revision >= self.view.revision || self.is_gathering() {
+            return;
         }
+        let id = self.least_start.0;
+        let recall = self.recall.get_or_insert_with(|| Recall { id, ..Recall::default() });
+        (recall.is_gathering, recall.newest) = (true, committed.revision.max(recall.newest));
+        for (id, tenant) in &self.view.tenants {
+            let first = committed.tenants.get(id).map_or(KeyVersion::FIRST, |it| it.active.next());
+            let later = tenant.live_keys.range(first..).map(|(version, _)| (*id, *version));
+            recall.doubtful_keys.extend(later);
+        }
+        if committed.credential_key != self.view.credential_key {
+            recall.doubtful_keys.insert(CREDENTIAL_KEY);
+        }
+    }
+
+    pub(super) fn doubts_key(&self, name: (TenantId, KeyVersion)) -> bool {
+        self.recall.as_ref().is_some_and(|recall| recall.doubtful_keys.contains(&name))
     }
 
     /// `backup` is the revision that was restored.
@@ -108,6 +125,7 @@ impl State {
             newest: if earlier.is_gathering { earlier.newest } else { backup },
             undecided: earlier.undecided,
             credential_version: earlier.credential_version,
+            doubtful_keys: earlier.doubtful_keys,
             ..Recall::default()
         });
         self.view.restoration.awaits_disks = true;
@@ -223,10 +241,13 @@ impl State {
             recall.awaited = disks.filter(|(id, disk)| answer(id) < Some(*disk)).collect();
             let all_answered = recall.awaited.keys().all(|id| answer(id).is_some());
             // Empty directories alone may well be disks that are not mounted.
-            let is_enough = recall.answers.values().any(|(_, disk)| *disk != NO_DISK)
+            let has_heard_a_disk = recall.answers.values().any(|(_, disk)| *disk != NO_DISK);
+            // Once a node has started, it may write under a doubtful key.
+            let is_enough = has_heard_a_disk && recall.doubtful_keys.is_empty()
                 || recall.awaited.is_empty() && !recall.answers.is_empty();
             recall.is_gathering = !(all_answered && is_enough);
             if !recall.is_gathering {
+                recall.doubtful_keys.clear();
                 self.jump_past(recall.newest);
             }
         } else {

@@ -35,7 +35,7 @@ pub struct World {
     standings: BTreeMap<u32, Standing>,
     zones: u32,
     /// Kept by deltas alone, and compared after every command.
-    copy: ClusterView,
+    pub copy: ClusterView,
 }
 
 impl Ages for World {

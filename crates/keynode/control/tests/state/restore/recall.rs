@@ -1,6 +1,8 @@
 //! What a restored control takes from the storage nodes' disks, and what it does until then (rule 14).
 
-use keyfall_control::state::{Backup, BackupPiece, Command, DeletionStep, Gap, State};
+use keyfall_control::state::{
+    Backup, BackupPiece, Command, DeletionStep, FreshKey, Gap, KeyOrder, NewTenant, State,
+};
 use keyfall_disk::Format;
 use keyfall_member::{KeyTraces, Memory};
 use keyfall_proto::control::{ControlError, KeyGaps, KeyReport};
@@ -358,5 +360,131 @@ fn rule_14_a_voter_that_was_evicted_after_the_backup_holds_orders_back_until_it_
         world.change_node(3, change).unwrap();
         assert_eq!(world.membership(3), end);
         world.add_access_key(TENANT, "NEW").unwrap();
+    }
+}
+
+fn rotate_to(world: &mut World, fingerprint: Fingerprint) {
+    let tenants = vec![(TENANT, Some(FreshKey { version: KeyVersion(2), fingerprint }))];
+    world.apply(Command::ChangeKeys { order: order(), change: KeyOrder::Rotate, tenants }).unwrap();
+}
+
+/// The offline backup of a leader that did `in_vain` after it was cut off.
+fn backup_of_cut_off_leader(world: &mut World, in_vain: impl FnOnce(&mut World)) -> State {
+    let (committed, copy) = (world.state.clone(), world.copy.clone());
+    in_vain(world);
+    let mut backup = std::mem::replace(&mut world.state, committed);
+    world.copy = copy;
+    backup.doubt_changes_since(&world.state.view);
+    backup
+}
+
+#[test]
+fn a_key_that_a_cut_off_leader_made_in_vain_gives_its_number_to_the_one_that_disks_know() {
+    let (in_vain, real) = (Fingerprint([0xa; 16]), Fingerprint([0xb; 16]));
+    for witness in ["view", "known keys", "segments", "a disk that is late"] {
+        let mut world = World::new(3);
+        let before = memory(&world);
+        let backup = backup_of_cut_off_leader(&mut world, |world| rotate_to(world, in_vain));
+        rotate_to(&mut world, real);
+        let used = [(KeyVersion(2), Some(real))].into();
+        let traces = [(TENANT, KeyTraces { used, ..KeyTraces::default() })].into();
+        let after = match witness {
+            "known keys" => Memory { view: None, ..memory(&world) },
+            "segments" => Memory { traces, ..Memory::default() },
+            _ => memory(&world),
+        };
+        world.lose_control(&backup);
+        (11..13).for_each(|id| world.answer(id, before.clone()));
+        if witness == "a disk that is late" {
+            let own = world.disks.remove(&13).unwrap();
+            world.answer(13, Memory::default());
+            assert!(world.state.is_gathering() && has_problem(&world, "other-disk", "node-13"));
+            world.disks.insert(13, own);
+        }
+        world.answer(13, world.state.news_in(after));
+        let key = world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)];
+        assert_eq!((key.fingerprint, world.state.awaits_disks()), (real, false), "{witness}");
+    }
+}
+
+#[test]
+fn a_key_from_the_end_of_an_offline_backups_log_stays_unless_a_disk_knows_another() {
+    for is_known in [true, false] {
+        let mut world = World::new(3);
+        let (before, key) = (memory(&world), Fingerprint([0xa; 16]));
+        let backup = backup_of_cut_off_leader(&mut world, |world| rotate_to(world, key));
+        rotate_to(&mut world, key);
+        let last = if is_known { memory(&world) } else { before };
+        world.lose_control(&backup);
+        (11..14).for_each(|id| world.answer(id, world.state.news_in(last.clone())));
+        assert!(!world.state.awaits_disks());
+        // Data may be under it by now.
+        let used = [(KeyVersion(2), Some(Fingerprint([0xb; 16])))].into();
+        let traces = [(TENANT, KeyTraces { used, ..KeyTraces::default() })].into();
+        world.answer(13, Memory { traces, ..Memory::default() });
+        assert_eq!(world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)].fingerprint, key);
+    }
+}
+
+#[test]
+fn a_tenant_that_a_cut_off_leader_made_in_vain_gives_way_to_the_one_that_disks_know() {
+    let create = |world: &mut World, id: u8| {
+        let (fingerprint, access_key) = (Fingerprint([id; 16]), format!("KEY{id}"));
+        let (id, name) = (TenantId(id.into()), "beta".into());
+        let tenants = vec![NewTenant { id, name, fingerprint, access_key, salt: [1; 16] }];
+        let credential_key = Some(fingerprint);
+        world.apply(Command::CreateTenants { order: order(), credential_key, tenants }).unwrap();
+    };
+    let mut world = World::new(3);
+    world.state.view.credential_key = None;
+    world.copy.credential_key = None;
+    let backup = backup_of_cut_off_leader(&mut world, |world| create(world, 20));
+    create(&mut world, 21);
+    restore_and_start(&mut world, &backup);
+    assert_eq!(world.state.tenant_named("beta"), Ok(TenantId(21)));
+    let other = &world.state.view.tenants[&TenantId(20)].name;
+    assert_eq!(world.state.tenant_named(other), Ok(TenantId(20)));
+    assert_eq!(world.state.view.credential_key, Some(Fingerprint([21; 16])));
+}
+
+#[test]
+fn x5_a_name_that_the_backup_lacks_takes_only_its_last_token_from_a_key_nodes_file() {
+    let administer = |world: &mut World, change| {
+        world.apply(Command::Administer(Administer { order: order(), change }))
+    };
+    let adopt =
+        |hash: &str| Administration::AdoptAdmin { name: "dana".into(), token_hash: hash.into() };
+    for restores in [1, 2] {
+        let mut world = World::new(3);
+        let backup = world.state.clone();
+        for hash in [Some("leaked"), None, Some("fresh")] {
+            let (name, token_hash) = ("dana".into(), hash.map(String::from));
+            administer(&mut world, Administration::SetAdmin { name, token_hash }).unwrap();
+        }
+        (0..restores).for_each(|_| restore_and_start(&mut world, &backup));
+        assert!(administer(&mut world, adopt("leaked")).is_err(), "{restores} restores");
+        assert_eq!(world.state.view.admins.get("dana"), None, "a storage node's word grants none");
+        administer(&mut world, adopt("fresh")).unwrap();
+        assert_eq!(world.state.view.admins["dana"].as_deref(), Some("fresh"));
+    }
+}
+
+#[test]
+fn u8_status_names_each_lost_key_of_a_tenant() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    rotate_to(&mut world, Fingerprint([0xa; 16]));
+    world.revoke();
+    restore_and_start(&mut world, &backup);
+    let lost = [2, 3].map(KeyVersion);
+    for id in KEY_NODES {
+        let (revision, lacking) = (world.state.view.revision, [(TENANT, lost.into())].into());
+        let gaps = Some(KeyGaps { revision, lacking, unerased: None, unidentified: Vec::new() });
+        assert!(world.renew(id, Vec::new(), Some(KeyReport { gaps, ..KeyReport::default() })));
+    }
+    let said = format!("{:?}", world.reporter().cluster_status().problems);
+    for version in lost {
+        let key = world.state.view.tenants[&TENANT].live_keys[&version];
+        assert!(said.contains(&key.fingerprint.to_string()), "version {version}: {said}");
     }
 }
