@@ -224,6 +224,13 @@ fn a_command_that_did_not_reach_the_key_nodes_does_not_exit_0() {
 #[test]
 fn an_evicted_node_that_still_answers_does_not_keep_the_ca_from_being_replaced() {
     let cluster = Cluster::up(4);
+    // As on another host, its files are not the folder's, so its restarts bring it nothing new.
+    let stolen = cluster.storage_nodes().remove(3);
+    cluster.dev("stop storage-4");
+    keyfall_testing::copy_dir(&stolen.dir().join("identity"), &stolen.dir().join("own"));
+    let config = fs::read_to_string(stolen.config_path()).unwrap();
+    fs::write(stolen.config_path(), config.replace(r#""identity""#, r#""own""#)).unwrap();
+    cluster.dev("start storage-4");
     cluster.wait_until_settled();
     cluster.run("node evict storage-4 --yes");
     let deliver_until_it_passes = |step: &str| {
