@@ -1,5 +1,20 @@
 # The fault run's results
 
+## On bbfdbd5 and a0018fe
+
+Optimised builds without LTO, run by model-run tests on a machine that other work kept full. Each round ran once, at 600 requests a second, and passed. No node ended by itself.
+
+| `--faults` | Seed | Faults | Jobs |
+|---|---|---|---|
+| `full-disk,full-disks,kill,freeze,flip-bits,restart-all` | 941101 | 9 | 10 |
+| `missing-mounts,full-disk,kill,freeze` | 941102 | 29 | 9 |
+| `full-disk,stays-full,full-disks,kill,flip-bits,freeze`, with `--overlap minority` | 941103 | 24 | 10 |
+| `full-disks,full-disk,restart-all,flip-bits,missing-mounts` | 941104 | 9 | 11 |
+| `full-disks,kill,freeze,flip-bits`, with `--upgrade` from 7524ba6 | 941106 | 33 | 34 |
+
+The tool cannot limit a sweep. A separate load ran limited jobs on ext4 under power cuts, pauses, flipped bits and passing errors, nine times, eight of them on full disks. Every job ended.
+The recorded load of `repro/history` with `--null-self-copies` held for seeds 94101, on 246747d, and 94102 to 94104. One key's search in 94101 was undecided.
+
 ## On b5f862c
 
 An optimised build without LTO, each round run once with a fresh seed, at 600 requests a second on a machine that other work kept full. **Five of six rounds passed.**

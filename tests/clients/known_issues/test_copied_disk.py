@@ -23,7 +23,14 @@ def test_a_copy_of_a_running_nodes_disk_causes_no_old_answer(lab: Lab) -> None:
     original, follower, writer = STORAGE
     lab.plan("lease=60s")
     for name in (*VOTERS, *STORAGE):
-        command = [os.environ["KEYFALL"], "dev", "start", name, "--no-wait"]
+        answers: list[tuple[int, str | None]] = []
+
+    def is_answered() -> bool:
+        answer = old_side.send("HEAD", "x")
+        answers.append((answer.status, answer.headers.get("x-amz-meta-value")))
+        return answer.status == 200
+
+    command = [os.environ["KEYFALL"], "dev", "start", name, "--no-wait"]
         group = OLD_SIDE if name in (original, follower) else None
         subprocess.run([*command, "--dir", lab.directory], group=group, check=True)
     lab.up()
@@ -59,10 +66,8 @@ def test_a_copy_of_a_running_nodes_disk_causes_no_old_answer(lab: Lab) -> None:
             drop_packets(f"meta skgid {COPY} tcp dport {ports(follower)}")
             require(within(25, is_written), "the copy made no majority")
 
-            within(15, lambda: old_side.send("HEAD", "x").status == 200)
-            answer = old_side.send("HEAD", "x")
+            within(15, is_answered)
         finally:
             node.kill()
 
-    is_right = answer.status == 503 or answer.headers.get("x-amz-meta-value") == "new"
-    expect(is_right, f"a read missed an earlier overwrite, with status {answer.status}")
+    expect(set(answers) <= {(503, None), (200, "new")}, f"after the overwrite, reads got {answers}")
