@@ -84,6 +84,8 @@ def test_a_restore_without_stored_views_evicts_two_retired_nodes_again(lab: Lab)
     )
     require(within(45, lambda: lab.admin("tenant", "create", "other")), "orders are still refused")
 
-    evicted = within(20, lambda: lab.order("node", "evict", retired[0], "--yes"))
+    evict = ("node", "evict", retired[0], "--yes")
+    within(20, lambda: lab.attempt(*evict).returncode == 0)
 
-    expect(evicted, "the eviction is refused")
+    last = lab.attempt(*evict)
+    expect(last.returncode == 0, "the eviction is refused", sign="data-at-risk" in last.stderr)
