@@ -1,6 +1,6 @@
 # After an upgrade or a lost disk, the `late` marks did not fit a certificate
 
-Script: `t4orders-job_proven_before_upgrade_miscounts.py`. Found by a model-run test of the marks, which also gave the lead about a lost disk.
+Partly open. Script: `t4orders-job_proven_before_upgrade_miscounts.py`. Found by a model-run test of the marks, which also gave the lead about a lost disk.
 
 **How it showed.** A job was proven before format 4, and an upload that spanned its fence ended afterwards. The certificate counted 3, and the list had 4 lines, none `late`.
 
@@ -8,7 +8,8 @@ Script: `t4orders-job_proven_before_upgrade_miscounts.py`. Found by a model-run 
 
 **Fix.** As the format rises, open jobs take their catalog proof again, and for a job that has ended every upload from then on is late. A further count keeps the first one's line, until the next revocation.
 
-**Left.** If a job ended before format 4, nothing recorded which uploads ended between its count and the rise. They are listed with no mark.
+**Left.** If a job ended before format 4, nothing recorded which uploads ended between its count and the rise. They are listed with no mark, and only wall clocks could tell them.
+`test_an_upload_that_ends_after_its_job_and_before_format_4_is_late` shows that, and is expected to fail.
 
 **Cost.** One more survey for each proven job at the upgrade, during which `key destroy` waits or is refused. Each tenant that has a list changes once in the view.
 
