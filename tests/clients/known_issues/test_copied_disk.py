@@ -23,14 +23,7 @@ def test_a_copy_of_a_running_nodes_disk_causes_no_old_answer(lab: Lab) -> None:
     original, follower, writer = STORAGE
     lab.plan("lease=60s")
     for name in (*VOTERS, *STORAGE):
-        answers: list[tuple[int, str | None]] = []
-
-    def is_answered() -> bool:
-        answer = old_side.send("HEAD", "x")
-        answers.append((answer.status, answer.headers.get("x-amz-meta-value")))
-        return answer.status == 200
-
-    command = [os.environ["KEYFALL"], "dev", "start", name, "--no-wait"]
+        command = [os.environ["KEYFALL"], "dev", "start", name, "--no-wait"]
         group = OLD_SIDE if name in (original, follower) else None
         subprocess.run([*command, "--dir", lab.directory], group=group, check=True)
     lab.up()
@@ -56,6 +49,13 @@ def test_a_copy_of_a_running_nodes_disk_causes_no_old_answer(lab: Lab) -> None:
 
     def is_written() -> bool:
         return new_side.send("PUT", "x", headers={"x-amz-meta-value": "new"}).status == 200
+
+    answers: list[tuple[int, str | None]] = []
+
+    def is_answered() -> bool:
+        answer = old_side.send("HEAD", "x")
+        answers.append((answer.status, answer.headers.get("x-amz-meta-value")))
+        return answer.status == 200
 
     command = [os.environ["KEYFALL"], "server", "--config", str(config)]
     with subprocess.Popen(command, group=COPY, stderr=subprocess.DEVNULL) as node:
