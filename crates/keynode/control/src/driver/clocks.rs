@@ -18,29 +18,61 @@ impl Clocks {
         self.0.insert(node, (time, Instant::now()));
     }
 
-    /// `None` unless most of `nodes` agree.
-    pub fn common_time(&self, nodes: &[NodeId]) -> Option<Timestamp> {
+    /// `None` unless most of `storage` agree. Also if the key nodes' `voters` side with one that does not,
+    /// or may yet: it could be the only one that serves, and must not be called unready.
+    pub fn common_time(&self, storage: &[NodeId], voters: &[NodeId]) -> Option<Timestamp> {
+        let (times, voters_times) = (self.times_of(storage), self.times_of(voters));
+        let common = agreed(&times, storage.len())?;
+        let is_disputed = agreed(&voters_times, voters.len()).is_some_and(|other| {
+            times.iter().any(|time| agree(*time, other) && !agree(*time, common))
+        });
+        (voters_times.len() * 2 > voters.len() && !is_disputed).then_some(common)
+    }
+
+    /// In order.
+    fn times_of(&self, nodes: &[NodeId]) -> Vec<Timestamp> {
         let now = Instant::now();
         let readings = nodes.iter().filter_map(|node| self.0.get(node));
         let mut times: Vec<_> = readings.map(|(time, at)| time.plus(now - *at)).collect();
         times.sort_unstable();
-        let median = *times.get(times.len() / 2)?;
-        let agrees = |time: &&Timestamp| time.since(median).max(median.since(**time)) <= AGREEMENT;
-        (times.iter().filter(agrees).count() * 2 > nodes.len()).then_some(median)
+        times
     }
+}
+
+fn agree(a: Timestamp, b: Timestamp) -> bool {
+    a.since(b).max(b.since(a)) <= AGREEMENT
+}
+
+/// The median of `times`, if most of `nodes` agree with it.
+fn agreed(times: &[Timestamp], nodes: usize) -> Option<Timestamp> {
+    let median = *times.get(times.len() / 2)?;
+    (times.iter().filter(|time| agree(**time, median)).count() * 2 > nodes).then_some(median)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// In hours, among four nodes.
-    fn common(readings: &[u64]) -> Option<u64> {
+    /// In hours, among four storage nodes and three voters.
+    fn common_beside(readings: &[u64], of_voters: &[u64]) -> Option<u64> {
         let (mut clocks, nodes) = (Clocks::default(), [1, 2, 3, 4].map(NodeId));
-        for (node, hours) in nodes.iter().zip(readings) {
+        let voters = [5, 6, 7].map(NodeId);
+        for (node, hours) in nodes.iter().zip(readings).chain(voters.iter().zip(of_voters)) {
             clocks.note(*node, Timestamp(hours * 3_600_000));
         }
-        clocks.common_time(&nodes).map(|time| time.0 / 3_600_000)
+        clocks.common_time(&nodes, &voters).map(|time| time.0 / 3_600_000)
+    }
+
+    fn common(readings: &[u64]) -> Option<u64> {
+        common_beside(readings, &[5; 3])
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_storage_node_is_outvoted_while_the_key_nodes_may_share_its_time() {
+        assert_eq!(common_beside(&[9, 9, 9, 5], &[5, 5, 9]), None);
+        assert_eq!(common_beside(&[9, 9, 9, 5], &[5]), None);
+        assert_eq!(common_beside(&[9, 9, 9, 5], &[5, 9, 9]), Some(9));
+        assert_eq!(common_beside(&[9, 9, 9, 5], &[1, 1, 1]), Some(9));
     }
 
     #[tokio::test(start_paused = true)]

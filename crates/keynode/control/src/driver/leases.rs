@@ -182,10 +182,11 @@ impl Service {
                 self.loads.lock().get(node).inspect(|load| clocks.note(*node, load.time));
             }
             let outcome = self.propose(Command::Renew(renewals)).await;
-            let serving: Vec<_> = self.replica.with(|state| {
-                state.storage_members().filter(|(_, node)| node.up).map(|(id, _)| id).collect()
+            let (serving, voters): (Vec<_>, Vec<_>) = self.replica.with(|state| {
+                let serving = state.storage_members().filter(|(_, node)| node.up);
+                (serving.map(|(id, _)| id).collect(), state.view.key_voters().collect())
             });
-            let common_time = clocks.common_time(&serving);
+            let common_time = clocks.common_time(&serving, &voters);
             let least_time = self.replica.with(State::least_time);
             for (index, reply) in replies.into_iter().enumerate() {
                 _ = reply.send(match &outcome {
