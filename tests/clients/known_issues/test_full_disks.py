@@ -95,6 +95,26 @@ def test_deleting_a_third_of_the_objects_shrinks_a_catalog_that_filled_the_disk(
     expect(has_room, f"after the deletes, {full_nodes(lab)} are full; MiB free: {free}")
 
 
+@open_bug("full-catalog-never-shrinks")
+@pytest.mark.time_limit(180)
+def test_deletes_make_room_on_a_voter_that_is_too_full_to_follow(lab: Lab) -> None:
+    found_on_small_disks(lab, 256, "delete_grace=1s")
+    bucket, keys = lab.bucket("acme"), [str(n) for n in range(3000)]
+    in_parallel(lambda key: put_metadata(bucket, key), keys)
+    time.sleep(3)
+    take_space(lab, "storage-3", leave=3 * MIB)  # Under half the headroom.
+    time.sleep(3)
+    s3 = bucket.tenant.client()
+    for first in range(0, len(keys), 250):
+        s3.delete_objects(
+            Bucket="data", Delete={"Objects": [{"Key": key} for key in keys[first : first + 250]]}
+        )
+    require(bucket.send("HEAD", keys[-1]).status == 404, "the deletes failed")
+
+    has_room = within(20, lambda: free_bytes(lab, "storage-3") > 16 * MIB)
+    expect(has_room, f"it has {free_bytes(lab, 'storage-3') // MIB} MiB free, and no object")
+
+
 @pytest.mark.time_limit(180)
 def test_a_fourth_node_makes_room_on_three_full_ones(lab: Lab) -> None:
     found_on_small_disks(lab, 64)

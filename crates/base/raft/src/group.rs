@@ -114,6 +114,11 @@ impl Group {
         self.0.lag()
     }
 
+    /// On the leader: whether `replica` can take no entries until it has had a snapshot.
+    pub fn awaits_snapshot(&self, replica: ReplicaId) -> bool {
+        self.0.awaits_snapshot(replica)
+    }
+
     /// On the leader: adds the node unless it is a member. Does not wait for it to catch up.
     pub async fn add_learner(
         &self,

@@ -4,6 +4,7 @@ mod route;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
@@ -81,6 +82,7 @@ impl Host {
                 replicas: Arc::downgrade(&replicas),
                 queues,
                 wal,
+                backlog_bytes: u64::MAX.into(),
                 failure,
                 started: Instant::now(),
                 stopped,
@@ -229,6 +231,17 @@ impl Host {
     pub fn skip_recovery(&self) -> Vec<GroupKey> {
         let replicas = self.0.replicas().into_iter();
         replicas.filter(|replica| replica.skip_recovery()).map(|replica| replica.key).collect()
+    }
+
+    /// Until the next call, the replicas together take only `bytes` of entries that were committed
+    /// without them.
+    pub fn allow_backlog(&self, bytes: u64) {
+        self.0.context.backlog_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Of the entries that the logs have, and the machines not yet.
+    pub fn unapplied_bytes(&self) -> u64 {
+        self.0.replicas().iter().map(|replica| replica.unapplied_bytes()).sum()
     }
 
     /// Resolves, with the cause, if the log or a machine fails. The node should then exit.

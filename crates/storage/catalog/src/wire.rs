@@ -249,15 +249,6 @@ pub struct RemoveDamaged {
     pub replica: ReplicaId,
 }
 
-/// From a replica that lacks the space to follow its leader, and whose rows have `bytes`. True if it
-/// was removed, since the range has far less by now.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RemoveOutgrown {
-    pub range: RangeId,
-    pub replica: ReplicaId,
-    pub bytes: u64,
-}
-
 /// From a node that looks for another to hand a leadership to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskLeaderLoad;
@@ -322,7 +313,6 @@ requests! {
     AskProgress => Progress, "catalog.progress", Foreground, [Storage];
     AskMembership => Option<bool>, "catalog.membership", Foreground, [Storage];
     RemoveDamaged => bool, "catalog.remove-damaged", Background, [Storage];
-    RemoveOutgrown => bool, "catalog.remove-outgrown", Background, [Storage];
     AskToMerge => RangeReply<Option<Target>>, "catalog.may-merge", Background, [Storage];
     Absorb => RangeReply<Vec<Outcome>>, "catalog.absorb", Foreground, [Storage];
     ShortOfSpace => Vec<RangeId>, "catalog.short-of-space", Foreground, [Storage];

@@ -24,6 +24,8 @@ pub struct Followers {
     state: Mutex<State>,
     /// Those whose appends may wait. Every change wakes them, and so does `hurry`.
     lazy: watch::Sender<BTreeSet<ReplicaId>>,
+    /// They were offered a snapshot, and have taken neither one nor any entry since.
+    pub awaiting_snapshot: Mutex<BTreeSet<ReplicaId>>,
 }
 
 struct State {
@@ -37,10 +39,12 @@ struct State {
 impl Followers {
     pub fn new(me: ReplicaId, net: Net, members: Arc<Members>) -> Arc<Self> {
         let state = Mutex::new(State { members, late: BTreeSet::new(), successor: None });
-        Arc::new(Self { me, net, state, lazy: watch::Sender::default() })
+        let (lazy, awaiting_snapshot) = Default::default();
+        Arc::new(Self { me, net, state, lazy, awaiting_snapshot })
     }
 
     pub fn set_members(&self, members: Arc<Members>) {
+        self.awaiting_snapshot.lock().retain(|follower| members.all().contains(follower));
         *self.state.lock() = State { members, late: BTreeSet::new(), successor: None };
         self.choose();
     }

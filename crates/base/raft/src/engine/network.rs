@@ -91,6 +91,9 @@ impl Client {
         } else {
             call.await
         };
+        if has_entries && is_appended(&answer) {
+            followers.awaiting_snapshot.lock().remove(&self.to);
+        }
         match answer? {
             Reply::Appended(last) => Ok(Ok(last)),
             Reply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
@@ -159,11 +162,15 @@ impl RaftNetworkV2<Types> for Client {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let awaiting = &self.network.followers.awaiting_snapshot;
+        awaiting.lock().insert(self.to);
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
             sent = snapshot::send(&self.network, self.to, vote, snapshot) => {
-                sent.map(SnapshotResponse::new).map_err(unreachable)
+                let vote = sent.map_err(unreachable::<StreamingError<Types>>)?;
+                awaiting.lock().remove(&self.to);
+                Ok(SnapshotResponse::new(vote))
             }
         }
     }

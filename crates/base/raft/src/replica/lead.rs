@@ -181,6 +181,10 @@ impl Replica {
         others.map(|(id, matched)| (*id, end.saturating_sub(matched.next_index()))).collect()
     }
 
+    pub fn awaits_snapshot(&self, replica: ReplicaId) -> bool {
+        self.network.followers.awaiting_snapshot.lock().contains(&replica)
+    }
+
     /// Waits until `replica` has all that the log holds now.
     pub async fn wait_caught_up(
         self: &Arc<Self>,

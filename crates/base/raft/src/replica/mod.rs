@@ -10,7 +10,7 @@ mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use keyfall_net::Net;
@@ -38,6 +38,8 @@ pub struct Context {
     pub replicas: Weak<Replicas>,
     pub queues: Arc<PeerQueues>,
     pub wal: Arc<Wal>,
+    /// See [`crate::Host::allow_backlog`].
+    pub backlog_bytes: AtomicU64,
     pub failure: Failure,
     pub started: tokio::time::Instant,
     pub stopped: CancellationToken,
@@ -180,6 +182,12 @@ impl Replica {
     /// Whether it has started with no state, and had no snapshot since.
     pub fn is_empty(&self) -> bool {
         *self.indexes.applied_index.borrow() == 0
+    }
+
+    pub fn unapplied_bytes(&self) -> u64 {
+        let (applied, log) = (*self.indexes.applied_index.borrow(), self.log.read());
+        let unapplied = log.entries.iter().rev().take_while(|it| it.log_id.index > applied);
+        unapplied.map(engine::entry_bytes).sum()
     }
 
     /// Tells every follower of the latest commit now.

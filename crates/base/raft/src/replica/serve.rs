@@ -1,6 +1,7 @@
 //! Answers other replicas.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
@@ -10,8 +11,10 @@ use super::Replica;
 use crate::ReplicaId;
 use crate::core::checkpoint::MAX_LOG_BYTES;
 use crate::core::recovery::Standing;
-use crate::engine::{LogId, Types};
+use crate::engine::{self, LogId, Types};
 use crate::wire::{Answer, Commit, Message, Refusal, Reply};
+
+const SMALL_BACKLOG_BYTES: u64 = 64 << 10;
 
 impl Replica {
     pub async fn serve(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
@@ -107,6 +110,12 @@ impl Replica {
         self.context.config.entry_gate.as_ref().is_none_or(|gate| gate(self.key))
     }
 
+    fn take_room_for_backlog(&self, bytes: u64) -> bool {
+        let left = &self.context.backlog_bytes;
+        let take = |left: u64| left.checked_sub(bytes);
+        bytes == 0 || left.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok()
+    }
+
     async fn append(
         &self,
         from: ReplicaId,
@@ -115,6 +124,7 @@ impl Replica {
         is_lazy: bool,
     ) -> Answer {
         let term = request.vote.leader_id.term;
+        let backlog_bytes = backlog_in(&request);
         if term >= self.vote().leader_id.term {
             self.handle_leader_heard(from, term, true);
             let unapplied = request
@@ -130,6 +140,7 @@ impl Replica {
         yes_if(
             request.entries.is_empty() || self.log.read().bytes < MAX_LOG_BYTES && self.has_room(),
         )?;
+        yes_if(self.take_room_for_backlog(backlog_bytes))?;
         if pipelined {
             self.await_log(request.prev_log_id.next_index()).await;
         }
@@ -207,6 +218,18 @@ impl Replica {
         });
         verdict.await.unwrap_or(false)
     }
+}
+
+/// The bytes of the entries that this follower has missed. A new leader names no commit until it has
+/// one of its own. The last few do not count, since every follower is a little behind at times.
+fn backlog_in(request: &AppendEntriesRequest<Types>) -> u64 {
+    let AppendEntriesRequest { vote, entries, leader_commit, .. } = request;
+    let is_old = |id: LogId| id.leader_id.term < vote.leader_id.term;
+    let missed = entries.iter().filter(|it| is_old(it.log_id) || Some(it.log_id) <= *leader_commit);
+    let bytes = missed.map(engine::entry_bytes).sum();
+    let is_last =
+        entries.last().is_some_and(|it| !is_old(it.log_id) && Some(it.log_id) >= *leader_commit);
+    if is_last && bytes <= SMALL_BACKLOG_BYTES { 0 } else { bytes }
 }
 
 pub(super) fn yes_if(condition: bool) -> Answer {

@@ -4,11 +4,36 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_disk::Space;
+
 use super::{LocalReplicas, Replica};
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
+/// With this much room, the rows in memory are too few to be worth counting.
+const AMPLE_BYTES: u64 = 256 << 20;
+
+/// For writes that can wait. The rest is for those that would end the node if they failed.
+fn usable_bytes(space: Space) -> u64 {
+    space.free_bytes.saturating_sub(space.headroom_bytes() / 16)
+}
 
 impl LocalReplicas {
+    /// The usable bytes that the rows in memory will leave. It blocks.
+    pub fn room_left(&self) -> u64 {
+        let usable = self.database.disk().space().map_or(0, usable_bytes);
+        let store = self.database.sealed().filter(|_| usable < AMPLE_BYTES);
+        usable.saturating_sub(store.map_or(0, |store| store.unflushed_bytes()))
+    }
+
+    /// Syncs if that may help, since rows take less in a run than in memory.
+    pub(super) fn make_room_for(&self, bytes: u64) -> bool {
+        let may_help =
+            || self.database.sealed().is_some_and(|it| it.unflushed_bytes() >= bytes / 2);
+        // A sealed store's sync may fail, and be made again.
+        bytes <= self.room_left()
+            || may_help() && self.database.sync().is_ok() && bytes <= self.room_left()
+    }
+
     /// Returns whether it freed anything. Deletes free nothing while `replicas` or the store hold them
     /// in memory, so those are synced first.
     pub async fn reclaim(self: &Arc<Self>, replicas: Vec<Replica>) -> io::Result<bool> {

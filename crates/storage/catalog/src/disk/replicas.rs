@@ -24,6 +24,7 @@ use crate::machine::ledger::Ledger;
 use crate::machine::{Child, Range};
 
 const DELETES_PER_BATCH: usize = 1024;
+const KEY_BYTES_PER_BATCH: u64 = 64 << 10;
 const CLEAR_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 pub struct LocalReplicas {
@@ -206,10 +207,14 @@ impl LocalReplicas {
     async fn try_to_clear(self: &Arc<Self>, abandoned: &Abandoned) -> io::Result<()> {
         let _turn = self.clearing.acquire().await;
         for table in Table::ALL {
-            let mut keys = Some(abandoned.shelf.rows_in(table, &abandoned.span));
-            while let Some(left) = keys {
-                let worker = self.clone();
-                keys = self.blocking(move || worker.delete_some(left)).await?;
+            let mut keys = abandoned.shelf.rows_in(table, &abandoned.span);
+            loop {
+                let (worker, left) = (self.clone(), keys.clone());
+                match self.blocking(move || worker.delete_some(left)).await? {
+                    Cleared::UpTo(last) => keys.start = last,
+                    Cleared::NoRoom => tokio::time::sleep(CLEAR_AGAIN_AFTER).await,
+                    Cleared::All => break,
+                }
             }
         }
         let mut batch = Batch::default();
@@ -217,14 +222,22 @@ impl LocalReplicas {
         self.commit(batch).await
     }
 
-    /// Returns the keys that are left.
-    fn delete_some(&self, keys: KeyRange) -> io::Result<Option<KeyRange>> {
-        let (mut batch, mut last) = (Batch::default(), None);
-        for row in self.database.view().scan(keys.clone()).take(DELETES_PER_BATCH) {
-            batch.delete(last.insert(row?.0));
+    /// Deletes take room before they free any.
+    fn delete_some(&self, keys: KeyRange) -> io::Result<Cleared> {
+        let (mut batch, mut last, mut bytes) = (Batch::default(), None, 0);
+        for row in self.database.view().scan(keys).take(DELETES_PER_BATCH) {
+            let key = last.insert(row?.0);
+            batch.delete(key);
+            bytes += key.len() as u64;
+            if bytes >= KEY_BYTES_PER_BATCH {
+                break;
+            }
         }
-        self.database.commit(batch)?;
-        Ok(last.map(|last| last.to_vec()..keys.end))
+        match last {
+            None => Ok(Cleared::All),
+            Some(_) if !self.make_room_for(bytes) => Ok(Cleared::NoRoom),
+            Some(last) => self.database.commit(batch).map(|()| Cleared::UpTo(last.to_vec())),
+        }
     }
 
     /// Runs disk work that no client waits for. If it fails, so does the node, unless the damage is confined.
@@ -296,6 +309,12 @@ impl LocalReplicas {
 }
 
 type KeyRange = std::ops::Range<Vec<u8>>;
+
+enum Cleared {
+    UpTo(Vec<u8>),
+    NoRoom,
+    All,
+}
 
 fn newborn(batch: &mut Batch, range: Range, shelf: Shelf, birth: Birth) -> (Header, Ledger) {
     let Range { shape, mut ledger } = range;

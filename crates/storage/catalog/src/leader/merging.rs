@@ -100,7 +100,7 @@ async fn fits_an_offer(hosted: &Hosted) -> Result<bool, Declined> {
 }
 
 /// `None` if the rows have more than `limit` bytes.
-pub fn weigh(rows: &dyn Rows, span: &Span, limit: u64) -> Option<u64> {
+fn weigh(rows: &dyn Rows, span: &Span, limit: u64) -> Option<u64> {
     let end = span.end.as_ref().map(|end| &end.0[..]);
     let mut all = Table::ALL.into_iter().flat_map(|table| rows.scan(table, &span.start.0, end));
     all.try_fold(0, |sum, (key, value)| {

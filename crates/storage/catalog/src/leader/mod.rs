@@ -28,7 +28,7 @@ use tokio::sync::Semaphore;
 
 pub use self::balance::{hand_over, leader_load};
 pub use self::garbage::{higher_floors, judge};
-pub use self::merging::{absorb, may_merge, weigh};
+pub use self::merging::{absorb, may_merge};
 pub use self::permit::DEPOSAL_TIMEOUT;
 use self::reports::Reports;
 pub use self::voters::can_spare;

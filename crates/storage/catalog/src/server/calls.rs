@@ -19,8 +19,8 @@ use crate::leader;
 use crate::machine::{RangeOrder, Stamp};
 use crate::wire::{
     Absorb, AskLeaderLoad, AskMembership, AskToMerge, AwaitDeposed, Declined, Hint, Judge, Outcome,
-    RangeReply, Read, RemoveDamaged, RemoveOutgrown, ShortOfSpace, Spread, Submission, Target,
-    Write, decode, encode,
+    RangeReply, Read, RemoveDamaged, ShortOfSpace, Spread, Submission, Target, Write, decode,
+    encode,
 };
 
 /// Once a reply has grown to this, its other queries are asked again.
@@ -74,10 +74,6 @@ pub fn serve(server: &Arc<Server>) {
     handle(server, |server, RemoveDamaged { range, replica }| async move {
         let Some(hosted) = server.hosted(range) else { return false };
         mending::remove(&server, &hosted, replica).await.is_ok()
-    });
-    handle(server, |server, call: RemoveOutgrown| async move {
-        let Some(hosted) = server.hosted(call.range) else { return false };
-        super::reclaiming::remove_outgrown(&server, &hosted, call).await.unwrap_or(false)
     });
     handle(server, |server, AskToMerge { left, right }| async move {
         let answer = async |hosted: &Arc<Hosted>| leader::may_merge(&server, hosted, &right).await;

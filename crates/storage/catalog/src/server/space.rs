@@ -8,17 +8,21 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_disk::{Queue, Space};
 use keyfall_objects::{Command, Growth, growth};
+use keyfall_raft::ReplicaId;
 use keyfall_types::{NodeId, RangeId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{Hosted, Server};
+use crate::disk::LocalReplicas;
 use crate::wire::{Declined, Room, ShortOfSpace, Submission, decode};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const TELL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A node that has stopped complaining for this long has room again.
 const BELIEVED_FOR: Duration = Duration::from_secs(2);
+/// An entry takes room in the log, and again as rows.
+const DISK_BYTES_PER_LOG_BYTE: u64 = 3;
 
 #[derive(Default)]
 pub struct Spaces {
@@ -50,14 +54,15 @@ impl Spaces {
     }
 }
 
-/// What the roomiest majority of a range's voters has. One that is down is of no use.
+/// What the roomiest majority of a range's voters has. One that is down or awaits a snapshot is of no use.
 fn room_of(server: &Server, hosted: &Hosted) -> Room {
     if server.spaces.short.lock().is_empty() {
         return Room::Enough;
     }
     let (view, voters) = (server.member.view(), hosted.group.status().voters);
-    let up = voters.iter().map(|voter| voter.node).filter(|node| view.is_up(*node));
-    let mut rooms: Vec<_> = up.map(|node| server.spaces.of(node)).collect();
+    let useful =
+        voters.iter().filter(|it| view.is_up(it.node) && !hosted.group.awaits_snapshot(**it));
+    let mut rooms: Vec<_> = useful.map(|voter| server.spaces.of(voter.node)).collect();
     rooms.sort();
     rooms.get(voters.len() / 2).or(rooms.last()).copied().unwrap_or_default()
 }
@@ -96,7 +101,7 @@ pub fn spare(server: &Server, node: NodeId, room: Room) -> Vec<RangeId> {
     let led = server.all_hosted().into_iter().filter(|hosted| hosted.group.is_leader());
     let can_spare = |hosted: &Arc<Hosted>| {
         let voters = hosted.group.status().voters;
-        let roomy = voters.iter().filter(|voter| can_take_entries(server, voter.node));
+        let roomy = voters.iter().filter(|voter| keeps_up(server, hosted, **voter));
         room == Room::Critical && roomy.count() > voters.len() / 2
     };
     led.filter(can_spare).map(|hosted| hosted.replica.id()).collect()
@@ -106,6 +111,11 @@ pub fn can_take_entries(server: &Server, node: NodeId) -> bool {
     server.spaces.of(node) < Room::Critical
         && server.member.view().is_up(node)
         && !server.net.is_silent(node)
+}
+
+/// On the leader: whether this voter can help to commit the range's next entry.
+fn keeps_up(server: &Server, hosted: &Hosted, voter: ReplicaId) -> bool {
+    can_take_entries(server, voter.node) && !hosted.group.awaits_snapshot(voter)
 }
 
 pub async fn watch(server: Arc<Server>) {
@@ -122,6 +132,16 @@ pub async fn watch(server: Arc<Server>) {
     }
 }
 
+/// A voter that has fallen behind takes no more of what it missed than fits, even if its range needs it.
+pub async fn ration_backlogs(server: &Server, replicas: &Arc<LocalReplicas>) {
+    loop {
+        let (replicas, unapplied) = (replicas.clone(), server.host.unapplied_bytes());
+        let room = server.data_dir.run(Queue::Reads, move || replicas.room_left()).await;
+        server.host.allow_backlog(room.saturating_sub(unapplied) / DISK_BYTES_PER_LOG_BYTE);
+        sleep(MEASURE_EVERY).await;
+    }
+}
+
 async fn tell_leaders(server: &Server, room: Room) -> BTreeSet<RangeId> {
     let hosted = server.all_hosted().into_iter();
     let mut leaders: BTreeSet<_> =
@@ -134,7 +154,7 @@ async fn tell_leaders(server: &Server, room: Room) -> BTreeSet<RangeId> {
 
 async fn hand_over(server: &Server, range: RangeId) -> Option<()> {
     let hosted = server.hosted(range)?;
-    let voters = hosted.group.status().voters.into_iter();
-    let heir = voters.map(|voter| voter.node).find(|node| can_take_entries(server, *node))?;
-    hosted.group.transfer_leadership(heir).await.ok()
+    let mut voters = hosted.group.status().voters.into_iter();
+    let heir = voters.find(|voter| keeps_up(server, &hosted, *voter))?;
+    hosted.group.transfer_leadership(heir.node).await.ok()
 }

@@ -6,8 +6,9 @@ use keyfall_catalog::CatalogError;
 use keyfall_disk::{Access, Disk};
 use keyfall_objects::{Command, Commit, ObjectChange};
 use keyfall_proto::settings::Settings;
-use keyfall_types::{ChunkId, NodeId};
-use tokio::time::sleep;
+use keyfall_proto::view::Membership;
+use keyfall_types::{ChunkId, NodeId, RangeId};
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, DISK_BYTES, GATEWAY, eventually, nodes};
 use crate::traffic::{
@@ -99,13 +100,22 @@ async fn a_write_whose_answer_was_lost_is_not_refused_once_the_disks_are_full() 
     cluster.stop().await;
 }
 
+async fn seal(cluster: &mut Cluster) {
+    cluster.is_sealed = true;
+    for node in nodes(1..=3) {
+        cluster.kill(node).await;
+        cluster.open_node(node, true).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+    }
+}
+
 fn run_bytes(cluster: &Cluster, node: NodeId) -> usize {
     let files = cluster.memory_disks[&node].shared_files().into_iter();
     files.filter(|(name, _)| name.ends_with(".run")).map(|(_, bytes)| bytes.len()).sum()
 }
 
 #[tokio::test(start_paused = true)]
-async fn deletes_shrink_a_catalog_on_full_disks_even_on_a_voter_that_gets_none() {
+async fn deletes_shrink_a_catalog_on_full_disks_and_a_voter_that_gets_none_keeps_its_vote() {
     let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
     let mut stored = Vec::new();
     for number in 0..100 {
@@ -113,12 +123,7 @@ async fn deletes_shrink_a_catalog_on_full_disks_even_on_a_voter_that_gets_none()
         stored.push(put_padded(&cluster.catalog, &number.to_string(), bytes).await.unwrap());
     }
     sleep(Duration::from_secs(5)).await;
-    cluster.is_sealed = true;
-    for node in nodes(1..=3) {
-        cluster.kill(node).await;
-        cluster.open_node(node, true).await.unwrap();
-        sleep(Duration::from_secs(3)).await;
-    }
+    seal(&mut cluster).await;
     let before = run_bytes(&cluster, NodeId(3));
     assert!(before as u64 > HEADROOM_BYTES / 2);
     for (node, eighths) in nodes(1..=3).into_iter().zip([6, 6, 3]) {
@@ -130,13 +135,111 @@ async fn deletes_shrink_a_catalog_on_full_disks_even_on_a_voter_that_gets_none()
     for object in &stored[1..] {
         delete(&cluster.catalog, object).await;
     }
+    for _ in 0..300 {
+        assert!(cluster.leaders().iter().all(|(range, _)| range.voters.len() == 3));
+        sleep(Duration::from_millis(100)).await;
+    }
+    leave_free(&cluster, NodeId(3), HEADROOM_BYTES / 8 * 7).await;
     for node in nodes(1..=3) {
         eventually("a smaller catalog", || run_bytes(&cluster, node) < before / 4).await;
     }
-    let is_whole = || cluster.leaders().iter().all(|(range, _)| range.voters.len() == 3);
-    eventually("three voters", is_whole).await;
     cluster.kill(NodeId(1)).await;
     put(&cluster.catalog, "after").await;
     assert_eq!(all_versions(&cluster.catalog).await.len(), 2);
+    cluster.stop().await;
+}
+
+async fn assert_runs_on(cluster: &Cluster, node: NodeId) {
+    let failure = timeout(Duration::from_secs(30), cluster.ranges(node).failed()).await;
+    assert_eq!(failure.ok(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_whose_deletes_do_not_fit_is_erased_once_they_do() {
+    let (mut cluster, full) = (Cluster::in_memory(4, 3, Settings::default()).await, NodeId(3));
+    for _ in 0..16 {
+        let name = || (0..1000).map(|_| rand::random_range('a'..='z')).collect::<String>();
+        let puts = (0..500).map(|_| async { put(&cluster.catalog, &name()).await });
+        futures::future::join_all(puts).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    seal(&mut cluster).await;
+    sleep(Duration::from_secs(30)).await;
+    let before = run_bytes(&cluster, full);
+    leave_free(&cluster, full, HEADROOM_BYTES / 4).await;
+    cluster.world.lock().placement = nodes([1, 2, 4]);
+    cluster.change_view(|view| view.nodes[&full].membership = Membership::Leaving);
+    eventually("the move", || cluster.replicas_on(full) == 0).await;
+    assert_runs_on(&cluster, full).await;
+    assert!(cluster.memory_disks[&full].space().unwrap().free_bytes > HEADROOM_BYTES / 32);
+
+    leave_free(&cluster, full, before as u64 + HEADROOM_BYTES / 4).await;
+    eventually("a smaller catalog", || run_bytes(&cluster, full) < before / 4).await;
+    cluster.stop().await;
+}
+
+async fn seal_and_lead_at_first(cluster: &mut Cluster) {
+    seal(cluster).await;
+    cluster.a_leader().await;
+    cluster.lead_at(RangeId(1), NodeId(1)).await;
+}
+
+async fn put_large(cluster: &Cluster, count: usize, bytes: usize) {
+    for number in 0..count {
+        put_padded(&cluster.catalog, &number.to_string(), bytes).await.unwrap();
+    }
+    sleep(Duration::from_secs(5)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_voter_takes_deletes_while_another_awaits_a_snapshot_that_does_not_fit() {
+    let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+    let (full, behind) = (NodeId(2), NodeId(3));
+    seal_and_lead_at_first(&mut cluster).await;
+    let doomed = put(&cluster.catalog, "doomed").await;
+    cluster.kill(behind).await;
+    put_large(&cluster, 10, 2 << 20).await;
+    // Room for entries, but not for one such row of a snapshot.
+    leave_free(&cluster, behind, HEADROOM_BYTES / 16 * 13).await;
+    cluster.open_node(behind, true).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    leave_free(&cluster, full, HEADROOM_BYTES / 4).await;
+
+    delete(&cluster.catalog, &doomed).await;
+    assert_eq!(put_padded(&cluster.catalog, "new", 10).await.err(), Some(CatalogError::Full));
+    leave_free(&cluster, behind, DISK_BYTES).await;
+    sleep(Duration::from_secs(30)).await;
+    put(&cluster.catalog, "new").await;
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_voter_that_is_needed_again_takes_no_more_of_its_backlog_than_fits() {
+    let (mut cluster, full) = (Cluster::in_memory(3, 3, Settings::default()).await, NodeId(3));
+    seal_and_lead_at_first(&mut cluster).await;
+    leave_free(&cluster, full, HEADROOM_BYTES / 8 * 3).await;
+    put_large(&cluster, 60, 100 << 10).await;
+    cluster.kill(NodeId(2)).await;
+    cluster.change_view(|view| view.nodes[&NodeId(2)].up = false);
+    assert_runs_on(&cluster, full).await;
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 60);
+
+    leave_free(&cluster, full, DISK_BYTES).await;
+    put(&cluster.catalog, "after").await;
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_voter_takes_no_more_than_fits_from_a_new_leader_either() {
+    let (mut cluster, full) = (Cluster::in_memory(3, 3, Settings::default()).await, NodeId(3));
+    seal_and_lead_at_first(&mut cluster).await;
+    leave_free(&cluster, full, HEADROOM_BYTES / 8 * 3).await;
+    put_large(&cluster, 60, 100 << 10).await;
+    cluster.kill(NodeId(1)).await;
+    cluster.change_view(|view| view.nodes[&NodeId(1)].up = false);
+    assert_runs_on(&cluster, full).await;
+
+    leave_free(&cluster, full, DISK_BYTES).await;
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 60);
     cluster.stop().await;
 }

@@ -83,11 +83,16 @@ impl Sealed {
         let is_nearly_full = space.free_bytes < 2 * space.headroom_bytes();
         let too_few = if is_nearly_full { 0 } else { rows / DEAD_ONE_IN };
         let Reclaiming { deletes, has_freed, .. } = *self.reclaiming.lock();
-        let unflushed = layers.recent.iter().chain(&layers.flushing);
-        let sizes = unflushed.map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
         // What the last round freed may be enough for a larger run.
         Ok((deletes > too_few || has_freed)
-            && sizes.sum::<usize>() as u64 + SLACK_BYTES < space.free_bytes)
+            && self.unflushed_bytes() + SLACK_BYTES < space.free_bytes)
+    }
+
+    pub fn unflushed_bytes(&self) -> u64 {
+        let layers = self.layers();
+        let unflushed = layers.recent.iter().chain(&layers.flushing);
+        let sizes = unflushed.map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+        sizes.sum::<usize>() as u64
     }
 
     /// Write-backs do the work.

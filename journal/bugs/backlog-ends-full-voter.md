@@ -1,0 +1,15 @@
+# A full voter ended when its range needed it again
+
+Script: `t4nodes-full_disks_and_one_crash_end_second_node.py`. Found by a model-run test of storage nodes.
+
+**How it showed.** One node was full and behind, and another was killed. The first ended with "cannot write the Raft log", could then not recover, and all reads stopped.
+
+**Cause.** A full voter refuses entries only while its range can spare it. After that it took all that it had missed, whatever its room.
+
+**Fix.** Four times a second a node allows its replicas a third of its room for entries that they have missed, less what they have yet to apply. New entries and a last 64 KiB do not count, so deletes go on as before.
+
+**What failed on the way.** Counting only entries up to the commit that the leader names. A new leader names none, so the script still ended the node when the leader was the one killed.
+
+**Cost.** If the backlog does not fit, the range takes no writes until either node is back in order. If its leader is the node that died, it serves no reads either: a new one must first commit an entry.
+
+**Test.** `a_full_voter_that_is_needed_again_takes_no_more_of_its_backlog_than_fits` and `a_full_voter_takes_no_more_than_fits_from_a_new_leader_either` fail without the fix and pass with it. The script's reads can hold only if the leader lives.
