@@ -365,6 +365,15 @@ mod tests {
     }
 
     #[test]
+    fn damage_that_was_made_up_for_stays_forgotten_after_a_power_cut() {
+        let disk = MemoryDisk::new(1 << 20);
+        (&disk as &dyn Disk).replace_file(DAMAGED_FRAME, &[]).unwrap();
+        assert!(has_shown_damage(&disk.synced_image()).unwrap());
+        forget_damage(&disk).unwrap();
+        assert!(!has_shown_damage(&disk.synced_image()).unwrap());
+    }
+
+    #[test]
     fn every_record_outlasts_crashes_and_power_cuts_at_any_step() {
         for seed in 0..400 {
             let mut random = SmallRng::seed_from_u64(seed);

@@ -323,3 +323,46 @@ async fn sealed_rows_open_beside_a_damaged_or_unreadable_mark() {
         assert_eq!(open_sealed(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().len(), 1);
     }
 }
+
+/// A sealed store with 300 KB of rows in memory, and their keys.
+fn with_unflushed_rows(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Vec<Vec<u8>>) {
+    let store = crate::store::tests::open_moving(disk, Some(1)).unwrap();
+    let database = Database::open(Box::new(store), Arc::new(disk.clone()), Incarnation::FIRST);
+    let (home, _) = found_in(database.unwrap());
+    let keys: Vec<_> = (0..300).map(|number| format!("z{number}").into_bytes()).collect();
+    let mut batch = database::Batch::default();
+    for key in &keys {
+        batch.put(key, &std::array::from_fn::<u8, 1000, _>(|_| rand::random()));
+    }
+    home.database.commit(batch).unwrap();
+    (home, keys)
+}
+
+#[tokio::test]
+async fn rows_in_memory_are_written_out_before_room_is_refused() {
+    let (home, _) = with_unflushed_rows(&MemoryDisk::new(500_000));
+    assert!(!home.make_room_for(400_000));
+    assert_eq!(home.database.sealed().unwrap().unflushed_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_that_are_still_in_memory_free_a_cramped_disk() {
+    let disk = MemoryDisk::new(500_000);
+    let (home, keys) = with_unflushed_rows(&disk);
+    home.database.sync().unwrap();
+    let mut batch = database::Batch::default();
+    keys.iter().for_each(|key| batch.delete(key));
+    home.database.commit(batch).unwrap();
+
+    let write_back = async {
+        loop {
+            home.database.until_write_back_is_due().await;
+            home.database.write_back().unwrap();
+        }
+    };
+    tokio::select! {
+        has_freed = home.reclaim(Vec::new()) => assert!(has_freed.unwrap()),
+        () = write_back => {}
+    }
+    assert!(disk.space().unwrap().free_bytes > 400_000);
+}
