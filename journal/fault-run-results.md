@@ -1,5 +1,30 @@
 # The fault run's results
 
+## On 7285637
+
+An optimised build without LTO, each round run once with a fresh seed, at 600 requests a second beside other work. All five passed.
+
+| Run | Seed | Faults | Jobs | Checked operations |
+|---|---|---|---|---|
+| Every family | 748689 | 8 | 11 | 72,748 |
+| `--backups` | 987622 | 6 | 13 | 97,690 |
+| `--single` | 697585 | 20 | 13 | 96,507 |
+| `--upgrade` from 7524ba6 | 69598 | 44 | 40 | 217,397 |
+| `--upgrade` from 021fbf0 | 338721 | 38 | 40 | 214,158 |
+
+Of the 145 scripts in `repro/cases`, 139 held on that build; those that wait for format 3 were given 4. The other six:
+
+| Script | Why |
+|---|---|
+| `known-bad_blocks_stop_job` | The bug is [open](bugs/bad-block-stops-job.md) |
+| `known-rebuild_loses_writes_of_live_node` | Three disks of five are lost at once, which is beyond the promises. The README has it as a limit |
+| `keys-exposure_differs_from_certificate` | It wants an exposed upload left off the list, which is now there as `late` |
+| `known-restore_from_before_rejoin` | It reads through a node that is rightly evicted |
+| `operator-restore_after_old_release_reuses_version` | It lacks the step `access-key confirm` |
+| `power-crash_in_sweep_on_full_disk_stops_job` | Not set up: it waits for a large output, which a full disk no longer has |
+
+Each of the last four has a variant that held on an earlier build, and that a second model-run test has checked.
+
 ## On bbfdbd5 and a0018fe
 
 Optimised builds without LTO, run by model-run tests on a machine that other work kept full. Each round ran once, at 600 requests a second, and passed. No node ended by itself.

@@ -13,3 +13,5 @@ Script: `t4nodes-full_disks_and_one_crash_end_second_node.py`. Found by a model-
 **Cost.** If the backlog does not fit, the range takes no writes until either node is back in order. If its leader is the node that died, it serves no reads either: a new one must first commit an entry.
 
 **Test.** `a_full_voter_that_is_needed_again_takes_no_more_of_its_backlog_than_fits` and `a_full_voter_takes_no_more_than_fits_from_a_new_leader_either` fail without the fix and pass with it. The script's reads can hold only if the leader lives.
+
+**Open.** That outage is left: `test_a_range_serves_with_one_voter_down_and_another_full_and_behind` in `tests/clients/known_issues` is expected to fail.

@@ -115,6 +115,25 @@ def test_deletes_make_room_on_a_voter_that_is_too_full_to_follow(lab: Lab) -> No
     expect(has_room, f"it has {free_bytes(lab, 'storage-3') // MIB} MiB free, and no object")
 
 
+@open_bug("backlog-ends-full-voter")
+@pytest.mark.time_limit(180)
+def test_a_range_serves_with_one_voter_down_and_another_full_and_behind(lab: Lab) -> None:
+    found_on_small_disks(lab, 256)
+    bucket = lab.bucket("acme")
+    take_space(lab, "storage-3", leave=7 * MIB)  # Just under half the headroom.
+    time.sleep(3)
+    in_parallel(lambda n: put_metadata(bucket, str(n)), range(1900))
+    bucket.must("HEAD", "0")
+
+    lab.kill("storage-2")
+
+    def is_served() -> bool:
+        return bucket.send("HEAD", "0").status == 200 and bucket.send("DELETE", "1").status == 204
+
+    is_behind = free_bytes(lab, "storage-3") < 8 * MIB
+    expect(within(20, is_served), "two of three nodes are up, and serve nothing", sign=is_behind)
+
+
 @pytest.mark.time_limit(180)
 def test_a_fourth_node_makes_room_on_three_full_ones(lab: Lab) -> None:
     found_on_small_disks(lab, 64)
