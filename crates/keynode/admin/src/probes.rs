@@ -153,27 +153,17 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
 
 #[cfg(test)]
 mod tests {
+    use keyfall_key_client::FakeKeyService;
     use keyfall_net::Role;
     use keyfall_net::memory::Network;
-    use keyfall_proto::view::{self, ClusterView, Membership, NodeKind};
-    use keyfall_types::{Incarnation, NodeId, Start};
+    use keyfall_types::{NodeId, TenantId};
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn a_voter_with_a_lease_is_ready_only_once_it_can_vote() {
-        let (me, mut view) = (NodeId(1), ClusterView::default());
-        let voter = view::Node {
-            name: "key-1".into(),
-            kind: NodeKind::KeyVoter,
-            address: String::new(),
-            zone: String::new(),
-            incarnation: Incarnation::FIRST,
-            start: Start(1),
-            membership: Membership::Member,
-            up: true,
-        };
-        view.nodes.insert(me, voter);
+        let me = NodeId(1);
+        let view = FakeKeyService::view(&[me], TenantId(1), 1);
         for (wait, status) in [(Some(NoVote::Restarted), 503), (None, 200)] {
             let network = Network::new(0);
             let net = network.join(me, Role::Key);
