@@ -303,10 +303,22 @@ impl Shared {
         };
         let mut inventory = self.inventory.lock();
         inventory.set_file_bytes(segment.name.id, segment.len as u64);
-        records.iter().for_each(|record| inventory.install(record.group, record.entry));
+        let replaced: Vec<_> =
+            records.iter().filter_map(|it| inventory.install(it.group, it.entry)).collect();
         drop(inventory);
+        self.log_replacements(&replaced);
         segment.records.extend(records);
         Ok(())
+    }
+
+    /// A certificate counts these copies as rewritten, though the audit has no unwrap of them.
+    fn log_replacements(&self, old_keys: &[SegmentKey]) {
+        for alike in old_keys.chunk_by(PartialEq::eq) {
+            let (SegmentKey { tenant, version }, view) = (alike[0], self.member.view());
+            let live = view.tenants.get(&tenant).and_then(|it| it.live_keys.get(&version));
+            let (key, copies) = (live.map(|it| it.fingerprint.to_string()), alike.len());
+            tracing::info!(key, copies, "replaced copies with ones under a later key");
+        }
     }
 
     fn write_batch(

@@ -103,8 +103,10 @@ pub struct Inventory {
     unsaved_drops: Vec<Place>,
     /// What has moved from under each key to a later one. Saved with the drops that it made.
     pub rewritten: BTreeMap<SegmentKey, Amount>,
-    /// The damaged copies of which every other witness that is up has said that it has no sound one.
+    /// The damaged copies of which every other witness has said that it has no sound one.
     pub lost: BTreeSet<(GroupId, ChunkId)>,
+    /// How often repair has judged that since this start.
+    pub judgements: u64,
 }
 
 impl Inventory {
@@ -241,27 +243,28 @@ impl Inventory {
         info.live_copies -= 1;
     }
 
-    /// A synced record becomes the chunk's copy, in place of any other.
-    pub fn install(&mut self, group: GroupId, entry: Entry) {
+    /// A synced record becomes the chunk's copy, in place of any other. Returns that one's key, if
+    /// this counts as a rewrite.
+    pub fn install(&mut self, group: GroupId, entry: Entry) -> Option<SegmentKey> {
         self.count_live(&entry);
-        if let Some(old) = self.index.insert(group, entry) {
-            self.count_dead(&old);
-            self.bury(old.place());
-            self.count_rewrite(old.segment, &entry);
-        }
+        let old = self.index.insert(group, entry)?;
+        self.count_dead(&old);
+        self.bury(old.place());
+        self.count_rewrite(old.segment, &entry)
     }
 
-    fn count_rewrite(&mut self, from: SegmentId, to: &Entry) {
+    fn count_rewrite(&mut self, from: SegmentId, to: &Entry) -> Option<SegmentKey> {
         let [old, new] = [from, to.segment].map(|id| self.segments[&id].info.name.key);
-        if old.version < new.version {
-            *self.rewritten.entry(old).or_default() += Amount::of(to);
-        }
+        (old.version < new.version).then_some(())?;
+        *self.rewritten.entry(old).or_default() += Amount::of(to);
+        Some(old)
     }
 
     /// Moves the index to a rewritten record, unless the copy was dropped or replaced meanwhile.
     pub fn swap(&mut self, group: GroupId, from: Place, to: Entry) {
         if self.entry_at(group, to.chunk, from).is_some() {
-            return self.install(group, to);
+            self.install(group, to);
+            return;
         }
         self.bury(to.place());
         // A copy that was replaced has been counted.

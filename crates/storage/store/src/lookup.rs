@@ -68,13 +68,20 @@ impl Store {
         index.damaged().filter(is_in).collect()
     }
 
-    /// Whether repair has found that no witness that is up has a sound copy either.
+    /// Whether repair has found that no other witness has a sound copy either.
     pub fn is_lost(&self, group: GroupId, chunk: ChunkId) -> bool {
         self.0.inventory.lock().lost.contains(&(group, chunk))
     }
 
     pub fn set_lost(&self, copies: BTreeSet<(GroupId, ChunkId)>) {
-        self.0.inventory.lock().lost = copies;
+        let mut inventory = self.0.inventory.lock();
+        inventory.lost = copies;
+        inventory.judgements += 1;
+    }
+
+    /// How often `set_lost` was called since this start, which tells how old its word is.
+    pub fn judgements(&self) -> u64 {
+        self.0.inventory.lock().judgements
     }
 
     /// Returns once damage has been found since the last call returned. For one waiter.

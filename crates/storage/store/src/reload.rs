@@ -85,7 +85,7 @@ impl Shared {
             for &(group, rival) in slice {
                 match inventory.index().get(group, rival.chunk).map(|held| held.place()) {
                     _ if inventory.is_buried(rival.place()) => {}
-                    None => inventory.install(group, rival),
+                    None => _ = inventory.install(group, rival),
                     Some(holder) if holder == rival.place() => {}
                     Some(holder) => contests.push(Contest { group, rival, holder }),
                 }
