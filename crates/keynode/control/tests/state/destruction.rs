@@ -43,6 +43,67 @@ fn rule_4_any_one_unreported_disk_blocks_destruction() {
     }
 }
 
+fn note_fence(world: &mut World, revision: Revision) {
+    world.apply(Command::Fenced { tenants: vec![TENANT], revision }).unwrap();
+}
+
+/// All the evidence, but for the leader's word on the fence.
+fn prove_unfenced(world: &mut World) {
+    world.report_keys(&KEY_NODES);
+    for node in world.live_storage() {
+        let (start, counter) =
+            (world.state.view.nodes[&NodeId(node)].start, world.disks[&node].counter);
+        let renewal =
+            Renewal { start, counter, clean: vec![world.clean_report()], ..Renewal::default() };
+        world.apply(Command::Renew(vec![(NodeId(node), renewal)])).unwrap();
+    }
+    world.pass_surveys();
+}
+
+#[test]
+fn a_fence_that_is_noted_after_the_last_disk_begins_the_survey() {
+    let mut world = World::new(3);
+    world.reprotect();
+    let revoked = world.state.view.revision;
+    prove_unfenced(&mut world);
+    assert_eq!(world.key_states(), [Revoked, Active]);
+    assert!(matches!(world.destroy(Destruction::Now), Err(ControlError::Blocked(_))));
+    world.pass(Duration::from_secs(5));
+    let first = world.now;
+    note_fence(&mut world, revoked);
+    let survey = world.survey();
+    // A new leader may repeat it, also once the job has ended.
+    world.pass(Duration::from_secs(5));
+    note_fence(&mut world, revoked);
+    assert_eq!(world.survey(), survey);
+    world.pass_surveys();
+    note_fence(&mut world, revoked);
+    assert_eq!(world.key_states(), [Destroyed, Active]);
+    assert_eq!(world.state.destructions[&1].fenced_at, Some(first));
+}
+
+#[test]
+fn a_late_fence_of_an_earlier_revocation_does_not_count_for_a_further_one() {
+    for was_noted_in_time in [false, true] {
+        let mut world = World::new(3);
+        world.reprotect();
+        let first = world.state.view.revision;
+        if was_noted_in_time {
+            note_fence(&mut world, first);
+        }
+        world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+        let second = world.state.view.revision;
+        note_fence(&mut world, first);
+        prove_unfenced(&mut world);
+        note_fence(&mut world, first);
+        world.pass_surveys();
+        assert_eq!(world.key_states(), [Revoked, Revoked, Active]);
+        note_fence(&mut world, second);
+        world.pass_surveys();
+        assert_eq!(world.key_states(), [Destroyed, Destroyed, Active]);
+    }
+}
+
 #[test]
 fn rule_4_a_report_from_before_the_fence_does_not_count() {
     let mut world = World::new(3);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_control::state::{Command, FreshKey, KeyOrder, NewTenant, State};
 use keyfall_member::Memory;
-use keyfall_proto::lease::CleanReport;
+use keyfall_proto::lease::{CleanReport, Register};
 use keyfall_proto::operator::{Administer, Administration, Destruction, NodeChange};
 use keyfall_proto::view::{ClusterView, KeyState, Membership, NodeKind};
 use keyfall_types::*;
@@ -14,7 +14,14 @@ use rand::{Rng, SeedableRng};
 
 use crate::world::*;
 
-const SEEDS: u64 = 150;
+const SEEDS: u64 = 300;
+/// Beside the three founders, which stay.
+const LATER_KEY_NODES: [(u32, NodeKind); 4] = [
+    (4, NodeKind::KeyVoter),
+    (5, NodeKind::KeyVoter),
+    (6, NodeKind::KeyLearner),
+    (7, NodeKind::KeyLearner),
+];
 
 struct Run {
     world: World,
@@ -26,6 +33,7 @@ struct Run {
     /// Those that some control has destroyed.
     destroyed: BTreeSet<(TenantId, KeyVersion)>,
     serials: BTreeMap<u64, (TenantId, Revision)>,
+    jobs: BTreeMap<JobId, TenantId>,
 }
 
 impl Run {
@@ -33,11 +41,9 @@ impl Run {
         let (world, random) = (&mut self.world, &mut self.random);
         let view = world.state.view.clone();
         let tenant = *view.tenants.keys().choose(random).unwrap();
-        let node = *self.views.keys().choose(random).unwrap();
         let name = |random: &mut SmallRng| format!("name-{}", random.random_range(0..3));
-        let has_spare = world.state.staying_storage().filter(|(_, node)| node.up).count() > 1;
         // An order may be refused, as an operator's may.
-        match random.random_range(0..16) {
+        match random.random_range(0..20) {
             0..=2 => {
                 let oldest = view.tenants[&tenant].live_keys.keys().take(1).copied().collect();
                 let changes = [
@@ -98,6 +104,21 @@ impl Run {
                 let change = Administration::SetAdmin { name: name(random), token_hash };
                 _ = world.apply(Command::Administer(Administer { order: order(), change }));
             }
+            kind => self.change_a_node(kind),
+        }
+        for (id, job) in &self.world.state.jobs {
+            let is_new = view.tenants[id].job.is_none();
+            assert!(!is_new || !self.jobs.contains_key(&job.id), "job {} began twice", job.id);
+        }
+        self.observe();
+    }
+
+    fn change_a_node(&mut self, kind: u32) {
+        let (world, random) = (&mut self.world, &mut self.random);
+        let view = world.state.view.clone();
+        let node = *self.views.keys().choose(random).unwrap();
+        let has_spare = world.state.staying_storage().filter(|(_, node)| node.up).count() > 1;
+        match kind {
             11 if has_spare => world.kill(node),
             12 => {
                 _ = world.start(if random.random_bool(0.3) {
@@ -107,9 +128,8 @@ impl Run {
                 })
             }
             13 if has_spare => {
-                let change =
-                    [NodeChange::Evict, NodeChange::Resume].into_iter().choose(random).unwrap();
-                _ = world.change_node(node, change);
+                let changes = [NodeChange::Evict, NodeChange::Drain, NodeChange::Resume];
+                _ = world.change_node(node, changes.into_iter().choose(random).unwrap());
             }
             14 if view.is_evicted(NodeId(node)) => {
                 let incarnation = world.start(node).disk.incarnation;
@@ -119,9 +139,28 @@ impl Run {
             15 if world.state.storage_members().all(|(_, node)| node.up) => {
                 world.finish_departures()
             }
+            16 => _ = start_key_node(world, LATER_KEY_NODES.into_iter().choose(random).unwrap()),
+            17 => {
+                let later = view.nodes.iter().filter(|(id, node)| {
+                    node.kind != NodeKind::Storage && !KEY_NODES.contains(&id.0)
+                });
+                if let Some((id, _)) = later.choose(random) {
+                    world.report_keys(&KEY_NODES);
+                    _ = world.change_node(id.0, NodeChange::Evict);
+                }
+            }
+            18 if world
+                .state
+                .storage_members()
+                .all(|(_, it)| it.up && it.membership == Membership::Member)
+                && !view.is_evicted(NodeId(node)) =>
+            {
+                world.wipe(node);
+                world.refill(node);
+            }
+            19 if has_spare => _ = world.change_node(node, NodeChange::Evict),
             _ => {}
         }
-        self.observe();
     }
 
     fn observe(&mut self) {
@@ -134,6 +173,9 @@ impl Run {
                 let first = self.keys.entry((*id, *version)).or_insert(key.fingerprint);
                 assert_eq!(*first, key.fingerprint, "version {version} went to a second key");
             }
+        }
+        for (id, job) in &state.jobs {
+            assert_eq!(self.jobs.entry(job.id).or_insert(*id), id, "job {}", job.id);
         }
         for (serial, facts) in &state.destructions {
             let this = (facts.tenant, facts.revision);
@@ -172,6 +214,13 @@ impl Run {
             assert_eq!(started.disk.incarnation, lost.view.nodes[&NodeId(id)].incarnation);
             assert!(started.start > lost.view.nodes[&NodeId(id)].start);
         }
+        for node in
+            LATER_KEY_NODES.into_iter().filter(|it| lost.view.nodes.contains_key(&NodeId(it.0)))
+        {
+            let was_evicted = lost.view.is_evicted(NodeId(node.0));
+            assert_eq!(start_key_node(&mut self.world, node), !was_evicted, "{node:?}");
+        }
+        self.observe();
         prove_every_job(&mut self.world);
         self.observe();
         for &(id, version) in self.keys.keys() {
@@ -181,6 +230,11 @@ impl Run {
             assert_eq!(is_destroyed, is_due, "version {version} of {id}");
         }
     }
+}
+
+/// On an empty disk. Returns whether it was let in.
+fn start_key_node(world: &mut World, (id, kind): (u32, NodeKind)) -> bool {
+    world.apply(Command::Register(NodeId(id), Register { kind, ..world.registration(id) })).is_ok()
 }
 
 fn prove_every_job(world: &mut World) {
@@ -226,7 +280,9 @@ fn assert_covers(restored: &State, lost: &State, backup: &State) {
         assert_eq!(entry.clone().flatten(), hash.clone().filter(|_| is_kept), "{name}");
         assert!(is_unknown || entry.is_some(), "a key node's file could bring {name} back");
     }
-    for (id, _) in then.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Storage) {
+    assert!(now.nodes.keys().eq(then.nodes.keys()));
+    for (id, was) in &then.nodes {
+        assert_eq!((&now.nodes[id].name, now.nodes[id].kind), (&was.name, was.kind));
         assert_eq!(now.is_denied_keys(*id), then.is_denied_keys(*id), "node {id}");
         assert_eq!(now.nodes[id].membership == Membership::Evicted, then.is_evicted(*id));
     }
@@ -237,13 +293,66 @@ fn assert_covers(restored: &State, lost: &State, backup: &State) {
     }
 }
 
+/// What has taken effect since the backup. An order that is always refused would test nothing.
+fn changes_since(backup: &State, lost: &State) -> [(&'static str, bool); 14] {
+    let (old, new) = (&backup.view, &lost.view);
+    let any_key = |state| {
+        let mut versions =
+            old.tenants.iter().flat_map(|(id, it)| it.live_keys.keys().map(|v| (*id, *v)));
+        versions.any(|(id, v)| {
+            old.key_state(id, v) != Some(state) && new.key_state(id, v) == Some(state)
+        })
+    };
+    let any_node = |is_storage: bool, has_changed: &dyn Fn(NodeId) -> bool| {
+        let mut nodes =
+            new.nodes.iter().filter(|(_, it)| (it.kind == NodeKind::Storage) == is_storage);
+        nodes.any(|(id, _)| has_changed(*id))
+    };
+    let has_joined = |id| !old.nodes.contains_key(&id);
+    let has_left = |id| {
+        new.is_evicted(id)
+            && old.nodes.get(&id).is_some_and(|it| it.membership != Membership::Evicted)
+    };
+    let has_new_disk =
+        |id| old.nodes.get(&id).is_some_and(|it| it.incarnation != new.nodes[&id].incarnation);
+    [
+        ("a key retired", any_key(KeyState::Retired)),
+        ("a key revoked", any_key(KeyState::Revoked)),
+        ("a key destroyed", any_key(KeyState::Destroyed)),
+        ("a tenant made", new.tenants.len() > old.tenants.len()),
+        (
+            "a tenant deleted",
+            old.tenants.iter().any(|(id, it)| !it.is_emptied() && new.tenants[id].is_emptied()),
+        ),
+        ("an access key added", new.access_keys.keys().any(|id| !old.access_keys.contains_key(id))),
+        (
+            "an access key revoked",
+            old.access_keys.keys().any(|id| !new.access_keys.contains_key(id)),
+        ),
+        (
+            "a token added",
+            new.admins.iter().any(|(name, it)| it.is_some() && !old.admins.contains_key(name)),
+        ),
+        (
+            "a token withdrawn",
+            old.admins.iter().any(|(name, it)| it.is_some() && new.admins.get(name) != Some(it)),
+        ),
+        ("a storage node added", any_node(true, &has_joined)),
+        ("a storage node evicted", any_node(true, &has_left)),
+        ("a disk replaced", any_node(true, &has_new_disk)),
+        ("a key node added", any_node(false, &has_joined)),
+        ("a key node evicted", any_node(false, &has_left)),
+    ]
+}
+
 #[test]
 fn rule_14_a_restore_after_random_orders_loses_revives_and_reuses_nothing() {
+    let mut restores_after = BTreeMap::<_, u32>::new();
     for seed in 0..SEEDS {
         println!("seed {seed}");
-        let (views, keys, destroyed, serials) = Default::default();
+        let (views, keys, destroyed, serials, jobs) = Default::default();
         let (world, random) = (World::new(4), SmallRng::seed_from_u64(seed));
-        let mut run = Run { world, random, views, keys, destroyed, serials };
+        let mut run = Run { world, random, views, keys, destroyed, serials, jobs };
         run.observe();
         let mut backups = Vec::new();
         // The second restore may go back to before the first.
@@ -252,7 +361,12 @@ fn rule_14_a_restore_after_random_orders_loses_revives_and_reuses_nothing() {
             backups.push(run.world.state.clone());
             (0..run.random.random_range(0..50)).for_each(|_| run.step());
             let backup = backups.iter().choose(&mut run.random).unwrap();
+            for (change, has_happened) in changes_since(backup, &run.world.state) {
+                *restores_after.entry(change).or_default() += u32::from(has_happened);
+            }
             run.restore(backup);
         }
     }
+    println!("{restores_after:?}");
+    assert!(restores_after.values().all(|count| *count >= 10), "{restores_after:?}");
 }
