@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from pathlib import Path
 
 from cluster import MIB, run
 
@@ -35,6 +36,28 @@ def test_a_job_ends_beside_a_bad_block_in_an_open_segment(lab: Lab) -> None:
     ended = within(25, lambda: lab.is_done("acme"))
     blockers = lab.blockers("acme")
     expect(ended, f"two peers have every chunk, yet: {blockers}", sign="node-trouble" in blockers)
+
+
+def test_a_node_ends_once_one_of_its_folders_is_unmounted(lab: Lab) -> None:
+    folders = {"storage-3": "catalog", "key-2": "audit", "key-3": "keys"}
+    paths = {name: lab.data(name) / folder for name, folder in folders.items()}
+    lab.found()
+    for name, path in paths.items():
+        lab.dev("stop", name)
+        volume = path.rename(lab.scratch / f"volume-of-{name}")
+        path.mkdir()
+        run("mount", "--bind", volume, path)
+        lab.dev("start", name)
+    lab.bucket("acme").store(5)
+
+    for name, path in paths.items():
+        run("umount", "--lazy", path)
+
+        def says_so(name: str = name, path: Path = path) -> bool:
+            return f"/{path.name} was unmounted" in lab.log(name)
+
+        expect(within(30, says_so), f"{name} goes on without its {path.name}/")
+        expect(not any(path.iterdir()), f"{name} wrote beneath its {path.name}/")
 
 
 def test_nothing_is_written_beneath_a_disk_that_was_unmounted(lab: Lab) -> None:

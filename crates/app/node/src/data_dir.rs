@@ -2,13 +2,14 @@
 
 use std::convert::Infallible;
 use std::fs::{File, Permissions, TryLockError};
+use std::iter;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use keyfall_disk::{Access, Disk, Format, Pin, RealDisk};
+use keyfall_disk::{Access, Disk, Format, FormatError, Pin, RealDisk, is_refusal};
 use keyfall_member::Member;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::FormatVersion;
@@ -17,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::NodeConfig;
 
 const OWNER_FILE: &str = "owner";
+/// Says the same, for when the disk will not give the first.
+const SPARE_OWNER_FILE: &str = "owner.spare";
 const CHECK_PINS_EVERY: Duration = Duration::from_secs(1);
 
 /// The name of the node whose data this is. Another node would take its promises for its own.
@@ -33,7 +36,7 @@ impl Format for Owner {
 pub fn claim(config: &NodeConfig) -> Result<File> {
     let dir = &config.data_dir;
     let claimed = lock(dir).and_then(|lock| {
-        check_owner(dir, &config.name)?;
+        check_owner(&RealDisk::new(dir)?, &config.name)?;
         if config.kind == NodeKind::Storage {
             check_direct_io(dir)?;
         }
@@ -57,26 +60,53 @@ fn lock(dir: &Path) -> Result<File> {
     }
 }
 
-fn check_owner(dir: &Path, name: &str) -> Result<()> {
-    let disk: &dyn Disk = &RealDisk::new(dir)?;
-    match disk.load_if_sound(OWNER_FILE)? {
-        Some(Owner(owner, _)) if owner == name => Ok(()),
-        Some(Owner(owner, _)) => {
-            bail!("it holds the data of {owner}; mount the disk of {name} there, or an empty one")
+fn check_owner(disk: &dyn Disk, name: &str) -> Result<()> {
+    let (mut to_write, mut is_known, mut refusal) = (Vec::new(), false, None);
+    for file in [OWNER_FILE, SPARE_OWNER_FILE] {
+        let read = match disk.read_file(file) {
+            Err(error) if is_refusal(&error) => {
+                refusal = Some(disk.naming(file)(error));
+                None
+            }
+            read => read.map_err(disk.naming(file))?,
+        };
+        match read.map(|bytes| Owner::decode(&bytes)) {
+            Some(Ok(Owner(owner, _))) if owner == name => is_known = true,
+            Some(Ok(Owner(owner, _))) => {
+                bail!(
+                    "it holds the data of {owner}; mount the disk of {name} there, or an empty one"
+                )
+            }
+            None | Some(Err(FormatError::Damaged)) => to_write.push(file),
+            Some(Err(error)) => return Err(disk.naming(file)(error.into()).into()),
         }
-        None => Ok(disk.save(OWNER_FILE, &Owner(name.into(), FormatVersion::V1))?),
     }
+    // The error may pass, and the file then show another name.
+    if let Some(error) = refusal.filter(|_| !is_known) {
+        bail!("{error}; if that lasts and this is the disk of {name}, remove the file");
+    }
+    for file in to_write {
+        match disk.save(file, &Owner(name.into(), FormatVersion::V1)) {
+            Err(error) if file == OWNER_FILE => return Err(error.into()),
+            Err(error) => tracing::warn!(file, %error, "doing without"),
+            Ok(()) => {}
+        }
+    }
+    Ok(())
 }
 
-/// The node's directories, each of which may be a mount of its own.
+/// The node's directories, and the folders in them that are mounts of their own.
 #[derive(Default)]
 pub struct Pins(Vec<Arc<Pin>>);
 
 impl Pins {
     pub fn open(&mut self, dir: &Path) -> Result<Arc<dyn Disk>> {
-        let (disk, pin) = (RealDisk::new(dir)?, Arc::new(Pin::new(dir)?));
-        self.0.push(pin.clone());
-        Ok(Arc::new(disk.within(pin)))
+        let mut disk = RealDisk::new(dir)?;
+        for pin in iter::once(Pin::new(dir)?).chain(Pin::of_mounts_in(dir)?).map(Arc::new) {
+            self.0.push(pin.clone());
+            disk = disk.within(pin);
+        }
+        Ok(Arc::new(disk))
     }
 
     pub async fn check(&self) -> Result<()> {
@@ -111,4 +141,41 @@ pub async fn follow_format(config: &NodeConfig, member: &Member) -> Result<Infal
 fn check_direct_io(dir: &Path) -> Result<()> {
     let opened = RealDisk::read_only(dir)?.open(OWNER_FILE, Access::Direct);
     opened.map(drop).context("its file system has no direct I/O (O_DIRECT); use ext4 or XFS")
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn no_read_error_hands_a_disk_to_another_node() {
+        for (has_spare, errors) in [(true, 1), (true, 2), (false, 1)] {
+            let disk = MemoryDisk::new(1 << 20);
+            check_owner(&disk, "first").unwrap();
+            if !has_spare {
+                disk.remove(SPARE_OWNER_FILE).unwrap();
+            }
+            let before = disk.files();
+            disk.fail_next_reads(errors);
+            assert!(check_owner(&disk, "second").is_err());
+            assert_eq!(disk.files(), before);
+            check_owner(&disk, "first").unwrap();
+        }
+    }
+
+    #[test]
+    fn a_bad_block_in_one_of_the_owners_files_stops_no_start() {
+        for file in [OWNER_FILE, SPARE_OWNER_FILE] {
+            let disk = MemoryDisk::new(1 << 20);
+            check_owner(&disk, "first").unwrap();
+            let before = disk.files();
+            disk.spoil_block(file, 0);
+            let disk = disk.power_loss(0);
+            assert!(check_owner(&disk, "second").is_err());
+            check_owner(&disk, "first").unwrap();
+            assert_eq!(disk.files(), before);
+        }
+    }
 }

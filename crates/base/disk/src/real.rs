@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
 use rustix::io::ReadWriteFlags;
 
 use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space, Threads};
@@ -21,7 +21,8 @@ pub struct RealDisk {
     dir: PathBuf,
     writable: bool,
     pools: Arc<Pools>,
-    pin: Option<Arc<Pin>>,
+    /// Of this folder, and of those above and below it.
+    pins: Vec<Arc<Pin>>,
 }
 
 /// An open directory, and the path that must go on leading to it.
@@ -33,6 +34,26 @@ pub struct Pin {
 impl Pin {
     pub fn new(path: &Path) -> io::Result<Self> {
         Ok(Self { path: path.to_owned(), handle: fs::File::open(path)? })
+    }
+
+    /// One for each folder in `dir` that is a mount, or a link to another device.
+    pub fn of_mounts_in(dir: &Path) -> io::Result<Vec<Self>> {
+        let device = fs::metadata(dir)?.dev();
+        let is_mount = |path: &Path| {
+            let stat = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
+            stat.is_ok_and(|stat| stat.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        };
+        let mut pins = Vec::new();
+        for entry in fs::read_dir(dir)? {
+            let path = entry?.path();
+            if fs::metadata(&path)
+                .is_ok_and(|it| it.is_dir() && (it.dev() != device || is_mount(&path)))
+            {
+                // One that the node may not open is none of its own.
+                pins.extend(Self::new(&path).ok());
+            }
+        }
+        Ok(pins)
     }
 
     /// The error, if the path is known to lead elsewhere or nowhere. A disk that fails does neither.
@@ -72,8 +93,9 @@ impl RealDisk {
 
     /// From now on nothing is read from or written to a directory that takes the place of the pinned one.
     #[must_use]
-    pub fn within(self, pin: Arc<Pin>) -> Self {
-        Self { pin: Some(pin), ..self }
+    pub fn within(mut self, pin: Arc<Pin>) -> Self {
+        self.pins.push(pin);
+        self
     }
 
     pub fn read_only(dir: &Path) -> io::Result<Self> {
@@ -88,11 +110,12 @@ impl RealDisk {
             bulk_reads: Threads::new("bulk-read", 1, || ())?,
             bulk_writes: Threads::new("bulk-write", 1, || ())?,
         };
-        Ok(Self { dir: dir.to_owned(), writable, pools: Arc::new(pools), pin: None })
+        Ok(Self { dir: dir.to_owned(), writable, pools: Arc::new(pools), pins: Vec::new() })
     }
 
     fn dir(&self) -> io::Result<&Path> {
-        self.pin.as_deref().map_or(Ok(()), Pin::check).map(|()| &*self.dir)
+        let mut above = self.pins.iter().filter(|pin| self.dir.starts_with(&pin.path));
+        above.try_for_each(|pin| pin.check()).map(|()| &*self.dir)
     }
 
     /// A link to a folder counts as a folder, since an operator may keep one on another device.
@@ -194,7 +217,7 @@ impl Disk for RealDisk {
             dir,
             writable: self.writable,
             pools: self.pools.clone(),
-            pin: self.pin.clone(),
+            pins: self.pins.clone(),
         }))
     }
 

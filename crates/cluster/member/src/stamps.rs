@@ -125,15 +125,10 @@ impl Member {
     ) -> io::Result<()> {
         let floor = self.shared.mark.as_ref().map_or(0, |mark| mark.counter().0);
         let stamped = Arc::new(StampedFolder::new(data_dir, name, folder, floor));
-        let (member, checked) = (self.clone(), stamped.clone());
-        let check = move || {
-            if !checked.recall(member.incarnation()) {
-                return Ok(());
-            }
-            member.disown_disk();
-            Err(checked.went_back())
-        };
-        stamped.data_dir.run(Queue::Writes, check).await?;
+        let (incarnation, checked) = (self.incarnation(), stamped.clone());
+        if stamped.data_dir.run(Queue::Writes, move || checked.recall(incarnation)).await {
+            return self.give_up_for(&stamped).await;
+        }
         self.shared.stamp(&stamped).await;
         self.shared.stamped.lock().push(stamped.clone());
         self.spawn(|shared| async move {
@@ -144,6 +139,27 @@ impl Member {
             }
         });
         Ok(())
+    }
+
+    /// A folder with no stamp may be from before format 4, or another one beneath a missed mount. Or
+    /// the stamp alone was deleted, and then perhaps on every node.
+    async fn give_up_for(&self, stamped: &StampedFolder) -> io::Result<()> {
+        let lacks_stamp = |folder: &dyn Disk| match folder.open(STAMP_FILE, Access::Cached) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+            opened => opened.map(|_| false),
+        };
+        let (folder, member) = (stamped.folder.clone(), self.clone());
+        if stamped.folder.run(Queue::Reads, move || lacks_stamp(&*folder)).await? {
+            let note = stamped.data_dir.path().join(&stamped.note);
+            let advice = format!(
+                "If only that file was deleted, delete {} too and restart the node. Otherwise put \
+                 the right folder back",
+                note.display()
+            );
+            self.wait_beside_loss(&stamped.folder, lacks_stamp, "its stamp", &advice).await?;
+        }
+        stamped.data_dir.run(Queue::Writes, move || member.disown_disk()).await;
+        Err(stamped.went_back())
     }
 
     /// Once this succeeds, a start notices any folder from before the call.

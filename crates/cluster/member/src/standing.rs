@@ -214,15 +214,17 @@ impl Shared {
     }
 
     /// A sweep that hangs reports no error, so its figures are watched too. One that gets no keys
-    /// says nothing of this node, and may keep the others from their turns.
+    /// says nothing of this node.
     fn sweep_trouble(&self, view: &ClusterView, load: &NodeLoad) -> Option<String> {
         let is_unsteered =
             |id| view.tenants.get(id).is_some_and(|tenant| tenant.steering == Steering::default());
         let sweeps = || load.sweeps.iter().map(|(_, sweep)| sweep);
         let should_move = self.lease.borrow().is_held(lease::now())
             && !view.is_denied_keys(self.me)
-            && !sweeps().any(|sweep| sweep.lacks_keys)
-            && load.sweeps.iter().any(|(id, sweep)| is_unsteered(id) && sweep.stuck.is_empty());
+            && load
+                .sweeps
+                .iter()
+                .any(|(id, sweep)| is_unsteered(id) && sweep.stuck.is_empty() && !sweep.lacks_keys);
         let figures = (sweeps().map(|s| s.bytes_done).sum(), sweeps().map(|s| s.bytes_left).sum());
         let stand = &mut self.reports.lock().sweeps_stand;
         let unchanged = stand.filter(|(earlier, _)| *earlier == figures);
@@ -271,8 +273,11 @@ impl Shared {
 
 #[cfg(test)]
 mod tests {
-    use keyfall_proto::view::{Group, GroupMember};
-    use keyfall_types::GroupEpoch;
+    use std::sync::Arc;
+
+    use keyfall_proto::control::SweepProgress;
+    use keyfall_proto::view::{Group, GroupMember, Tenant};
+    use keyfall_types::{GroupEpoch, KeyVersion, TenantId};
     use tokio::time::sleep;
 
     use super::*;
@@ -292,5 +297,32 @@ mod tests {
         assert_eq!(member.shared.standing().groups_uncompared, 0);
         sleep(period * 2).await;
         assert_eq!(member.shared.standing().groups_uncompared, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_tenants_lack_of_keys_hides_no_other_sweep_that_hangs() {
+        let mut view = ClusterView::default();
+        let tenant = Arc::new(Tenant {
+            name: String::new(),
+            active: KeyVersion::FIRST,
+            live_keys: BTreeMap::new(),
+            job: None,
+            steering: Steering::default(),
+            quota: Default::default(),
+            is_at_quota: false,
+            exposure: None,
+            deletion: None,
+            deletion_order: None,
+        });
+        view.tenants.extend([1, 2].map(|id| (TenantId(id), tenant.clone())));
+        let (member, _control) = Member::fake(NodeId(1), view);
+        let lacking = SweepProgress { lacks_keys: true, ..SweepProgress::default() };
+        for (other, is_sick) in [(lacking.clone(), false), (SweepProgress::default(), true)] {
+            let sweeps = vec![(TenantId(1), lacking.clone()), (TenantId(2), other)];
+            member.update_load(|load| load.sweeps = sweeps);
+            member.shared.standing();
+            sleep(STALL).await;
+            assert_eq!(member.shared.standing().troubles.contains_key(&Work::Sweep), is_sick);
+        }
     }
 }

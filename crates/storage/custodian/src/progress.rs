@@ -82,8 +82,13 @@ impl ProgressReports {
         let now = member.control_clock().unwrap_or_else(Timestamp::now);
         let view = member.view();
         let (margin, mut need, mut sweeps) = (view.settings.job_deadline / 2, 0.0, Vec::new());
-        for sweep in unfinished.values().filter_map(Weak::upgrade) {
-            let (progress, orders) = (sweep.progress(), sweep.orders());
+        let all = unfinished.values().filter_map(Weak::upgrade);
+        let all: Vec<_> = all.map(|sweep| (sweep.progress(), sweep)).collect();
+        let any_lacks_keys = all.iter().any(|(progress, _)| progress.lacks_keys);
+        for (mut progress, sweep) in all {
+            let orders = sweep.orders();
+            progress.lacks_keys |=
+                any_lacks_keys && progress.trouble.is_none() && sweep.waits_for_turn_or_keys();
             if !sweep.steered.is_paused() {
                 // Aimed at half time, which leaves room for the proof and for a rebuild.
                 let time_left = orders.job.deadline.since(now).saturating_sub(margin);

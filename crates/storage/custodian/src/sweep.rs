@@ -86,6 +86,8 @@ pub struct Sweep {
     pub steered: Steered,
     pass: Mutex<Pass>,
     state: Mutex<State>,
+    /// Cloned by each worker while it waits for its turn or for keys.
+    waiting: Arc<()>,
 }
 
 /// One try at each segment.
@@ -190,7 +192,7 @@ impl Sweep {
             (watch::Sender::new(steering), all.reports.swept_bytes.clone());
         let steered = Steered { steering, written_bytes, ..Steered::default() };
         let (orders, (pass, state)) = (watch::Sender::new(orders), Default::default());
-        Arc::new(Self { all, tenant, orders, steered, pass, state })
+        Arc::new(Self { all, tenant, orders, steered, pass, state, waiting: Arc::default() })
     }
 
     pub fn task(self: &Arc<Self>) -> SweepTask {
@@ -260,6 +262,11 @@ impl Sweep {
             trouble: state.trouble(),
             lacks_keys: state.own_trouble().is_none() && state.trouble().is_some(),
         }
+    }
+
+    /// Then another tenant's lack of keys may be what holds it up.
+    pub fn waits_for_turn_or_keys(&self) -> bool {
+        Arc::strong_count(&self.waiting) > 1
     }
 
     fn note_trouble(&self, trouble: impl ToString) {
@@ -384,11 +391,13 @@ impl Sweep {
             if steps.is_empty() {
                 return;
             }
+            let waiting = self.waiting.clone();
             let turn = tokio::select! {
                 biased;
                 () = self.steered.pass_ended() => return,
                 turn = runs.acquire() => turn,
             };
+            drop(waiting);
             let outcome = self.rewrite_run(steps, is_small).await;
             drop(turn);
             match outcome {
@@ -446,6 +455,7 @@ impl Sweep {
 
     /// Returns the version of the new keys.
     async fn add_keys(&self, sources: &mut [Source]) -> Result<KeyVersion, RewriteError> {
+        let _waiting = self.waiting.clone();
         let envelopes: Vec<_> =
             sources.iter().flat_map(|source| envelopes_of(&source.listing)).collect();
         let batch_len = envelopes.len().div_ceil(envelopes.len().div_ceil(KEYS_PER_CALL).max(1));

@@ -131,13 +131,14 @@ impl DropLog {
         Ok(())
     }
 
-    pub fn make_durable(&self) -> io::Result<()> {
+    /// Returns whether the file has every drop that was to be saved.
+    pub fn make_durable(&self) -> io::Result<bool> {
         let mut log = self.0.lock();
         if let Some(tail) = log.tail.take_if(|tail| !tail.is_synced) {
             log.is_behind = true;
             tail.file.sync()?;
             *log = Log { tail: Some(Tail { is_synced: true, ..tail }), is_behind: false };
         }
-        Ok(())
+        Ok(!log.is_behind)
     }
 }

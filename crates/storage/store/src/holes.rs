@@ -7,7 +7,7 @@ use keyfall_disk::{Access, BLOCK_BYTES, File, Queue};
 
 use crate::append::append_footer;
 use crate::claim::Claim;
-use crate::format::footer::{Listed, footer_len};
+use crate::format::footer::{Footer, Listed, footer_len};
 use crate::format::window::Window;
 use crate::format::{SegmentName, scan};
 use crate::store::Shared;
@@ -42,13 +42,14 @@ impl Shared {
         if records.len() as u64 != info.live_copies {
             return Err(io::Error::other("the file does not show all its copies"));
         }
-        self.sync_drops();
-        // Should a start lose the drops, it would take the old footer's records for copies.
+        // Without the drops, a start would take the holes that an old footer lists for sound copies.
         let file = self.cached_file(name)?;
+        if !self.sync_drops() {
+            self.spoil_footers(name, &*direct, &*file)?;
+        }
         let mut size = file.size()?;
         let footer_start = match append_footer(&*file, name, self.hiding(name), &records) {
             Ok(new_size) => std::mem::replace(&mut size, new_size),
-            // They would be found damaged, which only costs time.
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 file.truncate(size)?;
                 size.saturating_sub(old_footer_bytes)
@@ -58,6 +59,24 @@ impl Shared {
         // Also after a failure, or each try would add a footer.
         self.inventory.lock().note_holes(info, size);
         punch_between(&*file, &records, footer_start)
+    }
+
+    /// Makes a start scan the file. It writes in place, so it needs no room.
+    fn spoil_footers(
+        &self,
+        name: SegmentName,
+        direct: &dyn File,
+        file: &dyn File,
+    ) -> io::Result<()> {
+        loop {
+            let mut window = Window::new(direct, name.id, self.hiding(name))?;
+            let Some((_, end)) = Footer::last(&mut window, Footer::entries)? else {
+                window.check_nothing_is_unknown()?;
+                return file.sync();
+            };
+            // The last byte of its magic.
+            file.write_at(&[0], end as u64 - 1)?;
+        }
     }
 }
 

@@ -208,11 +208,13 @@ impl Shared {
         }
     }
 
-    pub fn sync_drops(&self) {
+    /// Returns whether every drop so far is durable.
+    pub fn sync_drops(&self) -> bool {
         self.save_drops();
-        if let Err(error) = self.drop_log.make_durable() {
+        self.drop_log.make_durable().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot sync the log of dropped copies");
-        }
+            false
+        })
     }
 
     async fn tend(self: &Arc<Self>) {

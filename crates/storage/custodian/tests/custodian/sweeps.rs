@@ -398,3 +398,28 @@ async fn each_task_is_listed_with_its_state() {
     node.set_view(view(1)).await;
     until(|| !sweep_is("")).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_that_waits_behind_one_without_keys_says_that_it_lacks_them_too() {
+    let other = TenantId(8);
+    let of_both = |active, of_other| {
+        let mut both = view(active);
+        both.tenants.insert(other, view(of_other).tenants[&TENANT].clone());
+        both
+    };
+    let node = Node::start(MemoryDisk::new(DISK_BYTES), of_both(1, 1)).await;
+    for (number, tenant) in [(0, TENANT), (1, other)] {
+        node.put(Chunk { tenant, ..Chunk::new(number, 900) }.sealed(1)).await.unwrap();
+    }
+    for net in &node.key_nets {
+        net.handle(|_, Bulk(mint): Bulk<Mint>| async move {
+            sleep(A_WHILE * u32::from(mint.tenant == TENANT)).await;
+            Err(keyfall_proto::keys::KeyError::unavailable("the key is lost"))
+        });
+    }
+    node.set_view(of_both(1, 2)).await;
+    until(|| node.control.load().sweeps.iter().any(|(_, sweep)| sweep.lacks_keys)).await;
+    node.set_view(of_both(2, 2)).await;
+    until(|| node.progress().lacks_keys).await;
+    assert_eq!(node.progress().trouble, None, "its own call has failed by now");
+}

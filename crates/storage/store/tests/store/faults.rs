@@ -499,3 +499,27 @@ async fn a_node_restarts_once_a_segments_file_is_deleted_under_it() {
     node.disk.remove(&node.store.segment_infos()[0].name.file_name()).unwrap();
     restart().await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn holes_do_not_come_back_as_sound_copies_when_the_drops_cannot_be_saved() {
+    for seed in 0..200 {
+        let node = Node::new().await;
+        let records = node.fill(6, 20_000).await;
+        // A start gives the segment its footer.
+        let node = Node::start(node.disk.crash(), view(1)).await;
+        let segment = node.store.segment_infos()[0].name;
+        node.disk.open(&segment.file_name(), Access::Cached).unwrap().sync().unwrap();
+        node.disk.set_capacity(0);
+        node.store.drop_copies(&[1, 2, 3].map(|number| (GROUP, id(number)))).await;
+        node.store.claim(segment.id).unwrap().punch_holes().await;
+        assert!(node.store.segment(segment.id).unwrap().hole_bytes > 0, "nothing was freed");
+
+        let disk = node.disk.power_loss(seed);
+        disk.set_capacity(DISK_BYTES);
+        let node = Node::start(disk, view(1)).await;
+        let mut listed = records.clone();
+        listed.retain(|record| node.store.has(GROUP, record.header.chunk.id));
+        node.assert_holds(&listed).await;
+        node.assert_holds(&[0, 4, 5].map(|at| records[at].clone())).await;
+    }
+}

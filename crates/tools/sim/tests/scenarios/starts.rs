@@ -242,3 +242,56 @@ fn the_ranges_serve_unaided_after_a_power_cut_though_the_dead_node_cannot_be_evi
         assert_eq!(scene.chunks_of(&object).await, [chunk]);
     });
 }
+
+#[test]
+fn a_stamp_that_is_deleted_on_every_node_costs_no_disk() {
+    for (stamp, note) in [("segments", "segments.stamp"), ("catalog/1/raft", "catalog.stamp")] {
+        simulate(async move {
+            let scene = Scene::of(3).await;
+            let (cluster, object) = (&scene.cluster, name(PLAIN_BUCKET, "before"));
+            scene.put(&object).await;
+            for (folder, file) in [(stamp, "stamp"), ("", note)] {
+                scene.nodes.iter().for_each(|node| node.crash(cluster, Crash::Kill));
+                for node in &scene.nodes {
+                    let folder = node.drive.lock().whole().at(folder);
+                    assert!(folder.list().unwrap().iter().any(|it| it == file));
+                    folder.remove(file).unwrap();
+                    node.start(cluster);
+                }
+                sleep(LONG).await;
+                let view = cluster.control.view();
+                assert!(view.nodes.values().all(|node| node.incarnation == Incarnation::FIRST));
+            }
+            scene.clients.get(&scene.gateway(), &object).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn two_nodes_that_share_no_group_and_lose_their_segments_at_once_refill_unaided() {
+    simulate(async {
+        let scene = Scene::of(24).await;
+        let cluster = &scene.cluster;
+        scene.put_off_evictions().await;
+        scene.put(&name(PLAIN_BUCKET, "before")).await;
+        scene.come_to_rest().await;
+        let view = cluster.control.view();
+        let are_apart = |pair: &[&Arc<Node>; 2]| {
+            !view.groups.values().any(|group| pair.iter().all(|it| group.has_member(it.id)))
+        };
+        let mut pairs = scene.nodes.iter().flat_map(|a| scene.nodes.iter().map(move |b| [a, b]));
+        let pair = pairs.find(are_apart).expect("every two nodes share a group");
+        for node in pair {
+            node.crash(cluster, Crash::Kill);
+            let drive = node.drive.lock().image();
+            let folder = drive.whole().at("segments");
+            folder.list().unwrap().iter().for_each(|file| folder.remove(file).unwrap());
+            node.swap_drive(cluster, drive);
+            node.start(cluster);
+        }
+        let incarnation = |node: &Node| cluster.control.view().nodes[&node.id].incarnation;
+        eventually("their refill", || pair.iter().all(|it| incarnation(it) > Incarnation::FIRST))
+            .await;
+        scene.come_to_rest().await;
+    });
+}
