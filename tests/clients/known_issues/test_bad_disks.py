@@ -9,7 +9,7 @@ from cluster import MIB, run
 
 from .faults import failing, mount_disk
 from .lab import Lab
-from .verdicts import expect, open_bug, within
+from .verdicts import expect, within
 
 
 def test_a_node_starts_with_a_bad_block_in_one_slot_of_its_mark(lab: Lab) -> None:
@@ -22,7 +22,6 @@ def test_a_node_starts_with_a_bad_block_in_one_slot_of_its_mark(lab: Lab) -> Non
     expect(started, "the node exits", sign="Input/output error" in lab.log("storage-3"))
 
 
-@open_bug("bad-block-stops-job")
 def test_a_job_ends_beside_a_bad_block_in_an_open_segment(lab: Lab) -> None:
     lab.found()
     lab.bucket("acme").store(40, 100_000)

@@ -67,6 +67,16 @@ pub struct PlaceRange {
     pub range: RangeDescriptor,
 }
 
+/// From a node that cannot read a segment under one of these revoked `versions`, from format 4. Has
+/// a survey that began after `after` found each of the tenant's chunks on two nodes under unrevoked
+/// keys? Control starts one if need be, so the node asks until the answer is yes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsAllRewritten {
+    pub tenant: TenantId,
+    pub versions: BTreeSet<KeyVersion>,
+    pub after: Revision,
+}
+
 /// What one range found in its part of a survey. A later report for the same span replaces it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SurveyFinding {
@@ -298,5 +308,6 @@ requests! {
     ReportRanges => ControlResult<()>, "control.report-ranges", Foreground, [Storage];
     FindRanges => ControlResult<Vec<RangeDescriptor>>, "control.find-ranges", Foreground, [Storage, Key];
     PlaceRange => ControlResult<Vec<NodeId>>, "control.place-range", Foreground, [Storage];
+    IsAllRewritten => ControlResult<bool>, "control.is-all-rewritten", Foreground, [Storage];
     ReportSurveys => ControlResult<()>, "control.report-surveys", Foreground, [Storage];
 }

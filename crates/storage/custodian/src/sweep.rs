@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_proto::control::{LackingChunk, SweepProgress, SweepTotals};
+use keyfall_proto::control::{IsAllRewritten, LackingChunk, SweepProgress, SweepTotals};
 use keyfall_proto::keys::Purpose;
 use keyfall_proto::operator::Holdings;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{Job, Steering};
 use keyfall_sched::{Class, Next, Task};
-use keyfall_store::{Amount, Claim, Phase, SegmentId, SegmentInfo, SegmentKey, Store};
-use keyfall_types::{Backoff, ChunkId, GroupId, KeyVersion, TenantId};
+use keyfall_store::{Amount, Claim, Phase, SegmentId, SegmentInfo, SegmentKey, SegmentName, Store};
+use keyfall_types::{Backoff, ChunkId, FormatVersion, GroupId, KeyVersion, Revision, TenantId};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep};
@@ -84,6 +84,8 @@ pub struct Sweep {
     pub tenant: TenantId,
     orders: watch::Sender<Orders>,
     pub steered: Steered,
+    /// Of the view as it began, which is after the start that left any segment unread.
+    began: Revision,
     pass: Mutex<Pass>,
     state: Mutex<State>,
     /// Cloned by each worker while it waits for its turn or for keys.
@@ -192,7 +194,8 @@ impl Sweep {
             (watch::Sender::new(steering), all.reports.swept_bytes.clone());
         let steered = Steered { steering, written_bytes, ..Steered::default() };
         let (orders, (pass, state)) = (watch::Sender::new(orders), Default::default());
-        Arc::new(Self { all, tenant, orders, steered, pass, state, waiting: Arc::default() })
+        let began = all.rewriter.opener.member.view().revision;
+        Arc::new(Self { all, tenant, orders, steered, began, pass, state, waiting: Arc::default() })
     }
 
     pub fn task(self: &Arc<Self>) -> SweepTask {
@@ -337,7 +340,7 @@ impl Sweep {
                 break;
             }
         }
-        let mut damaged = Vec::new();
+        let (mut damaged, mut unread) = (Vec::new(), Vec::new());
         for segment in self.segments_left() {
             let file = segment.name.file_name();
             if segment.name.is_foreign(&self.opener().member.view()) {
@@ -351,12 +354,32 @@ impl Sweep {
                 self.note_trouble(format_args!(
                     "{file}: {error}; check the disk or evict the node"
                 ));
+                unread.push(segment.name);
             } else if damaged.len() < MAX_STUCK_SHOWN {
                 damaged.extend(self.store().damaged_in(segment.name.id));
             }
         }
         damaged.truncate(MAX_STUCK_SHOWN);
         self.show_stuck(damaged).await;
+        self.give_up_if_all_is_rewritten(&unread).await;
+    }
+
+    /// Nobody knows which chunks these segments hold, but the catalog knows all that matter. It
+    /// takes the same survey as a destruction, after which they could not be opened anyway.
+    async fn give_up_if_all_is_rewritten(&self, unread: &[SegmentName]) {
+        let member = &self.opener().member;
+        if unread.is_empty() || member.view().format < FormatVersion::V4 {
+            return;
+        }
+        let versions = unread.iter().map(|name| name.key.version).collect();
+        let ask = IsAllRewritten { tenant: self.tenant, versions, after: self.began };
+        if member.call_control(ask).await == Ok(true) {
+            for name in unread {
+                let file = name.file_name();
+                tracing::warn!(file, "giving up a segment that cannot be read; no chunk needs it");
+                self.store().give_up_unread(name.id);
+            }
+        }
     }
 
     async fn show_stuck(&self, damaged: Vec<(GroupId, ChunkId)>) {

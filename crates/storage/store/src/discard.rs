@@ -8,6 +8,7 @@ use keyfall_types::{ChunkId, GroupId};
 use tokio::time::sleep;
 
 use crate::bulk::ENTRIES_PER_LOCK;
+use crate::format::SegmentId;
 use crate::format::footer::ShortDigest;
 use crate::inventory::{Inventory, Phase, SegmentInfo};
 use crate::store::{Shared, Store};
@@ -46,6 +47,15 @@ impl Store {
         self.drop_copies(&copies).await;
     }
 
+    /// Lets an unread segment go like any other, once its known copies have left it. Only for a
+    /// caller that knows whatever else it may hold to be safe elsewhere. Does nothing while it is being read.
+    pub fn give_up_unread(&self, id: SegmentId) {
+        let mut inventory = self.0.inventory.lock();
+        if inventory.claim(id, Phase::Unread).is_some() {
+            inventory.release(id, Phase::Sealed);
+        }
+    }
+
     pub(crate) async fn unlink_empty_segments(&self) -> io::Result<()> {
         for segment in self.segment_infos().into_iter().filter(|s| s.live_copies == 0) {
             if let Some(claim) = self.claim(segment.name.id) {
@@ -74,12 +84,7 @@ impl Store {
                 self.drop_group(group).await;
             }
             for id in self.segments() {
-                {
-                    let mut inventory = self.0.inventory.lock();
-                    if inventory.claim(id, Phase::Unread).is_some() {
-                        inventory.release(id, Phase::Sealed);
-                    }
-                }
+                self.give_up_unread(id);
                 if let Some(claim) = self.claim(id) {
                     claim.unlink_if_empty().await?;
                 }

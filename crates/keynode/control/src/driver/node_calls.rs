@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use keyfall_net::Peer;
 use keyfall_proto::control::{
-    ControlError, DiskErased, FindRanges, GroupFilled, PlaceRange, ReportRanges, ReportSurveys,
+    ControlError, ControlResult, DiskErased, FindRanges, GroupFilled, IsAllRewritten, PlaceRange,
+    ReportRanges, ReportSurveys,
 };
 use keyfall_proto::keys::FindFingerprints;
 
@@ -15,6 +17,7 @@ const MAX_RANGES_PER_REPLY: usize = 4096;
 impl Service {
     pub fn serve_nodes(self: &Arc<Self>) {
         self.handle_relayed(Self::end_pairing);
+        self.handle_relayed(Self::is_all_rewritten);
         self.handle_relayed(|service, peer, filled: GroupFilled| async move {
             service.commit(Command::GroupFilled(peer.node, filled)).await
         });
@@ -50,5 +53,25 @@ impl Service {
             let too_few = || ControlError::Unavailable("too few storage nodes are up".into());
             Some(voters).filter(|voters| !voters.is_empty()).ok_or_else(too_few)
         });
+    }
+
+    async fn is_all_rewritten(
+        self: Arc<Self>,
+        _: Peer,
+        asked: IsAllRewritten,
+    ) -> ControlResult<bool> {
+        let (state, tenant) = (self.read().await?, asked.tenant);
+        // The survey would only find lacking what the other nodes have yet to rewrite.
+        let is_sweeping = |node| {
+            let load = self.loads.lock().get(&node).cloned();
+            let mut sweeps = load.iter().flat_map(|load| &load.sweeps);
+            sweeps.any(|(id, it)| *id == tenant && it.copies_left > 0 && it.trouble.is_none())
+        };
+        if state.needs_early_survey(tenant, asked.after)
+            && !state.unreported(&state.jobs[&tenant]).any(is_sweeping)
+        {
+            self.commit(Command::SurveyEarly((tenant, asked.after))).await?;
+        }
+        Ok(state.is_all_rewritten(&asked))
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use keyfall_net::{Peer, Request, requests};
 use keyfall_proto::control::{
-    ControlError, ControlResult, DiskErased, EndPairing, GroupFilled, PlaceRange, ReportRanges,
-    ReportSurveys,
+    ControlError, ControlResult, DiskErased, EndPairing, GroupFilled, IsAllRewritten, PlaceRange,
+    ReportRanges, ReportSurveys,
 };
 use keyfall_proto::keys::FindFingerprints;
 use keyfall_proto::lease::{Register, Registered, StopCleanly};
@@ -30,6 +30,7 @@ requests! {
     Relayed<ReportRanges> => ControlResult<()>, "control.relayed-ranges", Foreground, [Key];
     Relayed<ReportSurveys> => ControlResult<()>, "control.relayed-surveys", Foreground, [Key];
     Relayed<FindFingerprints> => ControlResult<Vec<Option<Fingerprint>>>, "control.relayed-fingerprints", Foreground, [Key];
+    Relayed<IsAllRewritten> => ControlResult<bool>, "control.relayed-is-all-rewritten", Foreground, [Key];
     Relayed<PlaceRange> => ControlResult<Vec<NodeId>>, "control.relayed-place-range", Foreground, [Key];
 }
 

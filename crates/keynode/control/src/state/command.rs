@@ -109,6 +109,9 @@ pub enum Command {
     DeleteTenant(super::DeletionStep),
     #[serde(with = "keyfall_types::only_v4")]
     Recall(super::MemoryPiece),
+    /// Starts the job's early survey, unless one has begun after that revision.
+    #[serde(with = "keyfall_types::only_v4")]
+    SurveyEarly((TenantId, Revision)),
 }
 
 /// For a shared or a mutable reference alike.

@@ -45,7 +45,11 @@ impl State {
                     stage == Some(DepartureStage::Verifying(*id))
                 }
                 SurveyPurpose::Doubt(()) => self.doubt == Some(*id),
-                _ => true,
+                SurveyPurpose::Early(tenant) => {
+                    let job = &self.jobs[&tenant];
+                    job.stage == Stage::Sweeping && job.early_survey.is_some_and(|it| it.0 == *id)
+                }
+                SurveyPurpose::Count { .. } => true,
             };
             assert!(is_awaited, "survey {id}");
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use imbl::OrdMap;
 use keyfall_proto::catalog::Span;
-use keyfall_proto::control::{SurveyCounts, SweepTotals};
+use keyfall_proto::control::{IsAllRewritten, SurveyCounts, SweepTotals};
 use keyfall_proto::exposure::Exposure;
 use keyfall_proto::lease::CleanReport;
 use keyfall_proto::view::{Job, MAJORITY, Steering, Survey};
@@ -50,6 +50,10 @@ pub struct JobRecord {
     /// It was steered or shared the nodes, so its time says nothing of their speed.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub held_back: bool,
+    /// With the revision that began it. It is for nodes that cannot read a segment, and so cannot
+    /// report. It is no part of the proof, and ends as the proof's own survey begins.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub early_survey: Option<(SurveyId, Revision)>,
 }
 
 impl JobRecord {
@@ -84,6 +88,7 @@ impl State {
             reports,
             stage,
             held_back: false,
+            early_survey: None,
         };
         let others = self.jobs.insert(tenant, job).is_some() || self.jobs.len() > 1;
         if others || self.view.tenants[&tenant].steering != Steering::default() {
@@ -247,6 +252,7 @@ impl State {
     }
 
     pub(super) fn void_catalog_proof(&mut self, tenant: TenantId) {
+        self.end_early_survey(tenant);
         let stage = std::mem::replace(&mut self.jobs[&tenant].stage, Stage::Sweeping);
         if let Stage::Verifying(survey) = stage {
             self.end_survey(survey);
@@ -292,14 +298,43 @@ impl State {
         }
     }
 
+    pub fn needs_early_survey(&self, tenant: TenantId, after: Revision) -> bool {
+        let Some(job) = self.jobs.get(&tenant) else { return false };
+        self.format() >= FormatVersion::V4
+            && job.stage == Stage::Sweeping
+            && job.fenced_at.is_some()
+            && job.early_survey.is_none_or(|(_, began)| began <= after)
+    }
+
+    pub(super) fn survey_early(&mut self, tenant: TenantId, after: Revision) {
+        if self.needs_early_survey(tenant, after) {
+            self.end_early_survey(tenant);
+            let survey = self.start_survey(SurveyPurpose::Early(tenant), rewritten_copies(tenant));
+            self.jobs[&tenant].early_survey = Some((survey, self.next_revision()));
+        }
+    }
+
+    fn end_early_survey(&mut self, tenant: TenantId) {
+        if let Some((survey, _)) = self.jobs[&tenant].early_survey.take() {
+            self.end_survey(survey);
+        }
+    }
+
+    /// A further revocation ends the survey, so it speaks for every version that is revoked now.
+    pub fn is_all_rewritten(&self, asked: &IsAllRewritten) -> bool {
+        let early = self.jobs.get(&asked.tenant).and_then(|job| job.early_survey);
+        early.is_some_and(|(survey, began)| {
+            let revoked = self.view.tenants[&asked.tenant].revoked_versions().collect();
+            began > asked.after
+                && asked.versions.is_subset(&revoked)
+                && self.surveys[&survey].has_passed()
+        })
+    }
+
     fn verify(&mut self, tenant: TenantId) {
-        let survey = Survey {
-            span: Span::of_tenant(tenant),
-            groups: None,
-            copies_needed: MAJORITY as u8,
-            accepts_revoked: false,
-        };
-        let survey = self.start_survey(SurveyPurpose::Destruction(tenant), survey);
+        self.end_early_survey(tenant);
+        let survey =
+            self.start_survey(SurveyPurpose::Destruction(tenant), rewritten_copies(tenant));
         self.jobs[&tenant].stage = Stage::Verifying(survey);
         if self.format() >= FormatVersion::V4 && self.is_exposure_of_job(tenant) {
             // A certificate may have the first count already, so a further one leaves out the same.
@@ -309,4 +344,9 @@ impl State {
             }
         }
     }
+}
+
+fn rewritten_copies(tenant: TenantId) -> Survey {
+    let (span, copies_needed) = (Span::of_tenant(tenant), MAJORITY as u8);
+    Survey { span, groups: None, copies_needed, accepts_revoked: false }
 }

@@ -215,6 +215,7 @@ impl State {
             Command::Certify { serials, heads } => self.certify(&serials, heads),
             Command::Count(tenant) => return Ok(Outcome::Counting(self.start_count(tenant))),
             Command::EndCount(survey) => self.end_count(survey),
+            Command::SurveyEarly((tenant, after)) => self.survey_early(tenant, after),
             Command::Audit(action) => self.unrecorded.push_back(action),
             Command::Recorded(count) => self.forget_recorded(count),
             Command::Keys(command) => return self.key_command(command),

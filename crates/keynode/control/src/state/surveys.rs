@@ -26,6 +26,9 @@ pub enum SurveyPurpose {
     /// Of the groups whose fill may have left a chunk behind. Their members are not settled meanwhile.
     #[serde(with = "keyfall_types::only_v2")]
     Doubt(()),
+    /// See [`super::JobRecord::early_survey`].
+    #[serde(with = "keyfall_types::only_v4")]
+    Early(TenantId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,7 +198,7 @@ impl State {
                     advanced.push(tenant);
                 }
                 SurveyPurpose::Departure(node) => self.departure_verified(node, id),
-                SurveyPurpose::Count { .. } => {}
+                SurveyPurpose::Count { .. } | SurveyPurpose::Early(_) => {}
                 SurveyPurpose::Doubt(()) => {
                     self.end_survey(id);
                     self.doubt = None;

@@ -3,6 +3,7 @@
 mod catalog;
 mod destruction;
 mod disks;
+mod early_surveys;
 mod health;
 mod heirs;
 mod key_nodes;
