@@ -23,7 +23,7 @@ pub use self::moments::{Lag, Moment, Moments};
 pub use self::node::{CHUNK_BYTES, Crash, Node, ROOT_KEY, Started, Storage};
 use crate::clients::History;
 use crate::operator::{self, Tenant};
-use crate::oracle::{Fences, Keys, Notes, Scans};
+use crate::oracle::{Excuses, Fences, Keys, Notes, Scans};
 use crate::trace::Trace;
 
 /// One for overwrites and deletes, and one for versions and holds.
@@ -65,6 +65,7 @@ pub struct Cluster {
     pub keys: Keys,
     pub notes: Notes,
     pub scans: Scans,
+    pub excuses: Excuses,
     /// The nodes whose disk was lost, and that Keyfall has not called settled since.
     pub losses: Mutex<BTreeSet<NodeId>>,
     /// Every loss so far.
@@ -74,8 +75,8 @@ pub struct Cluster {
     pub a_clock_was_ahead: AtomicBool,
     /// Chunks of which one copy has had a bit flipped.
     pub rotted: Mutex<BTreeSet<ChunkId>>,
-    /// Once a read has failed, a group may have had to move without a chunk.
-    pub reads_have_failed: AtomicBool,
+    /// The nodes whose reads were made to fail. A group may then have had to move without a chunk.
+    pub failed_readers: Mutex<BTreeSet<NodeId>>,
     pub left_behind: Mutex<BTreeSet<ChunkId>>,
     /// Those that its nodes had in another cluster.
     pub other_drives: OnceLock<BTreeMap<NodeId, Drive>>,
@@ -97,7 +98,7 @@ impl Cluster {
         let ids: Vec<_> = (1..=shape.key_nodes).chain(storage).map(NodeId).collect();
         let nodes = ids.iter().copied().map(founder).collect();
         let (trace, control, history, fences, keys) = Default::default();
-        let (scans, losses, a_clock_was_ahead, rotted, reads_have_failed, tenants) =
+        let (scans, losses, a_clock_was_ahead, rotted, failed_readers, tenants) =
             Default::default();
         let cluster = Arc::new(Self {
             trace,
@@ -109,12 +110,13 @@ impl Cluster {
             keys,
             notes: Notes::default(),
             scans,
+            excuses: Excuses::default(),
             losses,
             swaps: Mutex::default(),
             rolled_back: Mutex::default(),
             a_clock_was_ahead,
             rotted,
-            reads_have_failed,
+            failed_readers,
             left_behind: Mutex::default(),
             other_drives: OnceLock::new(),
             genesis: Genesis { settings: shape.settings, nodes },

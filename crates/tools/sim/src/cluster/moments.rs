@@ -38,6 +38,8 @@ pub struct Lag {
 #[derive(Default)]
 pub struct Moments {
     last_seen: Mutex<HashMap<u64, Duration>>,
+    /// By the node that answered, and the hash of the method.
+    last_replies: Mutex<HashMap<(NodeId, u64), Duration>>,
     announced: watch::Sender<Option<Moment>>,
     pub lags: Mutex<Vec<Lag>>,
 }
@@ -64,11 +66,18 @@ impl Moments {
         let kind = (if message.is_reply { "reply" } else { "call" }, message.method);
         let nodes = [message.from, message.to];
         self.note(kind, nodes);
+        if message.is_reply {
+            self.last_replies.lock().insert((message.from, hash(message.method)), world::elapsed());
+        }
         let hits = |lag: &&Lag| {
             lag.node.is_none_or(|node| nodes.contains(&node))
                 && hash((lag.salt, kind)).is_multiple_of(lag.one_in)
         };
         self.lags.lock().iter().filter(hits).map(|lag| lag.by).sum()
+    }
+
+    pub fn has_answered_since(&self, node: NodeId, method: &str, since: Duration) -> bool {
+        self.last_replies.lock().get(&(node, hash(method))).is_some_and(|last| *last >= since)
     }
 
     pub async fn next(&self) -> Moment {

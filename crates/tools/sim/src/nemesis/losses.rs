@@ -16,7 +16,7 @@ use super::{a_while, any_node, choose_moment};
 use crate::clients::Fate;
 use crate::cluster::{Cluster, Crash, Drive, Node};
 use crate::oracle::{self, Copies, Note, records_in};
-use crate::{one_of, operator, pick, random_ms};
+use crate::{one_of, operator, pick, random_ms, world};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Loss {
@@ -235,19 +235,20 @@ async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
     cluster.swaps.lock().push(node.id);
     files.flip_bit(path, offset, rand::random_range(0..8));
     let at_flip = cluster.notes.on(cluster, voters());
+    // An attempt that got no answer may still be running.
+    let mut began = world::elapsed();
     loop {
         let before: BTreeMap<_, _> =
             voters().into_iter().map(|id| (id, cluster.notes.on(cluster, [id]))).collect();
-        let is_down = |id: &NodeId| cluster.node(*id).process().is_none();
-        let was_down: Vec<_> = before.keys().copied().filter(is_down).collect();
         let report = operator::repair_audit(cluster).await;
         // Whatever the answer. A voter that fell silent as the repair's source still has its copy.
         let dropped = &at_flip - &cluster.notes.on(cluster, voters());
         assert!(dropped.is_empty(), "since a flipped bit, no voter has {dropped:?}");
-        if let Some(report) = report.ok().filter(|report| report.problems.is_empty()) {
+        if let Some(report) = report.as_ref().ok().filter(|report| report.problems.is_empty()) {
             let is_checked = |id: &NodeId| report.checked.contains(&cluster.node(*id).name());
-            // One that is down throughout is no source, so it makes up for nothing.
-            let sources = voters().into_iter().filter(|id| !(was_down.contains(id) && is_down(id)));
+            // One that is down, frozen or cut off throughout is no source, and makes up for nothing.
+            let took_part = |id| cluster.moments.has_answered_since(id, "audit.check", began);
+            let sources = voters().into_iter().filter(|id| is_checked(id) || took_part(*id));
             let checked = before.iter().filter(|(id, _)| is_checked(id));
             let had: BTreeSet<_> = checked.flat_map(|(_, notes)| notes.clone()).collect();
             let dropped = &had - &cluster.notes.on(cluster, sources);
@@ -257,6 +258,9 @@ async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
             }
         }
         sleep(random_ms(0..=500)).await;
+        if report.is_ok() {
+            began = world::elapsed();
+        }
     }
 }
 

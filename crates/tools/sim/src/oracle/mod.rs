@@ -5,14 +5,13 @@ mod claims;
 mod copies;
 mod fences;
 mod keys;
+mod lost;
 mod rest;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 
 use keyfall_control::state::SurveyPurpose;
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::control::NodeLoad;
 use keyfall_proto::view::{COPIES, ClusterView, KeyState, MAJORITY, changes};
 use keyfall_store::SegmentKey;
 use keyfall_types::{GroupId, KeyVersion, NodeId, TenantId};
@@ -22,6 +21,7 @@ pub use self::claims::{check_key_node, check_start};
 pub use self::copies::{Copies, Scans, chunks_under, keys_on_disk, records_in};
 pub use self::fences::Fences;
 pub use self::keys::{Keys, check_settled_keys};
+pub use self::lost::{Excuses, check_nothing_sound_is_called_lost};
 pub use self::rest::come_to_rest;
 use crate::clients::{Fate, Piece};
 use crate::cluster::Cluster;
@@ -44,44 +44,6 @@ pub fn check_write(
         }
         if fate == Fate::Live {
             check_majority(cluster, &copies, *piece, |_| true);
-        }
-    }
-}
-
-/// Rule 3: the advice for a chunk that a sweep calls lost is to delete its object.
-pub fn check_nothing_sound_is_called_lost(cluster: &Cluster) {
-    let mut called_lost = Vec::new();
-    for (node, storage) in cluster.storage_nodes().iter().filter_map(|n| Some((n.id, n.storage()?)))
-    {
-        let stuck = |load: &mut NodeLoad| {
-            let stuck = load.sweeps.iter().flat_map(|(_, sweep)| &sweep.stuck);
-            called_lost.extend(stuck.map(|it| (node, it.chunk)));
-        };
-        storage.member.update_load(stuck);
-    }
-    if called_lost.is_empty() || cluster.reads_have_failed.load(Ordering::Relaxed) {
-        return;
-    }
-    let (view, copies) = (cluster.control.view(), Copies::of(cluster));
-    // That was true of their group, and the word lags behind a former member's return.
-    called_lost.retain(|(_, id)| !cluster.left_behind.lock().contains(id));
-    for (node, id) in called_lost {
-        let chunks = copies.piece_in(id).map(|piece| copies.chunks_of(piece)).unwrap_or_default();
-        let Some(chunk) = chunks.iter().find(|chunk| chunk.id == id) else { continue };
-        let others = view.groups[&chunk.group].witnesses().filter(|other| *other != node);
-        let holders = others.filter(|other| copies.is_kept(cluster, *other, chunk)).count();
-        assert!(holders < MAJORITY, "rule 3: node {node} calls {chunk:?} lost");
-    }
-}
-
-/// A group may move on from a member that is down, though its other copy has rotted.
-fn note_rotted_chunks_left_behind(cluster: &Cluster, view: &ClusterView, copies: &Copies) {
-    let rotted = cluster.rotted.lock().clone();
-    let pieces = rotted.iter().filter_map(|id| copies.piece_in(*id));
-    for chunk in pieces.flat_map(|piece| copies.chunks_of(piece)) {
-        let keeps = |id| copies.is_kept(cluster, id, &chunk);
-        if rotted.contains(&chunk.id) && !view.groups[&chunk.group].witnesses().any(keeps) {
-            cluster.left_behind.lock().insert(chunk.id);
         }
     }
 }
@@ -118,7 +80,7 @@ fn check_majority(
             })
         };
         let mut left_behind = cluster.left_behind.lock();
-        let is_so = cluster.reads_have_failed.load(Ordering::Relaxed)
+        let is_so = !cluster.failed_readers.lock().is_empty()
             && (left_behind.contains(&chunk.id) || is_in_doubt())
             && copies.holders(chunk).any(|id| copies.is_kept(cluster, id, chunk));
         if is_so {
@@ -184,7 +146,7 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
         |id| old.groups.get(&id).is_some_and(|was| was.members != new.groups[&id].members);
     if changes(&old.groups, &new.groups).any(|(id, _)| has_other_members(*id)) {
         let copies = Copies::of(cluster);
-        note_rotted_chunks_left_behind(cluster, new, &copies);
+        cluster.excuses.note_move(cluster, &copies);
         for (_, piece) in live_pieces(cluster) {
             check_majority(cluster, &copies, piece, has_other_members);
         }

@@ -1,7 +1,6 @@
 //! Moves and repairs whose sources are damaged or forged.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use keyfall_control::state::{KeyOrder, Stage};
@@ -28,7 +27,7 @@ fn is_member(scene: &Scene, node: &Node, chunk: &ChunkRef) -> bool {
 }
 
 fn fail_reads(scene: &Scene, node: &Node, failing: bool) {
-    scene.cluster.reads_have_failed.store(true, Ordering::Relaxed);
+    scene.cluster.failed_readers.lock().insert(node.id);
     node.drive.lock().files.fail_reads(failing);
 }
 
@@ -77,36 +76,69 @@ fn a_segment_that_a_start_could_not_read_comes_back_with_no_sweep_or_restart() {
     });
 }
 
+/// A proven job, and then a move that leaves the chunk on a former member that cannot read it and on
+/// a member that is down. Returns those two, and the member that lacks it.
+async fn leave_a_chunk_behind() -> (Scene, ChunkRef, [Arc<Node>; 3]) {
+    let (scene, chunk, [leaver, holder, lacker, target]) = one_chunk().await;
+    let cluster = &scene.cluster;
+    operator::change_keys(cluster, tenant(), KeyOrder::Revoke(vec![KeyVersion::FIRST]))
+        .await
+        .unwrap();
+    eventually("the proof", || is_proven(&scene)).await;
+
+    holder.crash(cluster, Crash::Kill);
+    fail_reads(&scene, &leaver, true);
+    lose(&lacker, &chunk).await;
+    scene.take_steps(vec![scene.step_to_move(chunk.group, leaver.id, target.id)]).await;
+    eventually("the move", || is_member(&scene, &target, &chunk)).await;
+    assert!(matches!(cluster.state().jobs[&tenant()].stage, Stage::Verifying(_)));
+    _ = operator::destroy(cluster, tenant(), Destruction::Now).await;
+    assert!(!until(LONG, || scene.is_destroyed()).await);
+    (scene, chunk, [leaver, holder, lacker])
+}
+
+fn is_proven(scene: &Scene) -> bool {
+    matches!(scene.cluster.state().jobs[&tenant()].stage, Stage::Proven(_))
+}
+
 #[test]
 fn rule_4_a_move_that_may_have_left_a_chunk_behind_voids_the_proof() {
     simulate(async {
-        let (scene, chunk, [leaver, holder, lacker, target]) = one_chunk().await;
-        let cluster = &scene.cluster;
-        operator::change_keys(cluster, tenant(), KeyOrder::Revoke(vec![KeyVersion::FIRST]))
-            .await
-            .unwrap();
-        let is_proven = || matches!(cluster.state().jobs[&tenant()].stage, Stage::Proven(_));
-        eventually("the proof", is_proven).await;
-
-        holder.crash(cluster, Crash::Kill);
-        fail_reads(&scene, &leaver, true);
-        lose(&lacker, &chunk).await;
-        scene.take_steps(vec![scene.step_to_move(chunk.group, leaver.id, target.id)]).await;
-        eventually("the move", || is_member(&scene, &target, &chunk)).await;
-        assert!(matches!(cluster.state().jobs[&tenant()].stage, Stage::Verifying(_)));
-        _ = operator::destroy(cluster, tenant(), Destruction::Now).await;
-        assert!(!until(LONG, || scene.is_destroyed()).await);
-
+        let (scene, chunk, [leaver, holder, lacker]) = leave_a_chunk_behind().await;
         // The former member has kept what it could not read, and a start tries that again.
-        // After a crash it could not vote in its ranges while the holder is down.
         leaver.stop_cleanly();
         while leaver.process().is_some() {
             sleep(Duration::from_millis(1)).await;
         }
         fail_reads(&scene, &leaver, false);
         eventually("the copy", || has(&lacker, &chunk)).await;
-        holder.start(cluster);
-        eventually("the proof", is_proven).await;
+        holder.start(&scene.cluster);
+        eventually("the proof", || is_proven(&scene)).await;
+    });
+}
+
+#[test]
+fn rule_10_a_former_member_keeps_a_copy_that_it_could_not_read_across_a_crash() {
+    simulate(async {
+        for crash in [Crash::Kill, Crash::PowerLoss] {
+            let (scene, chunk, [leaver, holder, lacker]) = leave_a_chunk_behind().await;
+            let cluster = &scene.cluster;
+            leaver.crash(cluster, crash);
+            fail_reads(&scene, &leaver, false);
+            leaver.start(cluster);
+            eventually("its start", || leaver.serving().is_some()).await;
+            let is_kept = || has(&leaver, &chunk) || has(&lacker, &chunk);
+            assert!(!until(LONG, || !is_kept()).await, "the copy is gone");
+            // A voter that has crashed waits for one that is down, so the holder must return. It
+            // brings no good copy.
+            cluster.rotted.lock().insert(chunk.id);
+            rot(&holder, &chunk, false);
+            holder.start(cluster);
+            eventually("the copy", || has(&lacker, &chunk)).await;
+            eventually("the proof", || is_proven(&scene)).await;
+            operator::destroy(cluster, tenant(), Destruction::Now).await.unwrap();
+            scene.come_to_rest().await;
+        }
     });
 }
 

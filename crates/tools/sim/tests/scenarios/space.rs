@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use keyfall_disk::{Access, Disk};
@@ -109,7 +108,7 @@ async fn restart_with_a_bad_segment(scene: &Scene, node: &Arc<Node>, chunk: &Chu
     let segment = store.entry(chunk.group, chunk.id).unwrap().segment;
     let file_name = store.segment(segment).unwrap().name.file_name();
     node.crash(&scene.cluster, Crash::Kill);
-    scene.cluster.reads_have_failed.store(true, Ordering::Relaxed);
+    scene.cluster.failed_readers.lock().insert(node.id);
     node.drive.lock().files.at(&file_name).fail_reads(true);
     node.start(&scene.cluster);
     eventually("its start", || node.serving().is_some()).await;

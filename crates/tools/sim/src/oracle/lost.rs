@@ -1,0 +1,84 @@
+//! Rule 3: the advice for a chunk that a sweep calls lost is to delete its object.
+//!
+//! So no other witness may have a good copy. But a node's word is only as new as its repair's last
+//! try, and a former member may have brought the chunk back since.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keyfall_proto::control::NodeLoad;
+use keyfall_types::{ChunkId, NodeId, Start};
+use parking_lot::Mutex;
+
+use super::Copies;
+use crate::cluster::{Cluster, Storage};
+
+/// The first may have asked its peers before the chunk was back.
+const JUDGEMENTS_TO_CATCH_UP: u64 = 2;
+
+/// A node and a chunk.
+type Claim = (NodeId, ChunkId);
+
+/// The claims that have been true, each with the node's start and judgement at which it ceased to be.
+#[derive(Default)]
+pub struct Excuses(Mutex<BTreeMap<Claim, Option<(Start, u64)>>>);
+
+impl Excuses {
+    /// A group may move on from a member that is down, though its other copy has rotted.
+    pub(super) fn note_move(&self, cluster: &Cluster, copies: &Copies) {
+        let rotted = cluster.rotted.lock().clone();
+        let nodes = cluster.storage_nodes().into_iter();
+        let claims = nodes.flat_map(|node| rotted.iter().map(move |chunk| (node.id, *chunk)));
+        self.update(cluster, copies, claims.collect());
+    }
+
+    fn update(&self, cluster: &Cluster, copies: &Copies, mut claims: BTreeSet<Claim>) {
+        let mut excuses = self.0.lock();
+        claims.extend(excuses.keys());
+        for claim in claims {
+            let now = cluster
+                .node(claim.0)
+                .storage()
+                .map(|it| (it.member.start(), it.store.judgements()));
+            if other_holder(cluster, copies, claim).is_none() {
+                excuses.insert(claim, None);
+            } else if let Some(ceased) = excuses.remove(&claim)
+                && let Some((start, judgements)) = now
+            {
+                let then = ceased.unwrap_or((start, judgements));
+                if start == then.0 && judgements < then.1 + JUDGEMENTS_TO_CATCH_UP {
+                    excuses.insert(claim, Some(then));
+                }
+            }
+        }
+    }
+}
+
+/// One whose reads were made to fail may not know that its copy is good.
+fn other_holder(cluster: &Cluster, copies: &Copies, (node, id): Claim) -> Option<NodeId> {
+    let chunk = copies.chunks_of(copies.piece_in(id)?).into_iter().find(|chunk| chunk.id == id)?;
+    let (view, failed_readers) = (cluster.control.view(), cluster.failed_readers.lock().clone());
+    let mut others = view.groups[&chunk.group].witnesses().filter(|other| *other != node);
+    others.find(|other| !failed_readers.contains(other) && copies.is_kept(cluster, *other, &chunk))
+}
+
+pub fn check_nothing_sound_is_called_lost(cluster: &Cluster) {
+    let (mut damaged, mut called_lost) = (BTreeSet::new(), Vec::new());
+    for node in cluster.storage_nodes() {
+        let Some(Storage { member, store, .. }) = node.storage() else { continue };
+        damaged.extend(store.damaged().into_iter().map(|(_, chunk)| (node.id, chunk)));
+        member.update_load(|load: &mut NodeLoad| {
+            let stuck = load.sweeps.iter().flat_map(|(_, sweep)| &sweep.stuck);
+            called_lost.extend(stuck.map(|it| (node.id, it.chunk)));
+        });
+    }
+    if damaged.is_empty() && called_lost.is_empty() {
+        return;
+    }
+    let copies = Copies::of(cluster);
+    cluster.excuses.update(cluster, &copies, damaged);
+    for claim @ (node, chunk) in called_lost {
+        let Some(holder) = other_holder(cluster, &copies, claim) else { continue };
+        let is_excused = cluster.excuses.0.lock().contains_key(&claim);
+        assert!(is_excused, "rule 3: node {node} calls {chunk} lost, which node {holder} has");
+    }
+}
