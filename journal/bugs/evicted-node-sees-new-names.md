@@ -1,20 +1,18 @@
 # A node that was being evicted saw new names
 
-Open for ranges of three voters. Found by reading the fix for [a node that is being evicted](evicted-node-gets-new-keys.md).
+Found by reading the fix for [a node that is being evicted](evicted-node-gets-new-keys.md). It has no script.
 
-**How it showed.** After `node evict` the node stayed a voter of each range until a successor had caught up, and got every new entry. The catalog also answered its reads.
+**How it showed.** After `node evict` the node stayed a voter of each range until a successor had caught up, and got every new entry. The catalog also answered its reads, and gateways sent it theirs.
 
-**Fix.** Each leader drops a barred replica at once, if three voters remain and all of them take entries. Reads and writes of a barred caller are refused.
-The removal of a damaged replica asks the same question, which used to take a dead voter of a quiet range for a current one.
+**Fix.** Each leader drops a barred replica at once, if three voters remain and all of them take entries. A barred voter that stays gives up the lead and keeps its vote, but gets no entries and no snapshot, unless the others have kept an entry waiting for a second (`raft/core/barring.rs`).
+Gateways ask it nothing unless it leads, and its own reads and writes are refused.
+The removal of a damaged replica asks the same question as the drop, which used to take a dead voter of a quiet range for a current one.
 
-**Not taken.** Keeping the voter and withholding entries until a commit stalls. It would still be a member, and could be elected.
+**What failed on the way.** Ranges of three at first dropped it too. In the simulation one then lost a disk and with it its majority, and another stood still while one node was cut off. A voter that is only behind can catch up in both cases.
 
-**What failed on the way.** Ranges of three at first dropped it too. In the simulation one then lost a disk and with it its majority, and another stood still while one node was cut off.
+**Cost.** A range has one current copy fewer while it moves, as if the node had died. If it then needs the barred voter, writes wait for a second and for that voter's backlog. Each append, and each tick of a leader, looks the voters up in the view.
 
-**Cost.** A range has one voter fewer while it moves, as if the node had died.
+**Open.** A range that has no majority without the barred voter sends it all that it has missed. The only other choice is to serve nothing, with most voters up.
+`a_barred_voter_gets_no_entry_while_another_is_away` is expected to fail.
 
-**Left.** A range of three keeps the barred voter until its successor has caught up. So does one with another voter down, since it may have no majority without it.
-`test_a_node_of_four_that_is_being_evicted_gets_no_new_names` is expected to fail.
-
-**Tests.** `a_barred_voter_is_dropped_before_its_successor_has_caught_up`, `a_barred_voter_stays_while_its_range_needs_it` and `a_barred_node_reads_no_name`.
-The first and the last were seen to fail with the fix switched off.
+**Tests.** `a_barred_voter_is_dropped_before_its_successor_has_caught_up`, `a_barred_voter_that_must_stay_gets_no_entry_and_no_snapshot`, `a_barred_voter_catches_up_only_while_another_is_away`, `a_barred_voter_is_asked_nothing_by_gateways` and `a_barred_node_reads_no_name`, and on real processes `test_a_node_of_four_that_is_being_evicted_gets_no_new_names`.

@@ -5,10 +5,9 @@ from __future__ import annotations
 import time
 
 from .lab import Lab
-from .verdicts import expect, open_bug
+from .verdicts import expect
 
 
-@open_bug("evicted-node-sees-new-names")
 def test_a_node_of_four_that_is_being_evicted_gets_no_new_names(lab: Lab) -> None:
     lab.found(zones="abcd")
     bucket = lab.bucket("acme")

@@ -38,6 +38,9 @@ pub struct HostConfig {
     pub age_is_checked: bool,
     /// Whether the cluster has stopped waiting for a node that is away. It must not block.
     pub is_given_up: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
+    /// Whether a node must get no entries and no snapshot while its groups can commit without it.
+    /// It must not block.
+    pub is_barred: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
     /// The cluster's. The log gets no record that a release of that format could not read.
     pub format: FormatVersion,
     /// Some machine has state, so a missing log is damage.
@@ -79,6 +82,7 @@ impl HostConfig {
             clean_stop: false,
             age_is_checked: role == Role::Storage,
             is_given_up: Arc::new(|_| false),
+            is_barred: Arc::new(|_| false),
             format: FormatVersion::V1,
             log_must_exist: false,
             log_key: None,

@@ -1,5 +1,6 @@
 //! Decisions, with no clock and no socket.
 
+pub mod barring;
 pub mod checkpoint;
 pub mod liveness;
 mod quorum;

@@ -5,15 +5,17 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use keyfall_net::Net;
+use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::ReplicaId;
 use crate::machine::Members;
+use crate::{HostConfig, ReplicaId};
 
 /// A follower that has taken this long over a call gives way to the next.
 pub const LATE: Duration = Duration::from_millis(20);
@@ -26,6 +28,9 @@ pub struct Followers {
     lazy: watch::Sender<BTreeSet<ReplicaId>>,
     /// They were offered a snapshot, and have taken neither one nor any entry since.
     pub awaiting_snapshot: Mutex<BTreeSet<ReplicaId>>,
+    is_barred: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
+    /// See `core::barring`.
+    pub needs_barred: AtomicBool,
 }
 
 struct State {
@@ -37,10 +42,20 @@ struct State {
 }
 
 impl Followers {
-    pub fn new(me: ReplicaId, net: Net, members: Arc<Members>) -> Arc<Self> {
+    pub fn new(me: ReplicaId, net: Net, config: &HostConfig, members: Arc<Members>) -> Arc<Self> {
         let state = Mutex::new(State { members, late: BTreeSet::new(), successor: None });
-        let (lazy, awaiting_snapshot) = Default::default();
-        Arc::new(Self { me, net, state, lazy, awaiting_snapshot })
+        let (lazy, awaiting_snapshot, needs_barred) = Default::default();
+        let is_barred = config.is_barred.clone();
+        Arc::new(Self { me, net, state, lazy, awaiting_snapshot, is_barred, needs_barred })
+    }
+
+    pub fn is_barred(&self, follower: ReplicaId) -> bool {
+        follower != self.me && (self.is_barred)(follower.node)
+    }
+
+    /// Whether it gets heartbeats, but no entries and no snapshot.
+    pub fn is_left_behind(&self, follower: ReplicaId) -> bool {
+        self.is_barred(follower) && !self.needs_barred.load(Ordering::Relaxed)
     }
 
     pub fn set_members(&self, members: Arc<Members>) {
@@ -64,7 +79,7 @@ impl Followers {
         let mut order = Vec::from_iter(voters.iter().copied().filter(|id| *id != self.me));
         order.sort_by_cached_key(|id| {
             let ring = id.node.0.wrapping_sub(self.me.node.0);
-            (state.late.contains(id), self.net.score(id.node), ring)
+            (self.is_left_behind(*id), state.late.contains(id), self.net.score(id.node), ring)
         });
         order
     }

@@ -82,6 +82,9 @@ impl Client {
         let is_heartbeat = !has_entries && !pipelined;
         let ticks = if is_heartbeat { QUORUM_TIMEOUT_TICKS / 2 } else { SYNC_TIMEOUT_TICKS };
         let followers = &self.network.followers;
+        if has_entries && followers.is_left_behind(self.to) {
+            return Err(unreachable(Refusal::No));
+        }
         let is_lazy = followers.is_lazy(self.to) && !self.network.announce_commits;
         let call = self.send(Message::Append { request, pipelined, is_lazy }, ticks);
         // A follower that is behind, or has no room, answers heartbeats promptly too.

@@ -103,7 +103,8 @@ impl Replica {
         let link = Link { queues: context.queues.clone(), group: key, me: id };
         let announce_commits = context.config.announce_commits;
         let members = engine::members(&applied.membership());
-        let followers = Followers::new(id, context.net.clone(), Arc::new(members.clone()));
+        let followers =
+            Followers::new(id, context.net.clone(), &context.config, Arc::new(members.clone()));
         let snapshot_senders = watch::Sender::default();
         let (stopped, host_started) = (context.stopped.child_token(), context.started);
         let indexes = Arc::new(MachineIndexes { stopped: stopped.clone(), ..Default::default() });

@@ -20,6 +20,7 @@ use keyfall_net::{Role, RpcError};
 use tokio::time::Instant;
 
 use super::Replica;
+use super::serve::yes_if;
 use crate::core::liveness::PROBE_TIMEOUT_TICKS;
 use crate::engine::{Network, Snapshot, Vote};
 use crate::wire::{Answer, Message, Refusal, Reply};
@@ -40,8 +41,11 @@ pub async fn send(
     vote: Vote,
     snapshot: Snapshot,
 ) -> Result<Vote, Refusal> {
-    let Network { link, timing, snapshot_senders, .. } = network;
-    let offer = || link.send(to, Message::SnapshotOffer, timing.ticks(PROBE_TIMEOUT_TICKS));
+    let Network { link, timing, snapshot_senders, followers, .. } = network;
+    let offer = || async {
+        yes_if(!followers.is_left_behind(to))?;
+        link.send(to, Message::SnapshotOffer, timing.ticks(PROBE_TIMEOUT_TICKS)).await
+    };
     if let Err(refusal) = offer().await {
         // openraft takes a new snapshot for each try, so let it try only when the peer is back.
         drop(snapshot);

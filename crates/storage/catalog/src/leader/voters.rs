@@ -167,6 +167,9 @@ pub async fn can_spare(
     if others.iter().any(|voter| !server.member.view().is_up(voter.node)) {
         return Err(RaftError::Busy);
     }
+    // A barred voter is left behind, and must not keep another such in the range.
+    let is_barred = |voter: &ReplicaId| server.member.view().condition(voter.node).barred;
+    others.retain(|voter| !(is_barred(voter) && is_barred(&leaving)));
     // A voter that has died has all of a quiet range's log.
     hosted.commit(&RangeOrder::Weighed { excess_bytes: 0 }).await.or(Err(RaftError::Busy))?;
     let waits = others.iter().map(|voter| hosted.group.wait_caught_up(*voter, OTHERS_CATCH_UP));
@@ -174,6 +177,7 @@ pub async fn can_spare(
 }
 
 /// A node that an operator evicts must see no more names, so it does not wait for its successor.
+/// Where it must stay a voter, it gives up the lead, and Raft leaves it behind.
 pub async fn drop_barred(server: &Server, hosted: &Hosted) -> Infallible {
     let barred = |view: &ClusterView| {
         let Status { voters, learners, .. } = hosted.group.status();
@@ -182,6 +186,9 @@ pub async fn drop_barred(server: &Server, hosted: &Hosted) -> Infallible {
     let mut views = server.member.watch();
     loop {
         _ = views.wait_for(|view| barred(view).is_some()).await;
+        if server.member.view().condition(server.net.me()).barred {
+            super::hand_over(server, hosted).await;
+        }
         let dropped = async {
             let _changing = hosted.changing_voters.lock().await;
             let replica = barred(&server.member.view()).ok_or(RaftError::Busy)?;

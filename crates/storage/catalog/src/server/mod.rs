@@ -122,6 +122,8 @@ impl Ranges {
         config.starts.insert(member.me(), member.start());
         let absences = absences::Absences::watch(&member);
         config.is_given_up = Arc::new(move |id| absences.is_given_up(id));
+        let viewer = member.clone();
+        config.is_barred = Arc::new(move |id| viewer.view().condition(id).barred);
         config.clean_stop = member.stopped_cleanly();
         config.log_must_exist = !replicas.is_empty();
         config.log_key = member.sealing_key().cloned().map(sealing::log_key);

@@ -1,8 +1,11 @@
 //! Control must know of every vote on a node before it lets that node go.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use keyfall_catalog::wire::{Read, Write};
+use keyfall_net::Request;
 use keyfall_objects::{Query, Wanted};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::settings::Settings;
@@ -11,7 +14,7 @@ use keyfall_types::{NodeId, RangeId, SurveyId};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, GATEWAY, eventually, nodes};
-use crate::traffic::{bucket, put};
+use crate::traffic::{all_versions, bucket, put, put_many, put_padded};
 
 const NEWCOMER: NodeId = NodeId(4);
 
@@ -113,6 +116,93 @@ async fn a_barred_voter_stays_while_its_range_needs_it() {
     bar(&mut cluster, others[2]);
     sleep(Duration::from_secs(10)).await;
     put(&cluster.catalog, "later").await;
+    cluster.stop().await;
+}
+
+/// A range whose barred voter has no successor.
+async fn keeping_a_barred_voter(voters: u32, is_leader: bool) -> (Cluster, NodeId) {
+    let mut cluster = Cluster::in_memory(voters, voters, Settings::default()).await;
+    let leader = cluster.a_leader().await;
+    let barred = if is_leader { leader } else { NodeId(leader.0 % voters + 1) };
+    if voters > 3 {
+        cluster.kill(NodeId(barred.0 % voters + 1)).await;
+    }
+    bar(&mut cluster, barred);
+    sleep(Duration::from_secs(5)).await;
+    (cluster, barred)
+}
+
+fn log_end(cluster: &Cluster, node: NodeId) -> (u64, u64) {
+    cluster.ranges(node).replica(RangeId(1)).group.log_end()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_barred_voter_that_must_stay_gets_no_entry_and_no_snapshot() {
+    for (voters, is_leader) in [(3, false), (3, true), (5, false)] {
+        let (cluster, barred) = keeping_a_barred_voter(voters, is_leader).await;
+        let before = log_end(&cluster, barred);
+        put_many(&cluster.catalog, 100).await;
+        // The leader's log is cut.
+        for number in 0..10 {
+            put_padded(&cluster.catalog, &number.to_string(), 2 << 20).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(log_end(&cluster, barred), before, "{voters} voters, {is_leader}");
+        assert_eq!(cluster.status_on(cluster.a_leader().await).voters.len(), voters as usize);
+        cluster.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_barred_voter_catches_up_only_while_another_is_away() {
+    for loses_leader in [false, true] {
+        let (mut cluster, barred) = keeping_a_barred_voter(3, false).await;
+        put_many(&cluster.catalog, 100).await;
+        let leader = cluster.a_leader().await;
+        let away = if loses_leader { leader } else { NodeId(6 - leader.0 - barred.0) };
+        cluster.kill(away).await;
+        put(&cluster.catalog, "needs it").await;
+
+        cluster.start_node(away).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let before = log_end(&cluster, barred);
+        put(&cluster.catalog, "does not").await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(log_end(&cluster, barred), before);
+        assert_eq!(all_versions(&cluster.catalog).await.len(), 102);
+        cluster.stop().await;
+    }
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it got a new name")]
+async fn a_barred_voter_gets_no_entry_while_another_is_away() {
+    let (mut cluster, barred) = keeping_a_barred_voter(3, false).await;
+    let (leader, before) = (cluster.a_leader().await, log_end(&cluster, barred));
+    cluster.kill(NodeId(6 - leader.0 - barred.0)).await;
+    _ = put_padded(&cluster.catalog, "later", 1).await;
+    assert_eq!(log_end(&cluster, barred), before, "it got a new name");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_barred_voter_is_asked_nothing_by_gateways() {
+    let (cluster, barred) = keeping_a_barred_voter(3, false).await;
+    put(&cluster.catalog, "a").await;
+    let calls = Arc::new(AtomicUsize::new(0));
+    let counted = calls.clone();
+    cluster.network.watch(move |message| {
+        let is_to_barred = (message.from, message.to) == (GATEWAY, barred);
+        let has_names = [Read::METHOD, Write::METHOD].contains(&message.method);
+        counted.fetch_add((is_to_barred && has_names).into(), Ordering::Relaxed);
+        Duration::ZERO
+    });
+    // The gateway tries every replica that it may.
+    for node in nodes(1..=3).into_iter().filter(|node| *node != barred) {
+        cluster.network.cut(GATEWAY, node);
+    }
+    put_padded(&cluster.catalog, "b", 1).await.err().unwrap();
+    assert_eq!(calls.load(Ordering::Relaxed), 0);
     cluster.stop().await;
 }
 
