@@ -9,8 +9,9 @@ Found by a model-run test of the operator's orders: `t4orders-untouched_archive_
 **Fix.** Open chains are not copied. Such a copy now only lacks the later chains, which are named.
 
 **Not done.** The script expects exit 0 for that copy. It stays 1, as for any folder that lacks an archived chain: nothing tells an earlier copy from one whose files were removed.
-A form of the script that expects exit 1, the chains' names and no word of damage holds. A start that an earlier release copied cannot be told from a chain that was cut short, and is still reported as that.
+A form of the script that expects exit 1, the chains' names and no word of damage holds. A start that an earlier release copied cannot be told from a chain that was cut between two entries. Both exit 1 as incomplete, with both causes named; a torn or empty chain is damaged.
 
 **Cost.** None that was seen.
 
 **Test.** `an_earlier_copy_of_an_archive_lacks_later_chains_but_is_not_damaged`. It fails with the fix switched off, and passes with it.
+`the_start_of_a_chain_in_an_earlier_releases_archive_is_incomplete_and_a_torn_one_damaged` covers the earlier release's copy.

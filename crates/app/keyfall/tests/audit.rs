@@ -70,6 +70,24 @@ fn an_earlier_copy_of_an_archive_lacks_later_chains_but_is_not_damaged() {
 }
 
 #[test]
+fn the_start_of_a_chain_in_an_earlier_releases_archive_is_incomplete_and_a_torn_one_damaged() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    let chain = cluster.json_lines("audit list acme")[0]["chain"].as_str().unwrap().to_owned();
+    cluster.run(&archive(&cluster.key_nodes()[0]));
+    let path = cluster.dir().join(format!("old/audit/{chain}.chain"));
+    let whole = fs::read(&path).unwrap();
+    // A frame has its body's length twice, the body and a hash.
+    let first = 8 + u32::from_le_bytes(*whole.first_chunk().unwrap()) as usize + 32;
+    for (kept, is_damaged) in [(first, false), (first + 9, true), (0, true)] {
+        fs::write(&path, &whole[..kept]).unwrap();
+        let (code, said) = cluster.try_run("audit verify --archive old");
+        assert!(code == 1 && said.contains(&chain), "{code}: {said}");
+        assert_eq!(said.to_lowercase().contains("damaged"), is_damaged, "{said}");
+    }
+}
+
+#[test]
 fn a_reused_name_lists_the_entries_of_its_last_holder() {
     let cluster = Cluster::up(3);
     let create = || cluster.json("tenant create acme")["access_key"].clone();

@@ -6,9 +6,12 @@ use anyhow::{Result, ensure};
 use keyfall_admin::bodies::{AuditEntries, VerifyAudit};
 use keyfall_proto::audit::{AuditLine, AuditReport};
 
+use super::audit_archive::Verified;
 use super::{Session, audit_archive};
 use crate::client::{Api, escaped};
 use crate::{exit, output};
+
+const DAMAGED: &str = "DAMAGED";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -63,9 +66,19 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         }
         Command::List { tenant, .. } => each_entry(&session.api()?, tenant.as_deref(), print).await,
         Command::Verify { archive: Some(dir), .. } => {
-            let (report, absent) = audit_archive::verify(&dir, session).await?;
-            out.report(&report, || summary(&report))?;
-            ensure!(report.problems.is_empty(), "the archive is damaged; use another copy of it");
+            let Verified { report, absent, is_only_short } =
+                audit_archive::verify(&dir, session).await?;
+            out.report(&report, || {
+                summary(&report, if is_only_short { "INCOMPLETE" } else { DAMAGED })
+            })?;
+            ensure!(is_only_short, "the archive is damaged; use another copy of it");
+            ensure!(
+                report.problems.is_empty(),
+                "that folder has only the start of {}, which nothing vouches for. Either the rest was \
+                 cut off, or it is a copy of an earlier release's archive from before they were \
+                 archived; use a later copy",
+                output::list(report.problems.iter().map(|problem| &problem.chain))
+            );
             ensure!(
                 absent.is_empty(),
                 "these archived chains are not in that folder: {}; it may be a copy from before they \
@@ -76,7 +89,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         }
         Command::Verify { repair, .. } => {
             let report = verify(&session.api()?, repair).await?;
-            out.report(&report, || summary(&report))?;
+            out.report(&report, || summary(&report, DAMAGED))?;
             ensure!(
                 report.problems.is_empty(),
                 "the audit is damaged. Keep a copy of those nodes' data directories as evidence; \
@@ -103,9 +116,9 @@ fn line(entry: &AuditLine) -> String {
     output::plain(&parts.join(" "))
 }
 
-fn summary(report: &AuditReport) -> String {
+fn summary(report: &AuditReport, if_faulty: &str) -> String {
     let AuditReport { chains, entries, checked, unreachable, problems, repaired } = report;
-    let verdict = if problems.is_empty() { "intact" } else { "DAMAGED" };
+    let verdict = if problems.is_empty() { "intact" } else { if_faulty };
     let mut lines = vec![format!(
         "{entries} entries in {chains} chains, checked on {}: {verdict}",
         checked.join(", ")

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use keyfall_admin::bodies::{ArchiveAudit, ClosedAudit, Done};
 use keyfall_audit::{Archive, update_chains};
-use keyfall_proto::audit::{AuditLine, AuditReport, ChainHead};
+use keyfall_proto::audit::{AuditLine, AuditReport, ChainFault, ChainHead};
 use keyfall_proto::operator::Names;
 use serde_json::json;
 
@@ -172,15 +172,25 @@ async fn check_unrecorded(
     )
 }
 
-/// Checks the folder against what the cluster recorded when it archived each chain. Also returns the
-/// archived chains that are not in this folder.
-pub async fn verify(dir: &Path, session: &Session) -> Result<(AuditReport, Vec<String>)> {
+pub struct Verified {
+    pub report: AuditReport,
+    /// The archived chains that are not in this folder.
+    pub absent: Vec<String>,
+    /// Each problem is a chain of which the folder has a sound start. An earlier release copied those.
+    pub is_only_short: bool,
+}
+
+/// Checks the folder against what the cluster recorded when it archived each chain.
+pub async fn verify(dir: &Path, session: &Session) -> Result<Verified> {
     let archive = open(dir)?;
     let recorded: Vec<ChainHead> = session.api()?.get("/audit/archived").await?;
     let names = session.api()?.get("/audit/names").await?;
     check_names(&archive, dir, &names)?;
     let problems = archive.check(&recorded);
-    if problems.is_empty() {
+    let is_only_short = problems.iter().all(|it| {
+        it.fault == ChainFault::Truncated && it.entry > 1 && !archive.torn.contains(&it.chain)
+    });
+    if is_only_short {
         check_unrecorded(&archive, &recorded, &names, &session.api()?).await?;
     }
     let heads = archive.heads();
@@ -193,5 +203,5 @@ pub async fn verify(dir: &Path, session: &Session) -> Result<(AuditReport, Vec<S
         problems,
         ..AuditReport::default()
     };
-    Ok((report, absent))
+    Ok(Verified { report, absent, is_only_short })
 }
