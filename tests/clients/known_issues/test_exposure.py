@@ -4,13 +4,26 @@ from __future__ import annotations
 
 import json
 import re
+from pathlib import Path
 
-from .lab import STORAGE, Lab
-from .test_restores import start_in_format_3
-from .verdicts import expect, open_bug, require, within
+from cluster import run
+
+from .lab import STORAGE, VOTERS, Lab
+from .verdicts import expect, require, within
+
+FIXTURES = Path(__file__).parents[3] / "crates/app/keyfall/tests/fixtures"
+FOURTH_VOTER = "key-4"
 
 
-@open_bug("late-marks-differ-from-count")
+def start_in_format_3(lab: Lab) -> None:
+    lab.directory.mkdir()
+    run("tar", "xf", FIXTURES / "format-3.tar.xz", "-C", lab.directory)
+    lab.order("pki", "renew", "--dir", lab.directory)
+    for name in (*VOTERS, FOURTH_VOTER, *STORAGE[:2]):  # The third node holds the format back.
+        lab.dev("start", name, "--no-wait")
+    require(within(30, lambda: lab.is_ready("storage-1")), "the stored cluster does not serve")
+
+
 def test_an_upload_that_ends_after_its_job_and_before_format_4_is_late(lab: Lab) -> None:
     start_in_format_3(lab)
     # No later leader has heard which release this one runs, so it holds the format back.

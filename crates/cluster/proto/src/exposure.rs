@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use keyfall_net::requests;
-use keyfall_types::{JobId, KeyVersion, Revision, TenantId, Timestamp};
+use keyfall_types::{Digest, JobId, KeyVersion, Revision, TenantId, Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 
 /// A copy keeps its key version until a job rewrites it. So the version that an object was written
@@ -70,6 +70,12 @@ pub struct ExposedVersion {
     /// Its upload ended after the job's count, so the certificate leaves it out.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub late: bool,
+}
+
+/// What one version adds to a certificate's `exposed_digest`.
+pub fn exposed_digest(bucket: &str, key: &str, id: VersionId, size: u64) -> Digest {
+    let parts = [bucket.as_bytes(), &[0], key.as_bytes(), &id.0, &size.to_le_bytes()];
+    Digest(blake3::hash(&parts.concat()).into())
 }
 
 /// From a key node to any storage node.

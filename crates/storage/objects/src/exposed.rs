@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::control::SurveyCounts;
-use keyfall_proto::exposure::{ExposedPage, ExposedVersion, Exposure};
-use keyfall_types::{Digest, JobId, Revision, TenantId, VersionId, to_marked};
+use keyfall_proto::exposure::{ExposedPage, ExposedVersion, Exposure, exposed_digest};
+use keyfall_types::{JobId, Revision, TenantId, VersionId, to_marked};
 
 use crate::history::history_key;
 use crate::rows::{decode, name_of, scan_span, store};
@@ -224,15 +224,8 @@ pub(crate) fn count(
         let counted = |exposure| one.exposed_object(exposure).filter(|it| !is_late(exposure, it));
         if let Some(object) = exposure.and_then(counted) {
             let ObjectName { bucket, key, .. } = name_of(&one.place).0;
-            let parts = [
-                bucket.as_bytes(),
-                &[0],
-                key.as_bytes(),
-                &one.version.id.0,
-                &object.size.to_le_bytes(),
-            ];
             (counts.exposed_versions, counts.exposed_digest) =
-                (Some(1), Digest(blake3::hash(&parts.concat()).into()));
+                (Some(1), exposed_digest(&bucket, &key, one.version.id, object.size));
         }
         counts
     };

@@ -1,5 +1,7 @@
 //! `keyfall exposure`.
 
+mod late;
+
 use std::collections::HashSet;
 
 use anyhow::Result;
@@ -10,6 +12,7 @@ use keyfall_proto::operator::KeyInfo;
 use keyfall_types::{ChunkId, JobId, KeyVersion};
 use serde::Serialize;
 
+use self::late::Late;
 use super::{Session, audit, keys, status};
 use crate::client::{Api, escaped};
 use crate::output;
@@ -41,10 +44,12 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     let was_read =
         |ids: &Vec<String>| ids.iter().any(|id| id.parse().is_ok_and(|id| read.contains(&id)));
     let (mut next, mut count) = (Some(String::new()), 0_u64);
-    let mut lacks_entries = false;
+    let (mut lacks_entries, mut late) = (false, Late::default());
     while let Some(cursor) = next.filter(|_| !output::is_reader_gone()) {
-        let path = format!("/tenants/{}/exposure?cursor={cursor}", escaped(&args.tenant));
-        let page: ExposedVersions = api.get(&path).await?;
+        let page = page(&api, &args.tenant, &cursor).await?;
+        if cursor.is_empty() && page.lacks_marks {
+            late = Late::find(&api, &args.tenant, page.job).await?;
+        }
         if cursor.is_empty() {
             lacks_entries = is_partly_archived(&api, &args.tenant, page.job, &revocations).await?;
         }
@@ -52,7 +57,8 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
             output::print("bucket,key,version_id,size,held,modified,deleted,certain,read,late")?;
         }
         (next, count) = (page.next, count + page.versions.len() as u64);
-        for version in page.versions {
+        for mut version in page.versions {
+            version.late |= late.includes(&version)?;
             let read = version.chunks.as_ref().map(was_read).or(read.is_empty().then_some(false));
             let line = Line { version, read: read.filter(|read| *read || !lacks_entries) };
             out.report(&line, || csv(&line))?;
@@ -65,6 +71,10 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     }
     eprintln!("{count} object version(s)");
     Ok(())
+}
+
+async fn page(api: &Api, tenant: &str, cursor: &str) -> Result<ExposedVersions> {
+    api.get(&format!("/tenants/{}/exposure?cursor={cursor}", escaped(tenant))).await
 }
 
 /// Whether an archive was made since the job began. It then took the entry of a revocation.

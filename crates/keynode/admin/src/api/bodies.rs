@@ -257,6 +257,9 @@ pub struct RebuildRanges {
 pub struct ExposedVersions {
     pub job: keyfall_types::JobId,
     pub versions: Vec<keyfall_proto::exposure::ExposedVersion>,
+    /// The job ended before format 4, so a version may be late and not be marked.
+    #[serde(default)]
+    pub lacks_marks: bool,
     /// The next page's cursor. A page may be empty, and not the last.
     pub next: Option<String>,
 }

@@ -189,6 +189,8 @@ pub async fn exposure(
             )
         })?;
     let job = exposure.job;
+    let is_open = view.tenants[&tenant].job.is_some_and(|open| open.id == job);
+    let lacks_marks = !is_open && exposure.counted_at <= Some(keyfall_types::Revision(0));
     let cursor = match page.cursor.split_once('-') {
         None if page.cursor.is_empty() => Some(Vec::new()),
         Some((of_job, place)) if of_job == job.to_string() => hex::decode(place).ok(),
@@ -218,7 +220,7 @@ pub async fn exposure(
         {
             Ok(ExposedPage { versions, next }) => {
                 let next = next.map(|place| format!("{job}-{}", hex::encode(place)));
-                return Ok(Json(ExposedVersions { job, versions, next }));
+                return Ok(Json(ExposedVersions { job, versions, lacks_marks, next }));
             }
             Err(cause) => why = cause,
         }
