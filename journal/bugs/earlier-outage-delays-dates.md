@@ -12,12 +12,16 @@ Its own wall clock caps that sum, so a boot clock that runs fast adds nothing. T
 
 A destruction that is set for a date [has this bound too](destruction-date-under-fast-clocks.md), and a node [keeps its measurement](clock-behind-forgets-outage.md) until control has taken it.
 
-**Left.** Nothing measures an outage in which every machine was rebooted, one from before format 4, or a clock that was behind at the founding. New dates are late by those.
+A node also stores the time that it has reached with each attempt to renew, and after a reboot counts on from that as soon as it starts. So a reboot of every machine loses only the time in which no node ran.
+
+**Left.** Nothing measures that time, an outage from before format 4, or a clock that was behind at the founding. New dates are late by those.
 No sound fix exists. After each, the disks and all clocks are exactly as they would be had no time been lost and every wall clock jumped ahead, and then the date must bind.
-The client's clock is no witness either, as SDKs sign with the server's time. Trusting the wall once, as the format rises, was dropped for the same reason.
+The client's clock is no witness either, as SDKs sign with the server's time. Trusting the wall once, as the format rises, was dropped for the same reason:
+it would trade dates that are late for retentions that end early. Nor does the time since a machine's boot count, as the disk may have come from a machine that ran until just now.
 
 **Cost.** A few bytes in each renewal, lease and `member` slot. A request takes one more lock, only if it gives a date.
 
 **Tests.** `test_an_earlier_outage_does_not_lengthen_a_retention` and `test_an_earlier_outage_does_not_delay_a_destruction` failed before the fix and pass with it, and so does
 `an_outage_delays_no_date_as_far_as_a_node_has_measured_it_and_no_clock_hastens_one`. The script holds, and so does that for clocks that are ahead.
+`test_an_outage_is_measured_before_and_after_a_reboot_of_every_machine` covers the reboot.
 `test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention` shows what is left, and is expected to fail.

@@ -7,6 +7,8 @@ import os
 import subprocess
 import time
 import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from cluster import run
 
@@ -78,19 +80,39 @@ def test_an_earlier_outage_does_not_lengthen_a_retention(lab: Lab) -> None:
     expect_a_retention_to_end_on_time(lab)
 
 
-@open_bug("earlier-outage-delays-dates")
-def test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention(lab: Lab) -> None:
-    lab.found()
+@contextmanager
+def after_a_reboot(lab: Lab) -> Iterator[None]:
     lab.dev("down")
     # Among this test's own mounts, so only its nodes see another boot.
     (lab.scratch / "boot_id").write_text(f"{uuid.uuid4()}\n")
     run("mount", "--bind", lab.scratch / "boot_id", BOOT_ID)
     try:
+        yield
+    finally:
+        run("umount", "--lazy", BOOT_ID)
+
+
+def test_an_outage_is_measured_before_and_after_a_reboot_of_every_machine(lab: Lab) -> None:
+    lab.found()
+    for name in VOTERS:
+        lab.dev("stop", name)
+    time.sleep(OUTAGE_S)
+    for name in STORAGE:  # A clean stop would wait for control.
+        lab.kill(name)
+    with after_a_reboot(lab):
+        lab.dev("start", STORAGE[0], "--no-wait")
         time.sleep(OUTAGE_S)
         lab.up()
         expect_a_retention_to_end_on_time(lab)
-    finally:
-        run("umount", "--lazy", BOOT_ID)
+
+
+@open_bug("earlier-outage-delays-dates")
+def test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention(lab: Lab) -> None:
+    lab.found()
+    with after_a_reboot(lab):
+        time.sleep(OUTAGE_S)
+        lab.up()
+        expect_a_retention_to_end_on_time(lab)
 
 
 def test_an_earlier_outage_does_not_delay_a_destruction(lab: Lab) -> None:

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::boot::BootTime;
 use crate::known_keys::KeyMemory;
 use crate::leader::LeaderFinder;
 use crate::mark_file::{Clocks, FirstNonce, MarkFile, read_clocks, read_disk_mark};
@@ -45,6 +46,8 @@ pub enum JoinError {
 pub struct Applicant {
     config: MemberConfig,
     mark: Option<DiskMark>,
+    /// Runs while the node waits for control.
+    boot_time: Option<BootTime>,
     /// Tells this process from any other with the same identity.
     nonce: u64,
     /// What the next start would know without a view.
@@ -63,8 +66,9 @@ impl Applicant {
             return Err(JoinError::Refused("the configuration lists no key node".into()));
         }
         let disk = config.disk.clone();
-        let read = move || (read_disk_mark(&*disk), KnownVoters::recall(&*disk));
-        let (mark, remembered) = config.disk.run(Queue::Reads, read).await;
+        let read =
+            move || (read_disk_mark(&*disk), read_clocks(&*disk), KnownVoters::recall(&*disk));
+        let (mark, clocks, remembered) = config.disk.run(Queue::Reads, read).await;
         let configured = config.key_nodes.iter().cloned();
         let known = KnownVoters(configured.chain(remembered.0.clone()).collect());
         let finder = Arc::new(LeaderFinder::new(net.clone(), known.0.keys().copied().collect()));
@@ -85,6 +89,7 @@ impl Applicant {
         Ok(Self {
             config,
             mark,
+            boot_time: clocks?.and_then(BootTime::resumed),
             nonce,
             known,
             finder,
@@ -141,7 +146,7 @@ impl Applicant {
         FirstNonce::forget(&disk).await?;
         // Another cluster's clock says nothing of this one's.
         let is_own = found.is_some_and(|found| found.cluster == registered.disk.cluster);
-        let boot_time = self.stored_clocks().await?.filter(|_| is_own).and_then(|it| it.boot);
+        let boot_time = self.boot_time.filter(|_| is_own);
         let shared = Arc::new(Shared {
             boot_time: Mutex::new(boot_time),
             stopped: self.stopped.clone(),

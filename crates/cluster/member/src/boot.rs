@@ -8,6 +8,7 @@ use keyfall_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::lease::since_boot;
+use crate::mark_file::Clocks;
 
 /// `None` where readings of the boot clock cannot be compared between processes.
 static THIS_BOOT: LazyLock<Option<u128>> = LazyLock::new(|| {
@@ -31,6 +32,12 @@ impl BootTime {
     fn at_least(now: Timestamp) -> Option<Self> {
         let began = Timestamp(now.0.checked_sub(since_boot().as_millis() as u64 + 1)?);
         Some(Self { boot: (*THIS_BOOT)?, began })
+    }
+
+    /// For a start. After a reboot, or on another machine, the count goes on from the last reading.
+    pub fn resumed(stored: Clocks) -> Option<Self> {
+        let of_this_boot = stored.boot.filter(|it| it.least_time().is_some());
+        of_this_boot.or_else(|| Self::at_least(stored.least_time?))
     }
 
     /// What to keep once a lease has `told` a time, after control `ran` for that long since the last.

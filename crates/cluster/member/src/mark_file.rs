@@ -27,6 +27,8 @@ struct Slot(DiskMark, #[serde(default, with = "keyfall_types::since_v4")] Option
 pub(crate) struct Clocks {
     pub steady: Timestamp,
     pub boot: Option<BootTime>,
+    /// What `boot` gave as this was written. Unlike that, it holds after a reboot.
+    pub least_time: Option<Timestamp>,
 }
 
 impl Format for Slot {

@@ -13,6 +13,8 @@ const NEVER_SCANNED: [&str; 3] = [
     "Backups of key nodes: one made before the destruction still holds the destroyed key.",
     "Free blocks of file systems and spare cells of flash: segment files were unlinked, not overwritten.",
 ];
+const UNCOUNTED: &str = "The counts of what was rewritten may leave out the work of a disk that was lost or \
+    evicted during the job, and a node's work before a restart in format 1, as in an upgrade from 0.1.0.";
 const CLEAR_NAMES: &str =
     "Object names, sizes, digests and user metadata, which are not encrypted.";
 const SEALED_NAMES: &str =
@@ -83,6 +85,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         not_scanned: former_disks
             .chain(backups)
             .chain(NEVER_SCANNED.map(String::from))
+            .chain(issued.excepts_older_files.then(|| UNCOUNTED.into()))
             .chain([names.into()])
             .collect(),
     })

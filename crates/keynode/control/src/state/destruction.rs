@@ -58,7 +58,8 @@ pub struct Issued {
     /// Whether storage nodes had begun to seal names, which changes what the certificate says of them.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub with_sealing: bool,
-    /// Whether it also says that older files show names. What is issued is never worded anew.
+    /// Whether it also says that older files show names, and what its counts leave out.
+    /// What is issued is never worded anew.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub excepts_older_files: bool,
 }

@@ -277,6 +277,19 @@ fn a_certificate_does_not_say_that_every_file_has_its_names_sealed() {
 }
 
 #[test]
+fn the_certificate_of_a_job_that_began_in_format_1_says_what_its_counts_leave_out() {
+    let mut world = World::in_format(3, 3, FormatVersion::V1);
+    world.reprotect();
+    let readers = world.state.view.nodes.iter().map(|(id, node)| (*id, node.start)).collect();
+    let raise = keyfall_control::state::RaiseFormat { to: FormatVersion::V4, readers };
+    world.apply(Command::RaiseFormat(raise)).unwrap();
+    world.prove();
+    world.apply(Command::Certify { serials: vec![1], heads: Vec::new() }).unwrap();
+    let not_scanned = keyfall_control::report::certificate(&world.state, 1).unwrap().not_scanned;
+    assert!(not_scanned.iter().any(|what| what.contains("before a restart in format 1")));
+}
+
+#[test]
 fn nodes_must_acknowledge_the_eviction_of_a_key_node() {
     let mut world = World::new(3);
     world.change_node(3, NodeChange::Evict).unwrap();
