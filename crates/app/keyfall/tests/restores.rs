@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use common::{Cluster, Node, eventually, read, write};
+use keyfall_disk::Format;
 use keyfall_s3_client::Client;
 use keyfall_testing::files_under;
 use rustix::process::{Flock, FlockType, Signal, fcntl_getlk};
@@ -415,6 +416,47 @@ async fn a_backup_from_before_the_first_tenant_is_said_to_lack_the_key_that_seal
     assert!(code == 1 && said.contains("no access key"), "{code}: {said}");
     cluster.run("access-key add acme");
     write(&cluster.tenant("acme")[0], "first").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_outlast_a_restore_before_format_4_that_has_them_only_on_retired_nodes() {
+    let (cluster, _) = with_an_object(3).await;
+    back_up(&cluster, "old");
+    let file = cluster.dir().join("old/control.state");
+    let mut old = keyfall_control::state::Backup::load(&file).unwrap().unwrap();
+    old.0.view.format = keyfall_types::FormatVersion::V3;
+    old.save(&file).unwrap();
+    cluster.dev("add --count 3");
+    let nodes = cluster.storage_nodes();
+    let (retired, staying) = nodes.split_at(3);
+    for node in retired {
+        insist(&cluster, &format!("node drain {} --wait --yes", node.name));
+        cluster.dev(&format!("stop {}", node.name));
+    }
+    cluster.dev("down");
+    for (node, slot) in staying.iter().flat_map(|node| [(node, 0), (node, 1)]) {
+        fs::remove_file(node.data_dir.join(format!("last-view.{slot}"))).unwrap();
+    }
+    restore(&cluster, &cluster.key_nodes());
+    start(&cluster, staying);
+    let count = |state: &str| {
+        let nodes: Value = serde_json::from_str(&cluster.try_run("node list --json").1).ok()?;
+        Some(
+            nodes
+                .as_array()?
+                .iter()
+                .filter(|node| state.is_empty() || node["state"] == state)
+                .count(),
+        )
+    };
+    eventually("the later nodes to be listed", || (count("")? == 9).then_some(()));
+    for order in ["resume", "evict --yes"] {
+        retired.iter().for_each(|it| insist(&cluster, &format!("node {order} {}", it.name)));
+    }
+    cluster.run("access-key confirm --yes");
+    eventually("their eviction", || (count("evicted")? == 3).then_some(()));
+    insist(&cluster, "reprotect acme --yes");
+    read(cluster.tenant("acme").last().unwrap(), "first").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -26,6 +26,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use super::Session;
+use crate::client::ClientConfig;
 use crate::{exit, output};
 
 const CONTROL_FILE: &str = "control.state";
@@ -325,6 +326,9 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let _port = ensure_stopped(&config)?;
     if let Some(tokens) = config.admin.tokens.as_ref().filter(|_| control) {
         withdraw_tokens(&mut backup, tokens)?;
+        if backup.0.may_need_confirmation() {
+            name_confirmer(&mut backup, tokens, session)?;
+        }
     }
     let live = Some(live_keys(&backup.0.view));
     let keys = restore_keys(places.backup(), keys_of(&config), live, &destroyed(&backup)).await?;
@@ -369,6 +373,28 @@ fn withdraw_tokens(Backup(state): &mut Backup, file: &Path) -> Result<()> {
         }
     }
     state.view.admins.extend(admins.withdrawn().map(|name| (name.to_owned(), None)));
+    Ok(())
+}
+
+/// Whoever has the backup key vouches for one token, which may then confirm the others.
+fn name_confirmer(Backup(state): &mut Backup, file: &Path, session: &Session) -> Result<()> {
+    let path = session.config.as_ref().ok_or_else(|| {
+        exit::usage(
+            "this backup is from before format 4, so only your own admin token will work at first; \
+             name its admin.toml with --config FILE or KEYFALL_CONFIG",
+        )
+    })?;
+    let (config, admins) = (keyfall_node::read_toml::<ClientConfig>(path)?, Admins::load(file)?);
+    let is_valid = |name: &&str| state.view.admins.get(*name) != Some(&None);
+    let name = admins.holder(config.token.trim()).filter(is_valid).with_context(|| {
+        format!(
+            "the token in {} is not in {}, or is withdrawn. Add one under a new name with `keyfall \
+             admin-token add`, deliver it to the voters, and give its file with --config",
+            path.display(),
+            file.display()
+        )
+    })?;
+    state.view.restoration.confirmer = admins.hash_of(name).map(String::from);
     Ok(())
 }
 

@@ -78,7 +78,7 @@ pub enum AccessCommand {
         #[arg(long, short)]
         yes: bool,
     },
-    /// Accept the access keys of a restored backup again, if `status` asks for that
+    /// Accept the access keys, admin tokens and nodes of a restored backup, if `status` asks for that
     Confirm {
         /// Do not ask
         #[arg(long, short)]
@@ -228,11 +228,11 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
             })
         }
         AccessCommand::Confirm { yes } => {
-            let effect = "Access keys that were revoked after the restored backup, and not again \
-                          since, WILL WORK AGAIN.";
+            let effect = "Access keys, admin tokens and nodes that were sent away after the restored \
+                          backup, and not again since, WILL WORK AGAIN.";
             output::confirm(yes, effect)?;
             let done: Done = api.post("/access-keys/confirm", &Done {}).await?;
-            out.report(&done, || "Every access key that is listed works.")
+            out.report(&done, || "Every access key, admin token and node that is listed counts.")
         }
         AccessCommand::Revoke { tenant, access_key, yes } => {
             output::confirm(yes, &format!("Clients that use {access_key} will be refused."))?;

@@ -283,6 +283,13 @@ async fn assert_opens(archive: &Path) {
     assert_eq!(client.get(BUCKET, "open", None).await.unwrap().body, body("open"));
 }
 
+/// Starts every node of a cluster whose control was restored from before format 4.
+fn start_unconfirmed(cluster: &Cluster) {
+    cluster.nodes().iter().for_each(|it| _ = cluster.dev(&format!("start {} --no-wait", it.name)));
+    let is_asked = || cluster.try_run("status").1.contains("keyfall access-key confirm");
+    eventually("control to ask for a confirmation", || is_asked().then_some(()));
+}
+
 async fn assert_its_backup_restores(archive: &Path) {
     let (cluster, seen) = unpack(archive);
     let has_views = cluster.storage_nodes()[0].data_dir.join("last-view.0").exists();
@@ -293,14 +300,11 @@ async fn assert_its_backup_restores(archive: &Path) {
             "backup restore backup --node {config} --backup-key backup.key --control"
         ));
     }
-    cluster.dev("up");
     if !has_views {
-        // Nothing shows whether this access key was revoked after the backup.
-        let refusal = cluster.tenant(TENANTS[0])[0].get(BUCKET, "held", None).await.unwrap_err();
-        assert_eq!(refusal.code(), "InvalidAccessKeyId");
-        assert!(cluster.try_run("status").1.contains("keyfall access-key confirm"));
+        start_unconfirmed(&cluster);
         cluster.run("access-key confirm --yes");
     }
+    cluster.dev("up");
     assert_as_seen(&cluster, &seen).await;
 }
 
@@ -345,7 +349,7 @@ fn no_identity_asks_for_further_signatures_until_the_first_release_is_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_before_format_4_revives_no_access_key_and_no_token() {
+async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     let (cluster, _) = unpack(&fixtures_dir().join("format-3.tar.xz"));
     let insist = |line: &str| eventually(line, || (cluster.try_run(line).0 == 0).then_some(()));
     // The third node holds the format back.
@@ -357,33 +361,58 @@ async fn a_restore_before_format_4_revives_no_access_key_and_no_token() {
     let revoke = cluster.json("access-key list acme")[0]["access_key"].clone();
     let revoke = format!("access-key revoke acme {} --yes", revoke.as_str().unwrap());
     cluster.run("access-key add acme");
-    cluster.run("admin-token add dana --dir .");
-    fs::copy(cluster.dir().join("admin-dana.toml"), cluster.dir().join("kept.toml")).unwrap();
+    for name in ["dana", "eve"] {
+        cluster.run(&format!("admin-token add {name} --dir ."));
+        let [file, kept] =
+            ["admin", "kept"].map(|it| cluster.dir().join(format!("{it}-{name}.toml")));
+        fs::copy(file, kept).unwrap();
+    }
+    let file = |name: &str| cluster.dir().join(format!("nodes/{name}/admins.toml"));
+    let old_file = fs::read_to_string(file("key-1")).unwrap();
     let backup =
         |name: &str| format!("later --node nodes/{name}/keyfall.toml --backup-key later.key");
     insist(&format!("backup create {}", backup("key-1")));
     cluster.run(&revoke);
     cluster.run("admin-token remove dana --dir .");
-    cluster.run("admin-token add dana --dir .");
+    cluster.run("admin-token remove eve --dir .");
+    cluster.dev("stop key-4 --kill");
+    insist("node evict key-4 --yes");
     assert_eq!(cluster.json("status")["format"], 3);
     assert_eq!(cluster.try_run("access-key confirm --yes").0, 3, "it must wait for format 4");
     cluster.dev("down");
     for node in cluster.key_nodes() {
         fs::remove_dir_all(&node.data_dir).unwrap();
-        // Such a file has no record of a removal.
-        let file = node.dir().join("admins.toml");
-        let text = fs::read_to_string(&file).unwrap();
-        fs::write(file, text.replace(r#"dana = ""#, r#"dana = "0"#)).unwrap();
-        cluster.run(&format!("backup restore --control {}", backup(&node.name)));
+        // It has another token of one name, and has missed the removal of the other.
+        fs::write(file(&node.name), old_file.replace(r#"dana = ""#, r#"dana = "0"#)).unwrap();
+        let restore = format!("backup restore --control {}", backup(&node.name));
+        let (code, said) = cluster.try_run(&format!("--config kept-dana.toml {restore}"));
+        assert!(code == 1 && said.contains("under a new name"), "{code}: {said}");
+        cluster.run(&restore);
     }
-    cluster.dev("up");
+    start_unconfirmed(&cluster);
 
     let answer = async |client: &Client| client.create_bucket("data").await;
-    assert_eq!(answer(&leaked).await.unwrap_err().code(), "InvalidAccessKeyId");
-    let (code, said) = cluster.try_run("--config kept.toml tenant list");
-    assert!(code == 1 && said.contains("token is unknown"), "{code}: {said}");
+    let assert_refused = |line: &str| {
+        for name in ["dana", "eve"] {
+            let (code, said) = cluster.try_run(&format!("--config kept-{name}.toml {line}"));
+            assert!(code == 1 && said.contains("admin token"), "{code}: {said}");
+        }
+    };
+    assert!(answer(&leaked).await.is_err());
+    assert_refused("access-key confirm --yes");
+    assert_eq!(cluster.try_run("tenant create other").0, 3, "key-4 would get its key");
     cluster.run(&revoke);
+    cluster.run("admin-token remove eve --dir .");
+    insist("node evict key-4 --yes");
     cluster.run("access-key confirm --yes");
+    cluster
+        .storage_nodes()
+        .iter()
+        .for_each(|node| _ = cluster.dev(&format!("start {}", node.name)));
+    assert_refused("tenant list");
+    let nodes = cluster.json("node list");
+    let evicted = nodes.as_array().unwrap().iter().filter(|node| node["state"] == "evicted");
+    assert!(evicted.map(|node| &node["name"]).eq(["key-4"]), "{nodes}");
     assert_eq!(answer(&leaked).await.unwrap_err().code(), "InvalidAccessKeyId");
     answer(&cluster.tenant("acme")[0]).await.unwrap();
 }

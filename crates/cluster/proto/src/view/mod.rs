@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 pub use delta::{ViewDelta, ViewUpdate, changes};
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use keyfall_types::{
     Fingerprint, FormatVersion, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId,
     Revision, Start, SurveyId, TenantId, Timestamp,
@@ -66,9 +66,9 @@ pub struct Restoration {
     pub awaits_disks: bool,
     /// They were never revoked, but the backup lacks their salts. A newer backup brings them back.
     pub lost_access_keys: OrdMap<String, TenantId>,
-    /// They are from before disks stored views, so any may have been revoked since. They are refused
-    /// until a later view has them, or an operator confirms them.
-    pub unconfirmed_access_keys: OrdSet<String>,
+    /// The backup is from before disks stored views, so any node or credential may have been sent away since.
+    /// Until a later view turns up or an operator confirms them, only the admin token with this hash works.
+    pub confirmer: Option<String>,
     /// For names that the backup lacks, the hash of the last token. It counts only if a key node's file has it too.
     pub later_admins: OrdMap<String, String>,
 }
@@ -84,7 +84,6 @@ impl ClusterView {
     pub fn has_orders_since(&self, old: &Self) -> bool {
         !self.tenants.ptr_eq(&old.tenants)
             || !self.access_keys.ptr_eq(&old.access_keys)
-            || self.restoration.unconfirmed_access_keys != old.restoration.unconfirmed_access_keys
             || self.admins != old.admins
             || self.settings != old.settings
             || self.pairing.since != old.pairing.since
@@ -94,13 +93,12 @@ impl ClusterView {
                 && !self.former_key_nodes().eq(old.former_key_nodes())
     }
 
-    /// `None` if it is unknown, revoked or unconfirmed, or its tenant is being deleted.
+    /// `None` if it is unknown or revoked, or its tenant is being deleted.
     pub fn usable_access_key(&self, id: &str) -> Option<&AccessKey> {
         let is_shut_out = |key: &&AccessKey| {
             self.tenants.get(&key.tenant).is_some_and(|it| it.deletion.is_some())
         };
-        let is_confirmed = !self.restoration.unconfirmed_access_keys.contains(id);
-        self.access_keys.get(id).filter(|key| is_confirmed && !is_shut_out(key))
+        self.access_keys.get(id).filter(|key| !is_shut_out(key))
     }
 
     pub fn is_evicted(&self, node: NodeId) -> bool {

@@ -55,11 +55,13 @@ pub(super) async fn authenticate(
         let admins =
             if is_way_out { node.overruling(admins) } else { leased(&node, admins, token).await? };
         let actor = admins.holder(token).ok_or_else(unknown_token)?.to_owned();
+        node.check_confirmer(admins.hash_of(&actor))?;
         Ok::<_, ApiError>((actor, admins))
     };
     // No stranger's body is read, and no token that was withdrawn while its body came counts.
     check().await?;
-    if !is_needed_for_restore(&head.method, path) {
+    let confirms = node.is_unconfirmed() && is_needed_to_confirm(&head.method, path);
+    if !is_needed_for_restore(&head.method, path) && !confirms {
         node.refuse_while_restoring().await?;
     }
     let body = Bytes::from_request(extract::Request::from_parts(head.clone(), body), &());
@@ -87,6 +89,15 @@ fn is_needed_for_restore(method: &Method, path: &str) -> bool {
     match Vec::from_iter(path.split('/').skip(1))[..] {
         ["status" | "tenants"] | ["tenants", _] | ["tenants", _, "keys"] => method == Method::GET,
         ["nodes", ..] | ["rebuild-ranges"] => true,
+        _ => false,
+    }
+}
+
+/// Seeing and withdrawing credentials. Control refuses these orders until it has heard the disks.
+fn is_needed_to_confirm(method: &Method, path: &str) -> bool {
+    match Vec::from_iter(path.split('/').skip(1))[..] {
+        ["admin-tokens", ..] | ["tenants", _, "access-keys", ..] => method != Method::POST,
+        ["access-keys", "confirm"] => true,
         _ => false,
     }
 }
@@ -130,6 +141,24 @@ impl Node {
         timeout(LEASE_PATIENCE, is_current).await.map(drop).map_err(|_| {
             ApiError::new(ErrorCode::Unavailable, format!("{} is behind control", self.name))
         })
+    }
+
+    fn confirmer(&self) -> Option<String> {
+        self.member.get()?.view().restoration.confirmer.clone()
+    }
+
+    pub(super) fn is_unconfirmed(&self) -> bool {
+        self.confirmer().is_some()
+    }
+
+    /// Any other token may have been removed, though both the backup and this node's file have it.
+    fn check_confirmer(&self, hash: Option<&str>) -> Result<(), ApiError> {
+        if self.confirmer().is_some_and(|only| Some(&*only) != hash) {
+            let why = "control was restored, and for now accepts only the admin token that \
+                       `keyfall backup restore` was run with";
+            return Err(ApiError::new(ErrorCode::Unauthorized, why));
+        }
+        Ok(())
     }
 
     fn overruling(&self, admins: Admins) -> Admins {

@@ -58,7 +58,7 @@ pub async fn change(
         NodeAction::Evict => NodeChange::Evict,
         NodeAction::Resume => NodeChange::Resume,
     };
-    if change != NodeChange::Resume {
+    if change == NodeChange::Drain || change == NodeChange::Evict && !caller.node.is_unconfirmed() {
         caller.node.refuse_while_restoring().await?;
     }
     caller.control(ChangeNode { order: caller.order(), node, change }).await

@@ -362,6 +362,9 @@ impl Service {
         let ChangeNode { order, node, change } = request;
         let before = self.read().await?;
         let (node, leaves) = (before.node_named(&node)?, change != NodeChange::Resume);
+        if leaves && !before.awaits_confirmation() {
+            before.check_current()?;
+        }
         let audit = if leaves { self.audit_blockers(node).await? } else { Vec::new() };
         let turn = self.changing_voters.lock().await;
         let state = self.read().await?;

@@ -7,6 +7,7 @@ use keyfall_disk::Format;
 use keyfall_member::{Memory, ReadMemory};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::Register;
+use keyfall_proto::settings::Founder;
 use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, Revision};
 use tokio::time::timeout;
@@ -74,7 +75,8 @@ impl Service {
         })?;
         let bytes = self.replica.compute(move || state.news_in(memory).encode()).await;
         for piece in pieces_of(&bytes) {
-            let (nonce, disk) = (request.nonce, request.disk);
+            let Register { nonce, disk, name, kind, address, zone, .. } = request.clone();
+            let node = Founder { id: node, name, kind, address, zone };
             self.commit(Command::Recall(MemoryPiece { node, nonce, disk, piece })).await?;
         }
         Ok(())

@@ -31,9 +31,8 @@ pub fn stage_restore(disk: &dyn Disk, backup: &Backup) -> io::Result<()> {
     }
     // The cluster's format may have risen since, and only then can nodes tell of later keys.
     let mut state = backup.0.clone();
-    if state.format() < FormatVersion::V4 {
-        let access_keys = state.view.access_keys.keys().cloned();
-        state.view.restoration.unconfirmed_access_keys = access_keys.collect();
+    if state.may_need_confirmation() {
+        state.view.restoration.confirmer.get_or_insert_default();
     }
     state.view.format = FormatVersion::NEWEST;
     disk.save(STAGED, &Backup(state))

@@ -5,6 +5,7 @@ mod finish_line;
 mod moves;
 mod new_groups;
 mod ranges;
+mod retired;
 mod zones;
 
 use std::collections::BTreeSet;
@@ -35,6 +36,7 @@ pub trait Ages {
 pub fn plan(state: &State, ages: &impl Ages) -> Vec<Step> {
     let mut steps = aborts(state, ages);
     steps.extend(evictions(state, ages));
+    steps.extend(retired::replacements(state));
     steps.extend(more_groups(state, |node| state.view.has_room(node)));
     if steps.is_empty() { moves::plan_moves(state, &awaited_by_jobs(state, ages)) } else { steps }
 }

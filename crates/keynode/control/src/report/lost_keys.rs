@@ -49,15 +49,6 @@ impl Reporter {
                  `keyfall key destroy {name} --cancel`."
             ))
         }));
-        let unconfirmed = view.restoration.unconfirmed_access_keys.iter();
-        let unconfirmed = unconfirmed.filter(|id| view.access_keys.contains_key(*id)).count();
-        if unconfirmed > 0 && !state.awaits_disks() {
-            problems.push(Blocker::new("access-keys-unconfirmed", format!(
-                "Control was restored from before format 4, and cannot know which of the backup's \
-                 {unconfirmed} access keys were revoked since, so all are refused. Revoke those again, \
-                 evict again the nodes that were evicted since, and run `keyfall access-key confirm`."
-            )));
-        }
         for backup in state.backup_infos() {
             let fault = match (backup.holds_destroyed_keys, backup.lacks_keys) {
                 (true, _) => "holds a destroyed key",

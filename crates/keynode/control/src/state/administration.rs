@@ -62,9 +62,8 @@ impl State {
                 return Ok(());
             }
             Administration::ConfirmAccessKeys(()) => {
-                let count =
-                    std::mem::take(&mut self.view.restoration.unconfirmed_access_keys).len();
-                ("confirm-access-keys".into(), format!("of the {count} in the restored backup"))
+                self.confirm();
+                ("confirm-access-keys".into(), "and the nodes and admin tokens".into())
             }
             Administration::Note { action, detail } => (action, detail),
         };

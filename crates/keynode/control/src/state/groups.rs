@@ -29,6 +29,9 @@ impl State {
                         && !group.has_member(step.to)
                 };
                 if self.takes_groups(step.to) && self.group_at(id, epoch).is_some_and(fits) {
+                    if self.retired_members(&self.view.groups[&id]).any(|it| it == step.from) {
+                        return self.replace_retired(id, step);
+                    }
                     self.change_group(id).moving = Some(step);
                     self.nodes[&step.to]
                         .former_groups
@@ -46,6 +49,16 @@ impl State {
             Step::Pair(next) => self.pair_anew(next),
             Step::SetAhead(nodes) => self.mark(&nodes, |condition| &mut condition.ahead),
         }
+    }
+
+    /// The new member is unfilled, as an empty disk is. Whoever has the group's copies hands them over,
+    /// and keeps them until two members have them.
+    fn replace_retired(&mut self, id: GroupId, Move { from, to }: Move) {
+        for member in self.change_group(id).members.iter_mut().filter(|m| m.node == from) {
+            *member = GroupMember { node: to, filled: false };
+        }
+        self.void_surveys();
+        self.left_group(from, id);
     }
 
     fn takes_groups(&self, node: NodeId) -> bool {

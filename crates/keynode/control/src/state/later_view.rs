@@ -11,6 +11,7 @@ use super::{About, CLUSTER_ACTOR, Reason, State};
 
 impl State {
     pub(super) fn take_later_view(&mut self, later: &ClusterView, source: &str) {
+        self.view.restoration.confirmer = None;
         self.withdraw_credentials(later, source);
         later.tenants.keys().for_each(|id| self.take_exposure(*id, later));
         let version = &mut self.recall_mut().credential_version;
@@ -39,9 +40,6 @@ impl State {
                 _ = self.revoke_access_key(&order, key.tenant, &id);
             }
         }
-        let unconfirmed = &mut self.view.restoration.unconfirmed_access_keys;
-        let theirs = later.restoration.unconfirmed_access_keys.clone();
-        *unconfirmed = if waits { theirs } else { unconfirmed.clone().intersection(theirs) };
         let lost = &mut self.view.restoration.lost_access_keys;
         // One that is missing here after the wait has been revoked since.
         *lost = if waits { valid } else { lost.clone().intersection(valid) };
@@ -133,7 +131,8 @@ impl State {
         if self.view.is_evicted(id) {
             return;
         }
-        if self.has_started_since_restore(id) || !self.has_a_started_voter() {
+        let votes = self.view.nodes[&id].kind == NodeKind::KeyVoter;
+        if votes && self.has_started_since_restore(id) || !self.has_a_started_voter() {
             self.nodes[&id].stays_out = true;
         } else {
             self.evict(CLUSTER_ACTOR, id);

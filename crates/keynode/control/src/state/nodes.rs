@@ -123,6 +123,7 @@ impl State {
             return Ok(answer);
         }
         self.check_registration(id, &request)?;
+        let is_unconfirmed = self.missed_confirmation(id, &request);
         let Register { nonce, name, kind, address, zone, disk, token, .. } = request;
         if !self.nodes.contains_key(&id) {
             self.audit(CLUSTER_ACTOR, "node-join", About::Cluster, &name);
@@ -163,6 +164,9 @@ impl State {
         }
         (record.registration, record.closed) = (Some((nonce, answer)), false);
         record.is_outdated = false;
+        if is_unconfirmed {
+            self.bar_unconfirmed(id);
+        }
         Ok(answer)
     }
 
@@ -176,6 +180,7 @@ impl State {
             );
         }
         self.check_era(request)?;
+        self.check_confirmed(id, request)?;
         let latest = self.view.nodes.get(&id).map(|node| node.start).unwrap_or_default();
         match self.view.nodes.get(&id) {
             None if self.node_named(&request.name).is_ok() => {

@@ -6,10 +6,13 @@
 //! | Until | Control |
 //! |---|---|
 //! | Every member has answered | Lets only voters start, and takes nodes and groups from the newest view |
+//! | A disk has had a view, or an operator [has confirmed](unconfirmed) | Starts no storage node, if the backup is from before format 4 |
 //! | Each has done so from its own disk, and evicted voters are out again | Takes no order, moves nothing, and has gateways refuse clients |
 //! | For good | Takes revocations from any disk that turns up |
 //!
 //! An operator may give a node's disk up, which stands in for its answer.
+
+mod unconfirmed;
 
 use imbl::{OrdMap, OrdSet};
 use keyfall_disk::Format;
@@ -18,6 +21,7 @@ use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::lease::{DiskMark, Register};
 use keyfall_proto::operator::{Administer, Administration, Blocker, NodeChange, quoted};
+use keyfall_proto::settings::Founder;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
@@ -49,12 +53,14 @@ pub struct Recall {
     /// The backup has them from entries that may never have been committed, so another key may have
     /// had that number. The first disk that knows the number decides.
     pub(super) doubtful_keys: OrdSet<(TenantId, KeyVersion)>,
+    awaits_confirmation: bool,
+    was_confirmed: bool,
 }
 
 /// Part of an encoded [`Memory`], from the process that registers with this nonce and this disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MemoryPiece {
-    pub node: NodeId,
+    pub node: Founder,
     pub nonce: u64,
     pub disk: Option<DiskMark>,
     pub piece: BackupPiece,
@@ -174,8 +180,11 @@ impl State {
 
     /// Only voters start under a view that may be outdated, and no node under an earlier control.
     pub fn check_era(&self, request: &Register) -> ControlResult<()> {
-        if request.kind != NodeKind::KeyVoter && self.is_gathering() {
-            let why = "it was restored, and waits for other storage nodes; see `keyfall status`";
+        // The operator must see a learner to confirm it. No key has been made that it never had.
+        let is_to_be_listed = request.kind == NodeKind::KeyLearner && self.awaits_confirmation();
+        if request.kind != NodeKind::KeyVoter && self.is_gathering() && !is_to_be_listed {
+            let why = "it was restored, and waits for other storage nodes or an operator; see \
+                       `keyfall status`";
             return Err(ControlError::Unavailable(why.into()));
         }
         match request.disk {
@@ -185,7 +194,8 @@ impl State {
     }
 
     pub(super) fn recall_from(&mut self, part: MemoryPiece) -> ControlResult<()> {
-        let MemoryPiece { node, nonce, disk, piece } = part;
+        let MemoryPiece { node: founder, nonce, disk, piece } = part;
+        let node = founder.id;
         let Some(bytes) = self.assemble(piece).filter(|_| self.recall.is_some()) else {
             return Ok(());
         };
@@ -194,6 +204,9 @@ impl State {
         let has_copies = memory.traces.values().any(|traces| !traces.used.is_empty());
         if self.is_believed(node) {
             self.take_memory(node, memory);
+        }
+        if disk.is_some() {
+            self.list_for_confirmation(founder);
         }
         let incarnation = disk.map_or(NO_DISK, |mark| mark.incarnation);
         let recall = self.recall_mut();
@@ -245,7 +258,9 @@ impl State {
             // Once a node has started, it may write under a doubtful key.
             let is_enough = has_heard_a_disk && recall.doubtful_keys.is_empty()
                 || recall.awaited.is_empty() && !recall.answers.is_empty();
-            recall.is_gathering = !(all_answered && is_enough);
+            let is_unconfirmed = self.view.restoration.confirmer.is_some();
+            recall.awaits_confirmation = all_answered && is_enough && is_unconfirmed;
+            recall.is_gathering = !(all_answered && is_enough) || is_unconfirmed;
             if !recall.is_gathering {
                 recall.doubtful_keys.clear();
                 self.jump_past(recall.newest);
@@ -288,6 +303,7 @@ impl State {
                 self.give_up_on(&order.actor, &Vec::from_iter(nodes.iter().copied()));
             }
             Command::Plan(_) if self.awaits_disks() => return Ok(true),
+            _ if self.serves_confirmation(command) => {}
             _ if self.awaits_disks() && command.order().is_some() => self.check_current()?,
             Command::Destroy { tenant, versions, .. } => {
                 let is_meant = |(id, version): &(TenantId, KeyVersion)| {
@@ -353,8 +369,9 @@ impl State {
             );
             Blocker::new("evicted-voter", advice).on(name)
         });
-        let any = (recall.is_gathering && recall.awaited.is_empty())
+        let any = (recall.is_gathering && recall.awaited.is_empty() && !recall.awaits_confirmation)
             .then(|| Blocker::new("node-down", format!("{why} Start any storage node.")));
-        recall.awaited.keys().map(blocker).chain(any).chain(returned).collect()
+        let awaited = recall.awaited.keys().map(blocker).chain(any).chain(returned);
+        awaited.chain(self.confirmation_blocker()).collect()
     }
 }

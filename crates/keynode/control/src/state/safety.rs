@@ -260,6 +260,10 @@ impl State {
     }
 
     fn rebuild_gaps(&self, id: NodeId) -> Vec<Gap> {
+        // The backup's groups may be long out of date. The node still leaves only after a survey.
+        if self.awaits_confirmation() || self.may_have_retired(id) {
+            return Vec::new();
+        }
         if self.staying_storage().filter(|(other, _)| *other != id).count() < COPIES {
             return vec![Gap::TooFewNodes(id)];
         }

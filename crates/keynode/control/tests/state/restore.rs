@@ -2,6 +2,7 @@
 
 mod later_orders;
 mod recall;
+mod unconfirmed;
 
 use keyfall_control::state::{Command, DeletionStep, KeyCommand};
 use keyfall_proto::control::ControlError;

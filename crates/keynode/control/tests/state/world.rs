@@ -145,7 +145,7 @@ impl World {
     /// Control has read this from the disk that `disks` holds for the node.
     pub fn answer(&mut self, id: u32, memory: Memory) {
         let piece = BackupPiece { is_first: true, is_last: true, bytes: memory.encode() };
-        let (node, nonce, disk) = (NodeId(id), rand::random(), self.disks.get(&id).copied());
+        let (node, nonce, disk) = (self.founder(id), rand::random(), self.disks.get(&id).copied());
         self.apply(Command::Recall(MemoryPiece { node, nonce, disk, piece })).unwrap();
     }
 

@@ -1,0 +1,19 @@
+//! Giving new members to the groups that a restored backup has on nodes which have retired since.
+
+use keyfall_proto::view::{COPIES, Move};
+
+use super::zones::{Zones, shuffle, without};
+use crate::state::{State, Step};
+
+pub(super) fn replacements(state: &State) -> Vec<Step> {
+    let zones = Zones::new(state, COPIES);
+    let steps = state.view.groups.iter().filter_map(|(id, group)| {
+        let from = state.retired_members(group).next().filter(|_| group.moving.is_none())?;
+        let staying = without(group.nodes(), from);
+        let free = state.staying_storage().map(|(node, _)| node);
+        let free = free.filter(|node| state.view.has_room(*node) && !group.has_member(*node));
+        let to = free.min_by_key(|node| (!zones.fits(&staying, *node), shuffle(*node, id.0)))?;
+        Some(Step::StartMove(*id, group.epoch, Move { from, to }))
+    });
+    steps.collect()
+}
