@@ -15,7 +15,7 @@ a confirmation of a read now needs clearance, and a round during which a later s
 
 **Cost.** A few bytes and three read locks for each call. A voter that has just restarted confirms reads one round trip later.
 
-**Limit.** Key voters open control's log before they have a start, so this does not cover [a copy of one of them](copied-key-voter.md).
+Key voters open control's log before they have a start, so [a copy of one of them](copied-key-voter.md) took more.
 
 **Tests.** `a_leader_whose_copy_has_recovered_neither_reads_nor_commits`, `a_leader_that_never_heard_a_copy_does_not_count_its_original`, and
 `test_a_copy_of_a_running_nodes_disk_causes_no_old_answer` on real processes. That one used to need an answer from the old side, and now accepts a refusal.

@@ -1,5 +1,6 @@
 //! A process's replicas: starting, making, destroying and stopping them.
 
+mod outranked;
 mod route;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +10,7 @@ use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
 use keyfall_net::Net;
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::{FormatVersion, NodeId, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -66,12 +67,36 @@ impl Host {
         mut config: HostConfig,
         factory: Arc<dyn Factory>,
     ) -> Result<Self, OpenError> {
+        let starts = Starts::new(net.me(), std::mem::take(&mut config.starts), None);
+        Self::open_with(net, config, factory, starts).await
+    }
+
+    /// As [`Self::open`], for a key node, which numbers its own start. Whenever it hears of a later one
+    /// its replicas start again, and their old handles report `removed`.
+    pub async fn open_self_numbered(
+        net: Net,
+        config: HostConfig,
+        factory: Arc<dyn Factory>,
+        now: Timestamp,
+    ) -> Result<Self, OpenError> {
+        let starts = Starts::new(net.me(), BTreeMap::new(), Some(now));
+        let host = Self::open_with(net, config, factory, starts).await?;
+        let (inner, context) = (Arc::downgrade(&host.0), host.0.context.clone());
+        tokio::spawn(outranked::recover_when_outranked(inner, context));
+        Ok(host)
+    }
+
+    async fn open_with(
+        net: Net,
+        config: HostConfig,
+        factory: Arc<dyn Factory>,
+        starts: Starts,
+    ) -> Result<Self, OpenError> {
         let failure = Failure::default();
         let (wal, mut stop) = Wal::open(&config, failure.clone()).await?;
         if !config.clean_stop {
             stop.complete.clear();
         }
-        let starts = Starts::new(net.me(), std::mem::take(&mut config.starts));
         let (queues, stopped) = (PeerQueues::new(net.clone(), starts), CancellationToken::new());
         let replicas = Arc::<Replicas>::default();
         let host = Self(Arc::new(Inner {

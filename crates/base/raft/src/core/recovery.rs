@@ -15,6 +15,7 @@ mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keyfall_types::{NodeId, Start};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::{Members, Position};
@@ -49,6 +50,9 @@ pub struct PeerState {
     /// See [`crate::Machine::parent`].
     #[serde(with = "keyfall_types::since_v4")]
     pub parent: Option<(GroupKey, u64)>,
+    /// See [`super::starts::Starts::for_recovery`].
+    #[serde(with = "keyfall_types::since_v4")]
+    pub starts: Vec<(NodeId, Start)>,
 }
 
 /// One round of asking. A first round finds out who answers, and a second has the rest withdrawn.
@@ -221,7 +225,7 @@ impl Cleared {
 
 #[cfg(test)]
 mod tests {
-    use keyfall_types::{Incarnation, NodeId};
+    use keyfall_types::Incarnation;
 
     use super::*;
 

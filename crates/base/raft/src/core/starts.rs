@@ -3,13 +3,22 @@
 //! Both have the same replicas, so each could complete a quorum. But those who answer the later one's
 //! recovery overlap every quorum. They take no more calls from the earlier one, and it takes none of
 //! theirs. Anybody else must be cleared again before they help it, and is then told of the later start.
+//!
+//! Control numbers a storage node's starts. A key node runs before control does, so it numbers its own,
+//! above all that its recovery has heard of. Those numbers are kept in memory alone, and each recovery
+//! learns them again. The later process may be gone by now, so one that hears of it recovers anew.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use keyfall_types::{NodeId, Start};
+use keyfall_types::{NodeId, Start, Timestamp};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+
+const UNKNOWN: Start = Start(0);
+/// The low bits of a number that a host gives itself, so that two processes do not take the same.
+const RANDOM_BITS: u32 = 20;
+const RANDOM_MASK: u64 = (1 << RANDOM_BITS) - 1;
 
 /// The starts of a call's two ends, as its sender knows them. Zero if one is not known.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -20,19 +29,30 @@ pub struct Ends {
 
 /// The latest start of each node that this host has heard of.
 pub struct Starts {
-    own: Start,
+    me: NodeId,
+    own: AtomicU64,
+    /// Only if the host numbers its own start.
+    opened_at: Option<Timestamp>,
     latest: RwLock<BTreeMap<NodeId, Start>>,
     changes: AtomicU64,
 }
 
 impl Starts {
-    pub fn new(me: NodeId, latest: BTreeMap<NodeId, Start>) -> Self {
-        let own = latest.get(&me).copied().unwrap_or_default();
-        Self { own, latest: RwLock::new(latest), changes: AtomicU64::new(0) }
+    pub fn new(me: NodeId, latest: BTreeMap<NodeId, Start>, opened_at: Option<Timestamp>) -> Self {
+        let own = latest.get(&me).unwrap_or(&UNKNOWN).0.into();
+        Self { me, own, opened_at, latest: RwLock::new(latest), changes: AtomicU64::new(0) }
+    }
+
+    fn own(&self) -> Start {
+        Start(self.own.load(Ordering::SeqCst))
     }
 
     pub fn are_numbered(&self) -> bool {
-        self.own != Start::default()
+        self.own() != UNKNOWN
+    }
+
+    pub fn are_self_numbered(&self) -> bool {
+        self.opened_at.is_some()
     }
 
     pub fn of(&self, node: NodeId) -> Start {
@@ -40,14 +60,16 @@ impl Starts {
     }
 
     pub fn ends_of_call_to(&self, node: NodeId) -> Ends {
-        Ends { from: self.own, to: self.of(node) }
+        Ends { from: self.own(), to: self.of(node) }
     }
 
     /// Whether neither end of a call from `node` is known to have been replaced.
-    pub fn admit(&self, node: NodeId, Ends { from, to }: Ends) -> bool {
+    pub fn admit(&self, node: NodeId, Ends { from, to }: Ends, is_recovery: bool) -> bool {
         self.learn(node, from);
-        !self.are_numbered()
-            || to <= self.own && (from == Start::default() || from == self.of(node))
+        // The answer tells it of the later start. Nobody else may, and it would wait for ever.
+        let may_be_outdated = is_recovery && self.are_self_numbered();
+        (!self.are_numbered() || to <= self.own())
+            && (from == UNKNOWN || from == self.of(node) || may_be_outdated)
     }
 
     pub fn learn(&self, node: NodeId, start: Start) {
@@ -59,8 +81,52 @@ impl Starts {
         }
     }
 
+    /// Takes a caller's word for this node's latest start.
+    pub fn learn_own(&self, ends: Ends) {
+        if self.are_self_numbered() {
+            self.learn(self.me, ends.to);
+        }
+    }
+
+    /// What a peer that recovers may have forgotten, and control will not tell it.
+    pub fn for_recovery(&self) -> Vec<(NodeId, Start)> {
+        if self.are_self_numbered() {
+            Vec::from_iter(self.latest.read().clone())
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// Numbers this start, unless it has a number. The date only spares it a second recovery, if an
+    /// earlier process gave its number to none of those that have answered.
+    pub fn take_number(&self, random: u64) {
+        let Some(opened_at) = self.opened_at else { return };
+        let above_all = (self.of(self.me).0 | RANDOM_MASK).saturating_add(1);
+        let number = above_all.max(opened_at.0 << RANDOM_BITS) | (random & RANDOM_MASK);
+        if self.own.compare_exchange(0, number, Ordering::SeqCst, Ordering::SeqCst).is_ok() {
+            self.learn(self.me, Start(number));
+        }
+    }
+
+    /// Whether this host must give its number up, and recover anew.
+    pub fn is_outranked(&self) -> bool {
+        self.are_self_numbered() && self.are_numbered() && self.of(self.me) > self.own()
+    }
+
+    /// Only while no replica runs.
+    pub fn give_up_number(&self) {
+        self.own.store(0, Ordering::SeqCst);
+    }
+
     /// Answers from before a change may be those of a process that has been replaced.
     pub fn changes(&self) -> u64 {
         self.changes.load(Ordering::SeqCst)
+    }
+
+    /// Whether a round of recovery that began at `changes` has left this start's number with all who
+    /// answered. One that has started again since may have forgotten it.
+    pub fn is_announced_since(&self, changes: u64) -> bool {
+        !self.are_self_numbered()
+            || self.are_numbered() && !self.is_outranked() && self.changes() == changes
     }
 }

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::{Host, Inner};
 use crate::core::recovery::{LogCondition, PeerState};
 use crate::core::starts::Ends;
-use crate::replica::{Past, Replica};
+use crate::replica::{Context, Past, Replica};
 use crate::wire::{Answer, Batch, Bulk, Envelope, Keep, Message, Refusal, Reply};
 use crate::{GroupKey, ReplicaId};
 
@@ -118,8 +118,13 @@ impl Host {
 async fn route(inner: Weak<Inner>, peer: Peer, ends: Ends, envelope: Envelope) -> Answer {
     let running = inner.upgrade().filter(|inner| !inner.context.stopped.is_cancelled());
     let host = Host(running.ok_or(Refusal::UnknownReplica)?);
-    let queues = host.0.context.queues.clone();
-    let check_ends = || match queues.starts.admit(peer.node, ends) {
+    let Context { queues, config, net, .. } = &*host.0.context;
+    if peer.role == config.role && !net.is_evicted(peer.node) {
+        queues.starts.learn_own(ends);
+    }
+    let (queues, is_recovery) =
+        (queues.clone(), matches!(envelope.message, Message::Recover { .. }));
+    let check_ends = || match queues.starts.admit(peer.node, ends, is_recovery) {
         true => Ok(()),
         false => Err(Refusal::failed("one of the two nodes has started again elsewhere")),
     };

@@ -84,13 +84,22 @@ impl Replica {
 
     async fn ask_until_complete(&self) -> Result<Round, Refusal> {
         let (mut keep, mut failed_rounds) = (None, 0);
+        let starts = &self.context.queues.starts;
         loop {
             let skip = self.skip_recovery.swap(false, Ordering::SeqCst);
+            let changes = starts.changes();
             let round = self.ask_peers(keep.as_ref()).await?;
-            // A second recovery is moot once a leader has filled the log.
-            if round.is_complete() || skip || self.is_newer_than_any_crash(&round) {
+            let is_complete = round.is_complete() && starts.is_announced_since(changes);
+            // No sooner, so that a copy which cannot recover puts nobody out.
+            if round.has_enough_answers() || skip {
+                starts.take_number(rand::random());
+            }
+            if is_complete || skip || self.is_newer_than_any_crash(&round) {
                 return Ok(round);
+            } else if round.is_complete() && !starts.is_outranked() {
+                continue;
             } else if self.is_complete() {
+                // A second recovery is moot once a leader has filled the log.
                 self.publish_waiting_for(BTreeSet::new());
                 return Err(Refusal::No);
             }
@@ -135,7 +144,10 @@ impl Replica {
                 }
             }
             match answers.next().await {
-                Some((peer, Ok(Reply::State(state)))) => round.handle_answer(peer, state),
+                Some((peer, Ok(Reply::State(state)))) => {
+                    self.learn_starts(&state.starts);
+                    round.handle_answer(peer, state);
+                }
                 Some(_) => {}
                 None => break,
             }
@@ -156,7 +168,8 @@ impl Replica {
             _ if silent.is_empty() => {}
             _ => self.cleared.lock().keep_only(|peer| !silent.contains(peer)),
         }
-        self.state().await.map(Reply::State)
+        let state = self.state().await?;
+        Ok(Reply::State(PeerState { starts: self.context.queues.starts.for_recovery(), ..state }))
     }
 
     async fn state(&self) -> Result<PeerState, Refusal> {
@@ -172,6 +185,7 @@ impl Replica {
                 uncleared,
                 condition: standing.condition(last, is_doubtful),
                 parent,
+                starts: Vec::new(),
             }
         });
         state.await.map_err(Refusal::failed)
@@ -179,7 +193,7 @@ impl Replica {
 
     /// Says yes once no promise that this replica holds now can help it toward a quorum.
     pub(super) async fn answer_clearance(&self, starts: Vec<(NodeId, Start)>) -> Answer {
-        starts.into_iter().for_each(|(node, start)| self.context.queues.starts.learn(node, start));
+        self.learn_starts(&starts);
         let state =
             self.raft.with_raft_state(|state| (*state.vote_ref(), state.log_ids.last().copied()));
         let (vote, last) = state.await.map_err(Refusal::failed)?;
@@ -211,6 +225,10 @@ impl Replica {
         {
             self.cleared.lock().add([peer], ticket);
         }
+    }
+
+    fn learn_starts(&self, starts: &[(NodeId, Start)]) {
+        starts.iter().for_each(|(node, start)| self.context.queues.starts.learn(*node, *start));
     }
 
     fn members_starts(&self) -> Vec<(NodeId, Start)> {

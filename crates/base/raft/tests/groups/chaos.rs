@@ -19,19 +19,28 @@ type Acknowledged = Arc<Mutex<BTreeMap<usize, Bytes>>>;
 
 #[tokio::test(start_paused = true)]
 async fn acknowledged_writes_survive_and_reads_are_never_stale() {
+    run_seeds(Cluster::new).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_voters_lose_no_write_and_give_no_old_answer_beside_copies_of_one() {
+    run_seeds(Cluster::of_key_nodes).await;
+}
+
+async fn run_seeds(make: fn(u64) -> Cluster) {
     let seeds = std::env::var("RAFT_SEEDS").unwrap_or("0..6".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         // Voters, and nodes for them to move over.
         let (voters, nodes) = [(5, 5), (3, 3), (5, 7)][seed as usize % 3];
-        run(seed, voters, nodes).await;
+        run(make(seed), seed, voters, nodes).await;
     }
 }
 
-async fn run(seed: u64, voters: u32, nodes: u32) {
+async fn run(cluster: Cluster, seed: u64, voters: u32, nodes: u32) {
     let mut random = StdRng::seed_from_u64(seed);
-    let mut cluster = Cluster::new(seed).found(voters).await;
+    let mut cluster = cluster.found(voters).await;
     mend(&mut cluster, nodes).await;
     let acknowledged = Acknowledged::default();
     // Only this node's disk goes back, and among five voters the next one's gets flipped bits, since
@@ -39,7 +48,24 @@ async fn run(seed: u64, voters: u32, nodes: u32) {
     let forgetful = random.random_range(1..=voters);
     let mut old_disk = cluster.copy_disk(forgetful).await;
     let mut clients = tokio::task::JoinSet::new();
+    let mut original = None;
     for step in 0..600 {
+        if !cluster.starts_are_known && random.random_ratio(1, 40) {
+            cluster.network.crash_supplanted(NodeId(forgetful));
+            if original.take().is_none() && cluster.nodes().contains(&forgetful) {
+                let others = (1..=nodes).filter(|node| *node != forgetful);
+                let callers: Vec<_> = others.filter(|_| random.random()).collect();
+                let journals = cluster.journals(forgetful);
+                original = Some((cluster.start_copy(forgetful, &callers).await, journals));
+            }
+        }
+        if let Some((host, journals)) = &original
+            && let Some(group) = host.group(GROUP)
+        {
+            let journal = journals.opened.lock()[&GROUP].clone();
+            clients.spawn(write(group.clone(), format!("{step}").into(), acknowledged.clone()));
+            clients.spawn(read(group, journal, acknowledged.clone()));
+        }
         if random.random_ratio(1, 12) {
             fault(&mut cluster, &mut random, nodes, forgetful, &mut old_disk).await;
         }
@@ -66,6 +92,8 @@ async fn run(seed: u64, voters: u32, nodes: u32) {
         }
         tokio::time::sleep(Duration::from_millis(random.random_range(1..80))).await;
     }
+    cluster.network.crash_supplanted(NodeId(forgetful));
+    drop(original);
     mend(&mut cluster, nodes).await;
     clients.join_all().await;
     tokio::time::sleep(Duration::from_secs(10)).await;

@@ -9,7 +9,7 @@ use keyfall_disk::MemoryDisk;
 use keyfall_net::Role;
 use keyfall_net::memory::Network;
 use keyfall_raft::{Founding, Group, GroupKey, Host, HostConfig, OpenError, ReplicaId, VoteGate};
-use keyfall_types::{FormatVersion, Incarnation, NodeId, Start};
+use keyfall_types::{FormatVersion, Incarnation, NodeId, Start, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -28,6 +28,8 @@ pub struct Cluster {
     pub ages_are_checked: bool,
     /// As on storage nodes, and not on key nodes.
     pub starts_are_known: bool,
+    /// What a key node's clock says as it starts.
+    pub date: Timestamp,
     pub given_up: Arc<Mutex<BTreeSet<u32>>>,
     pub vote_gates: BTreeMap<u32, VoteGate>,
     pub entry_gates: BTreeMap<u32, VoteGate>,
@@ -50,6 +52,7 @@ impl Cluster {
             checkpoint_entries: 40,
             ages_are_checked: true,
             starts_are_known: true,
+            date: Timestamp(0),
             given_up: Arc::default(),
             vote_gates: BTreeMap::new(),
             entry_gates: BTreeMap::new(),
@@ -60,6 +63,13 @@ impl Cluster {
             power_cuts: seed << 32,
             running: BTreeMap::new(),
         }
+    }
+
+    /// Their clocks stand still, so no date tells which start is later.
+    pub fn of_key_nodes(seed: u64) -> Self {
+        let mut cluster = Self::new(seed);
+        (cluster.starts_are_known, cluster.ages_are_checked) = (false, false);
+        cluster
     }
 
     /// One group on `voters` nodes, led by node 1, that has committed the command "a".
@@ -96,10 +106,10 @@ impl Cluster {
         let given_up = self.given_up.clone();
         self.starts.entry(NodeId(node)).or_default().0 += 1;
         let config = HostConfig {
-            starts: if self.starts_are_known { self.starts.clone() } else { BTreeMap::new() },
+            starts: self.starts.clone(),
             is_given_up: Arc::new(move |node| given_up.lock().contains(&node.0)),
             format: FormatVersion::NEWEST,
-            clean_stop,
+            clean_stop: clean_stop && self.starts_are_known,
             age_is_checked: self.ages_are_checked,
             log_must_exist: self.disks[&node].files().contains_key("journal-1"),
             checkpoint_entries: self.checkpoint_entries,
@@ -110,7 +120,11 @@ impl Cluster {
         let journals = Journals::new(disk);
         let net = self.network.join(NodeId(node), Role::Storage);
         self.nets.insert(node, net.clone());
-        *journals.host.lock() = Some(Host::open(net, config, journals.clone()).await?);
+        let host = match self.starts_are_known {
+            true => Host::open(net, config, journals.clone()).await?,
+            false => Host::open_self_numbered(net, config, journals.clone(), self.date).await?,
+        };
+        *journals.host.lock() = Some(host);
         self.running.insert(node, journals);
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, Timestamp};
 
 use crate::cluster::{Cluster, GROUP, eventually, seconds};
 
@@ -50,9 +50,7 @@ async fn a_leader_that_never_heard_a_copy_does_not_count_its_original() {
 }
 
 /// The copy of node 2 and node 3 commit, while the leader and the original still hear each other.
-async fn read_beside_a_copy(starts_are_known: bool) {
-    let mut cluster = Cluster::new(0);
-    cluster.starts_are_known = starts_are_known;
+async fn read_beside_a_copy(mut cluster: Cluster) {
     // The original never campaigns, which would tell it of the later term.
     let may_vote = Arc::new(AtomicBool::new(true));
     let gate = may_vote.clone();
@@ -73,12 +71,63 @@ async fn read_beside_a_copy(starts_are_known: bool) {
 
 #[tokio::test(start_paused = true)]
 async fn a_storage_node_and_its_copy_give_no_old_answer() {
-    read_beside_a_copy(true).await;
+    read_beside_a_copy(Cluster::new(0)).await;
 }
 
-/// An open bug: see the README's known issues.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an old answer")]
 async fn a_key_voter_and_its_copy_give_no_old_answer() {
-    read_beside_a_copy(false).await;
+    read_beside_a_copy(Cluster::of_key_nodes(0)).await;
+}
+
+/// As when control refuses the copy, because the original answers.
+#[tokio::test(start_paused = true)]
+async fn a_key_voter_votes_again_once_its_copy_is_gone() {
+    for (node, others) in [(1, [2, 3]), (2, [1, 3])] {
+        let mut cluster = Cluster::of_key_nodes(0).found(3).await;
+        let original = cluster.start_copy(node, &others).await;
+        let replaced = original.group(GROUP).unwrap();
+        eventually("its recovery", || !cluster.group(node).status().recovering).await;
+        cluster.crash(node).await;
+        // Any call tells the original, and control commits renewals all the time.
+        cluster.commit("renewal").await;
+        eventually("the original's recovery", || {
+            replaced.status().removed && original.is_complete()
+        })
+        .await;
+        cluster.crash(3).await;
+        let left = [original.group(GROUP).unwrap(), cluster.group(others[0])];
+        let leader = || left.iter().find(|it| it.is_leader());
+        eventually("an election", || leader().is_some()).await;
+        leader().unwrap().propose("b".into()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_voters_copy_that_cannot_recover_puts_nobody_out() {
+    let mut cluster = Cluster::of_key_nodes(0).found(3).await;
+    cluster.crash(3).await;
+    cluster.date = Timestamp(1000);
+    let _original = cluster.start_copy(2, &[1]).await;
+    seconds(5).await;
+    assert!(cluster.group(2).status().recovering);
+    cluster.group(1).propose("b".into()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_voter_that_restarts_learns_of_the_copy_again() {
+    let mut cluster = Cluster::of_key_nodes(0).found(3).await;
+    // Nobody reaches the original, which so hears of no later start.
+    cluster.network.drop_calls_to(NodeId(2));
+    let original = cluster.start_copy(2, &[1]).await;
+    let replaced = original.group(GROUP).unwrap();
+    eventually("its recovery", || !cluster.group(2).status().recovering).await;
+    cluster.crash(1).await;
+    // The copy cannot call it, so only node 3 can tell it.
+    cluster.cut(1, &[2]);
+    cluster.start(1).await;
+    seconds(1).await;
+    assert!(!replaced.status().removed);
+    cluster.crash(2).await;
+    cluster.network.heal();
+    eventually("the original gives way", || replaced.status().removed).await;
 }

@@ -104,7 +104,9 @@ impl Service {
         let mut host_config = HostConfig::new(log, incarnation, Role::Key);
         host_config.log_must_exist = !replica.applied().is_empty();
         host_config.vote_gate = Some(Arc::new(move |_| may_vote()));
-        let host = Host::open(net.clone(), host_config, factory.clone()).await?;
+        let host =
+            Host::open_self_numbered(net.clone(), host_config, factory.clone(), Timestamp::now())
+                .await?;
         let (renewals, queue) = mpsc::channel(QUEUED_RENEWALS);
         let (fences_stored, upgraded, loads, placements, making_keys) = Default::default();
         let service = Arc::new(Self {
