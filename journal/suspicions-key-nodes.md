@@ -19,4 +19,4 @@ Each came from reading the code, or from one run.
 | A voter's `/readyz` while it waits for its vote has no test | `a21_status_needs_no_leader_and_names_the_way_out` now asks a restarted voter that waits for another. `a_voter_with_a_lease_is_ready_only_once_it_can_vote` covers one that has its lease before its vote |
 | An offline backup with uncommitted orders outranks one that is really newer | Not tried. It looks real by reading: `progress()` counts the doubtful revisions |
 | A restore uses the credential key's number again | Seen once. By reading, `backup create` then refuses the newer folder on other voters, and nothing is lost |
-| Two controls are founded if a voter with an older backup has no address for the one with the newest | Not tried |
+| Two controls are founded if a voter with an older backup has no address for the one with the newest | Real, and [fixed](bugs/two-controls-founded.md) |

@@ -3,30 +3,54 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_net::{Net, requests};
+use keyfall_proto::settings::Genesis;
+use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::restore::Staged;
 
-/// How far the backup goes that the node which is asked would found control from.
+/// What the node that is asked would found control from.
 #[derive(Serialize, Deserialize)]
 pub(super) struct WhichBackup;
 
 requests! {
-    WhichBackup => Option<(Revision, u64)>, "control.which-backup", Consensus, [Key], OPEN_TO_EVICTED;
+    WhichBackup => Offer, "control.which-backup", Consensus, [Key], OPEN_TO_EVICTED;
 }
 
-/// Call this before the node says whether it is founded.
-pub(super) fn tell_backup(net: &Net, staged: Option<&Staged>) {
-    let progress = staged.map(Staged::progress);
-    net.handle(move |_, WhichBackup| std::future::ready(progress));
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Offer {
+    /// How far its backup goes.
+    pub backup: Option<(Revision, u64)>,
+    /// How many would found control with it, itself included. Zero if it is no founder.
+    founders: usize,
+    /// It has heard of a newer backup. The one that has that may hear it without being heard.
+    gives_way: bool,
+}
+
+impl Offer {
+    pub fn new(me: NodeId, genesis: Option<&Genesis>, staged: Option<&Staged>) -> Self {
+        let nodes = genesis.iter().flat_map(|genesis| &genesis.nodes);
+        let voters: Vec<_> = nodes.filter(|node| node.kind == NodeKind::KeyVoter).collect();
+        let founders = if voters.iter().any(|node| node.id == me) { voters.len() } else { 0 };
+        Self { backup: staged.map(Staged::progress), founders, gives_way: false }
+    }
+
+    pub fn after_hearing(self, heard: &BTreeMap<NodeId, Candidate>) -> Self {
+        Self { gives_way: heard.values().any(|it| it.offer.backup > self.backup), ..self }
+    }
+
+    /// Call this before the node says whether it is founded, and before it acts on what it has heard.
+    pub fn tell(self, net: &Net) {
+        net.handle(move |_, WhichBackup| std::future::ready(self));
+    }
 }
 
 /// What a key node has said of itself.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Candidate {
     pub is_founded: bool,
-    pub backup: Option<(Revision, u64)>,
+    pub offer: Offer,
     /// An operator has ordered it not to wait for the others.
     pub is_told_to_found: bool,
 }
@@ -47,8 +71,8 @@ pub(super) fn next_step(
     if heard.values().any(|it| it.is_founded) {
         return Step::Join;
     }
-    let newest = heard.values().map(|it| it.backup).max().flatten();
-    let has_newest = |id: &&NodeId| heard.get(id).is_some_and(|it| it.backup == newest);
+    let newest = heard.values().map(|it| it.offer.backup).max().flatten();
+    let has_newest = |id: &&NodeId| heard.get(id).is_some_and(|it| it.offer.backup == newest);
     if !has_newest(&&me) {
         return Step::Wait;
     }
@@ -59,10 +83,14 @@ pub(super) fn next_step(
     let is_first = founders.iter().chain(heard.keys()).find(has_newest) == Some(&me);
     // An order to a node with an older backup passes to this one.
     let is_told = |(id, it): (&NodeId, &Candidate)| {
-        it.is_told_to_found && (*id == me || is_first && it.backup != newest)
+        it.is_told_to_found && (*id == me || is_first && it.offer.gives_way)
     };
     let has_heard_all = founders.iter().all(|id| heard.contains_key(id));
-    if heard.iter().any(is_told) || has_heard_all && is_first && is_founder {
+    // Those that have not heard of the newest backup may be founding control from theirs.
+    let is_unaware = |it: &&Offer| it.backup != newest && it.founders > 0 && !it.gives_way;
+    let unaware: Vec<_> = heard.values().map(|it| &it.offer).filter(is_unaware).collect();
+    let has_rivals = unaware.iter().any(|it| unaware.len() > it.founders / 2);
+    if heard.iter().any(is_told) || has_heard_all && is_first && is_founder && !has_rivals {
         Step::FoundAlone
     } else {
         Step::Wait
@@ -76,15 +104,32 @@ mod tests {
 
     /// Of those that answer, among three founders. Each has a backup of this revision, or none for 0.
     fn steps(backups: &[u64], told: Option<u32>) -> Vec<Step> {
+        steps_beside(&[], backups, told)
+    }
+
+    /// The `unaware` have not heard the last node.
+    fn steps_beside(unaware: &[u32], backups: &[u64], told: Option<u32>) -> Vec<Step> {
         let candidate = |(id, revision): (u32, &u64)| {
             let backup = (*revision > 0).then_some((Revision(*revision), 0));
-            (
-                NodeId(id),
-                Candidate { is_founded: false, backup, is_told_to_found: told == Some(id) },
-            )
+            let gives_way = backups.iter().any(|it| it > revision) && !unaware.contains(&id);
+            let offer = Offer { backup, founders: 3, gives_way };
+            (NodeId(id), Candidate { is_founded: false, offer, is_told_to_found: told == Some(id) })
         };
-        let heard: BTreeMap<_, _> = (0..).zip(backups).map(candidate).collect();
-        heard.keys().map(|me| next_step(*me, &[0, 1, 2].map(NodeId).into(), &heard)).collect()
+        let step = |me: u32| {
+            let mut heard: BTreeMap<_, _> = (0..).zip(backups).map(candidate).collect();
+            if unaware.contains(&me) {
+                heard.pop_last();
+            }
+            next_step(NodeId(me), &[0, 1, 2].map(NodeId).into(), &heard)
+        };
+        (0..backups.len() as u32).map(step).collect()
+    }
+
+    #[test]
+    fn the_newest_backup_founds_nothing_beside_those_that_may_found_without_it() {
+        assert_eq!(steps_beside(&[0, 1], &[5, 5, 6], None), [Wait, Wait, Wait]);
+        assert_eq!(steps_beside(&[0], &[5, 5, 6], None), [Wait, Wait, FoundAlone]);
+        assert_eq!(steps_beside(&[0], &[5, 6], Some(0)), [FoundAlone, Wait]);
     }
 
     #[test]

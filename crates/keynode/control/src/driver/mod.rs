@@ -49,6 +49,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::cluster_check::{check_cluster, tell_cluster};
 use self::directories::Directories;
+use self::founding::Offer;
 use self::restore::Staged;
 pub use self::restore::{salvage, stage_restore};
 use self::service::Service;
@@ -110,8 +111,8 @@ impl Control {
             check_genesis(genesis).map_err(|error| StartError::Genesis(error.to_string()))?;
         }
         let staged = Staged::load(&config.member.disk).await?.map(Arc::new);
-        founding::tell_backup(&net, staged.as_deref());
         config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
+        Offer::new(net.me(), config.genesis.as_ref(), staged.as_deref()).tell(&net);
         let mut applicant = Applicant::new(net.clone(), config.member.clone()).await?;
         check_cluster(&net, &applicant).await?;
         let directories = Directories(config.member.disk.clone());

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::eras::{WhichEra, era_of};
-use super::founding::{Candidate, Step, WhichBackup, next_step};
+use super::founding::{Candidate, Offer, Step, WhichBackup, next_step};
 use super::orders::override_action;
 use super::restore::Staged;
 use super::service::{GROUP, Service, redirect};
@@ -150,10 +150,12 @@ impl Service {
         let founders: BTreeSet<_> = voters.keys().copied().collect();
         let known = configured.iter().map(|(id, _)| *id).chain([me]);
         let asked: BTreeSet<_> = founders.iter().copied().chain(known).collect();
+        let offer = Offer::new(me, Some(genesis), staged);
         let members = loop {
             let ask = async |id: &NodeId| Some((*id, self.ask_candidate(*id, restored_era).await?));
             let heard: BTreeMap<_, _> =
                 join_all(asked.iter().map(ask)).await.into_iter().flatten().collect();
+            offer.after_hearing(&heard).tell(&self.net);
             match next_step(me, &founders, &heard) {
                 Step::Wait => {}
                 Step::Join => break Vec::new(),
@@ -186,13 +188,13 @@ impl Service {
         if self.ask_if_founded(node, restored).await? {
             return Some(Candidate { is_founded: true, ..Candidate::default() });
         }
-        let backup = match self.net.call(node, WhichBackup, ASK_TIMEOUT).await {
+        let offer = match self.net.call(node, WhichBackup, ASK_TIMEOUT).await {
             // It runs an earlier release, which takes no part in a restore.
             Err(RpcError::NotServed) => return Some(Candidate::default()),
             answer => answer.ok()?,
         };
         let is_told_to_found = self.net.call(node, FoundsAlone, ASK_TIMEOUT).await.ok()?;
-        Some(Candidate { is_founded: false, backup, is_told_to_found })
+        Some(Candidate { is_founded: false, offer, is_told_to_found })
     }
 
     /// `None` if the node is silent. To a restored voter, so is one that is left over from the backup's

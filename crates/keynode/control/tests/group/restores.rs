@@ -1,8 +1,12 @@
 //! Restoring control from what a stopped voter's files have.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keyfall_control::state::Backup;
 use keyfall_control::{salvage, stage_restore};
-use keyfall_disk::MemoryDisk;
-use keyfall_proto::operator::{Administer, Administration, ListAccessKeys, RevokeAccessKey};
+use keyfall_disk::{Format, MemoryDisk};
+use keyfall_proto::operator::*;
 use keyfall_types::NodeId;
 use tokio::time::sleep;
 
@@ -39,4 +43,36 @@ async fn what_a_cut_off_leader_logged_in_vain_does_not_outrank_a_later_revocatio
     KEY_NODES.into_iter().chain(STORAGE).for_each(|id| cluster.start(id));
     cluster.settle().await;
     assert_eq!(cluster.call(list).await.unwrap().len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_cannot_reach_the_one_with_the_newest_backup_get_no_rival() {
+    let mut cluster = Cluster::new().await;
+    let mut older = Backup::decode(&cluster.call(BackUpControl).await.unwrap()).unwrap();
+    // As before node 3 was added.
+    older.0.view.nodes.remove(&NodeId(3));
+    older.0.nodes.remove(&NodeId(3));
+    cluster.call(CreateTenants { order: order(), names: vec!["beta".into()] }).await.unwrap();
+    let newer = Backup::decode(&cluster.call(BackUpControl).await.unwrap()).unwrap();
+    for id in KEY_NODES.into_iter().chain(STORAGE) {
+        cluster.crash(id).await;
+    }
+    cluster.network.watch(|message| {
+        let is_lost = message.to == NodeId(3) && message.from != NodeId(3) && !message.is_reply;
+        if is_lost { LEASE * 1000 } else { Duration::ZERO }
+    });
+    for (id, backup) in [(1, &older), (2, &older), (3, &newer)] {
+        cluster.disks.insert(id, MemoryDisk::new(1 << 30));
+        stage_restore(&*cluster.disk(id), backup).unwrap();
+        cluster.start(id);
+    }
+    let mut leaders = BTreeSet::new();
+    for _ in 0..200 {
+        sleep(LEASE / 100).await;
+        for id in KEY_NODES {
+            let status = cluster.nodes[&id].net.call(NodeId(id), GetClusterStatus, LEASE / 100);
+            leaders.extend(matches!(status.await, Ok(Ok(_))).then_some(id));
+        }
+    }
+    assert_eq!(leaders.len(), 1, "{leaders:?} have led a control");
 }

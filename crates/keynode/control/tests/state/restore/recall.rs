@@ -407,6 +407,48 @@ fn a_key_that_a_cut_off_leader_made_in_vain_gives_its_number_to_the_one_that_dis
     }
 }
 
+/// A control from a backup in which another key has version 2's number, and the real key.
+fn restored_with_another_key() -> (World, Memory, Fingerprint) {
+    let (mut world, real) = (World::new(3), Fingerprint([0xb; 16]));
+    let before = memory(&world);
+    let in_vain = |world: &mut World| rotate_to(world, Fingerprint([0xa; 16]));
+    let backup = backup_of_cut_off_leader(&mut world, in_vain);
+    rotate_to(&mut world, real);
+    world.lose_control(&backup);
+    (world, before, real)
+}
+
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "control keeps another key")]
+fn a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints() {
+    let (mut world, _, real) = restored_with_another_key();
+    let used = [1, 2].map(|version| (KeyVersion(version), None)).into();
+    let traces = [(TENANT, KeyTraces { used, ..KeyTraces::default() })].into();
+    (11..14).for_each(|id| {
+        world.answer(id, Memory { traces: Clone::clone(&traces), ..Memory::default() })
+    });
+    let (revision, unidentified) = (world.state.view.revision, vec![(TENANT, KeyVersion(2), real)]);
+    let gaps = Some(KeyGaps { revision, lacking: [].into(), unerased: None, unidentified });
+    assert!(world.renew(1, Vec::new(), Some(KeyReport { gaps, ..KeyReport::default() })));
+    let key = world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)];
+    assert_eq!(key.fingerprint, real, "control keeps another key");
+}
+
+/// An open bug: see the README's known issues.
+#[test]
+#[should_panic(expected = "control keeps another key")]
+fn a_disk_that_was_given_up_brings_the_real_key_of_a_number() {
+    let (mut world, before, real) = restored_with_another_key();
+    world.answer(11, before);
+    (12..14).for_each(|id| _ = world.change_node(id, NodeChange::Resume).unwrap());
+    let used = [(KeyVersion(2), Some(real))].into();
+    let traces = [(TENANT, KeyTraces { used, ..KeyTraces::default() })].into();
+    world.answer(13, Memory { traces, ..Memory::default() });
+    let key = world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)];
+    assert_eq!(key.fingerprint, real, "control keeps another key");
+}
+
 #[test]
 fn a_key_from_the_end_of_an_offline_backups_log_stays_unless_a_disk_knows_another() {
     for is_known in [true, false] {
