@@ -21,6 +21,7 @@ static bool spoils_path(const char *call, const char *path) {
     if (!is_set_to("FAULT_CALL", call) || fnmatch(getenv("FAULT_FILES"), path, 0) != 0) return false;
     if (access(getenv("FAULT_SWITCH"), F_OK) != 0) return false;
     if (is_set_to("FAULT_EFFECT", "kill")) raise(SIGKILL);
+    while (is_set_to("FAULT_EFFECT", "hang")) pause();
     if (is_set_to("FAULT_EFFECT", "stall")) {
         sleep(1);
         return false;
@@ -60,4 +61,8 @@ int unlinkat(int folder, const char *name, int flags) {
 
 int rename(const char *from, const char *to) {
     return spoils_path("rename", to) ? -1 : renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+
+ssize_t readlink(const char *path, char *target, size_t length) {
+    return spoils_path("lookup", path) ? -1 : readlinkat(AT_FDCWD, path, target, length);
 }

@@ -79,9 +79,9 @@ class FileFault:
 
 def failing(
     lab: Lab,
-    call: Literal["read", "sync", "unlink", "rename"],
+    call: Literal["read", "sync", "unlink", "rename", "lookup"],
     files: str | Path,
-    effect: Literal["error", "stall", "kill"],
+    effect: Literal["error", "stall", "hang", "kill"],
     offset: int = 0,
 ) -> FileFault:
     """`files` is a pattern for whole paths. A read fails only if it covers `offset`."""

@@ -44,7 +44,7 @@ pub struct KeyParts {
 
 impl KeyParts {
     pub(crate) async fn start(config: MemberConfig, host: Host, net: Net) -> Result<Self> {
-        let (data, root_key) = (host.data, host.root_key.context("a key node needs `root_key`")?);
+        let (data, lookup) = (host.data, host.root_key.context("a key node needs `root_key`")?);
         let mut reserve = Reserve::start(data.clone()).await;
         let voters: Vec<_> = config.key_nodes.iter().map(|(id, _)| *id).collect();
         // An applicant tells the network where the voters are.
@@ -53,9 +53,14 @@ impl KeyParts {
             let _applicant = Applicant::new(net.clone(), config.clone()).await;
             wait_until_unopened_has_left(&net, data.clone(), &voters).await
         };
+        let mut root_key = None;
+        let open = async {
+            let found = root_key.insert(lookup.await?);
+            KeyRing::open(net.clone(), data.clone(), found.clone()).await
+        };
         let opened = tokio::select! {
             biased;
-            opened = KeyRing::open(net.clone(), data.clone(), root_key.clone()) => opened.map_err(Into::into),
+            opened = open => opened.map_err(Into::into),
             Ok(()) = has_left_meanwhile => Err(anyhow::Error::new(Evicted)),
         };
         let ring = match opened {

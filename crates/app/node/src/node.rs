@@ -1,5 +1,7 @@
 //! A node of either kind, on whatever its host gives it. It opens no file or socket by itself.
 
+use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -16,6 +18,9 @@ use crate::NodeConfig;
 use crate::key::KeyParts;
 use crate::storage::StorageParts;
 
+/// It may hang or fail, and a node that has left must erase its keys all the same.
+pub type RootKeyLookup = Pin<Box<dyn Future<Output = io::Result<RootKeyFile>> + Send + Sync>>;
+
 /// What the paths in a config lead to: real files in the server, memory in the simulation.
 pub struct Host {
     /// The data directory.
@@ -26,7 +31,7 @@ pub struct Host {
     /// Founding voters only.
     pub genesis: Option<Genesis>,
     /// Key nodes only.
-    pub root_key: Option<RootKeyFile>,
+    pub root_key: Option<RootKeyLookup>,
     /// A storage node's folder of segments. It has threads of its own, so no log waits for it.
     pub segments: Option<Arc<dyn Disk>>,
     /// The second identity of a storage node.

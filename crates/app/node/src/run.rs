@@ -1,5 +1,6 @@
 //! A node's life in the server, from its first socket to its last.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::data_dir::Pins;
 use crate::key::HasLeft;
+use crate::node::RootKeyLookup;
 use crate::{Host, Identities, Node, NodeConfig, data_dir, identities};
 
 /// A disk that hangs must not keep the process from ending.
@@ -76,13 +78,7 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
 }
 
 fn host(config: &NodeConfig, identities: &Identities, pins: &mut Pins) -> Result<Host> {
-    // `keyfall init` makes none, so that none lies in the operator's folder without need.
-    if let Some(root_key) = config.root_key.as_ref().filter(|key| !key.exists())
-        && !config.data_dir.join("keys").try_exists()?
-    {
-        keyfall_keys::create_root_key(root_key)?;
-    }
-    let root_key = config.root_key.as_ref().map(|key| RootKeyFile::outside(key, &config.data_dir));
+    let root_key = config.root_key.as_ref().map(|key| find_root_key(key, &config.data_dir));
     let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir)));
     Ok(Host {
         on_control: Box::new(|_| ()),
@@ -94,6 +90,19 @@ fn host(config: &NodeConfig, identities: &Identities, pins: &mut Pins) -> Result
         segments: segments.transpose()?,
         custodian: identities.custodian.clone(),
     })
+}
+
+fn find_root_key(path: &Path, data_dir: &Path) -> Result<RootKeyLookup> {
+    if !data_dir.join("keys").try_exists()? {
+        // `keyfall init` makes none, so that none lies in the operator's folder without need.
+        if !path.exists() {
+            keyfall_keys::create_root_key(path)?;
+        }
+        return Ok(Box::pin(std::future::ready(Ok(RootKeyFile::outside(path, data_dir)?))));
+    }
+    let (path, data_dir) = (path.to_owned(), data_dir.to_owned());
+    let lookup = tokio::task::spawn_blocking(move || RootKeyFile::outside(&path, &data_dir));
+    Ok(Box::pin(async { lookup.await? }))
 }
 
 fn is_interrupted(error: &std::io::Error) -> bool {

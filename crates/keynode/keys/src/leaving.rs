@@ -33,10 +33,11 @@ pub struct Erased {
 }
 
 /// For a node whose ring does not open, as without its root key. To erase takes no key.
+/// `root_key` is `None` if even its path could not be looked up.
 pub async fn erase_unopened_if_it_has_left(
     net: &Net,
     data: Arc<dyn Disk>,
-    root_key: RootKeyFile,
+    root_key: Option<RootKeyFile>,
     configured: &[NodeId],
 ) -> io::Result<Option<Erased>> {
     let files = KeyFiles::open(data).await?;
@@ -82,7 +83,7 @@ impl KeyRing {
         // Held to the end, so that no file is written meanwhile.
         let (_alone, roots) = (self.0.upkeep.lock().await, self.0.roots.write().await);
         self.change(|state| *state = Default::default());
-        voters.erase(&self.0.files, roots.file().clone()).await.map(Some)
+        voters.erase(&self.0.files, Some(roots.file().clone())).await.map(Some)
     }
 
     fn voters_to_ask(&self, configured: &[NodeId]) -> Voters<'_> {
@@ -117,13 +118,9 @@ impl<'a> Voters<'a> {
         }
     }
 
-    async fn erase(&self, files: &KeyFiles, root_key: RootKeyFile) -> io::Result<Erased> {
+    async fn erase(&self, files: &KeyFiles, root_key: Option<RootKeyFile>) -> io::Result<Erased> {
         files.erase(files.list().await?).await?.check()?;
-        let path = root_key.path();
-        let erased = timeout(STALL, root_key.clone().run(move || root_key.erase())).await;
-        let root_key = erased.unwrap_or_else(|_| {
-            Err(io::Error::other(format!("the root key file {} does not answer", path.display())))
-        });
+        let root_key = erase_root_key(root_key).await;
         self.ask(true).await;
         Ok(Erased { root_key })
     }
@@ -135,4 +132,12 @@ impl<'a> Voters<'a> {
         let mut answers = join_all(calls).await.into_iter().flatten();
         answers.find(|answer| matches!(answer, Ok(_) | Err(ControlError::Blocked(_))))
     }
+}
+
+async fn erase_root_key(file: Option<RootKeyFile>) -> io::Result<()> {
+    let file = file.ok_or_else(|| io::Error::other("the root key file cannot be found"))?;
+    let path = file.path();
+    timeout(STALL, file.clone().run(move || file.erase())).await.unwrap_or_else(|_| {
+        Err(io::Error::other(format!("the root key file {} does not answer", path.display())))
+    })
 }

@@ -336,7 +336,9 @@ impl Node {
             rows: RowsIn::Memory,
             chunk_bytes: CHUNK_BYTES,
             genesis: (is_founder && self.is_key_node()).then(|| cluster.genesis.clone()),
-            root_key: self.is_key_node().then(|| self.root_key()),
+            root_key: self
+                .is_key_node()
+                .then(|| Box::pin(std::future::ready(Ok(self.root_key()))) as _),
             custodian: (!self.is_key_node())
                 .then(|| cluster.network.join(self.id, Role::Custodian)),
         };

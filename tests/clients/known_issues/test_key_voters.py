@@ -1,0 +1,71 @@
+"""A key voter whose root key cannot be reached, and one that has a copy."""
+
+from __future__ import annotations
+
+import os
+import re
+import signal
+import subprocess
+from typing import Literal
+
+import pytest
+
+from cluster import run
+
+from .faults import failing
+from .lab import Lab
+from .verdicts import expect, require, within
+
+
+@pytest.mark.parametrize("volume", ["hangs", "is gone"])
+def test_a_leaver_erases_its_keys_though_its_root_key_cannot_be_looked_up(
+    lab: Lab, volume: Literal["hangs", "is gone"]
+) -> None:
+    lab.found()
+    lab.order("tenant", "create", "acme")
+    lab.settle()
+
+    def secrets() -> list[str]:
+        files = (*lab.data("key-3").glob("keys/*.key"), *lab.home("key-3").glob("*/node.pem"))
+        return [file.name for file in files]
+
+    require(len(secrets()) > 1, "the node has no keys")
+    lab.dev("stop", "key-3")
+    evicted = within(30, lambda: lab.attempt("node", "evict", "key-3", "--yes").returncode == 0)
+    require(evicted, "the eviction was refused")
+    env = None
+    if volume == "hangs":
+        env = failing(lab, "lookup", "*/root.key", "hang").begin().env
+    else:
+        config = lab.config("key-3")
+        config.write_text(config.read_text().replace('"root.key"', '"unmounted/root.key"'))
+        require("unmounted" in config.read_text(), "the config names its root key otherwise")
+    lab.attempt("dev", "start", "key-3", "--no-wait", "--dir", lab.directory, env=env)
+    expect(within(60, lambda: not secrets()), "the node keeps its keys or its identity")
+
+
+def test_a_voter_votes_again_after_its_copy_was_refused(lab: Lab) -> None:
+    lab.found()
+    lab.order("tenant", "create", "acme")
+    copy, pid = lab.scratch / "copy", lab.process("key-2")["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    run("cp", "-a", "--sparse=always", lab.home("key-2"), copy)
+    os.kill(pid, signal.SIGCONT)
+    config = copy / "keyfall.toml"
+    own_address = re.compile(r'^((?:listen|advertise) = ".*:)(\d+)', re.MULTILINE)
+    config.write_text(own_address.sub(lambda at: f"{at[1]}{int(at[2]) + 100}", config.read_text()))
+    with lab.serving(config) as process:
+        try:
+            process.wait(60)
+        except subprocess.TimeoutExpired:
+            expect(False, "the copy was not refused")
+
+    def has_given_way() -> bool:
+        return "another process has started as this node" in lab.log("key-2")
+
+    require(within(10, has_given_way), "the copy ended before it had recovered")
+    lab.order("key", "rotate", "acme")
+    lab.settle()
+    lab.kill("key-3")
+    rotated = within(30, lambda: lab.attempt("key", "rotate", "acme").returncode == 0)
+    expect(rotated, "the original has no vote")
