@@ -16,3 +16,4 @@ The same goes for the first credential key, and a tenant from such an entry give
 
 **Tests.** `a_key_that_a_cut_off_leader_made_in_vain_gives_its_number_to_the_one_that_disks_know` and `a_tenant_that_a_cut_off_leader_made_in_vain_gives_way_to_the_one_that_disks_know`.
 Both fail with the fix switched off and pass with it, and the script holds.
+What is left is expected to fail in `a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints` and `a_disk_that_was_given_up_brings_the_real_key_of_a_number`.
