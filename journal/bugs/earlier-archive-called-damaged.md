@@ -14,4 +14,4 @@ A form of the script that expects exit 1, the chains' names and no word of damag
 **Cost.** None that was seen.
 
 **Test.** `an_earlier_copy_of_an_archive_lacks_later_chains_but_is_not_damaged`. It fails with the fix switched off, and passes with it.
-`the_start_of_a_chain_in_an_earlier_releases_archive_is_incomplete_and_a_torn_one_damaged` covers the earlier release's copy.
+`the_start_of_a_chain_in_an_earlier_releases_archive_is_incomplete_and_a_torn_one_damaged` does the same for the earlier release's copy.

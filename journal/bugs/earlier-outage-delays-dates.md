@@ -23,5 +23,5 @@ it would trade dates that are late for retentions that end early. Nor does the t
 
 **Tests.** `test_an_earlier_outage_does_not_lengthen_a_retention` and `test_an_earlier_outage_does_not_delay_a_destruction` failed before the fix and pass with it, and so does
 `an_outage_delays_no_date_as_far_as_a_node_has_measured_it_and_no_clock_hastens_one`. The script holds, and so does that for clocks that are ahead.
-`test_an_outage_is_measured_before_and_after_a_reboot_of_every_machine` covers the reboot.
+`test_an_outage_is_measured_before_and_after_a_reboot_of_every_machine` failed before the count outlasted a reboot, and passes now.
 `test_an_earlier_reboot_of_every_machine_does_not_lengthen_a_retention` shows what is left, and is expected to fail.

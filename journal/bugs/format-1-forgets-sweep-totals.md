@@ -7,7 +7,7 @@ Found by a model-run test of the operator's tools.
 **Cause.** 0.1.0 keeps a sweep's totals in memory, so they end with its process. This release stores them only from format 2, so that the upgrade can be undone.
 
 **Fix.** From format 4 a certificate says what its counts may leave out: this, and the work of a disk that was lost or evicted during the job, which was missing in the same way.
-`the_certificate_of_a_job_that_began_in_format_1_says_what_its_counts_leave_out` shows it.
+`the_certificate_of_a_job_that_began_in_format_1_says_what_its_counts_leave_out` fails without that, and passes with it.
 
 **Left.** The counts cannot be made whole. What 0.1.0 has counted is on no storage node's disk, and a sweep's output cannot be told from a compaction's. A certificate that is issued before the format rises
 lacks the sentence, since key nodes of 0.1.0 must give the same text. Let jobs end before that upgrade.

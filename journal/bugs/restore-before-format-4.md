@@ -19,5 +19,6 @@ Objects in later groups could not be read. Two or three nodes of one group that 
 **Cost.** Such a restore needs `--config` and one more command, and clients wait until then. The operator must still know what was sent away: no disk does.
 
 **Tests.** `a_restore_before_format_4_revives_no_access_key_token_or_voter`, `objects_outlast_a_restore_before_format_4_that_has_them_only_on_retired_nodes`,
-`disks_with_no_stored_view_bring_back_the_groups_that_the_backup_lacks`, and control's `tests/state/restore/unconfirmed.rs`. The script holds.
+`disks_with_no_stored_view_bring_back_the_groups_that_the_backup_lacks`, and control's `tests/state/restore/unconfirmed.rs`. The first two fail on the build before the fix, three of control's four
+failed with parts of it switched off, and all pass with it. The script holds.
 They replace three tests that expected an evicted node and a removed token to stay out with no word from the operator, which nothing can know.
