@@ -139,7 +139,7 @@ impl Applied {
         &self,
         config: &HostConfig,
         group: GroupKey,
-    ) -> Result<Vec<Bytes>, OpenError> {
+    ) -> Result<Vec<Entry>, OpenError> {
         let (wal, _) = Wal::open(config, Failure::default()).await?;
         let mut commands = Vec::new();
         for log in wal.logs().iter().filter(|log| log.group == group) {
@@ -148,7 +148,10 @@ impl Applied {
             let entries =
                 log.range(self.index() + 1, u64::MAX).filter(|_| log.contains(self.log_id()));
             commands.extend(entries.filter_map(|entry| match &entry.payload {
-                openraft::EntryPayload::Normal(command) => Some(command.0.clone()),
+                openraft::EntryPayload::Normal(command) => {
+                    let Position { term, index } = engine::position(entry.log_id);
+                    Some(Entry { index, term, command: command.0.clone() })
+                }
                 _ => None,
             }));
         }

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyfall_net::{Net, requests};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{NodeId, Revision};
+use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::restore::Staged;
+use crate::state::Progress;
 
 /// What the node that is asked would found control from.
 #[derive(Serialize, Deserialize)]
@@ -21,7 +22,7 @@ requests! {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Offer {
     /// How far its backup goes.
-    pub backup: Option<(Revision, u64)>,
+    pub backup: Option<Progress>,
     /// How many would found control with it, itself included. Zero if it is no founder.
     founders: usize,
     /// It has heard of a newer backup. The one that has that may hear it without being heard.
@@ -99,6 +100,8 @@ pub(super) fn next_step(
 
 #[cfg(test)]
 mod tests {
+    use keyfall_types::Revision;
+
     use super::Step::*;
     use super::*;
 
@@ -110,7 +113,8 @@ mod tests {
     /// The `unaware` have not heard the last node.
     fn steps_beside(unaware: &[u32], backups: &[u64], told: Option<u32>) -> Vec<Step> {
         let candidate = |(id, revision): (u32, &u64)| {
-            let backup = (*revision > 0).then_some((Revision(*revision), 0));
+            let backup = (*revision > 0)
+                .then(|| Progress { revision: Revision(*revision), ..Progress::default() });
             let gives_way = backups.iter().any(|it| it > revision) && !unaware.contains(&id);
             let offer = Offer { backup, founders: 3, gives_way };
             (NodeId(id), Candidate { is_founded: false, offer, is_told_to_found: told == Some(id) })

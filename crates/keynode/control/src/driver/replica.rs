@@ -143,6 +143,9 @@ impl Inner {
         let state = &mut self.checkpoint.state;
         let before = state.view.revision;
         let outcome = state.apply(time, command);
+        if state.format() >= FormatVersion::V4 {
+            state.term = term;
+        }
         if state.view.revision != before {
             self.keep_view();
         }

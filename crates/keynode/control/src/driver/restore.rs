@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use keyfall_disk::{Disk, Format, Queue};
 use keyfall_member::read_disk_mark;
 use keyfall_net::Role;
@@ -11,12 +10,12 @@ use keyfall_proto::control::ControlResult;
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::view::Node;
 use keyfall_raft::{Entry, HostConfig, Machine};
-use keyfall_types::{FormatVersion, Incarnation, Revision};
+use keyfall_types::{FormatVersion, Incarnation};
 
 use super::directories::Directories;
 use super::replica::{Logged, Replica};
 use super::service::{GROUP, Service};
-use crate::state::{Backup, BackupPiece, Command, Era};
+use crate::state::{Backup, BackupPiece, Command, Era, Progress};
 
 const STAGED: &str = "control.restore";
 const PIECE_BYTES: usize = 1 << 20;
@@ -47,14 +46,11 @@ pub async fn salvage(disk: Arc<dyn Disk>) -> io::Result<Backup> {
     let replica = Replica::open(folder, Default::default()).await?;
     let (mut config, applied) = (HostConfig::new(log, incarnation, Role::Key), replica.applied());
     config.log_must_exist = true;
-    let commands = applied.logged_since(&config, GROUP).await.map_err(io::Error::other)?;
-    let entries = |commands: &[Bytes]| {
-        Vec::from_iter(commands.iter().map(|it| Entry { index: 0, term: 0, command: it.clone() }))
-    };
-    let (certain, doubtful) = commands.split_at(count_committed(&commands));
-    replica.apply(entries(certain), applied.clone()).await?;
+    let mut certain = applied.logged_since(&config, GROUP).await.map_err(io::Error::other)?;
+    let doubtful = certain.split_off(count_committed(&certain));
+    replica.apply(certain, applied.clone()).await?;
     let committed = replica.state().view;
-    replica.apply(entries(doubtful), applied).await?;
+    replica.apply(doubtful, applied).await?;
     let mut state = Some(replica.state()).filter(|it| it.cluster.is_some()).ok_or_else(nothing)?;
     state.doubt_changes_since(&committed);
     Ok(Backup(state))
@@ -62,9 +58,10 @@ pub async fn salvage(disk: Arc<dyn Disk>) -> io::Result<Backup> {
 
 /// No log says how far it was committed. But a leader logs renewals only once its last ones are
 /// committed, so of the last three at most two are open: its own, and those of the leader before it.
-fn count_committed(commands: &[Bytes]) -> usize {
-    let renews = |it: &Bytes| matches!(Logged::decode(it), Ok(Logged(_, Command::Renew(_), ..)));
-    let mut renewals = commands.iter().enumerate().rev().filter(|(_, it)| renews(it));
+fn count_committed(entries: &[Entry]) -> usize {
+    let renews =
+        |it: &Entry| matches!(Logged::decode(&it.command), Ok(Logged(_, Command::Renew(_), ..)));
+    let mut renewals = entries.iter().enumerate().rev().filter(|(_, it)| renews(it));
     renewals.nth(2).map_or(0, |(index, _)| index + 1)
 }
 
@@ -88,7 +85,7 @@ impl Staged {
         disk.run(Queue::Writes, discard).await
     }
 
-    pub fn progress(&self) -> (Revision, u64) {
+    pub fn progress(&self) -> Progress {
         self.0.0.progress()
     }
 

@@ -2,7 +2,7 @@
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{BackupInfo, BackupStep, Order, RecordBackup};
-use keyfall_types::{Fingerprint, KeyVersion, Revision, TenantId, Timestamp};
+use keyfall_types::{Fingerprint, KeyVersion, Revision, Start, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, State, invalid};
@@ -21,6 +21,18 @@ pub struct BackupRecord {
     destruction: Revision,
 }
 
+/// Orders states by age.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    /// A restored control counts its terms anew.
+    pub era: Start,
+    /// What a deposed leader logged in vain counts for less than anything that its successor did.
+    pub term: u64,
+    pub revision: Revision,
+    /// Not every order makes a new revision of the view, but each is audited.
+    pub actions: u64,
+}
+
 impl State {
     pub fn backup_infos(&self) -> Vec<BackupInfo> {
         let newest_key = self.newest_key_revision();
@@ -33,9 +45,9 @@ impl State {
         self.backups.iter().map(info).collect()
     }
 
-    /// Orders states by age. Not every order makes a new revision of the view, but each is audited.
-    pub fn progress(&self) -> (Revision, u64) {
-        (self.view.revision, self.recorded + self.unrecorded.len() as u64)
+    pub fn progress(&self) -> Progress {
+        let actions = self.recorded + self.unrecorded.len() as u64;
+        Progress { era: self.least_start, term: self.term, revision: self.view.revision, actions }
     }
 
     pub fn is_later_than(&self, other: &Self) -> bool {

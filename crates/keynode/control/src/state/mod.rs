@@ -45,6 +45,7 @@ use keyfall_types::{GroupId, KeyVersion, NodeId, Revision, Start, SurveyId, Tena
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::tokens::refuse_token;
+pub use backups::Progress;
 pub use command::{Command, FreshKey, KeyOrder, NewTenant, Outcome, Step};
 pub use deletion::DeletionStep;
 pub use departures::{Departure, DepartureStage, Reason};
@@ -128,6 +129,9 @@ pub struct State {
     /// Present once control has been restored in format 4.
     #[serde(default, with = "keyfall_types::since_v4")]
     recall: Option<recall::Recall>,
+    /// Raft's term of the latest command, from format 4.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub term: u64,
 }
 
 impl State {

@@ -76,3 +76,37 @@ async fn voters_that_cannot_reach_the_one_with_the_newest_backup_get_no_rival() 
     }
     assert_eq!(leaders.len(), 1, "{leaders:?} have led a control");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_off_leaders_backup_does_not_outrank_its_successors() {
+    let mut cluster = Cluster::new().await;
+    sleep(LEASE).await;
+    let leader = cluster.leader().await;
+    cluster.network.isolate(NodeId(leader));
+    let in_vain = (0..20).map(|number| {
+        let change = Administration::SetAdmin { name: format!("dana{number}"), token_hash: None };
+        let administer = Administer { order: order(), change };
+        cluster.nodes[&leader].net.call(NodeId(leader), administer, LEASE / 9)
+    });
+    futures::future::join_all(in_vain).await;
+    let other = cluster.member(leader % 3 + 1).await;
+    other.call_control(CreateTenants { order: order(), names: vec!["beta".into()] }).await.unwrap();
+    let newer = Backup::decode(&other.call_control(BackUpControl).await.unwrap()).unwrap();
+    sleep(LEASE).await;
+    for id in KEY_NODES.into_iter().chain(STORAGE) {
+        cluster.crash(id).await;
+    }
+    cluster.network.heal();
+
+    let older = salvage(cluster.disk(leader)).await.unwrap();
+    assert!(older.0.view.revision > newer.0.view.revision);
+    for id in KEY_NODES {
+        cluster.disks.insert(id, MemoryDisk::new(1 << 30));
+        stage_restore(&*cluster.disk(id), if id == leader { &older } else { &newer }).unwrap();
+    }
+    KEY_NODES.into_iter().chain(STORAGE).for_each(|id| cluster.start(id));
+    cluster.settle().await;
+    assert_eq!(cluster.call(ListAccessKeys { tenant: "beta".into() }).await.unwrap().len(), 1);
+    let restored = Backup::decode(&cluster.call(BackUpControl).await.unwrap()).unwrap();
+    assert!(restored.0.is_later_than(&newer.0) && newer.0.is_later_than(&older.0));
+}

@@ -1,0 +1,16 @@
+# A cut-off leader's offline backup outranked a newer one
+
+Suspected by a model that read the code, and shown on the simulated network. It has no script.
+
+**How it showed.** Control's leader was cut off, and logged twenty orders in vain. The others made a tenant and were backed up. With both backups restored, the leader's counted, and the tenant's access key was gone.
+`backup create --offline` compares in the same way before it replaces a folder's state.
+
+**Cause.** Backups were ordered by their revisions, and the deposed leader had used more of those.
+
+**Fix.** From format 4 the state has Raft's term of its last command. Backups are ordered by restore, then by term, and only then by revision, as logs are in an election.
+
+**Not taken.** Counting only what is surely committed: a backup from a second earlier would then beat the voter that has the last key.
+
+**Cost.** A number in the state. Two backups from before format 4 have no terms, since earlier releases must read them, and are compared as before.
+
+**Test.** `a_cut_off_leaders_backup_does_not_outrank_its_successors` failed with the fix switched off, and passes with it.
