@@ -41,7 +41,6 @@ def take_all_that_comes_free(lab: Lab, name: str, pid: int, seconds: float) -> N
             time.sleep(0.001)
 
 
-@open_bug("disk-filled-during-install")
 @pytest.mark.time_limit(180)
 def test_a_disk_that_fills_during_an_install_ends_no_node(lab: Lab) -> None:
     found_on_small_disks(lab, 400)
@@ -64,8 +63,12 @@ def test_a_disk_that_fills_during_an_install_ends_no_node(lab: Lab) -> None:
         require(within(40, lambda: is_installing(pid), every=0.002), "no install was seen")
         take_all_that_comes_free(lab, "storage-3", pid, seconds=5)
 
-    ended = within(10, lambda: "(os error 28); restarting" in lab.log("storage-3"))
+    ended = within(10, lambda: "; restarting" in lab.log("storage-3"))
     expect(not ended, "the node ran out of space and restarted")
+    (lab.data("storage-3") / "foreign").unlink()
+    lab.settle()
+    lab.kill("storage-1")
+    expect(within(30, lambda: put_metadata(bucket.through("storage-3"), "0") == 200), "no write")
 
 
 @open_bug("metadata-fills-tiny-disk")

@@ -61,3 +61,15 @@ impl Stalled {
         error.get_ref().is_some_and(|cause| cause.is::<Self>())
     }
 }
+
+/// Inside an [`io::Error`] from a [`crate::Machine`]: only its sync has failed, for lack of space, and
+/// may be made again.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NoRoom(pub io::Error);
+
+impl NoRoom {
+    pub fn is_cause_of(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}

@@ -25,7 +25,7 @@ mod wire;
 
 pub use config::{HostConfig, LogKey, Timing, VoteGate};
 pub use core::spacing::Spacing;
-pub use error::{OpenError, RaftError, Stalled};
+pub use error::{NoRoom, OpenError, RaftError, Stalled};
 pub use group::{Group, MAX_COMMAND_BYTES, Status};
 pub use host::{Founding, Host};
 pub use ids::{GroupKey, ReplicaId};

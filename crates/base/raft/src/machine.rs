@@ -29,7 +29,8 @@ pub type SnapshotStream = BoxStream<'static, io::Result<Bytes>>;
 /// `apply`, `snapshot`, `install` and `erase` never overlap. `make_durable`, and the reading of a
 /// snapshot, may overlap `apply`. An error from any of these calls stops the host. But after
 /// [`crate::Stalled`] from `apply` or `make_durable`, the replica only applies no more. It keeps its log
-/// and its vote until it is removed.
+/// and its vote until it is removed. After [`crate::NoRoom`] from `install` or `make_durable`, it calls
+/// `make_durable` until that succeeds.
 #[async_trait]
 pub trait Machine: Send + Sync + 'static {
     fn applied(&self) -> Applied;
@@ -47,6 +48,11 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Replaces the state, durably. A crash may leave the old state, the new one or an empty one.
     async fn install(&self, applied: Applied, pieces: SnapshotStream) -> io::Result<()>;
+
+    /// While this is true, an install is given no further piece.
+    fn awaits_room(&self) -> bool {
+        false
+    }
 
     /// Removes the state, durably. Called again after a crash.
     async fn erase(&self) -> io::Result<()>;

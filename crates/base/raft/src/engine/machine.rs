@@ -6,19 +6,23 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias};
 use tokio::sync::{Mutex, watch};
+use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{LogId, Snapshot, StoredMembership, Types};
 use crate::machine::Members;
-use crate::{Applied, Entry, Machine, SnapshotStream, Stalled};
+use crate::{Applied, Entry, Machine, NoRoom, SnapshotStream, Stalled};
 
 type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+
+const SYNC_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// What the replica sees of its machine's work.
 #[derive(Default)]
@@ -73,6 +77,34 @@ struct Shared {
 }
 
 impl Shared {
+    /// Ends with an error if the replica stops while the machine awaits room.
+    fn paced(&self, pieces: SnapshotStream) -> SnapshotStream {
+        let (machine, stopped) = (self.machine.clone(), self.indexes.stopped.clone());
+        let paced = pieces.and_then(move |piece| {
+            let (machine, stopped) = (machine.clone(), stopped.clone());
+            async move {
+                while machine.awaits_room() {
+                    let pause = stopped.run_until_cancelled(sleep(SYNC_AGAIN_AFTER)).await;
+                    pause.ok_or_else(|| io::Error::other("the replica has stopped"))?;
+                }
+                Ok(piece)
+            }
+        });
+        paced.boxed()
+    }
+
+    async fn once_there_is_room(&self, mut synced: io::Result<()>) -> io::Result<()> {
+        if synced.as_ref().is_err_and(NoRoom::is_cause_of) {
+            tracing::warn!("no room to store a replica's state; waiting for some");
+        }
+        while synced.as_ref().is_err_and(NoRoom::is_cause_of)
+            && self.indexes.stopped.run_until_cancelled(sleep(SYNC_AGAIN_AFTER)).await.is_some()
+        {
+            synced = self.machine.make_durable().await;
+        }
+        synced
+    }
+
     async fn unless_stalled<T>(&self, result: io::Result<T>) -> io::Result<T> {
         if result.as_ref().is_err_and(Stalled::is_cause_of) {
             self.indexes.stopped.cancelled().await;
@@ -186,7 +218,8 @@ impl RaftStateMachine<Types> for MachineAdapter {
         let _replacing = replacing.lock().await;
         let applied = self.applied();
         let index = applied.index();
-        machine.install(applied, pieces).await?;
+        let installed = machine.install(applied, self.shared.paced(pieces)).await;
+        self.shared.once_there_is_room(installed).await?;
         indexes.durable_index.fetch_max(index, Ordering::SeqCst);
         indexes.applied_index.send_replace(index);
         Ok(())
@@ -208,7 +241,8 @@ impl RaftSnapshotBuilder<Types> for MachineAdapter {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let Shared { machine, indexes, replacing, .. } = &*self.shared;
         let _replacing = replacing.lock().await;
-        self.shared.unless_stalled(machine.make_durable().await).await?;
+        let synced = self.shared.once_there_is_room(machine.make_durable().await).await;
+        self.shared.unless_stalled(synced).await?;
         indexes.durable_index.fetch_max(self.applied().index(), Ordering::SeqCst);
         Ok(Snapshot { meta: self.meta.clone(), snapshot: stream::empty().boxed() })
     }

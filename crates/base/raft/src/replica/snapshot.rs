@@ -4,8 +4,9 @@
 //! arrived in full, and a crash leaves nothing behind. Their blocks outlast them, so they are sealed
 //! under a key that is only ever in memory.
 //!
-//! An install that fails stops the host. So the spool is read through first, and is also the claim on
-//! the disk's space: it is cut into files, and each is freed as the machine takes it in.
+//! An install that fails stops the host, and one that lacks room has to wait. So the spool
+//! is read through first, and is also the claim on the disk's space: it is cut into files, and each is
+//! freed as the machine takes it in.
 
 use std::io;
 use std::sync::Arc;

@@ -430,8 +430,10 @@ impl Replica {
         *self.0.published.lock() =
             Published { header: header.map(Arc::new), ..Published::default() };
         *ledger = new_ledger;
-        home.database.sync()?;
+        // A crash keeps no delete without the batch before it, so these need not wait for room to sync.
+        let synced = home.database.sync();
         abandoned.into_iter().for_each(|abandoned| home.clear_away(abandoned));
+        synced?;
         if is_erasure {
             home.forget(self);
         }
@@ -488,7 +490,10 @@ impl Machine for Replica {
 
     async fn make_durable(&self) -> io::Result<()> {
         let (replica, home) = (self.clone(), self.0.home.clone());
-        self.0.home.blocking(move || replica.write_out().and_then(|()| home.database.sync())).await
+        self.0
+            .home
+            .repeatable(move || replica.write_out().and_then(|()| home.database.sync()))
+            .await
     }
 
     async fn snapshot(&self) -> io::Result<SnapshotStream> {
@@ -500,6 +505,10 @@ impl Machine for Replica {
 
     async fn install(&self, applied: Applied, pieces: SnapshotStream) -> io::Result<()> {
         snapshot::install(self, applied, pieces).await
+    }
+
+    fn awaits_room(&self) -> bool {
+        self.0.home.database.sealed().is_some_and(|store| store.is_backed_up())
     }
 
     async fn erase(&self) -> io::Result<()> {

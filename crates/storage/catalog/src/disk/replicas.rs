@@ -8,7 +8,7 @@ use std::time::Duration;
 use keyfall_disk::{Format, Queue};
 use keyfall_objects::Table;
 use keyfall_proto::catalog::{Position, RangeDescriptor};
-use keyfall_raft::{Applied, ReplicaId};
+use keyfall_raft::{Applied, NoRoom, ReplicaId};
 use keyfall_types::{Incarnation, RangeId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -25,6 +25,7 @@ use crate::machine::{Child, Range};
 
 const DELETES_PER_BATCH: usize = 1024;
 const KEY_BYTES_PER_BATCH: u64 = 64 << 10;
+const WRITE_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const CLEAR_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 pub struct LocalReplicas {
@@ -94,7 +95,13 @@ impl LocalReplicas {
         loop {
             self.database.until_write_back_is_due().await;
             let home = self.clone();
-            self.blocking(move || home.database.write_back()).await?;
+            match self.repeatable(move || home.database.write_back()).await {
+                Err(error) if NoRoom::is_cause_of(&error) => {
+                    tokio::time::sleep(WRITE_AGAIN_AFTER).await;
+                    self.database.write_back_soon();
+                }
+                written => written?,
+            }
         }
     }
 
@@ -248,7 +255,23 @@ impl LocalReplicas {
         self.run_on(Queue::Writes, work).await
     }
 
-    /// The same for work that must not queue behind syncs.
+    /// The same for a sync or a write-back. A sealed store that lacks room keeps its rows in memory, so
+    /// that fails with [`NoRoom`], and the node runs on.
+    pub(super) async fn repeatable(
+        &self,
+        work: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let is_sealed = self.database.sealed().is_some();
+        let work = move || match work() {
+            Err(error) if is_sealed && error.kind() == io::ErrorKind::StorageFull => {
+                Ok(Err(io::Error::new(error.kind(), NoRoom(error))))
+            }
+            done => done.map(Ok),
+        };
+        self.blocking(work).await?
+    }
+
+    /// As [`Self::blocking`], for work that must not queue behind syncs.
     pub(super) async fn promptly<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,

@@ -1,6 +1,7 @@
 //! A replica's state as a stream of pieces: its shape, its ledger, then each table's rows.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::database::Batch;
 use super::keys::{self, ROW_PREFIX_BYTES, Shelf};
 use super::replica::Header;
-use super::{Reader, Replica, damage};
+use super::{LocalReplicas, Reader, Replica, damage};
 use crate::machine::Shape;
 use crate::machine::ledger::Ledger;
 
@@ -86,6 +87,17 @@ pub async fn install(
     batch.put(&header.abandoned().key(), &header.abandoned().encode());
     home.commit(batch).await?;
 
+    let filled = fill(home, header.shelf, pieces).await;
+    let ledger = filled.inspect_err(|_| home.clear_away(header.abandoned()))?;
+    let replica = replica.clone();
+    home.repeatable(move || replica.replace(Some((header, ledger)))).await
+}
+
+async fn fill(
+    home: &Arc<LocalReplicas>,
+    shelf: Shelf,
+    mut pieces: impl futures::Stream<Item = io::Result<Piece>> + Unpin,
+) -> io::Result<Ledger> {
     let mut ledger_rows = Vec::new();
     while let Some(piece) = pieces.try_next().await? {
         match piece {
@@ -94,13 +106,11 @@ pub async fn install(
             Piece::Rows(table, rows) => {
                 let mut batch = Batch::default();
                 for (key, value) in rows {
-                    batch.set(header.shelf.row(table, &key), Some(value));
+                    batch.set(shelf.row(table, &key), Some(value));
                 }
                 home.commit(batch).await?;
             }
         }
     }
-    let ledger = Ledger::from_rows(ledger_rows).ok_or_else(|| damage("a snapshot's ledger"))?;
-    let replica = replica.clone();
-    home.blocking(move || replica.replace(Some((header, ledger)))).await
+    Ledger::from_rows(ledger_rows).ok_or_else(|| damage("a snapshot's ledger"))
 }

@@ -366,3 +366,36 @@ async fn deletes_that_are_still_in_memory_free_a_cramped_disk() {
     }
     assert!(disk.space().unwrap().free_bytes > 400_000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_install_on_a_disk_that_has_filled_fails_no_node_and_is_synced_later() {
+    let (source, sender) = found_in(open_sealed(&MemoryDisk::new(1 << 30)));
+    install(&sender, bucket(1), 2).await;
+    sender.make_durable().await.unwrap();
+    // So many that a commit has to flush.
+    let (shelf, mut batch) = (sender.header().unwrap().shelf, database::Batch::default());
+    for number in 0..400_u32 {
+        batch.put(&shelf.row(Table::Buckets, &number.to_be_bytes()), &[0; 100 << 10]);
+    }
+    source.database.commit(batch).unwrap();
+    let disk = MemoryDisk::new(1 << 30);
+    let (home, replica) = found_in(open_sealed(&disk));
+    while home.database.sealed().unwrap().write_back().unwrap() {}
+    let files = disk.files().len();
+
+    disk.set_capacity((1 << 30) - disk.space().unwrap().free_bytes + 1000);
+    let installed = replica.install(sender.applied(), sender.snapshot().await.unwrap()).await;
+    assert!(keyfall_raft::NoRoom::is_cause_of(&installed.unwrap_err()));
+    let failure = tokio::time::timeout(std::time::Duration::from_secs(10), home.failed()).await;
+    assert!(failure.is_err() && disk.files().len() == files);
+
+    disk.set_capacity(1 << 30);
+    replica.make_durable().await.unwrap();
+    let (_, reopened) = {
+        let (me, runtime) =
+            (ReplicaId::founder(ME, Incarnation::FIRST), tokio::runtime::Handle::current());
+        LocalReplicas::load(open_sealed(&disk.power_loss(0)), me, runtime).unwrap()
+    };
+    let reader = { reopened }.try_recv().unwrap().reader().unwrap();
+    assert_eq!(epoch_in(&reader, bucket(1)).await, Some(2));
+}

@@ -33,6 +33,8 @@ const MANIFEST: &str = "manifest";
 const FLUSH_BYTES: usize = 8 << 20;
 /// Past this, a commit does the flush that it has outrun.
 const STALL_BYTES: usize = 4 * FLUSH_BYTES;
+/// Of rows that found no room. It is more than a file of a snapshot's spool, whose space they may need.
+const MOST_WAITING_BYTES: usize = 3 * STALL_BYTES;
 /// What a row takes in memory beside its bytes.
 const ROW_OVERHEAD_BYTES: usize = 128;
 const MERGE_STEP_BYTES: usize = if cfg!(test) { 64 << 10 } else { 1 << 20 };
@@ -59,6 +61,7 @@ struct Layers {
     recent: Changes,
     recent_bytes: usize,
     flushing: Changes,
+    flushing_bytes: usize,
     runs: Vec<Arc<Run>>,
     /// Not in the runs, since an older view may have a replica that needs those blocks.
     written_off: WrittenOff,
@@ -172,7 +175,7 @@ impl Sealed {
             earlier
                 .into_iter()
                 .for_each(|(key, value)| _ = layers.flushing.entry(key).or_insert(value));
-            layers.recent_bytes = 0;
+            layers.flushing_bytes += std::mem::take(&mut layers.recent_bytes);
             layers.flushing.clone()
         });
         if rows.is_empty() {
@@ -183,6 +186,7 @@ impl Sealed {
         let run = draft.finish()?;
         self.change(|layers| {
             layers.flushing.clear();
+            layers.flushing_bytes = 0;
             layers.runs.insert(0, run);
         });
         Ok(())
@@ -191,6 +195,11 @@ impl Sealed {
     fn flush_if_over(&self, bytes: usize) -> io::Result<()> {
         let mut files = self.files.lock();
         if self.layers().recent_bytes >= bytes { self.flush(&mut files) } else { Ok(()) }
+    }
+
+    /// Whether so many rows wait for a flush that writers who can wait should.
+    pub fn is_backed_up(&self) -> bool {
+        self.layers.read().flushing_bytes >= MOST_WAITING_BYTES
     }
 
     fn save_manifest(&self, files: &mut Files) -> io::Result<()> {
@@ -316,7 +325,11 @@ impl RowStore for Sealed {
     fn commit(&self, writes: Writes) -> io::Result<bool> {
         let bytes = self.insert(writes);
         if bytes >= STALL_BYTES {
-            self.flush_if_over(STALL_BYTES)?;
+            match self.flush_if_over(STALL_BYTES) {
+                // The rows stay in memory for the next flush.
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+                flushed => flushed?,
+            }
         }
         Ok(bytes >= FLUSH_BYTES)
     }
@@ -332,7 +345,12 @@ impl RowStore for Sealed {
     }
 
     fn write_back(&self) -> io::Result<bool> {
-        self.flush_if_over(FLUSH_BYTES)?;
+        let (mut files, layers) = (self.files.lock(), self.layers());
+        // A flush that failed is made again.
+        if layers.recent_bytes >= FLUSH_BYTES || layers.flushing_bytes > 0 {
+            self.flush(&mut files)?;
+        }
+        drop((files, layers));
         self.merge_some()
     }
 

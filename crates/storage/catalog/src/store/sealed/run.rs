@@ -383,6 +383,14 @@ impl Draft {
 
     /// Syncs as it goes, so that no other file's sync ever waits for much.
     pub fn write_out(&mut self) -> io::Result<()> {
+        self.write_and_sync().inspect_err(|_| _ = self.folder.disk.remove(&self.name.file_name()))
+    }
+
+    fn write_and_sync(&mut self) -> io::Result<()> {
+        // A write that fails half way would leave the Raft log no room meanwhile.
+        if self.unwritten.len() as u64 > self.folder.disk.space()?.free_bytes {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.file.write_at(&self.unwritten, self.name.bytes - self.unwritten.len() as u64)?;
         self.unwritten.clear();
         self.file.sync()
