@@ -74,16 +74,16 @@ def test_a_snapshot_that_does_not_fit_ends_no_node(lab: Lab) -> None:
     expect(not ended, "the node ran out of space and restarted")
 
 
-@open_bug("full-catalog-never-shrinks")
 @pytest.mark.time_limit(180)
-def test_deleting_a_third_of_the_objects_shrinks_a_catalog_that_filled_the_disk(lab: Lab) -> None:
+@pytest.mark.parametrize("one_in", [1, 3])
+def test_deleting_objects_shrinks_a_catalog_that_filled_the_disk(lab: Lab, one_in: int) -> None:
     found_on_small_disks(lab, 100, "delete_grace=1s")
     bucket, keys = lab.bucket("acme"), list[str]()
     while len(full_nodes(lab)) < 2:
         batch = [str(len(keys) + n) for n in range(250)]
         in_parallel(lambda key: put_metadata(bucket, key), batch)
         keys += batch
-    s3, keys = bucket.tenant.client(), keys[::3]
+    s3, keys = bucket.tenant.client(), keys[::one_in]
     for first in range(0, len(keys), 250):
         s3.delete_objects(
             Bucket="data", Delete={"Objects": [{"Key": key} for key in keys[first : first + 250]]}
@@ -93,6 +93,7 @@ def test_deleting_a_third_of_the_objects_shrinks_a_catalog_that_filled_the_disk(
     has_room = within(30, lambda: not full_nodes(lab))
     free = [free_bytes(lab, name) // MIB for name in STORAGE]
     expect(has_room, f"after the deletes, {full_nodes(lab)} are full; MiB free: {free}")
+    expect(within(10, lambda: put_metadata(bucket, "new") == 200), "new objects are refused")
 
 
 @open_bug("full-catalog-never-shrinks")

@@ -673,6 +673,9 @@ impl File for MemoryFile {
         let mut medium = self.disk.lock_to_change()?;
         let (inode, span) = (medium.inode(self.inode), span.start as usize..span.end as usize);
         assert!((span.start | span.end).is_multiple_of(BLOCK_BYTES), "a hole must be aligned");
+        if span.start >= inode.bytes.len() {
+            return Ok(());
+        }
         Arc::make_mut(&mut inode.bytes)[span.clone()].fill(0);
         inode.bad_block.take_if(|bad| span.contains(&bad.offset));
         inode.holes.extend(span.clone().step_by(BLOCK_BYTES));

@@ -361,7 +361,7 @@ async fn deletes_that_are_still_in_memory_free_a_cramped_disk() {
         }
     };
     tokio::select! {
-        has_freed = home.reclaim(Vec::new()) => assert!(has_freed.unwrap()),
+        has_freed = home.reclaim(Vec::new(), keyfall_types::FormatVersion::NEWEST) => assert!(has_freed.unwrap()),
         () = write_back => {}
     }
     assert!(disk.space().unwrap().free_bytes > 400_000);

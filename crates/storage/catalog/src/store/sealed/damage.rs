@@ -26,11 +26,13 @@ impl Scrub {
     /// Returns whether there is more. After an error, the next step begins with the same block.
     pub fn step(&mut self) -> io::Result<bool> {
         if let Some(run) = self.runs.last().and_then(Weak::upgrade) {
-            for nth in (self.next_block..run.block_count()).take(BLOCKS_PER_STEP) {
+            for nth in
+                (self.next_block.max(run.blocks().start)..run.blocks().end).take(BLOCKS_PER_STEP)
+            {
                 run.scrub(nth)?;
                 self.next_block = nth + 1;
             }
-            if self.next_block < run.block_count() {
+            if self.next_block < run.blocks().end {
                 return Ok(true);
             }
         }

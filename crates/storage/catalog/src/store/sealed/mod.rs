@@ -7,6 +7,7 @@
 
 mod block;
 mod damage;
+mod holes;
 mod reclaim;
 mod run;
 #[cfg(test)]
@@ -24,7 +25,8 @@ use serde::{Deserialize, Serialize};
 
 use self::block::Row;
 pub use self::damage::Scrub;
-use self::reclaim::Reclaiming;
+use self::holes::Hole;
+use self::reclaim::{Purge, Reclaiming};
 use self::run::{CACHE_BYTES, Draft, Folder, KeyHash, Run, RunName, WrittenOff};
 use super::{RowScan, RowStore, RowView, Writes};
 use crate::disk::is_confined;
@@ -85,6 +87,8 @@ struct Files {
     has_manifest: bool,
     /// To remove after the next manifest.
     unwanted: Vec<String>,
+    /// Oldest first.
+    holes: Vec<Hole>,
 }
 
 struct Merge {
@@ -93,7 +97,7 @@ struct Merge {
     rows: Source,
     draft: Draft,
     /// It goes on for as long as its output fits, however large its inputs are.
-    is_purge: bool,
+    purge: Option<Purge>,
 }
 
 impl Sealed {
@@ -128,12 +132,14 @@ impl Sealed {
         let (folder, mut unwanted) = (Folder::new(disk.clone(), key.clone()), disk.list()?);
         unwanted
             .retain(|file| file.ends_with(".run") && names.iter().all(|n| n.file_name() != *file));
-        let runs = names.iter().map(|name| Run::open(&folder, *name)).collect::<Result<_, _>>()?;
+        let runs: Vec<_> =
+            names.iter().map(|name| Run::open(&folder, *name)).collect::<Result<_, _>>()?;
+        let holes = runs.iter().filter_map(Hole::left_in).collect();
         Ok(Self {
             folder,
             layers: RwLock::new(Arc::new(Layers { runs, ..Layers::default() })),
             changing: Mutex::default(),
-            files: Mutex::new(Files { has_manifest, unwanted }),
+            files: Mutex::new(Files { has_manifest, unwanted, holes }),
             merges: Mutex::default(),
             reclaiming: Mutex::default(),
         })
@@ -208,6 +214,7 @@ impl Sealed {
         // A save that fails may still have put it in place.
         files.has_manifest = true;
         self.folder.disk.save(MANIFEST, &Manifest { key_id: self.folder.key.id(), runs })?;
+        files.holes.iter_mut().for_each(|hole| hole.is_in_manifest = true);
         self.remove_unwanted(files)
     }
 
@@ -218,14 +225,15 @@ impl Sealed {
     /// Returns whether any merge is under way or may be due.
     fn merge_some(&self) -> io::Result<bool> {
         let mut merges = self.merges.lock();
+        self.punch_holes();
         let spare_bytes = spare_bytes(self.folder.disk.space()?);
         if merges.is_empty() {
             merges.extend(self.next_purge()?);
         }
         self.start_due_merge(&mut merges, spare_bytes)?;
         let Some(mut merge) = merges.pop() else { return Ok(false) };
-        let input_bytes: u64 = merge.inputs.iter().map(|input| input.bytes).sum();
-        if !merge.is_purge && input_bytes > merge.draft.name.bytes + spare_bytes {
+        let input_bytes: u64 = merge.inputs.iter().map(RunName::kept_bytes).sum();
+        if merge.purge.is_none() && input_bytes > merge.draft.name.bytes + spare_bytes {
             return self.folder.disk.remove(&merge.draft.name.file_name()).map(|()| false);
         }
         let mut has_ended = false;
@@ -238,7 +246,7 @@ impl Sealed {
                 None => has_ended = true,
             }
         }
-        if merge.is_purge && !self.has_room_for(&merge)? {
+        if !self.has_room_for(&merge)? {
             return self.folder.disk.remove(&merge.draft.name.file_name()).map(|()| true);
         } else if has_ended {
             return self.finish(merge).map(|()| true);
@@ -256,7 +264,7 @@ impl Sealed {
         let mut inputs: Vec<_> = free.map(|run| run.name).collect();
         let flawed = runs[..inputs.len()].iter().rposition(|run| run.is_flawed());
         let fits = |count: &usize| {
-            inputs[..*count].iter().map(|run| run.bytes).sum::<u64>() <= spare_bytes
+            inputs[..*count].iter().map(RunName::kept_bytes).sum::<u64>() <= spare_bytes
         };
         let rewritten = flawed.map(|nth| nth + 1).filter(fits).unwrap_or(0);
         inputs.truncate(due_runs(&inputs, inputs.len() == runs.len(), spare_bytes).max(rewritten));
@@ -268,27 +276,33 @@ impl Sealed {
                 move |row: &io::Result<Row>| hides_older || !matches!(row, Ok((_, None)));
             let rows = Box::new(newest_of(sources.collect(), None).filter(is_needed));
             let draft = Draft::create(&self.folder, inputs.iter().map(|input| input.rows).sum())?;
-            merges.push(Merge { inputs, rows, draft, is_purge: false });
+            merges.push(Merge { inputs, rows, draft, purge: None });
         }
         Ok(())
     }
 
-    fn finish(&self, Merge { inputs, draft, is_purge, .. }: Merge) -> io::Result<()> {
+    fn finish(&self, Merge { inputs, draft, purge, .. }: Merge) -> io::Result<()> {
         let (name, is_empty) = (draft.name.file_name(), draft.name.rows == 0);
         let merged = match is_empty {
             true => self.folder.disk.remove(&name).map(|()| None)?,
             false => Some(draft.finish()?),
         };
-        self.reclaiming.lock().has_freed |= is_purge;
+        purge.inspect(|purge| self.note_purged(inputs[0].id, *purge));
         // Closing them frees their blocks, which no sync should wait for.
         let _replaced = self.layers();
         let mut files = self.files.lock();
+        let cut_at = purge.and_then(|purge| purge.end_block);
         self.change(|layers| {
             let first = layers.runs.iter().position(|run| run.name.id == inputs[0].id);
             let first = first.expect("only its merge replaces a run");
-            layers.runs.splice(first..first + inputs.len(), merged);
+            let rest = cut_at.map(|nth| layers.runs[first].cut(nth));
+            match &rest {
+                Some(rest) => files.holes.push(Hole::between(&layers.runs[first], rest)),
+                None => files.unwanted.extend(inputs.iter().map(RunName::file_name)),
+            }
+            // A piece and the rest have no key in common.
+            layers.runs.splice(first..first + inputs.len(), merged.into_iter().chain(rest));
         });
-        files.unwanted.extend(inputs.iter().map(RunName::file_name));
         match files.has_manifest {
             true => self.save_manifest(&mut files),
             false => self.remove_unwanted(&mut files),
@@ -308,7 +322,7 @@ fn due_runs(runs: &[RunName], has_oldest: bool, spare_bytes: u64) -> usize {
     for (nth, run) in runs.iter().enumerate() {
         let rows = run.rows.max(LEAST_RUN_ROWS);
         let enough = if has_oldest && nth + 1 == runs.len() { rows / 2 } else { rows * 2 };
-        bytes += run.bytes;
+        bytes += run.kept_bytes();
         if newer_rows >= enough && bytes <= spare_bytes {
             due = nth + 1;
         }
@@ -356,7 +370,8 @@ impl RowStore for Sealed {
 
     /// Runs are compressed, and the cache is not.
     fn is_in_memory(&self) -> bool {
-        self.layers.read().runs.iter().map(|run| run.name.bytes).sum::<u64>() <= CACHE_BYTES / 4
+        self.layers.read().runs.iter().map(|run| run.name.kept_bytes()).sum::<u64>()
+            <= CACHE_BYTES / 4
     }
 
     fn sealed(self: Arc<Self>) -> Option<Arc<Self>> {

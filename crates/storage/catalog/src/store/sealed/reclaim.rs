@@ -1,7 +1,8 @@
 //! Freeing the space of dead rows when the runs are too large to be merged.
 //!
 //! A *purge* writes one run again without them, so it needs room only for what is left of that run.
-//! The oldest goes first, since the deletes in newer ones are then dead too.
+//! The oldest goes first, since the deletes in newer ones are then dead too. If that much does not
+//! fit, it writes a *piece*: what is left of the run's first blocks, which are then cut off and freed.
 
 use std::io;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::block::Row;
+use super::holes::can_punch;
 use super::run::{Draft, KeyHash, Run};
 use super::{Layers, Merge, Sealed, Writes, spare_bytes};
 use crate::disk::is_confined;
@@ -20,19 +22,30 @@ const BLOCKS_SAMPLED: usize = 32;
 const ROWS_SAMPLED_PER_BLOCK: usize = 4;
 /// A run is purged if one part in so many is dead.
 const DEAD_ONE_IN: u64 = 8;
+/// Each piece is a run that reads must look at, so there are few and none is tiny.
+const MOST_RUNS: usize = 64;
+const LEAST_PIECE_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Copy)]
+pub(super) struct Purge {
+    /// For a piece, the first block that it leaves.
+    pub end_block: Option<usize>,
+    rows: u64,
+}
 
 pub(super) struct Reclaiming {
     /// Since the last round began.
     deletes: u64,
     /// The runs that this round has yet to look at, the oldest last. `None` between rounds.
     runs: Option<Vec<u64>>,
-    pub has_freed: bool,
+    may_cut: bool,
+    has_freed: bool,
 }
 
 impl Default for Reclaiming {
     /// A start does not know what was deleted before it.
     fn default() -> Self {
-        Self { deletes: u64::MAX, runs: None, has_freed: false }
+        Self { deletes: u64::MAX, runs: None, may_cut: false, has_freed: false }
     }
 }
 
@@ -50,8 +63,8 @@ impl Layers {
     /// Of the `nth` run, by a sample.
     fn dead_bytes(&self, nth: usize) -> io::Result<u64> {
         let (run, mut dead, mut all) = (&self.runs[nth], 0, 0);
-        let stride = run.block_count().div_ceil(BLOCKS_SAMPLED).max(1);
-        for block in (0..run.block_count()).step_by(stride) {
+        let stride = run.blocks().len().div_ceil(BLOCKS_SAMPLED).max(1);
+        for block in run.blocks().step_by(stride) {
             for row in self.source(run, run.block_key(block), None).take(ROWS_SAMPLED_PER_BLOCK) {
                 let row = row?;
                 let bytes = (row.0.len() + row.1.as_ref().map_or(0, Bytes::len)) as u64;
@@ -59,7 +72,7 @@ impl Layers {
                 dead += bytes * u64::from(self.is_dead(nth, &row)?);
             }
         }
-        Ok(run.name.bytes * (dead * 1024 / all.max(1)) / 1024)
+        Ok(run.name.kept_bytes() * (dead * 1024 / all.max(1)) / 1024)
     }
 }
 
@@ -72,7 +85,7 @@ impl Sealed {
 
     /// Whether merges lack the room to take in all the runs.
     pub fn is_cramped(&self) -> io::Result<bool> {
-        let bytes: u64 = self.layers().runs.iter().map(|run| run.name.bytes).sum();
+        let bytes: u64 = self.layers().runs.iter().map(|run| run.name.kept_bytes()).sum();
         Ok(bytes > spare_bytes(self.folder.disk.space()?))
     }
 
@@ -84,7 +97,7 @@ impl Sealed {
         let too_few = if is_nearly_full { 0 } else { rows / DEAD_ONE_IN };
         let Reclaiming { deletes, has_freed, .. } = *self.reclaiming.lock();
         // What the last round freed may be enough for a larger run.
-        Ok((deletes > too_few || has_freed)
+        Ok((deletes > too_few || has_freed || self.has_holes_to_punch())
             && self.unflushed_bytes() + SLACK_BYTES < space.free_bytes)
     }
 
@@ -95,10 +108,10 @@ impl Sealed {
         sizes.sum::<usize>() as u64
     }
 
-    /// Write-backs do the work.
-    pub fn begin_reclaiming(&self) {
+    /// Write-backs do the work. A release before format 4 cannot open a store with a cut run.
+    pub fn begin_reclaiming(&self, may_cut: bool) {
         let runs = Some(self.layers().runs.iter().map(|run| run.name.id).collect());
-        *self.reclaiming.lock() = Reclaiming { deletes: 0, runs, has_freed: false };
+        *self.reclaiming.lock() = Reclaiming { deletes: 0, runs, may_cut, has_freed: false };
     }
 
     /// Once the round is over, whether it has freed anything.
@@ -123,24 +136,65 @@ impl Sealed {
                 dead => dead?,
             };
             let name = layers.runs[nth].name;
-            if dead < name.bytes / DEAD_ONE_IN || !self.fits(name.bytes - dead, name.rows, 0)? {
+            if dead < name.kept_bytes() / DEAD_ONE_IN {
                 continue;
             }
-            let rows =
-                layers.source(&layers.runs[nth], Bytes::new(), None).filter_map(move |row| {
-                    let live = |row| Ok((!layers.is_dead(nth, &row)?).then_some(row));
-                    row.and_then(live).transpose()
-                });
-            let draft = Draft::create(&self.folder, name.rows)?;
+            let run = &layers.runs[nth];
+            let purge = if self.fits(name.kept_bytes() - dead, name.rows, 0)? {
+                Purge { end_block: None, rows: name.rows }
+            } else if let Some(piece) = self.piece_of(run)? {
+                piece
+            } else {
+                continue;
+            };
+            let end = purge.end_block.map(|nth| run.block_key(nth));
+            let rows = layers.source(run, Bytes::new(), end).filter_map(move |row| {
+                let live = |row| Ok((!layers.is_dead(nth, &row)?).then_some(row));
+                row.and_then(live).transpose()
+            });
+            let draft = Draft::create(&self.folder, purge.rows)?;
             let rows = Box::new(rows);
-            return Ok(Some(Merge { inputs: vec![name], rows, draft, is_purge: true }));
+            return Ok(Some(Merge { inputs: vec![name], rows, draft, purge: Some(purge) }));
         }
         Ok(None)
     }
 
-    pub(super) fn has_room_for(&self, Merge { inputs, draft, .. }: &Merge) -> io::Result<bool> {
+    /// The largest that fits even if none of its rows is dead.
+    fn piece_of(&self, run: &Run) -> io::Result<Option<Purge>> {
+        // While a reader holds on to the last piece's blocks, another would only take more room.
+        let may_cut = self.reclaiming.lock().may_cut;
+        if !may_cut
+            || self.has_holes_to_punch()
+            || self.layers().runs.len() >= MOST_RUNS
+            || run.is_flawed()
+            || !can_punch(run)
+        {
+            return Ok(None);
+        }
+        let (blocks, mut count) = (run.blocks(), run.blocks().len());
+        loop {
+            count = count * 7 / 8;
+            let (bytes, rows) = run.size_before(blocks.start + count);
+            if bytes < LEAST_PIECE_BYTES {
+                return Ok(None);
+            } else if self.fits(bytes + bytes / 16, rows, 0)? {
+                return Ok(Some(Purge { end_block: Some(blocks.start + count), rows }));
+            }
+        }
+    }
+
+    pub(super) fn has_room_for(&self, Merge { draft, purge, .. }: &Merge) -> io::Result<bool> {
         let written = draft.name.bytes - draft.unwritten_bytes() as u64;
-        self.fits(draft.name.bytes, inputs[0].rows, written)
+        purge.map_or(Ok(true), |purge| self.fits(draft.name.bytes, purge.rows, written))
+    }
+
+    /// After a piece, the round goes on with the rest of its run.
+    pub(super) fn note_purged(&self, run: u64, purge: Purge) {
+        let mut reclaiming = self.reclaiming.lock();
+        reclaiming.has_freed = true;
+        if let Some(runs) = &mut reclaiming.runs {
+            runs.extend(purge.end_block.map(|_| run));
+        }
     }
 
     /// Whether a run of `bytes` may be made, of which the disk has `written` already.

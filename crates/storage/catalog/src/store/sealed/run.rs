@@ -3,6 +3,8 @@
 //! The index is a block too. It has a row for each block: a key that is past every row before the
 //! block but not past its first, and where the block lies. Index and filter stay in memory, and
 //! so does each block that may have other rows than objects'. No start can do without these parts.
+//!
+//! A purge may *cut* the first blocks off a run. They are then no part of it, and may be a hole.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -62,9 +64,16 @@ pub struct RunName {
     index_at: u64,
     filter_at: u64,
     pub bytes: u64,
+    /// Where the first block lies that is not cut off. After a cut, `rows` is an estimate.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub cut_at: u64,
 }
 
 impl RunName {
+    pub fn kept_bytes(&self) -> u64 {
+        self.bytes - self.cut_at
+    }
+
     pub fn file_name(&self) -> String {
         format!("{:016x}.run", self.id)
     }
@@ -90,9 +99,10 @@ impl KeyHash {
 pub struct Run {
     pub name: RunName,
     folder: Arc<Folder>,
-    file: Arc<dyn File>,
+    pub file: Arc<dyn File>,
     index: Block,
-    filter: Vec<u8>,
+    first_block: usize,
+    filter: Bytes,
     vital_blocks: VitalBlocks,
     pub flaws: Mutex<Flaws>,
 }
@@ -124,13 +134,23 @@ impl Run {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(damage(error)),
             opened => opened,
         }?;
-        let (index, filter) = (Block(Bytes::new()), Vec::new());
-        let (vital_blocks, flaws) = Default::default();
-        let mut run =
-            Self { name, folder: folder.clone(), file, index, filter, vital_blocks, flaws };
+        let (index, filter) = (Block(Bytes::new()), Bytes::new());
+        let (first_block, vital_blocks, flaws) = Default::default();
+        let mut run = Self {
+            name,
+            folder: folder.clone(),
+            file,
+            index,
+            first_block,
+            filter,
+            vital_blocks,
+            flaws,
+        };
         run.index = run.read_block(name.index_at..name.filter_at)?;
-        run.filter = run.read(name.filter_at..name.bytes)?;
-        for nth in 0..run.index.len() {
+        run.filter = run.read(name.filter_at..name.bytes)?.into();
+        run.first_block =
+            run.blocks().take_while(|nth| run.span_of(*nth).start < name.cut_at).count();
+        for nth in run.blocks() {
             let next = (nth + 1 < run.index.len()).then(|| run.index.key(nth + 1));
             if is_vital(run.index.key(nth), next) {
                 run.vital_blocks.insert(nth, run.read(run.span_of(nth))?);
@@ -158,8 +178,30 @@ impl Run {
         Block::decompress(&self.read(span.clone())?).ok_or_else(|| self.damage_at(span.start))
     }
 
-    pub fn block_count(&self) -> usize {
-        self.index.len()
+    pub fn blocks(&self) -> Range<usize> {
+        self.first_block..self.index.len()
+    }
+
+    /// The size of the blocks before the `nth`, and about how many rows they have.
+    pub fn size_before(&self, nth: usize) -> (u64, u64) {
+        let blocks = self.blocks();
+        let rows = self.name.rows * (nth - blocks.start) as u64 / blocks.len() as u64;
+        (self.span_of(nth).start - self.name.cut_at, rows)
+    }
+
+    /// This run from its `nth` block on.
+    pub fn cut(&self, nth: usize) -> Arc<Self> {
+        let (cut_at, rows) = (self.span_of(nth).start, self.name.rows - self.size_before(nth).1);
+        Arc::new(Self {
+            name: RunName { cut_at, rows, ..self.name },
+            folder: self.folder.clone(),
+            file: self.file.clone(),
+            index: self.index.clone(),
+            first_block: nth,
+            filter: self.filter.clone(),
+            vital_blocks: self.vital_blocks.clone().split_off(&nth),
+            flaws: Mutex::default(),
+        })
     }
 
     fn span_of(&self, nth: usize) -> Range<u64> {
@@ -259,7 +301,7 @@ impl Run {
     }
 
     fn block_for(&self, key: &[u8]) -> usize {
-        self.index.count_while(|first| first <= key).saturating_sub(1)
+        self.index.count_while(|first| first <= key).saturating_sub(1).max(self.first_block)
     }
 
     /// `None` if the run says nothing of the key.
@@ -409,7 +451,8 @@ impl Draft {
             folder: self.folder,
             file: self.file,
             index,
-            filter,
+            first_block: 0,
+            filter: filter.into(),
             vital_blocks: self.vital_blocks,
             flaws: Mutex::default(),
         }))

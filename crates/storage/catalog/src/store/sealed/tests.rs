@@ -210,7 +210,7 @@ fn purges_free_a_full_disk_whose_rows_are_mostly_deleted_and_revive_no_row() {
     let before = free();
 
     while store.is_cramped().unwrap() && store.is_worth_reclaiming().unwrap() {
-        store.begin_reclaiming();
+        store.begin_reclaiming(false);
         while store.reclaimed().is_none() {
             store.write_back().unwrap();
             let after_cut: Arc<dyn Disk> = Arc::new(memory.image().power_loss(rng.random()));
@@ -220,4 +220,96 @@ fn purges_free_a_full_disk_whose_rows_are_mostly_deleted_and_revive_no_row() {
     }
     assert!(free() > before + (5 << 20), "from {before} to {}", free());
     assert!(everything(&store) == model);
+}
+
+/// One run takes most of the disk, and every third of its rows is deleted.
+fn with_a_third_deleted() -> (MemoryDisk, Sealed, Model) {
+    let (memory, mut rng) = (MemoryDisk::new(4 << 20), StdRng::seed_from_u64(7));
+    let store = Sealed::empty(&(Arc::new(memory.clone()) as _), &sealing_key(1)).unwrap();
+    let mut row = |number: u32| {
+        let value: Bytes = (0..1000).map(|_| rng.random::<u8>()).collect();
+        (Bytes::from([crate::disk::OBJECT_ROWS.start, &number.to_be_bytes()].concat()), value)
+    };
+    let mut model: Model = (0..3600).map(&mut row).collect();
+    store.commit(model.clone().into_iter().map(|(key, row)| (key, Some(row))).collect()).unwrap();
+    store.sync().unwrap();
+    let doomed: Vec<_> = model.keys().step_by(3).cloned().collect();
+    doomed.iter().for_each(|key| _ = model.remove(key));
+    store.commit(doomed.into_iter().map(|key| (key, None)).collect()).unwrap();
+    store.sync().unwrap();
+    (memory, store, model)
+}
+
+fn reclaim(store: &Sealed, may_cut: bool) -> io::Result<()> {
+    store.begin_reclaiming(may_cut);
+    while store.reclaimed().is_none() {
+        store.write_back()?;
+    }
+    Ok(())
+}
+
+fn free_bytes(disk: &MemoryDisk) -> u64 {
+    disk.space().unwrap().free_bytes
+}
+
+fn assert_holds(store: &Sealed, model: &Model) {
+    assert!(everything(store) == *model);
+    let (view, mut scrub) = (store.view(), store.scrub());
+    assert!(model.iter().all(|(key, value)| view.get(key).unwrap().as_ref() == Some(value)));
+    while scrub.step().unwrap() {}
+    store.check_runs();
+    assert!(store.bad_blocks().is_empty() && !store.has_run_to_rewrite());
+}
+
+#[test]
+fn a_run_whose_live_rows_do_not_fit_is_purged_in_pieces_from_format_4() {
+    let (disk, store, model) = with_a_third_deleted();
+    let before = free_bytes(&disk);
+    reclaim(&store, false).unwrap();
+    assert_eq!(free_bytes(&disk), before);
+    reclaim(&store, true).unwrap();
+    assert!(free_bytes(&disk) > before + (1 << 20), "from {before} to {}", free_bytes(&disk));
+    assert_holds(&store, &model);
+}
+
+#[test]
+fn the_blocks_of_a_piece_stay_while_an_older_view_may_read_them() {
+    let (disk, store, model) = with_a_third_deleted();
+    let (before, view) = (free_bytes(&disk), store.view());
+    for _ in 0..5 {
+        reclaim(&store, true).unwrap();
+    }
+    assert!((before / 2..before).contains(&free_bytes(&disk)));
+    assert!(view.scan(Vec::new()..vec![0xFF]).map(Result::unwrap).eq(model.clone()));
+    assert_holds(&store, &model);
+    drop(view);
+    assert!(store.is_worth_reclaiming().unwrap());
+    reclaim(&store, true).unwrap();
+    assert!(free_bytes(&disk) > before + (1 << 20));
+}
+
+#[test]
+fn a_purge_in_pieces_outlasts_a_failure_or_a_power_cut_at_any_step() {
+    let (full, _, model) = with_a_third_deleted();
+    let open = |disk: &MemoryDisk| {
+        Sealed::open(&(Arc::new(disk.clone()) as _), Some(&sealing_key(1))).unwrap().unwrap()
+    };
+    for (steps, goes_on) in (0..30).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let disk = full.image();
+        let store = open(&disk);
+        disk.stop_after(steps);
+        _ = reclaim(&store, true);
+        if goes_on {
+            disk.end_failures();
+            store.write_back().unwrap();
+            assert_holds(&store, &model);
+        }
+        let disk = disk.power_loss(steps);
+        let store = open(&disk);
+        assert_holds(&store, &model);
+        store.sync().unwrap();
+        reclaim(&store, true).unwrap();
+        assert!(free_bytes(&disk) > free_bytes(&full) + (1 << 20), "after {steps} steps");
+        assert_holds(&store, &model);
+    }
 }
