@@ -1,4 +1,4 @@
-//! A folder that is empty at a start may be a mount that is not there yet. To give the disk up for it
+//! A folder that is empty or old at a start may be a mount that is not there yet. To give the disk up for it
 //! cannot be undone, so nodes do that only as far as their groups and ranges can spare them (rule 11).
 
 use std::collections::BTreeSet;
@@ -11,8 +11,9 @@ use keyfall_disk::{Disk, Queue};
 use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::{ControlResult, FindRanges};
 use keyfall_proto::lease::WhichProcess;
+use keyfall_proto::store::ConfirmCopies;
 use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, Revision};
 use tokio::time::{Instant, sleep};
 
 use crate::member::Member;
@@ -30,50 +31,88 @@ impl Member {
         folder: &Arc<dyn Disk>,
         is_missing: fn(&dyn Disk) -> io::Result<bool>,
     ) -> io::Result<()> {
-        self.wait_beside_loss(folder, is_missing, "all its files", "Mount the folder").await
+        // Its mount may only be late.
+        let patience = self.view().settings.lease * 2;
+        self.wait_beside_loss(
+            folder,
+            is_missing,
+            patience,
+            "has lost all its files",
+            "Mount the folder",
+        )
+        .await
     }
 
     pub(crate) async fn wait_beside_loss(
         &self,
         folder: &Arc<dyn Disk>,
-        is_missing: fn(&dyn Disk) -> io::Result<bool>,
-        lost: &str,
+        is_missing: impl Fn(&dyn Disk) -> io::Result<bool> + Clone + Send + 'static,
+        patience: Duration,
+        loss: &str,
         advice: &str,
     ) -> io::Result<()> {
         let path = folder.path().display();
         let (mut clear_since, mut next_warning) = (Instant::now(), Instant::now());
-        // A node that has stopped counts as up until its lease has surely ended.
-        while clear_since.elapsed() < self.view().settings.lease * 2 {
+        loop {
             if let Some(obstacle) = self.obstacle().await {
                 clear_since = Instant::now();
                 if clear_since >= next_warning {
                     next_warning = clear_since + WARN_EVERY;
                     tracing::error!(
-                        "{path} has lost {lost}, and {obstacle}, so this node waits. {advice}. If it \
+                        "{path} {loss}, and {obstacle}, so this node waits. {advice}. If it \
                          is gone for good, start the node on an empty data directory, and keep this one"
                     );
                 }
+            } else if clear_since.elapsed() >= patience {
+                return Ok(());
             }
             sleep(LOOK_EVERY).await;
-            let looked_at = folder.clone();
+            let (looked_at, is_missing) = (folder.clone(), is_missing.clone());
             if !folder.run(Queue::Reads, move || is_missing(&*looked_at)).await? {
                 return Err(io::Error::new(io::ErrorKind::Interrupted, format!("{path} is back")));
             }
         }
-        Ok(())
     }
 
-    /// Why this node's disk cannot be spared now.
+    /// Why this node's disk cannot be spared now. It can as the only one of each of its groups, and
+    /// beside a majority of each of its ranges. Silence shows no majority, so those must answer.
     async fn obstacle(&self) -> Option<String> {
-        let (view, doubted) = (self.view(), self.other_nodes_in_doubt().await);
-        if doubted.is_empty() {
-            return None;
-        }
         let Ok(ranges) = self.all_ranges().await else {
             return Some("control does not answer".into());
         };
-        let other = needed_beside(self.me(), &doubted, &view, &ranges)?;
-        Some(format!("{} is starting or refilling too", view.nodes[&other].name))
+        let me = self.me();
+        let ranges: Vec<_> = ranges.into_iter().filter(|it| it.voters.contains(&me)).collect();
+        let view = self.view();
+        let groups = view.groups.values().filter(|group| group.has_member(me));
+        let partners: BTreeSet<_> =
+            groups.flat_map(|it| it.nodes()).filter(|id| *id != me).collect();
+        let voters = ranges.iter().flat_map(|range| range.voters.iter().copied());
+        let (started, doubted) = tokio::join!(
+            self.started_among(voters.chain(partners.iter().copied()).collect()),
+            self.other_nodes_in_doubt()
+        );
+        // A node may have become a new incarnation before it answered.
+        let view = self.view();
+        // One that has just restarted counts as up until its lease has ended.
+        let is_starting = |id: &NodeId| view.is_up(*id) && !started.contains(id);
+        let partner = partners.into_iter().find(|id| doubted.contains(id) || is_starting(id));
+        let voter = || ranges.iter().find_map(|range| missed_by(range, me, &started, &view));
+        let other = partner.or_else(voter)?;
+        let name = view.nodes.get(&other).map_or("a node", |node| &node.name);
+        Some(format!("{name} is down, starting or refilling"))
+    }
+
+    /// A node serves this call only once it has found its own folders in order.
+    async fn started_among(&self, nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let probe = async |id| {
+            let call =
+                ConfirmCopies { chunks: Vec::new(), accepts_revoked: true, revision: Revision(0) };
+            let answer = self.shared.finder.as_ref()?.net().call(id, call, PROBE_TIMEOUT);
+            answer.await.is_ok().then_some(id)
+        };
+        let is_worth_asking = |id: &NodeId| *id != self.me() && self.view().is_up(*id);
+        let probes: Vec<_> = nodes.into_iter().filter(is_worth_asking).map(probe).collect();
+        join_all(probes).await.into_iter().flatten().collect()
     }
 
     async fn all_ranges(&self) -> ControlResult<Vec<RangeDescriptor>> {
@@ -102,58 +141,43 @@ impl Member {
     }
 }
 
-/// One of `doubted` whose disk may not go together with this node's. Those that may are one node of
-/// each group, and a minority of each range.
-fn needed_beside(
+/// A voter for want of which the range has no majority without this node.
+fn missed_by(
+    range: &RangeDescriptor,
     me: NodeId,
-    doubted: &BTreeSet<NodeId>,
+    started: &BTreeSet<NodeId>,
     view: &ClusterView,
-    ranges: &[RangeDescriptor],
 ) -> Option<NodeId> {
-    let lacks_majority = |range: &&RangeDescriptor| {
-        // A voter that has been refilled may not have its replica back yet.
-        let is_kept = |(nth, id): &(usize, &NodeId)| {
-            let present = view.nodes.get(*id).map(|node| &node.incarnation);
-            **id != me
-                && !doubted.contains(id)
-                && range.incarnations.get(*nth).is_none_or(|disk| Some(disk) == present)
-        };
-        range.voters.iter().enumerate().filter(is_kept).count() * 2 <= range.voters.len()
+    // One that has a new disk may not have its replica back yet.
+    let is_kept = |(nth, id): &(usize, NodeId)| {
+        let present = view.nodes.get(id).map(|node| &node.incarnation);
+        started.contains(id) && range.incarnations.get(*nth).is_none_or(|it| Some(it) == present)
     };
-    let groups = view.groups.values().filter(|group| group.has_member(me));
-    let ranges = ranges.iter().filter(|range| range.voters.contains(&me)).filter(lacks_majority);
-    let voters = ranges.flat_map(|range| range.voters.iter().copied());
-    groups.flat_map(|group| group.nodes()).chain(voters).find(|id| doubted.contains(id))
+    let others = range.voters.iter().copied().enumerate().filter(|(_, id)| *id != me);
+    let (kept, missed): (Vec<_>, Vec<_>) = others.partition(is_kept);
+    missed.first().map(|(_, id)| *id).filter(|_| kept.len() * 2 <= range.voters.len())
 }
 
 #[cfg(test)]
 mod tests {
     use keyfall_proto::catalog::Span;
-    use keyfall_proto::view::{Group, GroupMember};
-    use keyfall_types::{GroupEpoch, GroupId, RangeId};
+    use keyfall_types::{Incarnation, RangeId};
 
     use super::*;
 
     #[test]
-    fn disks_go_together_only_as_one_of_each_group_and_a_minority_of_each_range() {
-        let members = [1, 2, 3].map(|id| GroupMember { node: NodeId(id), filled: true });
-        let mut view = ClusterView::default();
-        view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
-        let needed = |doubted: &[u32], voters: &[u32]| {
-            let range = RangeDescriptor {
-                id: RangeId(1),
-                span: Span::everything(),
-                generation: 1,
-                voters: voters.iter().copied().map(NodeId).collect(),
-                incarnations: Vec::new(),
-            };
-            let doubted = doubted.iter().copied().map(NodeId).collect();
-            needed_beside(NodeId(1), &doubted, &view, &[range]).map(|id| id.0)
+    fn a_disk_goes_only_beside_a_majority_that_has_started_on_the_disks_of_its_replicas() {
+        let missed = |voters: u32, started: &[u32], incarnations| {
+            let voters = (1..=voters).map(NodeId).collect();
+            let (id, span) = (RangeId(1), Span::everything());
+            let range = RangeDescriptor { id, span, generation: 1, voters, incarnations };
+            let started = started.iter().copied().map(NodeId).collect();
+            missed_by(&range, NodeId(1), &started, &ClusterView::default()).map(|id| id.0)
         };
-        assert_eq!(needed(&[4], &[1, 2, 3, 4, 5]), None);
-        assert_eq!(needed(&[2], &[1, 2, 3, 4, 5]), Some(2));
-        assert_eq!(needed(&[4, 5], &[1, 2, 3, 4, 5]), Some(4));
-        assert_eq!(needed(&[4], &[1, 2, 3, 4]), Some(4));
-        assert_eq!(needed(&[4, 5], &[2, 4, 5]), None);
+        assert_eq!(missed(3, &[2, 3], Vec::new()), None);
+        assert_eq!(missed(3, &[2], Vec::new()), Some(3));
+        assert_eq!(missed(4, &[2, 3], Vec::new()), Some(4));
+        assert_eq!(missed(5, &[2, 3, 5], Vec::new()), None);
+        assert_eq!(missed(3, &[2, 3], vec![Incarnation::FIRST; 3]), Some(2));
     }
 }

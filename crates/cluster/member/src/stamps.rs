@@ -6,6 +6,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use keyfall_disk::{Access, Disk, Format, Queue};
 use keyfall_types::{FormatVersion, Incarnation};
@@ -20,6 +21,7 @@ use crate::member::{Member, Shared};
 pub const STAMP_FILE: &str = "stamp";
 /// As often as `member` is written. Besides, at each start, each clean stop and each disk proof.
 const STAMPS_PER_LEASE: u32 = 5;
+const WENT_BACK: &str = "is older than the rest of the data directory";
 
 /// Of a fixed length, so that it is written in place, on a full disk too.
 #[derive(Serialize, Deserialize)]
@@ -42,9 +44,12 @@ impl Stamp {
         u64::from_le_bytes(self.count)
     }
 
-    /// Each disk counts from zero, so the count of another incarnation says nothing.
+    /// Each start counts from above the one before. So a later incarnation with a higher count has
+    /// stood in for the rest of the disk since, and the node's copies count again only once they are
+    /// level. An earlier one's count may be from before a restore of control, and says nothing.
     fn is_behind(&self, other: &Self) -> bool {
-        self.incarnation != other.incarnation || self.count() < other.count()
+        let [mine, theirs] = [self, other].map(|it| u64::from_le_bytes(it.incarnation));
+        mine < theirs || self.count() < other.count()
     }
 
     fn write(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
@@ -71,21 +76,17 @@ impl StampedFolder {
     /// It counts on from `floor`, which is above any count of an earlier start. A stamp that could
     /// not be read would otherwise be followed by a lower one.
     fn new(data_dir: Arc<dyn Disk>, name: &str, folder: Arc<dyn Disk>, floor: u64) -> Self {
-        let (note, count) = (format!("{name}.{STAMP_FILE}"), Mutex::new(floor));
+        let (note, count) = (note_of(name), Mutex::new(floor));
         let (written, begun, synced) = Default::default();
         Self { data_dir, note, folder, count, written, begun, synced }
     }
 
-    /// Whether the folder has gone back. A stamp that does not read shows nothing.
-    fn recall(&self, incarnation: Incarnation) -> bool {
+    /// Counts on from above both stamps.
+    fn recall(&self) {
         let noted = self.data_dir.load::<Stamp>(&self.note).ok().flatten();
-        let found = self.folder.load::<Stamp>(STAMP_FILE).ok();
-        let counts = found.iter().flatten().chain(&noted).map(Stamp::count);
+        let found = self.folder.load::<Stamp>(STAMP_FILE).ok().flatten();
         let mut count = self.count.lock();
-        *count = counts.fold(*count, u64::max);
-        // A new incarnation relies on nothing that the folder should have.
-        let noted = noted.filter(|it| it.incarnation == Stamp::new(incarnation, 0).incarnation);
-        noted.zip(found).is_some_and(|(noted, found)| found.is_none_or(|it| it.is_behind(&noted)))
+        *count = found.iter().chain(&noted).map(Stamp::count).fold(*count, u64::max);
     }
 
     fn advance(&self, incarnation: Incarnation) -> io::Result<()> {
@@ -94,7 +95,7 @@ impl StampedFolder {
         let written = Stamp::new(incarnation, self.written.load(Ordering::SeqCst));
         let found = self.folder.load::<Stamp>(STAMP_FILE).ok().flatten();
         if written.count() > 0 && found.is_some_and(|found| found.is_behind(&written)) {
-            return Err(self.went_back());
+            return Err(went_back(&*self.folder));
         }
         *count += 1;
         let stamp = Stamp::new(incarnation, *count);
@@ -106,29 +107,72 @@ impl StampedFolder {
         self.written.store(*count, Ordering::SeqCst);
         stamp.write(&*self.data_dir, &self.note)
     }
+}
 
-    fn went_back(&self) -> io::Error {
-        let path = self.folder.path().display();
-        let cause = format!("{path} is older than the rest of the data directory");
-        io::Error::new(io::ErrorKind::Interrupted, cause)
-    }
+fn note_of(name: &str) -> String {
+    format!("{name}.{STAMP_FILE}")
+}
+
+/// A folder with no stamp may be from before format 4. A stamp that does not read shows nothing.
+fn has_gone_back(
+    (data_dir, note): (&dyn Disk, &str),
+    (folder, stamp): (&dyn Disk, &str),
+    incarnation: Incarnation,
+) -> bool {
+    let noted = data_dir.load::<Stamp>(note).ok().flatten();
+    // A new incarnation relies on nothing that the folder should have.
+    let noted = noted.filter(|it| it.incarnation == Stamp::new(incarnation, 0).incarnation);
+    let found = folder.load::<Stamp>(stamp).ok();
+    noted.zip(found).is_some_and(|(noted, found)| found.is_none_or(|it| it.is_behind(&noted)))
+}
+
+fn went_back(folder: &dyn Disk) -> io::Error {
+    let cause = format!("{} {WENT_BACK}", folder.path().display());
+    io::Error::new(io::ErrorKind::Interrupted, cause)
 }
 
 impl Member {
-    /// Keeps `folder` stamped from now on. If it has gone back, this fails with
-    /// [`io::ErrorKind::Interrupted`], and the next start is a new incarnation.
+    /// Fails with [`io::ErrorKind::Interrupted`] if the stamp at the path `stamp` in `folder` has gone
+    /// back. The next start is then a new incarnation, unless the right folder came back meanwhile.
+    pub async fn check_stamp(
+        &self,
+        data_dir: &Arc<dyn Disk>,
+        name: &str,
+        folder: &Arc<dyn Disk>,
+        stamp: String,
+    ) -> io::Result<()> {
+        let (noted_in, note, incarnation) = (data_dir.clone(), note_of(name), self.incarnation());
+        let advice = format!(
+            "Mount the right folder. If only the file `{STAMP_FILE}` was deleted, delete {} too",
+            data_dir.path().join(&note).display()
+        );
+        let is_old = move |folder: &dyn Disk| {
+            Ok(has_gone_back((&*noted_in, &note), (folder, &stamp), incarnation))
+        };
+        let (looked_at, look) = (folder.clone(), is_old.clone());
+        if !folder.run(Queue::Reads, move || look(&*looked_at)).await? {
+            return Ok(());
+        }
+        // It may be what lies beneath a mount, and then perhaps on every node.
+        // But its node's reports are void, so it waits no longer than it must.
+        self.wait_beside_loss(folder, is_old, Duration::ZERO, WENT_BACK, &advice).await?;
+        let member = self.clone();
+        data_dir.run(Queue::Writes, move || member.disown_disk()).await;
+        Err(went_back(&**folder))
+    }
+
+    /// Keeps `folder` stamped from now on, if it passes [`Self::check_stamp`].
     pub async fn stamp_folder(
         &self,
         data_dir: Arc<dyn Disk>,
         name: &str,
         folder: Arc<dyn Disk>,
     ) -> io::Result<()> {
+        self.check_stamp(&data_dir, name, &folder, STAMP_FILE.into()).await?;
         let floor = self.shared.mark.as_ref().map_or(0, |mark| mark.counter().0);
         let stamped = Arc::new(StampedFolder::new(data_dir, name, folder, floor));
-        let (incarnation, checked) = (self.incarnation(), stamped.clone());
-        if stamped.data_dir.run(Queue::Writes, move || checked.recall(incarnation)).await {
-            return self.give_up_for(&stamped).await;
-        }
+        let recalled = stamped.clone();
+        stamped.data_dir.run(Queue::Writes, move || recalled.recall()).await;
         self.shared.stamp(&stamped).await;
         self.shared.stamped.lock().push(stamped.clone());
         self.spawn(|shared| async move {
@@ -139,27 +183,6 @@ impl Member {
             }
         });
         Ok(())
-    }
-
-    /// A folder with no stamp may be from before format 4, or another one beneath a missed mount. Or
-    /// the stamp alone was deleted, and then perhaps on every node.
-    async fn give_up_for(&self, stamped: &StampedFolder) -> io::Result<()> {
-        let lacks_stamp = |folder: &dyn Disk| match folder.open(STAMP_FILE, Access::Cached) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
-            opened => opened.map(|_| false),
-        };
-        let (folder, member) = (stamped.folder.clone(), self.clone());
-        if stamped.folder.run(Queue::Reads, move || lacks_stamp(&*folder)).await? {
-            let note = stamped.data_dir.path().join(&stamped.note);
-            let advice = format!(
-                "If only that file was deleted, delete {} too and restart the node. Otherwise put \
-                 the right folder back",
-                note.display()
-            );
-            self.wait_beside_loss(&stamped.folder, lacks_stamp, "its stamp", &advice).await?;
-        }
-        stamped.data_dir.run(Queue::Writes, move || member.disown_disk()).await;
-        Err(stamped.went_back())
     }
 
     /// Once this succeeds, a start notices any folder from before the call.
@@ -217,6 +240,12 @@ mod tests {
 
     use super::*;
 
+    fn looks_old(stamped: &StampedFolder) -> bool {
+        stamped.recall();
+        let StampedFolder { data_dir, note, folder, .. } = stamped;
+        has_gone_back((&**data_dir, note), (&**folder, STAMP_FILE), Incarnation::FIRST)
+    }
+
     #[test]
     fn a_stamp_whose_name_was_never_synced_does_not_make_its_folder_look_old() {
         let stamped_on = |disk: MemoryDisk| {
@@ -227,7 +256,7 @@ mod tests {
         let stamped = stamped_on(disk.clone());
         stamped.folder.create(STAMP_FILE, Access::Cached).unwrap();
         stamped.advance(Incarnation::FIRST).unwrap();
-        assert!(!stamped_on(disk.synced_image()).recall(Incarnation::FIRST));
+        assert!(!looks_old(&stamped_on(disk.synced_image())));
     }
 
     #[test]
@@ -243,12 +272,12 @@ mod tests {
 
         let second = start(200);
         disk.fail_reads(true);
-        assert!(!second.recall(Incarnation::FIRST));
+        assert!(!looks_old(&second));
         disk.fail_reads(false);
         second.advance(Incarnation::FIRST).unwrap();
         // As if it had ended before it noted that stamp.
         second.data_dir.replace_file(&second.note, &note).unwrap();
-        assert!(!start(300).recall(Incarnation::FIRST));
+        assert!(!looks_old(&start(300)));
     }
 
     #[test]
@@ -259,5 +288,12 @@ mod tests {
             let image: &dyn Disk = &disk.synced_image();
             assert_eq!(image.load::<Stamp>(STAMP_FILE).unwrap().unwrap().count(), count);
         }
+    }
+
+    #[test]
+    fn a_stand_ins_stamp_is_old_only_once_the_disk_itself_has_run_again() {
+        let stand_in = Stamp::new(Incarnation(2), 200);
+        assert!(!stand_in.is_behind(&Stamp::new(Incarnation::FIRST, 100)));
+        assert!(stand_in.is_behind(&Stamp::new(Incarnation::FIRST, 300)));
     }
 }

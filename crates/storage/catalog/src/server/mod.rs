@@ -217,18 +217,21 @@ impl Ranges {
     }
 }
 
-/// To open an empty folder would make a catalog in it, which is then found to be damaged.
+/// To open an empty or old folder would have the catalog in it found to be damaged.
 async fn wait_if_folder_is_missing(member: &Member, data_dir: &Arc<dyn Disk>) -> io::Result<()> {
     let is_empty = |folder: &dyn Disk| Ok(folder.list_folders()?.is_empty());
     let (disk, incarnation) = (data_dir.clone(), member.incarnation());
     let find = move || {
         let folder = disk.folder(FOLDER)?;
         let had_one = Database::was_synced(&disk, incarnation).unwrap_or(false);
-        io::Result::Ok((had_one && is_empty(&*folder)?).then_some(folder))
+        io::Result::Ok((had_one && is_empty(&*folder)?, folder))
     };
     match data_dir.run(DiskQueue::Writes, find).await? {
-        Some(folder) => member.wait_to_give_up(&folder, is_empty).await,
-        None => Ok(()),
+        (true, folder) => member.wait_to_give_up(&folder, is_empty).await,
+        (false, folder) => {
+            let stamp = format!("{incarnation}/{LOG_FOLDER}/{}", keyfall_member::STAMP_FILE);
+            member.check_stamp(data_dir, FOLDER, &folder, stamp).await
+        }
     }
 }
 

@@ -103,7 +103,11 @@ fn rule_3_a_chunk_is_not_called_lost_while_its_only_good_copy_is_on_a_node_that_
 }
 
 /// From this start on, every read of the chunk's segment fails with an error that might pass.
-async fn restart_with_a_bad_segment(scene: &Scene, node: &Arc<Node>, chunk: &ChunkRef) -> String {
+pub async fn restart_with_a_bad_segment(
+    scene: &Scene,
+    node: &Arc<Node>,
+    chunk: &ChunkRef,
+) -> String {
     let store = node.storage().unwrap().store;
     let segment = store.entry(chunk.group, chunk.id).unwrap().segment;
     let file_name = store.segment(segment).unwrap().name.file_name();

@@ -295,3 +295,99 @@ fn two_nodes_that_share_no_group_and_lose_their_segments_at_once_refill_unaided(
         scene.come_to_rest().await;
     });
 }
+
+/// Makes the folder at `path` hold what it does on `source`, with all below it.
+fn mount(node: &Node, path: &str, source: &MemoryDisk) {
+    fn copy(from: &dyn Disk, to: &dyn Disk) {
+        to.list().unwrap().iter().for_each(|file| to.remove(file).unwrap());
+        to.list_folders().unwrap().iter().for_each(|folder| to.remove_folder(folder).unwrap());
+        for file in from.list().unwrap() {
+            to.replace_file(&file, &from.read_file(&file).unwrap().unwrap()).unwrap();
+        }
+        for name in from.list_folders().unwrap() {
+            copy(&*from.folder(&name).unwrap(), &*to.folder(&name).unwrap());
+        }
+        to.sync_dir().unwrap();
+    }
+    copy(&*source.folder(path).unwrap(), &*node.drive.lock().whole().folder(path).unwrap());
+}
+
+fn images(scene: &Scene) -> Vec<MemoryDisk> {
+    scene.nodes.iter().map(|node| node.drive.lock().image().whole()).collect()
+}
+
+/// Kills every storage node and starts it with the folder of another image. Returns what they had.
+fn restart_all_with(scene: &Scene, path: &str, sources: &[MemoryDisk]) -> Vec<MemoryDisk> {
+    scene.nodes.iter().for_each(|node| node.crash(&scene.cluster, Crash::Kill));
+    let before = images(scene);
+    for (node, source) in scene.nodes.iter().zip(sources) {
+        mount(node, path, source);
+        node.start(&scene.cluster);
+    }
+    before
+}
+
+async fn assert_own_disks_serve(scene: &Scene) {
+    sleep(LONG).await;
+    let view = scene.cluster.control.view();
+    assert!(view.nodes.values().all(|node| node.incarnation == Incarnation::FIRST));
+    scene.clients.get(&scene.gateway(), &name(PLAIN_BUCKET, "kept")).await.unwrap();
+}
+
+#[test]
+fn old_files_beneath_the_missed_mounts_of_all_nodes_cost_no_disk() {
+    for path in ["segments", "catalog"] {
+        simulate(async move {
+            let scene = Scene::of(3).await;
+            let beneath = images(&scene);
+            scene.put(&name(PLAIN_BUCKET, "kept")).await;
+            for node in &scene.nodes {
+                restart_cleanly(&scene, node).await;
+            }
+            let volumes = restart_all_with(&scene, path, &beneath);
+            sleep(LONG).await;
+            restart_all_with(&scene, path, &volumes);
+            assert_own_disks_serve(&scene).await;
+        });
+    }
+}
+
+#[test]
+fn nodes_that_miss_their_mounts_give_up_no_disk_while_control_is_down() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (cluster, voters) = (&scene.cluster, scene.cluster.key_nodes());
+        scene.put(&name(PLAIN_BUCKET, "kept")).await;
+        let volumes = restart_all_with(&scene, "segments", &vec![MemoryDisk::new(1 << 20); 3]);
+        sleep(Duration::from_secs(1)).await;
+        voters[..2].iter().for_each(|voter| voter.crash(cluster, Crash::Kill));
+        sleep(LONG).await;
+        voters[..2].iter().for_each(|voter| voter.start(cluster));
+        sleep(LONG).await;
+        restart_all_with(&scene, "segments", &volumes);
+        assert_own_disks_serve(&scene).await;
+    });
+}
+
+#[test]
+fn disks_resume_though_their_stand_ins_have_run_on_their_segments() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let cluster = &scene.cluster;
+        scene.put(&name(PLAIN_BUCKET, "kept")).await;
+        let swap_all_but_segments = |drives: Vec<Drive>| -> Vec<Drive> {
+            scene.nodes.iter().for_each(|node| node.crash(cluster, Crash::Kill));
+            let swap = |((node, drive), volume): ((&Arc<Node>, Drive), MemoryDisk)| {
+                let taken = node.swap_drive(cluster, drive.repaired());
+                mount(node, "segments", &volume);
+                node.start(cluster);
+                taken
+            };
+            scene.nodes.iter().zip(drives).zip(images(&scene)).map(swap).collect()
+        };
+        let own = swap_all_but_segments((0..3).map(|_| Drive::default()).collect());
+        sleep(LONG).await;
+        swap_all_but_segments(own);
+        assert_own_disks_serve(&scene).await;
+    });
+}

@@ -1,0 +1,56 @@
+//! Jobs beside a segment that a node has not been able to read since its start.
+
+use std::sync::Arc;
+
+use keyfall_proto::chunk::ChunkRef;
+use keyfall_sim::cluster::{Node, PLAIN_BUCKET};
+use keyfall_sim::simulate;
+use tokio::time::sleep;
+
+use crate::scene::{LONG, Scene, eventually, has, name, rot};
+use crate::space::restart_with_a_bad_segment;
+
+async fn with_one_object() -> (Scene, ChunkRef) {
+    let scene = Scene::of(3).await;
+    scene.put_off_evictions().await;
+    let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+    (scene, chunk)
+}
+
+fn has_unread(node: &Arc<Node>) -> bool {
+    node.storage().unwrap().store.has_unread_segments()
+}
+
+#[test]
+fn a_job_ends_beside_segments_that_no_start_can_read() {
+    for count in [1, 2] {
+        simulate(async move {
+            let (scene, chunk) = with_one_object().await;
+            for node in &scene.nodes[..count] {
+                restart_with_a_bad_segment(&scene, node, &chunk).await;
+            }
+            scene.reprotect().await;
+            eventually("the destruction", || scene.is_destroyed()).await;
+            assert_eq!(scene.holders_of_first_key(), []);
+            scene.clients.get(&scene.gateway(), &name(PLAIN_BUCKET, "0")).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn an_unread_segment_outlasts_a_job_whose_other_copies_only_seemed_sound() {
+    simulate(async {
+        let (scene, chunk) = with_one_object().await;
+        let node = &scene.nodes[0];
+        scene.cluster.rotted.lock().insert(chunk.id);
+        scene.nodes[1..].iter().for_each(|peer| rot(peer, &chunk, false));
+        let file_name = restart_with_a_bad_segment(&scene, node, &chunk).await;
+        scene.reprotect().await;
+        sleep(LONG * 3).await;
+        assert!(has_unread(node) && !scene.is_destroyed());
+        node.drive.lock().files.at(&file_name).fail_reads(false);
+        eventually("the good copy", || has(node, &chunk)).await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+        scene.clients.get(&scene.gateway(), &name(PLAIN_BUCKET, "0")).await.unwrap();
+    });
+}
