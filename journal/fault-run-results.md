@@ -16,7 +16,7 @@ Of the 145 scripts in `repro/cases`, 139 held on that build; those that wait for
 
 | Script | Why |
 |---|---|
-| `known-bad_blocks_stop_job` | The bug is [open](bugs/bad-block-stops-job.md) |
+| `known-bad_blocks_stop_job` | The bug was still open then. It is [fixed](bugs/bad-block-stops-job.md), and the script holds |
 | `known-rebuild_loses_writes_of_live_node` | Three disks of five are lost at once, which is beyond the promises. The README has it as a limit |
 | `keys-exposure_differs_from_certificate` | It wants an exposed upload left off the list, which is now there as `late` |
 | `known-restore_from_before_rejoin` | It reads through a node that is rightly evicted |

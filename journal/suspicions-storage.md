@@ -16,9 +16,5 @@ So a chunk that is only in such a segment blocks the destruction, and what is er
 **A `node evict` that is refused does not end a range's wait.** True, and meant: a refused order changes nothing, and this one is refused because the node may have the last copy of something.
 The wait ends after `evict_after`, which can be lowered, or with `skip-recovery`. The manual says so.
 
-Not tried yet, all from reading:
-
-- One tenant's lack of keys may hide a sweep that hangs for the others on that node.
-- `check_owner` may write `owner` again after a read error that passes.
-- Nothing notices if `keys/`, `audit/` or `catalog/` alone is unmounted under a running node.
-- Holes may be punched though neither the new footer nor `drops` could be saved.
+These held, and are fixed: [holes with no footer or `drops`](bugs/holes-came-back-as-copies.md), [`owner` after a read error](bugs/read-error-changes-owner.md),
+[an unmounted folder](bugs/unmounted-folder-goes-unnoticed.md), [a hidden sweep that hangs](bugs/lack-of-keys-hid-hanging-sweep.md) and [deleted stamps](bugs/missed-mounts-still-lost-catalogs.md).

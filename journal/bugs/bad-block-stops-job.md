@@ -1,14 +1,19 @@
-# A bad block in an open segment stops the job
+# A bad block in an open segment stopped the job
 
 Script: `repro/cases/known-bad_blocks_stop_job.py`. Found by a model-run test of the known issues.
 
-**How it shows.** The job stands at `node-trouble`, though both peers have every chunk. Many bad blocks in a closed segment do the same.
+**How it showed.** The job stood at `node-trouble`, though both peers had every chunk. Many bad blocks in a closed segment did the same.
 
-**Cause.** A segment with no footer loads whole or not at all (`store/src/load.rs`), and nothing retires one that stays unread.
+**Cause.** A segment with no footer loads whole or not at all (`store/src/load.rs`), and nothing retired one that stayed unread.
 
-**A fix that was undone.** The node gave up the blocks once it had compared its groups with both peers. That [lost data](write-off-erased-last-copy.md).
-One part stays, and has no test: a rewrite also takes sound copies that neither the footer nor a scan shows any more.
+**Fix.** From format 4 the sweep asks control whether all is rewritten. Once the other sweeps are through, control starts the survey that a destruction takes: every chunk on two nodes under unrevoked keys.
+A write that is open meanwhile confirms its own chunks. If the survey passes, the segment goes like any other. It is no part of the proof: the walk and a second survey follow as always.
+It lapses with a lost disk or a further revocation, and counts only for a node that started before it.
 
-**What a sound fix needs.** Only the catalog knows which chunks the segment may hold. Each must have been read soundly elsewhere before the file goes, those of open writes too. So a survey must come before the disks' proof, which is a new stage in control.
+**What failed on the way.** The first fix gave up the blocks once the node had compared its groups with both peers. That [lost data](write-off-erased-last-copy.md), and was undone.
+One part of it stays, and has no test: a rewrite also takes sound copies that neither the footer nor a scan shows any more.
 
-**Open.** `test_a_job_ends_beside_a_bad_block_in_an_open_segment` in `tests/clients/known_issues` is expected to fail.
+**Cost.** Such a job takes two surveys. Ranges do not merge while the first is open. Before format 4 the job stands as it did.
+
+**Tests.** `a_job_ends_beside_segments_that_no_start_can_read` and `test_a_job_ends_beside_a_bad_block_in_an_open_segment` fail without the fix and pass with it.
+`an_unread_segment_outlasts_a_job_whose_other_copies_only_seemed_sound` and control's `early_surveys` guard the last copy. The script holds, with `many` too, and so does that of the loss.

@@ -17,7 +17,7 @@ from cluster import MIB
 from .faults import found_on_small_disks, free_bytes, mount_disk
 from .lab import STORAGE, Lab, in_parallel
 from .test_full_disks import put_metadata
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def spooled_bytes(pid: int) -> int:
@@ -71,7 +71,6 @@ def test_a_disk_that_fills_during_an_install_ends_no_node(lab: Lab) -> None:
     expect(within(30, lambda: put_metadata(bucket.through("storage-3"), "0") == 200), "no write")
 
 
-@open_bug("metadata-fills-tiny-disk")
 @pytest.mark.time_limit(240)
 def test_a_node_starts_on_a_tiny_disk_that_its_own_metadata_filled(lab: Lab) -> None:
     lab.plan()

@@ -1,0 +1,14 @@
+# A node went on without the volume of `keys/`, `audit/` or `catalog/`
+
+Script: `t5core-unmounted_keys_folder_is_certified_erased.py`. Suspected in a reading, and shown by a model-run test of the core.
+
+**How it showed.** A key node wrote beneath the mount, and a certificate said that it had erased a key whose file was on the volume.
+
+**Cause.** Only the data directory and `segments/` were [held open and compared with their paths](unmounted-disk-is-written-beneath.md).
+
+**Fix.** So is every folder in them that is a mount, or a link to another device, as the node starts.
+
+**Not taken.** Doing that for plain folders. If `keys/` is deleted on every voter, their memory has the last copies, and to exit would lose them.
+The script renames a plain folder in place of an unmount, so this fix does not reach it.
+
+**Test.** `test_a_node_ends_once_one_of_its_folders_is_unmounted`, on real mounts, fails without the fix and passes with it.
