@@ -66,8 +66,9 @@ impl Host {
     /// not, and its absence is no answer: the asker's members are out of date.
     fn has_lost(&self, group: GroupKey, id: ReplicaId) -> bool {
         let context = &self.0.context;
-        let is_empty =
-            self.replica(group).is_none() && !context.wal.was_destroyed(group, id.serial);
+        // An old disk may still have the replica that this node had before it joined again.
+        let is_empty = self.replica(group).is_none_or(|here| here.id.serial < id.serial)
+            && !context.wal.was_destroyed(group, id.serial);
         // A later disk is absent too, when an earlier one has come back in its place.
         id.incarnation != context.config.incarnation || is_empty
     }

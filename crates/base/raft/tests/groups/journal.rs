@@ -1,7 +1,7 @@
 //! A machine that lists its commands, and reaches the disk only when told to.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,13 +20,15 @@ pub struct Journals {
     disk: Arc<dyn Disk>,
     pub host: Mutex<Option<Host>>,
     pub opened: Mutex<std::collections::BTreeMap<GroupKey, Arc<Journal>>>,
+    /// As a key node does, until control has confirmed its disk.
+    pub makes_no_replica: AtomicBool,
     me: Weak<Self>,
 }
 
 impl Journals {
     pub fn new(disk: Arc<dyn Disk>) -> Arc<Self> {
-        let (host, opened) = (Mutex::default(), Mutex::default());
-        Arc::new_cyclic(|me| Self { disk, host, opened, me: me.clone() })
+        let (host, opened, makes_no_replica) = Default::default();
+        Arc::new_cyclic(|me| Self { disk, host, opened, makes_no_replica, me: me.clone() })
     }
 
     /// Opens the group's machine, giving it a founder's state if it has none.
@@ -67,6 +69,10 @@ impl Journals {
 impl Factory for Journals {
     async fn open(&self, group: GroupKey) -> io::Result<Arc<dyn Machine>> {
         Ok(self.load(group))
+    }
+
+    fn admits(&self, _: GroupKey) -> bool {
+        !self.makes_no_replica.load(Ordering::Relaxed)
     }
 }
 
