@@ -98,6 +98,10 @@ impl Shared {
         let stale_at = left.map(|left| Instant::now() + left);
         let standing = Some(self.standing());
         let counter = self.advance_counter().await?;
+        if stale_at.is_some_and(|at| at <= Instant::now()) {
+            self.renew_now.notify_one();
+            return Ok(());
+        }
         let least_time = self.boot_time.lock().and_then(BootTime::least_time);
         let renewal =
             Renewal { start: self.start, counter, clean, keys, standing, fenced, least_time };

@@ -81,8 +81,9 @@ impl Mounted {
     async fn wait_for_turn(&self) {
         let Node { slowest_job_ms, stalled_until, slowest_other_job_ms, .. } = &*self.node;
         if !self.files.path().starts_with(SEGMENTS) {
-            let slowest_ms = *slowest_other_job_ms.lock();
-            return sleep(random_ms(0..=slowest_ms)).await;
+            let (least, slowest_ms) =
+                (*self.node.other_jobs_wait.lock(), *slowest_other_job_ms.lock());
+            return sleep(least + random_ms(0..=slowest_ms)).await;
         }
         let slowest_ms = *slowest_job_ms.lock();
         sleep(random_ms(0..=slowest_ms)).await;

@@ -55,6 +55,8 @@ pub struct Node {
     pub slowest_job_ms: Mutex<u64>,
     pub stalled_until: Mutex<Instant>,
     pub slowest_other_job_ms: Mutex<u64>,
+    /// The least that each of those other jobs takes.
+    pub other_jobs_wait: Mutex<Duration>,
     life: Mutex<Life>,
 }
 
@@ -116,6 +118,7 @@ impl Node {
             slowest_job_ms: Mutex::new(2),
             stalled_until: Mutex::new(Instant::now()),
             slowest_other_job_ms: Mutex::new(1),
+            other_jobs_wait: Mutex::default(),
             life: Mutex::default(),
         };
         if node.is_key_node() {

@@ -1,6 +1,7 @@
 //! Nodes that are up, but cannot do their work.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use keyfall_proto::keys::Mint;
@@ -84,6 +85,37 @@ fn a_renewal_from_before_its_lease_ended_does_not_make_a_node_settled() {
             listed(&scene, away, "settled again", |info| info.settled).await;
             assert!(has(away, &chunk), "step {step}");
         }
+    });
+}
+
+#[test]
+fn a_renewal_that_waited_for_the_disk_beyond_its_lease_does_not_make_a_node_settled() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (cluster, away) = (&scene.cluster, &scene.nodes[2]);
+        let lease = cluster.control.view().settings.lease;
+        scene.put_off_evictions().await;
+        listed(&scene, away, "settled", |info| info.settled).await;
+        *away.other_jobs_wait.lock() = lease * 4;
+        listed(&scene, away, "down", |info| !info.up).await;
+        *away.other_jobs_wait.lock() = Duration::ZERO;
+        scene.nodes[..2].iter().for_each(|peer| cluster.network.cut(away.id, peer.id));
+        let chunk = scene.put(&name(PLAIN_BUCKET, "missed")).await;
+        // The renewals after the first are late, so that they do not hide what that one says.
+        let (id, has_renewed) = (away.id, AtomicBool::new(false));
+        cluster.network.watch(move |message| {
+            let renews = message.from == id && message.method == "control.renew";
+            lease / 3 * u32::from(renews && has_renewed.swap(true, Ordering::Relaxed))
+        });
+        listed(&scene, away, "up again", |info| {
+            assert!(!info.settled, "it lacks a chunk");
+            info.up
+        })
+        .await;
+        assert!(!has(away, &chunk));
+        cluster.network.heal();
+        listed(&scene, away, "settled again", |info| info.settled).await;
+        assert!(has(away, &chunk));
     });
 }
 
