@@ -22,8 +22,26 @@ pub struct Trace {
 pub struct Rewrites {
     pub node: String,
     pub copies: u64,
-    /// A copy that could not be read is replaced with a peer's, which that peer has unwrapped.
-    pub reads_were_spoiled: bool,
+    /// Those of them that it replaced with a peer's, which takes no unwrap of its own.
+    pub replaced: u64,
+}
+
+impl Rewrites {
+    fn opened(&self) -> u64 {
+        self.copies.saturating_sub(self.replaced)
+    }
+}
+
+/// The copies that a node's log says it has replaced, of those under the keys with these fingerprints.
+pub fn copies_replaced(log: &str, fingerprints: &[String]) -> u64 {
+    #[derive(Deserialize)]
+    struct Line {
+        key: String,
+        copies: u64,
+    }
+    let lines = log.lines().filter(|line| line.contains("replaced copies with"));
+    let lines = lines.filter_map(|line| serde_json::from_str::<Line>(line).ok());
+    lines.filter(|line| fingerprints.contains(&line.key)).map(|line| line.copies).sum()
 }
 
 #[derive(Deserialize)]
@@ -64,7 +82,7 @@ pub async fn check(context: &Context<'_>, traces: &[Trace]) -> u64 {
 impl Trace {
     /// Those that their own nodes must have unwrapped.
     fn copies_opened(&self) -> u64 {
-        self.rewrites.iter().filter(|it| !it.reads_were_spoiled).map(|it| it.copies).sum()
+        self.rewrites.iter().map(Rewrites::opened).sum()
     }
 
     fn find_in(&self, entries: &[Entry]) -> Result<()> {
@@ -83,21 +101,13 @@ impl Trace {
             })
         };
         let count = |purpose| unwraps(purpose).map(|entry| entry.count).sum::<u64>();
-        let spoiled = || rewrites.iter().filter(|it| it.reads_were_spoiled);
-        let is_sound = |entry: &&Entry| {
-            spoiled().all(|it| entry.actor.strip_prefix("custodian:") != Some(&it.node))
-        };
-        let audited: u64 = unwraps("sweep").filter(is_sound).map(|entry| entry.count).sum();
-        let copies = self.copies_opened();
-        ensure!(
-            audited >= copies,
-            "{copies} copies left {tenant} {versions:?}, but the audit has {audited}"
-        );
-        let by_anyone = count("sweep") + count("repair");
-        for Rewrites { node, copies, .. } in spoiled() {
+        for own @ Rewrites { node, .. } in rewrites {
+            let is_its = |entry: &&Entry| entry.actor.strip_prefix("custodian:") == Some(node);
+            let audited: u64 = unwraps("sweep").filter(is_its).map(|entry| entry.count).sum();
             ensure!(
-                by_anyone >= *copies,
-                "{copies} copies on {node} left {tenant} {versions:?}, but the audit has {by_anyone}"
+                audited >= own.opened(),
+                "{node} opened {} copies under {tenant} {versions:?}, but the audit has {audited}",
+                own.opened()
             );
         }
         // A copy that repair has sealed again needs no further unwrap.
@@ -114,6 +124,15 @@ impl Trace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_copies_under_the_jobs_keys_count_as_replaced() {
+        let log = r#"{"message":"replaced copies with ones under a later key","key":"a1","copies":2}
+{"message":"replaced copies with ones under a later key","key":"b2","copies":30}
+{"message":"something else","key":"a1","copies":400}
+{"message":"replaced copies with ones under a later key","key":"a1","copies":1}"#;
+        assert_eq!(copies_replaced(log, &["a1".into()]), 3);
+    }
 
     #[test]
     fn any_missing_entry_is_caught() {
@@ -134,18 +153,18 @@ mod tests {
                 entry("destroy", "", &[]),
             ]
         };
-        let trace = |nodes: &[(&str, u64, bool)]| {
-            let rewrites = nodes.iter().map(|&(node, copies, reads_were_spoiled)| Rewrites {
+        let trace = |nodes: &[(&str, u64, u64)]| {
+            let rewrites = nodes.iter().map(|&(node, copies, replaced)| Rewrites {
                 node: node.into(),
                 copies,
-                reads_were_spoiled,
+                replaced,
             });
             let rewrites = rewrites.collect();
             Trace { tenant: "t".into(), versions: vec![3], rewrites, chunks_read: 2 }
         };
-        assert!(trace(&[("a", 5, true), ("b", 5, false)]).find_in(&whole()).is_err());
-        assert!(trace(&[("a", 5, false), ("b", 6, true)]).find_in(&whole()).is_err());
-        let trace = trace(&[("a", 5, false), ("b", 5, true)]);
+        assert!(trace(&[("a", 7, 1)]).find_in(&whole()).is_err());
+        assert!(trace(&[("a", 2, 0), ("b", 3, 2)]).find_in(&whole()).is_err());
+        let trace = trace(&[("a", 6, 1), ("b", 5, 5)]);
         trace.find_in(&whole()).unwrap();
         for lost in 0..whole().len() {
             let mut entries = whole();

@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use super::audit::Rewrites;
+use super::audit::{Rewrites, copies_replaced};
 use super::key_files;
 use crate::cluster::{Node, execute};
 use crate::context::Context;
@@ -53,13 +53,18 @@ impl Certificate {
         Ok(certificate)
     }
 
-    pub fn rewrites(&self, context: &Context<'_>, since_us: u64) -> Vec<Rewrites> {
-        let mut spoiled = context.cluster.nodes_ever();
-        spoiled.retain(|node| context.was_hit(node, since_us, Kind::spoils_reads));
-        let rewrites = |disk: &Disk| Rewrites {
-            node: disk.node.clone(),
-            copies: disk.copies_rewritten.unwrap_or(0),
-            reads_were_spoiled: spoiled.iter().any(|node| node.name == disk.node),
+    pub fn rewrites(&self, context: &Context<'_>, fingerprints: &[String]) -> Vec<Rewrites> {
+        let nodes = context.cluster.nodes_ever();
+        let rewrites = |disk: &Disk| {
+            let node = nodes.iter().find(|node| node.name == disk.node);
+            let log = node.and_then(|node| fs::read(&node.log).ok()).unwrap_or_default();
+            let replaced = copies_replaced(&String::from_utf8_lossy(&log), fingerprints);
+            context.tally("copies replaced during jobs", replaced);
+            Rewrites {
+                node: disk.node.clone(),
+                copies: disk.copies_rewritten.unwrap_or(0),
+                replaced,
+            }
         };
         self.nodes.iter().map(rewrites).collect()
     }

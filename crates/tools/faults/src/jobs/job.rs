@@ -189,7 +189,7 @@ impl<'a> Job<'a> {
         match Certificate::fetch(context, tenant, &versions).await {
             Ok(certificate) => {
                 certificate.check(context, &nodes, &fingerprints, since_us).await;
-                rewrites = certificate.rewrites(context, since_us);
+                rewrites = certificate.rewrites(context, &fingerprints);
             }
             Err(error) => context.find(Problem::BadEvidence, format!("{error:#}")),
         }

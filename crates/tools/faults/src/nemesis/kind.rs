@@ -183,11 +183,6 @@ impl Kind {
             )
     }
 
-    /// Whether the node may be unable to read some of its copies.
-    pub fn spoils_reads(self) -> bool {
-        matches!(self, Self::FlipBits | Self::ReadsFail | Self::DiskGone | Self::UnreadableFile)
-    }
-
     pub fn falsifies_clock(self) -> bool {
         matches!(self, Self::ClockJump | Self::AllClocks)
     }
