@@ -12,6 +12,6 @@ It still did so three seconds after that node was back, when two members had the
 **Cost.** While that node is down, the sweep's blocker names only the chunk. If the node is gone for good, the runbook's steps for two disks of one group apply.
 
 **Left.** In a second seed the group had moved on from the node that was down, so no witness had a good copy. The sweep then says `no-good-copy`, with the advice to start any node
-that is down, and goes on saying so until repair's next try after that node is back. No report can be quicker than its facts, so the check now passes over a rotted chunk of which no witness had a good copy after a move.
+that is down, and goes on saying so until repair's next try after that node is back. No report can be quicker than its facts, so the check allows that word until repair has tried twice more.
 
 **Test.** `rule_3_a_chunk_is_not_called_lost_while_its_only_good_copy_is_on_a_node_that_is_down` fails without the fix and passes with it.

@@ -12,3 +12,4 @@ Script: `repro/cases/keys-certificate_lacks_fence_time.py`. Found by a model-run
 
 **Tests.** `a_small_job_beside_a_dead_key_node_is_verified_only_after_its_fence_holds` and `a_tenant_is_deleted_on_proof_and_only_when_nothing_is_held` fail without the fix and pass with it. The script holds.
 The tests of the state machine now note each fence at once, so that none of their proofs rests on this wait.
+Two of them send it late instead: `a_fence_that_is_noted_after_the_last_disk_begins_the_survey` and `a_late_fence_of_an_earlier_revocation_does_not_count_for_a_further_one`. Each fails with its rule switched off.

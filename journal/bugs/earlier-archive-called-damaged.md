@@ -15,3 +15,6 @@ A form of the script that expects exit 1, the chains' names and no word of damag
 
 **Test.** `an_earlier_copy_of_an_archive_lacks_later_chains_but_is_not_damaged`. It fails with the fix switched off, and passes with it.
 `the_start_of_a_chain_in_an_earlier_releases_archive_is_incomplete_and_a_torn_one_damaged` does the same for the earlier release's copy.
+
+**An independent reading** of the script's second form: it differs from the first only in the exit code, and 7524ba6 gives that 1 too for any folder that lacks a chain. But it did not check the chains' names.
+It now demands each absent chain and no other, and that a flipped bit in the copy is still called damage. It fails on 7524ba6, and holds with the fix.

@@ -14,3 +14,4 @@ It kept its incarnation, the key was destroyed, and the certificate said that no
 **Cost.** Four small syncs for a report. Tenants that report together share them.
 
 **Tests.** `the_segments_of_a_former_disk_that_ran_for_longer_make_a_new_incarnation` and `segments_from_just_before_a_disk_proof_make_a_new_incarnation`.
+The second fails with its part of the fix switched off. The first then still passes, since counts [now begin above those of any earlier start](passing-error-makes-folder-look-old.md). It fails with both switched off.

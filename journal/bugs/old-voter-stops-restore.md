@@ -8,4 +8,4 @@ Found by a model-run test of `restore --control` on real processes, with no scri
 
 **Fix.** To a restored voter, one of the backup's own control counts as silent unless it leads a majority. So `skip-recovery` founds control, and the old voter gives way.
 
-**Test.** `an_old_voter_that_is_back_before_control_is_founded_does_not_stop_the_restore`.
+**Test.** `an_old_voter_that_is_back_before_control_is_founded_does_not_stop_the_restore`. It fails with the fix switched off, and passes with it.

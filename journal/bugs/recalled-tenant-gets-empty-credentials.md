@@ -8,4 +8,4 @@ Found by a model-run test on real processes, with no script.
 
 **Fix.** The command exits 1 if a tenant has no access key to show. Making one would let a script that repeats the command undo a revocation of them all.
 
-**Test.** The end of `a_backup_from_before_the_first_tenant_is_said_to_lack_the_key_that_seals_the_disks`.
+**Test.** The end of `a_backup_from_before_the_first_tenant_is_said_to_lack_the_key_that_seals_the_disks`. With the fix switched off it fails on exit 0, and it passes with it.

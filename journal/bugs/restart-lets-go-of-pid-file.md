@@ -9,3 +9,4 @@ Found by a failure of `voters_that_were_taken_for_lost_give_way_to_the_restored_
 **Fix.** The descriptor, and so the lock, stays open across `exec`.
 
 **Test.** `a_node_that_restarts_itself_never_lets_go_of_its_pid_file_and_outlives_broken_pipes`. The test that failed now also allows that a voter gives way and exits before `dev start` has seen it listen.
+The first fails with the fix switched off, and passes with it.

@@ -23,3 +23,6 @@ after it. So the view keeps the ids of keys that were never revoked, but whose s
 **Tests.** The seeded `rule_14_a_restore_after_random_orders_loses_revives_and_reuses_nothing`, the cases in control's `tests/state/restore/recall.rs`, and
 `orders_that_one_storage_node_alone_has_stored_hold_after_a_restore`. The test of an older backup again demands the revocation at once.
 Seen to fail with the fix switched off, and to pass with it. The scripts hold.
+
+The seeded test gives orders about keys, tenants, credentials, nodes and destructions to control's state machine. It later gained key nodes that join and are evicted, drains, replaced disks and jobs' numbers,
+and [found one more](restore-forgets-evicted-learner.md). It demands that each of fourteen kinds of change took effect before ten restores at least. It runs 300 seeds; 4,000 passed once.

@@ -12,4 +12,4 @@ Script: `t4nodes-wrong_clocks_unready_the_right_node.py`. Found by a model-run t
 
 **Cost.** In such a dispute the wrong nodes are not named, and say that they are ready.
 
-**Test.** `no_storage_node_is_outvoted_while_the_key_nodes_may_share_its_time`. The script held.
+**Test.** `no_storage_node_is_outvoted_while_the_key_nodes_may_share_its_time`. The script held. The test fails with the fix switched off, and passes with it.

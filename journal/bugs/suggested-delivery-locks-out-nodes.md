@@ -10,4 +10,4 @@ Script: `repro/cases/deploy-suggested_delivery_locks_out_nodes.py`. Found by a m
 
 **Left.** `backup restore` has no such check.
 
-**Tests.** `root_does_not_join_in_the_folder_of_another_user` is new with the check, and `a_token_from_the_midst_of_a_change_of_ca_updates_a_host_but_admits_no_other` reads the printed command. The script held.
+**Tests.** `root_does_not_join_in_the_folder_of_another_user` is new with the check, and `a_token_from_the_midst_of_a_change_of_ca_updates_a_host_but_admits_no_other` reads the printed command. The script held. Each test fails with its part of the fix switched off, and passes with it. The first calls the check itself, and does not run `join`.
