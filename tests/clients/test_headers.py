@@ -7,6 +7,7 @@ import hashlib
 import hmac
 import json
 import os
+import re
 import socket
 import ssl
 import time
@@ -67,6 +68,18 @@ def test_c2_conditions_and_ranges(tenant: Tenant, s3: S3Client) -> None:
         ({"X-Amz-Copy-Source": "data/key", "X-Amz-Copy-Source-If-Unmodified-Since": PAST}, 412),
     ]:
         assert raw.send_signed(tenant, "PUT", KEY, headers).status == status, headers
+
+
+def test_a_412_names_the_one_condition_of_its_request(tenant: Tenant, s3: S3Client) -> None:
+    """s3fs tells from it that a file exists."""
+    s3.put_object(Bucket="data", Key="key")
+    for headers, named in [
+        ({"If-None-Match": "*"}, [b"If-None-Match"]),
+        ({"If-Match": '"other"'}, [b"If-Match"]),
+        ({"If-Match": '"other"', "If-None-Match": '"another"'}, []),
+    ]:
+        answer = raw.send_signed(tenant, "PUT", KEY, headers)
+        assert (answer.status, re.findall(b"<Condition>(.*?)<", answer.body)) == (412, named)
 
 
 def test_c2_a_write_is_refused_rather_than_done_without_its_range_or_condition(

@@ -5,6 +5,9 @@ from __future__ import annotations
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
+from itertools import chain
+
+import pytest
 
 from cluster import MIB
 from raw import connect, sign
@@ -52,3 +55,23 @@ def test_running_uploads_count_together_and_only_while_they_run(lab: Lab) -> Non
         expect(within(20, lambda: is_refused(bucket)), "6 MiB have come under a quota of 5")
 
     expect(within(20, lambda: not is_refused(bucket)), "uploads that were given up still count")
+
+
+@pytest.mark.parametrize("limit", ["--objects", "--bytes"])
+def test_a_completion_is_refused_at_a_quota_of_objects_alone(lab: Lab, limit: str) -> None:
+    lab.found()
+    bucket = lab.bucket("acme")
+    s3 = bucket.tenant.client()
+    upload = s3.create_multipart_upload(Bucket="data", Key="key")["UploadId"]
+    etag = s3.upload_part(Bucket="data", Key="key", UploadId=upload, PartNumber=1, Body=b"x")["ETag"]
+    bucket.must("PUT", "first", b"x")
+    limits = {"--objects": "1000", "--bytes": "1000", limit: "1"}
+    lab.order("tenant", "quota", "acme", *chain(*limits.items()))
+    require(within(20, lambda: is_refused(bucket)), "the quota was not enforced")
+
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
+    parts = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+    answer = bucket.send("POST", f"key?uploadId={upload}", parts)
+
+    right = "QuotaExceeded" if limit == "--objects" else None
+    expect(answer.code == right, f"it gets {answer.code}", sign=answer.status < 500)

@@ -488,3 +488,28 @@ async fn disks_with_no_stored_view_bring_back_the_groups_that_the_backup_lacks()
         read(&s3[0], name).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tenants_from_after_the_backup_stop_neither_backups_nor_a_repeated_deletion() {
+    let (cluster, _) = with_an_object(3).await;
+    back_up(&cluster, "old");
+    let leaked = cluster.json("key list acme")[0]["fingerprint"].as_str().unwrap().to_owned();
+    cluster.run("tenant create late gone");
+    cluster.run("tenant delete gone --yes");
+    cluster.dev("down");
+    let voters = cluster.key_nodes();
+    restore(&cluster, &voters);
+    cluster.dev("up");
+    await_advice(&cluster, "key-lost");
+
+    insist(&cluster, "reprotect acme --yes");
+    let create = backup("create", "old", &voters[0]);
+    let is_saved = |(_, said): &(i32, String)| said.contains("has all that this node can give");
+    let (code, _) = eventually("a backup", || Some(cluster.try_run(&create)).filter(is_saved));
+    let files = files_under(&cluster.dir().join("old"));
+    assert!(code == 1 && !files.iter().any(|file| file.to_str().unwrap().contains(&leaked)));
+
+    assert!(cluster.run("status gone").starts_with("gone: deleted"));
+    let (code, said) = cluster.try_run("tenant delete gone --yes");
+    assert!(code == 1 && said.contains("gone is deleted"), "{said}");
+}

@@ -8,12 +8,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
-use rustix::io::ReadWriteFlags;
+use rustix::io::{Errno, ReadWriteFlags};
 
-use crate::{Access, BLOCK_BYTES, Disk, File, Job, Queue, Space, Threads};
+use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Queue, Space, Threads};
 
 const FOREGROUND_THREADS: usize = 16;
 const BACKGROUND_THREADS: usize = 8;
+const ZEROES_AT_ONCE: usize = 1 << 20;
 /// About a tenth of a busy core: clients go first, but a sweep never starves.
 const BACKGROUND_NICENESS: i32 = 10;
 
@@ -261,6 +262,19 @@ struct RealFile {
     access: Access,
 }
 
+impl RealFile {
+    /// For a file system that cannot allocate. libc's way of doing this fails with direct I/O.
+    fn grow_by_writing(&self, size: u64) -> io::Result<()> {
+        let (before, block) = (self.size()?, BLOCK_BYTES as u64);
+        let end = size.next_multiple_of(block);
+        let zeroes = AlignedBuffer::new(ZEROES_AT_ONCE);
+        for offset in (before.next_multiple_of(block)..end).step_by(ZEROES_AT_ONCE) {
+            self.write_at(&zeroes[..ZEROES_AT_ONCE.min((end - offset) as usize)], offset)?;
+        }
+        self.truncate(size.max(before))
+    }
+}
+
 impl File for RealFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut filled = 0;
@@ -311,7 +325,10 @@ impl File for RealFile {
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size)?)
+        match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size) {
+            Err(Errno::OPNOTSUPP) => self.grow_by_writing(size),
+            allocated => Ok(allocated?),
+        }
     }
 
     fn punch_hole(&self, span: Range<u64>) -> io::Result<()> {
@@ -326,7 +343,23 @@ impl File for RealFile {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::AlignedBuffer;
+
+    #[test]
+    fn growing_by_writing_keeps_what_a_file_has_and_takes_the_space() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("a");
+        fs::write(&path, b"abc").unwrap();
+        let mut options = OpenOptions::new();
+        let file = options.write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(&path);
+        let file = RealFile { file: file.unwrap(), access: Access::Direct };
+        for (asked, size) in [(2, 3), (5, 5), (3_000_001, 3_000_001), (10_000, 3_000_001)] {
+            file.grow_by_writing(asked).unwrap();
+            let mut expected = b"abc".to_vec();
+            expected.resize(size, 0);
+            assert!(fs::read(&path).unwrap() == expected, "{asked}");
+            assert!(fs::metadata(&path).unwrap().blocks() * 512 >= size as u64);
+        }
+    }
 
     #[test]
     fn a_removed_file_is_handed_out_only_if_it_has_no_other_name() {

@@ -61,6 +61,7 @@ impl FakeKeyService {
             exposure: None,
             deletion: None,
             deletion_order: None,
+            is_at_object_quota: false,
             name: "acme".into(),
             active: KeyVersion(active),
             live_keys: (1..=active).map(|version| (KeyVersion(version), key(version))).collect(),

@@ -303,6 +303,7 @@ mod tests {
     async fn one_tenants_lack_of_keys_hides_no_other_sweep_that_hangs() {
         let mut view = ClusterView::default();
         let tenant = Arc::new(Tenant {
+            is_at_object_quota: false,
             name: String::new(),
             active: KeyVersion::FIRST,
             live_keys: BTreeMap::new(),

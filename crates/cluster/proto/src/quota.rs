@@ -23,8 +23,11 @@ pub struct Usage {
 
 impl Quota {
     pub fn is_reached_by(self, usage: Usage) -> bool {
-        self.bytes.is_some_and(|most| usage.bytes >= most)
-            || self.objects.is_some_and(|most| usage.objects >= most)
+        self.bytes.is_some_and(|most| usage.bytes >= most) || self.are_objects_reached_by(usage)
+    }
+
+    pub fn are_objects_reached_by(self, usage: Usage) -> bool {
+        self.objects.is_some_and(|most| usage.objects >= most)
     }
 }
 

@@ -204,7 +204,9 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     let may_be_newer = newer.is_some() || is_damaged;
     let lacking =
         back_up_keys(keys_of(&config), places.backup(), &live, &destroyed, may_be_newer).await?;
-    if let Some(KeyName { version, fingerprint, .. }) = lacking.first().filter(|_| !offline) {
+    // No later run would find a key that all have lost.
+    let may_come = |key: &&KeyName| !offline && !backup.0.has_lost_key(key.tenant, key.version);
+    if let Some(KeyName { version, fingerprint, .. }) = lacking.iter().find(may_come) {
         bail!(
             "this node lacks a key (version {version}, fingerprint {fingerprint}), or it was destroyed \
              just now; check that the node is up, see `keyfall status`, and run this again"
@@ -231,7 +233,7 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
         backup.0.note_own_backup(&place, BackupStep::Finish(revision))?;
         backup.save(&file)?;
     }
-    if is_registered {
+    if is_registered && lacking.is_empty() {
         let finish = EndBackup { place, finished_at_revision: Some(revision) };
         session.api()?.post::<Done>("/backups", &finish).await?;
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use keyfall_admin::bodies::{ApiError, Reprotect, Which};
 use keyfall_proto::operator::{KeyChange, Phase, TenantStatus, TenantSummary, quoted};
 use keyfall_types::Timestamp;
@@ -162,6 +162,7 @@ pub(super) async fn finish_one(api: &Api, tenant: &str, out: Output) -> Result<(
     let ended = |status: &TenantStatus| status.phase == Phase::Done || is_put_off(status);
     let done = progress::follow(api, tenant, &mut ProgressDisplay::new(), ended).await?;
     refuse_if_put_off(&done)?;
+    ensure!(done.certificate.is_some(), "{tenant} is deleted. {}", status::CERTIFICATE_LOST);
     let signed =
         patiently(async || certificate::fetch(api, tenant, done.certificate).await).await?;
     certificate::report(&signed, out)

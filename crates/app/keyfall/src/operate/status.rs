@@ -115,6 +115,9 @@ fn milliseconds(microseconds: u32) -> String {
     format!("{:.1} ms", f64::from(microseconds) / 1000.0)
 }
 
+pub const CERTIFICATE_LOST: &str =
+    "Its certificate is newer than the backup that control was restored from, and is gone.";
+
 pub fn headline(status: &TenantStatus) -> String {
     let revoked = versions(&status.revoked_versions);
     let doing = match status.phase {
@@ -150,6 +153,7 @@ pub fn details(s: &TenantStatus) -> Vec<String> {
         _ if s.deletion == Some(Deletion::Emptying) => {
             vec!["If that lasts, see `keyfall status`.".into()]
         }
+        (Phase::Done, _) if s.certificate.is_none() => vec![CERTIFICATE_LOST.into()],
         (Phase::Done, _) if s.deletion.is_some() => {
             vec![format!("Evidence: keyfall certificate show {tenant}")]
         }

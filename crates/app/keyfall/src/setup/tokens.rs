@@ -67,8 +67,19 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 output::list(cluster.inventory.admins.names().filter(|other| *other != name));
             ensure!(!others.is_empty(), "{name} has the only token; add another first");
             let path = format!("/admin-tokens/{}", escaped(&name));
-            let untold = cluster.tell(session, async |api| api.delete(&path).await).await?;
-            if cluster.inventory.admins.hash_of(&name).is_some() {
+            let is_in_folder = cluster.inventory.admins.hash_of(&name).is_some();
+            let withdraw = async |api: &Api| match api.delete(&path).await {
+                // The cluster was never told of it, but another key node may have been given it.
+                // So the name gets a token that nobody has, and that is withdrawn.
+                Err(error) if is_in_folder && refusal(&error) == Some(ErrorCode::NotFound) => {
+                    let admin = NewAdmin { name: name.clone(), sha256: "0".repeat(64) };
+                    api.post::<Done>("/admin-tokens", &admin).await?;
+                    api.delete(&path).await
+                }
+                answer => answer,
+            };
+            let untold = cluster.tell(session, withdraw).await?;
+            if is_in_folder {
                 cluster.inventory.admins.remove(&name);
                 save(&cluster)?;
             }

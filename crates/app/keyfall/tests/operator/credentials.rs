@@ -222,6 +222,27 @@ fn a_command_that_did_not_reach_the_key_nodes_does_not_exit_0() {
 }
 
 #[test]
+fn a_token_that_the_cluster_was_not_told_of_can_be_removed() {
+    let cluster = Cluster::up(3);
+    cluster.dev("down");
+    let file = |node| cluster.dir().join(format!("nodes/{node}/admins.toml"));
+    let before = fs::read(file("key-1")).unwrap();
+    assert_says(cluster.try_run("admin-token add dana --dir ."), 1, &["was not told"]);
+    let delivered = fs::read(file("key-1")).unwrap();
+    // As on other hosts, the key nodes do not read the folder.
+    let voters = ["key-1", "key-2", "key-3"];
+    cluster.dev("up");
+    voters.iter().for_each(|node| fs::write(file(node), &before).unwrap());
+    fs::copy(cluster.dir().join("admin-dana.toml"), cluster.dir().join("leaked.toml")).unwrap();
+
+    cluster.run("admin-token remove dana --dir .");
+
+    voters.iter().for_each(|node| fs::write(file(node), &delivered).unwrap());
+    assert_eq!(cluster.try_run("status --config leaked.toml").0, 1);
+    cluster.run("admin-token add dana --dir .");
+}
+
+#[test]
 fn an_evicted_node_that_still_answers_does_not_keep_the_ca_from_being_replaced() {
     let cluster = Cluster::up(4);
     // As on another host, its files are not the folder's, so its restarts bring it nothing new.

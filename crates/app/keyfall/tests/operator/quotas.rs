@@ -57,3 +57,23 @@ async fn a_quota_clears_though_no_gateway_reports_what_freed_the_space() {
     acme.delete_bucket("unfinished").await.unwrap();
     POLLING.until("room again", async || !is_refused(&acme).await).await;
 }
+
+#[tokio::test]
+async fn the_count_of_a_deleted_tenant_does_not_go_to_its_namesake() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    cluster.run("tenant delete acme --yes");
+    let acme = cluster.tenant("acme").remove(0);
+    acme.create_bucket("files").await.unwrap();
+    // As if its last count had been overtaken by the deletion.
+    let deleted = cluster.json("certificate list")[0]["tenant"].as_str().unwrap().to_owned();
+    let set = cluster.command("tenant quota --objects 0").arg(&deleted).output().unwrap();
+    assert!(deleted != "acme" && set.status.success(), "{deleted}: {set:?}");
+
+    cluster.run("tenant quota acme --objects 1");
+    POLLING.until("the refusal", async || is_refused(&acme).await).await;
+    audited(&cluster, "cluster", "quota-reached");
+    let entries = cluster.json_lines("audit list acme");
+    let noted = entries.iter().filter(|it| it["action"].as_str().unwrap().starts_with("quota-"));
+    assert_eq!(noted.count(), 1, "{entries:?}");
+}

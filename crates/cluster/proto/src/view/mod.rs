@@ -295,6 +295,9 @@ pub struct Tenant {
     /// The id of the order behind `deletion`, which tells it from one that was abandoned.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub deletion_order: Option<u64>,
+    /// At the last count. Gateways then complete no upload either.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub is_at_object_quota: bool,
 }
 
 /// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.

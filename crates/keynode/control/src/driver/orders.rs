@@ -61,8 +61,8 @@ fn check_count(names: &[String]) -> ControlResult<()> {
 }
 
 /// The same for a retried order. An access key's id is no secret.
-fn access_key_id(tenant: TenantId, order: &Order) -> String {
-    format!("KF{:08X}{:016X}", tenant.0 >> 32, order.id ^ tenant.0)
+fn access_key_id(tenant: TenantId, order: u64) -> String {
+    format!("KF{:08X}{:016X}", tenant.0 >> 32, order ^ tenant.0)
 }
 
 pub(super) fn audit_entry(
@@ -180,7 +180,7 @@ impl Service {
                 id,
                 name: name.clone(),
                 fingerprint,
-                access_key: access_key_id(id, &order),
+                access_key: access_key_id(id, order.id),
                 salt: rand::random(),
             });
         let tenants = tenants.collect();
@@ -222,7 +222,9 @@ impl Service {
         let AddAccessKey { order, tenant, rights } = request;
         let state = self.read().await?;
         let tenant = state.tenant_meant(&order, &tenant)?;
-        let id = access_key_id(tenant, &order);
+        // A forgotten order may come again. Under its first id, a restore would bring the first secret back.
+        let mut ids = (0..).map(|skip| access_key_id(tenant, order.id.wrapping_add(skip)));
+        let id = ids.find(|id| !state.has_ended_access_key(tenant, id)).expect("few have ended");
         if state.view.access_keys.contains_key(&id) {
             let actor = order.actor.clone();
             self.commit(audit_entry(actor, "show-access-key", Some(tenant), id.clone())).await?;

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::service::Service;
-use crate::state::{CLUSTER_ACTOR, Command};
+use crate::state::{CLUSTER_ACTOR, Command, State};
 
 const TICK: Duration = Duration::from_secs(1);
 const COUNT_WAIT: Duration = Duration::from_secs(100);
@@ -123,7 +123,7 @@ impl Service {
         let tenants = self.replica.with(|state| state.view.tenants.clone()).into_iter();
         let due = tenants.filter(|(id, tenant)| {
             let since = self.activity.lock().get(id).copied().unwrap_or_default();
-            tenant.quota != Quota::default() && {
+            tenant.quota != Quota::default() && !tenant.is_emptied() && {
                 let uploading = self.uploading(*id);
                 is_due(tenant, counts.0.lock().get(id), since, uploading)
             }
@@ -153,7 +153,13 @@ impl Service {
             sleep(self.replica.with(|state| state.view.settings.lease) / 2).await;
             all = plus(usage, self.uploading(id));
         }
-        if quota.is_reached_by(all) != tenant.is_at_quota {
+        let is_news = |state: &State| {
+            // The command has only its name, which a deleted tenant may have left to another.
+            !state.view.tenants[&id].is_emptied()
+                && (quota.is_reached_by(all), state.reaches_object_quota(id, all))
+                    != (tenant.is_at_quota, tenant.is_at_object_quota)
+        };
+        if self.replica.with(is_news) {
             let change = Administration::NoteUsage { tenant: tenant.name.clone(), usage: all };
             self.commit(Command::Administer(Administer {
                 order: Order::by(CLUSTER_ACTOR),

@@ -4,7 +4,7 @@ use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::keys::{CREDENTIAL_KEY, UNUSED_KEY};
 use keyfall_proto::operator::{Blocker, FoundKey, quoted};
 use keyfall_proto::view::LiveKey;
-use keyfall_types::{Fingerprint, KeyVersion, NodeId, TenantId};
+use keyfall_types::{Fingerprint, NodeId, TenantId};
 
 use super::certificate::name_to_ask_by;
 use super::{Reporter, keys};
@@ -94,17 +94,11 @@ impl Reporter {
         nodes.iter().map(blocker).collect()
     }
 
-    /// Whether every voter that is up has looked for this key in vain.
-    fn is_lost(&self, owner: TenantId, version: KeyVersion) -> bool {
-        let state = &self.state;
-        let mut up = state.view.key_voters().filter(|voter| state.is_up(*voter)).peekable();
-        up.peek().is_some() && up.all(|voter| state.nodes[&voter].keys.lacks(owner, version))
-    }
-
     /// Advice, if the tenant has a live key that is lost.
     pub(super) fn lost_key(&self, tenant: TenantId) -> Option<String> {
         let facts = &self.state.view.tenants[&tenant];
-        let mut lost = facts.live_keys.iter().rev().filter(|(it, _)| self.is_lost(tenant, **it));
+        let mut lost =
+            facts.live_keys.iter().rev().filter(|(it, _)| self.state.has_lost_key(tenant, **it));
         let (version, key) = lost.next()?;
         let (name, way_back) = (quoted(&facts.name), way_back(key.fingerprint));
         let mut advice = format!(
@@ -126,13 +120,18 @@ impl Reporter {
         let first = view.credential_key.map(|key| (CREDENTIAL_KEY, key));
         let later = view.cluster_keys.iter().map(|(name, key)| (*name, *key));
         let keys = first.into_iter().chain(later.filter(|(name, _)| *name != UNUSED_KEY));
-        keys.filter(|((owner, version), _)| self.is_lost(*owner, *version)).map(|(name, key)| {
-            let effect = match name {
-                CREDENTIAL_KEY => "seals the storage nodes' disks, so none of them can start",
-                _ => "some S3 secrets derive from, so those access keys fail",
-            };
-            format!("No key node that is up has the cluster's key that {effect}. {}", way_back(key))
-        })
+        keys.filter(|((owner, version), _)| self.state.has_lost_key(*owner, *version)).map(
+            |(name, key)| {
+                let effect = match name {
+                    CREDENTIAL_KEY => "seals the storage nodes' disks, so none of them can start",
+                    _ => "some S3 secrets derive from, so those access keys fail",
+                };
+                format!(
+                    "No key node that is up has the cluster's key that {effect}. {}",
+                    way_back(key)
+                )
+            },
+        )
     }
 }
 

@@ -80,6 +80,8 @@ fn phase(state: &State, id: TenantId) -> Phase {
         (Some(_), _) => Phase::Verifying,
         (None, Some(facts)) if facts.issued.is_some() => Phase::Done,
         (None, Some(_)) => Phase::Erasing,
+        // It was made and deleted after the backup that control was restored from.
+        (None, None) if state.view.tenants[&id].is_emptied() => Phase::Done,
         (None, None) => Phase::Idle,
     }
 }

@@ -2,11 +2,19 @@
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Administer, Administration};
+use keyfall_proto::quota::Usage;
 use keyfall_proto::settings::SettingsChange;
+use keyfall_types::{FormatVersion, TenantId};
 
 use super::{About, State, check_name, invalid};
 
 impl State {
+    /// Earlier formats have no place for it.
+    pub fn reaches_object_quota(&self, tenant: TenantId, usage: Usage) -> bool {
+        self.view.format >= FormatVersion::V4
+            && self.view.tenants[&tenant].quota.are_objects_reached_by(usage)
+    }
+
     pub(super) fn administer(
         &mut self,
         Administer { order, change }: Administer,
@@ -46,6 +54,7 @@ impl State {
                 let id = self.tenant_named(&tenant)?;
                 self.tenant_mut(id).quota = quota;
                 self.tenant_mut(id).is_at_quota &= quota != Default::default();
+                self.tenant_mut(id).is_at_object_quota &= quota.objects.is_some();
                 let limit = |most: Option<u64>| most.map_or("any".into(), |most| most.to_string());
                 let detail =
                     format!("{} bytes, {} objects", limit(quota.bytes), limit(quota.objects));
@@ -56,6 +65,7 @@ impl State {
                 let id = self.tenant_named(&tenant)?;
                 let is_reached = self.view.tenants[&id].quota.is_reached_by(usage);
                 self.tenant_mut(id).is_at_quota = is_reached;
+                self.tenant_mut(id).is_at_object_quota = self.reaches_object_quota(id, usage);
                 let action = if is_reached { "quota-reached" } else { "quota-cleared" };
                 let detail = format!("{} bytes, {} objects", usage.bytes, usage.objects);
                 self.audit(&order.actor, action, About::Tenant(id), detail);

@@ -231,10 +231,9 @@ impl State {
     }
 
     fn keep_facts(&mut self, id: TenantId, versions: &[KeyVersion], proof: Proof) -> u64 {
-        let backups = self
-            .note_destruction_in_backups(self.tenants[&id].versions[&versions[0]].created_revision);
+        let since = self.tenants[&id].versions[&versions[0]].made_no_earlier();
+        let backups = self.note_destruction_in_backups(since);
         let job = &self.jobs[&id];
-        let since = self.tenants[&id].versions[&versions[0]].created_revision;
         let made = Some(since);
         let evicted = self.nodes.iter().filter(|(node, record)| {
             record.unerased_since >= made && !job.reports.contains_key(*node)

@@ -188,12 +188,18 @@ impl State {
             }
         }
         let through = exposed.last().copied().unwrap_or_default();
-        let except = versions
-            .range(..through)
-            .map(|(version, _)| *version)
-            .filter(|version| !exposed.contains(version));
+        let except = versions.range(..through).map(|(version, _)| *version);
+        let except: BTreeSet<_> = except.filter(|version| !exposed.contains(version)).collect();
+        if self.format() >= FormatVersion::V4 {
+            // A restore leaves no record of a version that was made and destroyed after the backup.
+            // Its copies may be under any later one, so also under the last that may be spared.
+            let mut inactive = versions.range(..tenant.active).rev().map(|(version, _)| *version);
+            let spared = inactive.find(|it| !exposed.contains(it) || doubtful.contains(it));
+            let earlier = (1..spared.unwrap_or_default().min(through).0).map(KeyVersion);
+            doubtful.extend(earlier.filter(|version| !versions.contains_key(version)));
+        }
         let counted_at = (self.format() >= FormatVersion::V4).then_some(Exposure::UNCOUNTED);
-        Exposure { job, through, except: except.collect(), doubtful, counted_at }
+        Exposure { job, through, except, doubtful, counted_at }
     }
 
     pub(super) fn note_held_back(&mut self, tenant: TenantId) {

@@ -111,6 +111,7 @@ impl State {
             destroy: None,
             destroyed_at: None,
             heirs: None,
+            made_after: None,
         };
         self.record_mut(id).versions.insert(version, record);
         let tenant = self.tenant_mut(id);

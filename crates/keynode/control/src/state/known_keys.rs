@@ -17,6 +17,20 @@ impl State {
         self.least_start > Start(0)
     }
 
+    /// Whether every voter that is up has looked for this key in vain.
+    pub fn has_lost_key(&self, owner: TenantId, version: KeyVersion) -> bool {
+        let mut up = self.view.key_voters().filter(|voter| self.is_up(*voter)).peekable();
+        up.peek().is_some() && up.all(|voter| self.nodes[&voter].keys.lacks(owner, version))
+    }
+
+    /// Its key is older than its record, so disks that left in between may have it.
+    pub(super) fn note_recalled(&mut self, id: TenantId, version: KeyVersion) {
+        if let Some(backup) = self.recall.as_ref().map(|recall| recall.backup) {
+            let record = &mut self.record_mut(id).versions[&version];
+            record.made_after = Some(record.made_no_earlier().min(backup));
+        }
+    }
+
     pub fn takes_reports_of_keys(&self) -> bool {
         self.was_restored() && self.recall.is_none()
     }
@@ -87,11 +101,17 @@ impl State {
             let detail = format!("fingerprint {}, {source}", key.fingerprint);
             self.audit(CLUSTER_ACTOR, "recall-key", About::Key(id, version), detail);
             self.add_version(&order, id, FreshKey { version, fingerprint: key.fingerprint });
+            self.note_recalled(id, version);
         }
         let unrevoked = self.view.tenants[&id].live_keys.iter().filter(|(_, key)| !key.revoked);
         let fenced: Vec<_> = unrevoked.map(|(v, _)| *v).filter(|v| known.fences(*v)).collect();
         for &version in &fenced {
             self.mark_revoked(&order, id, version, source);
+            if self.format() >= FormatVersion::V4 {
+                // The lost control's job may have moved its copies to any later version.
+                let heirs = version.next()..=self.view.tenants[&id].active;
+                self.record_mut(id).versions[&version].heirs = Some(heirs);
+            }
         }
         if !fenced.is_empty() {
             self.open_job(id);

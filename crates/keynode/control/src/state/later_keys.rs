@@ -166,6 +166,7 @@ impl State {
         let (version, fingerprint) =
             known.live.first_key_value().map_or(last, |(version, key)| (*version, key.fingerprint));
         self.add_version(&by_cluster(), id, FreshKey { version, fingerprint });
+        self.note_recalled(id, version);
         if version > KeyVersion::FIRST || known.live.is_empty() {
             self.note_destruction_in_backups(self.next_revision());
         }
@@ -201,6 +202,7 @@ impl State {
         self.recall_mut().doubtful_keys.remove(&(id, version));
         if key.fingerprint != found {
             let revision = self.next_revision();
+            self.note_recalled(id, version);
             self.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.fingerprint = found);
             let record = &mut self.record_mut(id).versions[&version];
             (record.fingerprint, record.created_revision) = (found, revision);

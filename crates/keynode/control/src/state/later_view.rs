@@ -24,6 +24,7 @@ impl State {
                     let mine = self.tenant_mut(*id);
                     (mine.steering, mine.quota) = (theirs.steering, theirs.quota);
                     mine.is_at_quota = theirs.is_at_quota;
+                    mine.is_at_object_quota = theirs.is_at_object_quota;
                 }
             }
             self.take_nodes_and_groups(later);

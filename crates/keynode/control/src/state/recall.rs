@@ -36,6 +36,8 @@ pub struct Recall {
     /// Tells this control from every other of the cluster.
     id: u64,
     is_gathering: bool,
+    /// Of the backup. What a disk adds was made after it.
+    pub(super) backup: Revision,
     /// Of the backup, or of the newest view that a disk has had.
     pub(super) newest: Revision,
     /// The nonce of the start that each node last answered in, and the disk that it had.
@@ -106,6 +108,7 @@ impl State {
         }
         let id = self.least_start.0;
         let recall = self.recall.get_or_insert_with(|| Recall { id, ..Recall::default() });
+        recall.backup = committed.revision;
         (recall.is_gathering, recall.newest) = (true, committed.revision.max(recall.newest));
         for (id, tenant) in &self.view.tenants {
             let first = committed.tenants.get(id).map_or(KeyVersion::FIRST, |it| it.active.next());
@@ -127,6 +130,7 @@ impl State {
         self.recall = Some(Recall {
             id: self.least_start.0,
             is_gathering: true,
+            backup: if earlier.is_gathering { earlier.backup } else { backup },
             // A backup that was made while control gathered is no newer than what it had by then.
             newest: if earlier.is_gathering { earlier.newest } else { backup },
             undecided: earlier.undecided,
@@ -311,13 +315,6 @@ impl State {
                 };
                 let undecided = &mut self.recall_mut().undecided;
                 *undecided = undecided.iter().copied().filter(|key| !is_meant(key)).collect();
-            }
-            Command::RevokeAccessKey { order, tenant, access_key }
-                if self.view.restoration.lost_access_keys.get(access_key) == Some(tenant) =>
-            {
-                self.view.restoration.lost_access_keys.remove(access_key);
-                self.audit(&order.actor, "revoke-access-key", About::Tenant(*tenant), access_key);
-                return Ok(true);
             }
             _ => {}
         }

@@ -52,6 +52,15 @@ pub struct VersionRecord {
     /// revocation to its last proof. `None` if it was revoked before format 4.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub heirs: Option<std::ops::RangeInclusive<KeyVersion>>,
+    /// If a control that is lost made it: a revision from before that.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub made_after: Option<Revision>,
+}
+
+impl VersionRecord {
+    pub(super) fn made_no_earlier(&self) -> Revision {
+        self.made_after.unwrap_or(self.created_revision)
+    }
 }
 
 /// What control knows of a tenant beyond the view.
@@ -214,6 +223,7 @@ impl State {
             steering,
             deletion: None,
             deletion_order: None,
+            is_at_object_quota: false,
         };
         self.view.tenants.insert(id, Arc::new(tenant));
         self.tenants.insert(id, Arc::default());
@@ -250,6 +260,13 @@ impl State {
         Ok(())
     }
 
+    /// Whether it was revoked lately, or lost in a restore.
+    pub fn has_ended_access_key(&self, tenant: TenantId, id: &str) -> bool {
+        !self.view.access_keys.contains_key(id)
+            && (self.view.restoration.lost_access_keys.contains_key(id)
+                || self.tenants[&tenant].revoked_access_keys.iter().any(|revoked| revoked == id))
+    }
+
     pub(super) fn revoke_access_key(
         &mut self,
         order: &Order,
@@ -261,11 +278,15 @@ impl State {
         // A repeated order may have made the id again.
         let is_back =
             self.format() >= FormatVersion::V2 && self.view.access_keys.contains_key(access_key);
-        if !is_back && record.revoked_access_keys.iter().any(|revoked| revoked == access_key) {
+        let is_lost = self.view.restoration.lost_access_keys.get(access_key) == Some(&tenant);
+        if !is_back
+            && !is_lost
+            && record.revoked_access_keys.iter().any(|revoked| revoked == access_key)
+        {
             return Ok(());
         }
         // A typing error must not pass for a revocation.
-        if !record.access_keys.iter().any(|(id, _)| id == access_key) {
+        if !is_lost && !record.access_keys.iter().any(|(id, _)| id == access_key) {
             let why = format!("the tenant has no access key {access_key:?}; list its access keys");
             return Err(ControlError::NotFound(why));
         }
@@ -275,6 +296,7 @@ impl State {
         record.revoked_access_keys.insert(0, access_key.into());
         record.revoked_access_keys.truncate(MAX_ACCESS_KEYS);
         self.view.access_keys.remove(access_key);
+        self.view.restoration.lost_access_keys.remove(access_key);
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! What a restored control must not take for granted, nor one whose format has just risen.
 
+mod later_keys;
 mod later_orders;
 mod recall;
 mod unconfirmed;

@@ -13,6 +13,8 @@ use tokio::sync::Notify;
 use super::{damage, keys};
 use crate::store::{RowStore, RowView, Sealed, Writes};
 
+/// Has a folder for each incarnation's catalog.
+pub const FOLDER: &str = "catalog";
 /// In the data directory and not beside the rows, so that losing their whole folder is noticed too.
 const MARK_FILE: &str = "catalog.mark";
 
@@ -34,6 +36,8 @@ pub struct Database {
     /// Locked during a sync.
     mark: Mutex<Mark>,
     data_dir: Arc<dyn Disk>,
+    /// It may be a volume of its own.
+    catalogs: Arc<dyn Disk>,
     write_back_due: Notify,
 }
 
@@ -61,7 +65,8 @@ impl Database {
             return Err(damage(format!("it holds {syncs} of {} syncs", saved.syncs)));
         }
         let mark = Mutex::new(Mark { incarnation, syncs });
-        Ok(Self { store, mark, data_dir, write_back_due: Notify::new() })
+        let catalogs = data_dir.folder(FOLDER)?;
+        Ok(Self { store, mark, data_dir, catalogs, write_back_due: Notify::new() })
     }
 
     /// Before an incarnation's first database is made: a damaged mark is about an earlier one.
@@ -85,7 +90,7 @@ impl Database {
     }
 
     pub fn disk(&self) -> &Arc<dyn Disk> {
-        &self.data_dir
+        &self.catalogs
     }
 
     pub fn view(&self) -> View {

@@ -19,9 +19,14 @@ fn usable_bytes(space: Space) -> u64 {
 }
 
 impl LocalReplicas {
+    /// Of the catalog's own volume. It blocks.
+    pub fn space(&self) -> io::Result<Space> {
+        self.database.disk().space()
+    }
+
     /// The usable bytes that the rows in memory will leave. It blocks.
     pub fn room_left(&self) -> u64 {
-        let usable = self.database.disk().space().map_or(0, usable_bytes);
+        let usable = self.space().map_or(0, usable_bytes);
         let store = self.database.sealed().filter(|_| usable < AMPLE_BYTES);
         usable.saturating_sub(store.map_or(0, |store| store.unflushed_bytes()))
     }

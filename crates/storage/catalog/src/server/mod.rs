@@ -38,14 +38,13 @@ use tokio_util::task::TaskTracker;
 
 use self::load::Meter;
 pub use self::space::can_take_entries;
-use crate::disk::{self, Database, LocalReplicas, Reader, Replica};
+use crate::disk::{self, Database, FOLDER, LocalReplicas, Reader, Replica};
 use crate::leader::{self, Leaders};
 use crate::machine::RangeOrder;
 use crate::store::{Moving, RowsIn};
 use crate::wire::{Declined, Outcome, Submission, decode};
 
 /// In the data directory. It has a folder for each incarnation.
-const FOLDER: &str = "catalog";
 const LOG_FOLDER: &str = "raft";
 /// How long a call waits for a new leader to end its predecessor's permit.
 const SUCCESSION_WAIT: Duration = Duration::from_secs(1);
@@ -164,7 +163,7 @@ impl Ranges {
         server.spawn(leader::run_shared_duties(server.clone()));
         server.spawn(earlier::remove_once_safe(server.clone()));
         server.spawn(sealing::seal_all(server.clone(), rows));
-        server.spawn(space::watch(server.clone()));
+        server.spawn(space::watch(server.clone(), replicas.clone()));
         server.spawn(reclaiming::run(server.clone(), replicas.clone()));
         server.spawn(mending::run(server.clone(), replicas.clone()));
         exposure::keep_fences(&server);

@@ -118,10 +118,10 @@ fn keeps_up(server: &Server, hosted: &Hosted, voter: ReplicaId) -> bool {
     can_take_entries(server, voter.node) && !hosted.group.awaits_snapshot(voter)
 }
 
-pub async fn watch(server: Arc<Server>) {
+pub async fn watch(server: Arc<Server>, replicas: Arc<LocalReplicas>) {
     loop {
-        let disk = server.data_dir.clone();
-        let space = server.data_dir.run(Queue::Reads, move || disk.space()).await;
+        let replicas = replicas.clone();
+        let space = server.data_dir.run(Queue::Reads, move || replicas.space()).await;
         let room = space.map_or(Room::Enough, room_in);
         let led_here = spare(&server, server.net.me(), room);
         let paused =

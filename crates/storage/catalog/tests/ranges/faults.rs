@@ -207,6 +207,7 @@ async fn a_held_up_delete_of_an_abandoned_deletion_does_not_apply_during_the_nex
             exposure,
             deletion,
             deletion_order,
+            is_at_object_quota: false,
         };
         move |view: &mut ClusterView| _ = view.tenants.insert(id, tenant.into())
     };

@@ -1,7 +1,7 @@
 //! What S3 says in a response and s3s's types cannot.
 
-use http::StatusCode;
 use http::header::CONTENT_RANGE;
+use http::{HeaderMap, StatusCode};
 use s3s::xml::{SerializeContent, Serializer};
 use s3s::{HttpResponse, S3Error, S3Result};
 
@@ -33,7 +33,23 @@ pub(crate) fn amend_error(response: &mut HttpResponse, request_id: &str) -> [Opt
     ["<Code>", "<Message>"].map(content)
 }
 
-pub(crate) fn amend_response(response: &mut HttpResponse) {
+/// The request's condition as S3 names it, if it has just one. A 412 can then be for no other.
+pub(crate) fn sole_condition(request: &HeaderMap) -> Option<&'static str> {
+    let is_condition = |name: &&str| name.starts_with("if-") || name.contains("-if-");
+    let mut conditions = request.keys().map(|name| name.as_str()).filter(is_condition);
+    let sole = conditions.next().filter(|_| conditions.next().is_none())?;
+    ["If-Match", "If-None-Match", "If-Unmodified-Since"]
+        .into_iter()
+        .find(|name| name.eq_ignore_ascii_case(sole))
+}
+
+pub(crate) fn amend_response(response: &mut HttpResponse, condition: Option<&str>) {
+    if let Some(condition) = condition
+        && response.status() == StatusCode::PRECONDITION_FAILED
+    {
+        let element = Elements(format!("<Condition>{condition}</Condition>").into());
+        response.extensions_mut().insert(Amendment::Append(element));
+    }
     // s3s ignores the status that a read asks for.
     if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
         *response.status_mut() = StatusCode::PARTIAL_CONTENT;

@@ -29,7 +29,7 @@ use keyfall_types::{TenantId, Timestamp};
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
 
-pub(crate) use self::amend::{amend_error, amend_response};
+pub(crate) use self::amend::{amend_error, amend_response, sole_condition};
 pub(crate) use self::attributes::DESCRIPTIVE;
 pub(crate) use self::convert::number_header;
 

@@ -104,6 +104,7 @@ impl Caller {
         let mut retries = 0..RACE_RETRIES;
         loop {
             let UploadPage { upload, parts } = self.read_upload(name, id, 0, MAX_PARTS).await?;
+            self.backend.check_object_quota(self.tenant)?;
             let chosen = choose(&parts, &mut listed)?;
             let size = total_size(&chosen)?;
             check_announced_size(size, headers)?;

@@ -1,6 +1,7 @@
 //! Refuses data at a tenant's quota, and tells control of bytes that no count of the catalog finds yet.
 
 use keyfall_proto::quota::Quota;
+use keyfall_proto::view::Tenant;
 use keyfall_types::TenantId;
 use s3s::S3Result;
 
@@ -12,7 +13,16 @@ impl Backend {
     }
 
     pub fn check_quota(&self, tenant: TenantId) -> S3Result {
-        if self.member.view().tenants.get(&tenant).is_some_and(|tenant| tenant.is_at_quota) {
+        self.refuse_if(tenant, |tenant| tenant.is_at_quota)
+    }
+
+    /// For what adds an object and no byte.
+    pub fn check_object_quota(&self, tenant: TenantId) -> S3Result {
+        self.refuse_if(tenant, |tenant| tenant.is_at_object_quota)
+    }
+
+    fn refuse_if(&self, tenant: TenantId, is_at_quota: fn(&Tenant) -> bool) -> S3Result {
+        if self.member.view().tenants.get(&tenant).is_some_and(|tenant| is_at_quota(tenant)) {
             let message = "This account has reached its quota. Delete objects, or have it raised.";
             return Err(crate::error::custom(
                 http::StatusCode::FORBIDDEN,

@@ -89,6 +89,7 @@ impl Front {
         // for the next upload on the connection, whatever becomes of that one.
         let skips_continue =
             request.body().is_end_stream() && request.headers().contains_key(EXPECT);
+        let condition = api::sole_condition(request.headers());
         let exchange = Exchange::new(request.body());
         let outcome = contain(pin!(self.route(request, &exchange))).await.unwrap_or_else(|| {
             Err(s3_error!(InternalError, "This request met a bug. The node's log says where."))
@@ -96,7 +97,7 @@ impl Front {
         let mut state = exchange.lock();
         state.pass = None;
         let mut response = state.failure.take().map_or(outcome, Err).unwrap_or_else(render);
-        api::amend_response(&mut response);
+        api::amend_response(&mut response, condition);
         if let Some(tenant) = state.tenant {
             let for_request = state.document_memory.take();
             let counted = self.count_answer(&mut response, &method, tenant, for_request);

@@ -19,7 +19,7 @@ fn memory(world: &World) -> Memory {
 }
 
 /// Every storage node remembers the last view.
-fn restore_and_start(world: &mut World, backup: &State) {
+pub fn restore_and_start(world: &mut World, backup: &State) {
     let (last, nodes) = (memory(world), world.live_storage());
     world.lose_control(backup);
     nodes.iter().for_each(|id| world.answer(*id, last.clone()));

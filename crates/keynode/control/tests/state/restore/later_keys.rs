@@ -1,0 +1,74 @@
+//! What a restored control says of the keys that were made or revoked after its backup.
+
+use keyfall_control::state::{Command, KeyOrder};
+use keyfall_types::{KeyVersion, NodeId};
+
+use super::recall::restore_and_start;
+use crate::world::*;
+
+fn reprotect(world: &mut World) {
+    world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+}
+
+/// What the list says of each version's objects: not listed, or whether they are certain.
+fn listing(world: &World) -> Vec<Option<bool>> {
+    let tenant = &world.state.view.tenants[&TENANT];
+    let exposure = tenant.exposure.as_ref().unwrap();
+    let of = |version| exposure.includes(version).then(|| exposure.surely_includes(version));
+    (1..tenant.active.0).map(KeyVersion).map(of).collect()
+}
+
+#[test]
+fn exposure_lists_what_a_lost_controls_jobs_may_have_moved_to_the_leaked_version() {
+    let (maybe, surely) = (Some(false), Some(true));
+    for (jobs, leaked, listed) in [
+        (1, vec![2], vec![maybe, surely, None]),
+        (2, vec![3], vec![maybe, maybe, surely, None]),
+        (2, vec![4], vec![maybe, maybe, None, surely]),
+        (2, vec![3, 4], vec![surely; 4]),
+    ] {
+        let mut world = World::new(3);
+        let backup = world.state.clone();
+        for _ in 0..jobs {
+            reprotect(&mut world);
+            world.prove();
+        }
+        world.change_keys(order(), KeyOrder::Rotate).unwrap();
+        restore_and_start(&mut world, &backup);
+        world.prove();
+        let versions = leaked.iter().copied().map(KeyVersion).collect();
+        world.change_keys(order(), KeyOrder::Revoke(versions)).unwrap();
+        assert_eq!(listing(&world), listed, "{jobs} jobs, then {leaked:?} leaked");
+    }
+}
+
+#[test]
+fn the_certificate_of_a_key_from_after_the_backup_names_the_voters_lost_disks() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    reprotect(&mut world);
+    world.prove();
+    restore_and_start(&mut world, &backup);
+    world.prove();
+    let mut named_for_next_key = || {
+        reprotect(&mut world);
+        world.prove();
+        world.state.destructions.get_max().unwrap().1.disks_replaced.clone()
+    };
+    assert_eq!(named_for_next_key(), [1, 2, 3].map(NodeId));
+    assert_eq!(named_for_next_key(), []);
+}
+
+#[test]
+fn a_lost_access_key_whose_id_was_made_again_is_revoked() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    world.add_access_key(TENANT, "LATER").unwrap();
+    restore_and_start(&mut world, &backup);
+    assert!(world.state.has_ended_access_key(TENANT, "LATER"));
+    world.add_access_key(TENANT, "LATER").unwrap();
+    let access_key = "LATER".into();
+    world.apply(Command::RevokeAccessKey { order: order(), tenant: TENANT, access_key }).unwrap();
+    assert_eq!(Vec::from_iter(world.state.view.access_keys.keys()), ["KEY"]);
+    assert!(world.state.view.restoration.lost_access_keys.is_empty());
+}

@@ -1,0 +1,48 @@
+"""Nodes work on the volumes that the manual allows."""
+
+from __future__ import annotations
+
+import os
+import shutil
+
+from cluster import MIB, run
+
+from .lab import STORAGE, Lab, in_parallel
+from .test_full_disks import put_metadata
+from .verdicts import expect, require, within
+
+
+def test_a_job_ends_on_a_file_system_that_cannot_allocate(lab: Lab) -> None:
+    lab.plan()
+    image, data = lab.scratch / "image", lab.data("storage-1")
+    data.mkdir(exist_ok=True)
+    run("mkfs.ext3", "-q", "-b", "4096", image, "200M")
+    run("mount", "-t", "ext4", "-o", "loop", image, data)
+    lab.up()
+    lab.bucket("acme").store(50)
+
+    lab.begin_job("acme")
+
+    ended = within(30, lambda: lab.is_done("acme"))
+    blockers = lab.blockers("acme")
+    expect(ended, f"the job stands: {blockers}", sign="not supported" in blockers)
+
+
+def test_a_full_volume_of_the_catalogs_own_refuses_new_objects(lab: Lab) -> None:
+    lab.plan()
+    folders = [lab.data(name) / "catalog" for name in STORAGE]
+    for folder in folders:
+        folder.mkdir(parents=True)
+        run("mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", folder)
+    lab.up()
+    bucket = lab.bucket("acme")
+    in_parallel(lambda n: put_metadata(bucket, str(n)), range(10))
+
+    for folder in folders:
+        with (folder / "foreign").open("wb") as file:
+            # That is under three quarters of the headroom, and over half.
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(folder).free - 12 * MIB)
+
+    refused = within(20, lambda: b"storage is full" in bucket.send("PUT", "probe").body)
+    expect(refused, "new objects are taken")
+    require(bucket.send("DELETE", "0").status == 204, "a delete failed")
