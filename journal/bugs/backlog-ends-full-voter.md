@@ -15,3 +15,8 @@ Script: `t4nodes-full_disks_and_one_crash_end_second_node.py`. Found by a model-
 **Test.** `a_full_voter_that_is_needed_again_takes_no_more_of_its_backlog_than_fits` and `a_full_voter_takes_no_more_than_fits_from_a_new_leader_either` fail without the fix and pass with it. The script's reads can hold only if the leader lives.
 
 **Open.** That outage is left: `test_a_range_serves_with_one_voter_down_and_another_full_and_behind` in `tests/clients/known_issues` is expected to fail.
+
+Two ways were thought through, and neither was built:
+
+- Writes need a second log that holds all earlier entries, and in the test those are twice the free space. A voter that skipped them would have the longest log and no state. If the leader were then lost, it could neither lead nor vote for the node that returns.
+- A new leader could serve reads before it commits, if it knows that its whole log is committed. That holds only for a range that was idle when its leader died, and it would change what every read and lease of both kinds of node relies on.

@@ -16,3 +16,4 @@ The removal of a damaged replica asks the same question as the drop, which used 
 `a_barred_voter_gets_no_entry_while_another_is_away` is expected to fail.
 
 **Tests.** `a_barred_voter_is_dropped_before_its_successor_has_caught_up`, `a_barred_voter_that_must_stay_gets_no_entry_and_no_snapshot`, `a_barred_voter_catches_up_only_while_another_is_away`, `a_barred_voter_is_asked_nothing_by_gateways` and `a_barred_node_reads_no_name`, and on real processes `test_a_node_of_four_that_is_being_evicted_gets_no_new_names`.
+The second to fourth were seen to fail with the fix switched off.

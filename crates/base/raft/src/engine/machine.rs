@@ -247,3 +247,82 @@ impl RaftSnapshotBuilder<Types> for MachineAdapter {
         Ok(Snapshot { meta: self.meta.clone(), snapshot: stream::empty().boxed() })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Cramped {
+        is_full: AtomicBool,
+        holds_back_pieces: bool,
+        pieces: AtomicU64,
+    }
+
+    #[async_trait]
+    impl Machine for Cramped {
+        fn applied(&self) -> Applied {
+            Applied::default()
+        }
+
+        async fn apply(&self, _: Vec<Entry>, _: Applied) -> io::Result<Vec<Bytes>> {
+            unreachable!()
+        }
+
+        async fn make_durable(&self) -> io::Result<()> {
+            match self.is_full.load(Ordering::SeqCst) {
+                true => Err(io::Error::other(NoRoom(io::ErrorKind::StorageFull.into()))),
+                false => Ok(()),
+            }
+        }
+
+        async fn snapshot(&self) -> io::Result<SnapshotStream> {
+            unreachable!()
+        }
+
+        async fn install(&self, _: Applied, mut pieces: SnapshotStream) -> io::Result<()> {
+            while pieces.try_next().await?.is_some() {
+                self.pieces.fetch_add(1, Ordering::SeqCst);
+            }
+            self.make_durable().await
+        }
+
+        fn awaits_room(&self) -> bool {
+            self.holds_back_pieces && self.is_full.load(Ordering::SeqCst)
+        }
+
+        async fn erase(&self) -> io::Result<()> {
+            unreachable!()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_install_waits_until_there_is_room_or_the_replica_stops() {
+        for (holds_back_pieces, stops) in
+            [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let machine =
+                Arc::new(Cramped { is_full: true.into(), holds_back_pieces, ..Cramped::default() });
+            let indexes = Arc::<MachineIndexes>::default();
+            let mut adapter =
+                MachineAdapter::new(machine.clone(), &Applied::default(), indexes.clone());
+            let at = Applied::founded(&[crate::ReplicaId::NOBODY]);
+            let meta = SnapshotMeta { last_log_id: at.log_id(), last_membership: at.membership() };
+            let pieces = stream::iter([Ok(Bytes::new())]).boxed();
+            let mut install = std::pin::pin!(adapter.install_snapshot(&meta, pieces));
+            assert!(timeout(Duration::from_mins(1), &mut install).await.is_err());
+            assert_eq!(machine.pieces.load(Ordering::SeqCst), u64::from(!holds_back_pieces));
+            assert_eq!(indexes.durable_index.load(Ordering::SeqCst), 0);
+
+            match stops {
+                true => indexes.stopped.cancel(),
+                false => machine.is_full.store(false, Ordering::SeqCst),
+            }
+            assert_eq!(install.await.is_err(), stops);
+            assert_eq!(indexes.durable_index.load(Ordering::SeqCst), u64::from(!stops));
+        }
+    }
+}
