@@ -8,4 +8,4 @@ Suspected in a reading of a node's standing, then shown in a test. It has no scr
 
 **Fix.** It excuses only those that are waiting for a turn or for keys.
 
-**Tests.** `one_tenants_lack_of_keys_hides_no_other_sweep_that_hangs` and `a_sweep_that_waits_behind_one_without_keys_says_that_it_lacks_them_too`.
+**Tests.** `one_tenants_lack_of_keys_hides_no_other_sweep_that_hangs` and `a_sweep_that_waits_behind_one_without_keys_says_that_it_lacks_them_too` fail without the fix and pass with it.

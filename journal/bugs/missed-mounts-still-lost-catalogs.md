@@ -25,4 +25,5 @@ For that time the node is like one that is down with an old disk: its old cipher
 **Cost.** A node with an old folder stays away while a range of its has no majority without it. If the stamps of all nodes were deleted, an operator must delete their notes too, as the log says.
 
 **Tests.** `old_files_beneath_the_missed_mounts_of_all_nodes_cost_no_disk`, `nodes_that_miss_their_mounts_give_up_no_disk_while_control_is_down`, `disks_resume_though_their_stand_ins_have_run_on_their_segments`,
-`a_stamp_that_is_deleted_on_every_node_costs_no_disk` and `two_nodes_that_share_no_group_and_lose_their_segments_at_once_refill_unaided`. The four scripts hold.
+`a_stamp_that_is_deleted_on_every_node_costs_no_disk` and `two_nodes_that_share_no_group_and_lose_their_segments_at_once_refill_unaided`. Each fails without the fix and passes with it. The four scripts hold.
+A node whose `segments/` was mounted while it waited exited, and now restarts (`test_a_node_that_waits_for_its_segments_goes_on_once_they_are_mounted`).

@@ -10,4 +10,4 @@ Suspected in a reading of a node's start, then shown in a test. It has no script
 
 **Cost.** If neither can be read the node does not start, and says what to do. On the first start after an upgrade there is only one.
 
-**Tests.** `no_read_error_hands_a_disk_to_another_node` and `a_bad_block_in_one_of_the_owners_files_stops_no_start`.
+**Tests.** `no_read_error_hands_a_disk_to_another_node` fails without the fix and passes with it. `a_bad_block_in_one_of_the_owners_files_stops_no_start` guards the earlier one.

@@ -6,9 +6,11 @@ Script: `t5core-unmounted_keys_folder_is_certified_erased.py`. Suspected in a re
 
 **Cause.** Only the data directory and `segments/` were [held open and compared with their paths](unmounted-disk-is-written-beneath.md).
 
-**Fix.** So is every folder in them that is a mount, or a link to another device, as the node starts.
+**Fix.** So is every folder in them that is a mount, or a link to another device, as the node starts. A key node also notes how many there are, and does not start with fewer.
 
 **Not taken.** Doing that for plain folders. If `keys/` is deleted on every voter, their memory has the last copies, and to exit would lose them.
 The script renames a plain folder in place of an unmount, so this fix does not reach it.
 
-**Test.** `test_a_node_ends_once_one_of_its_folders_is_unmounted`, on real mounts, fails without the fix and passes with it.
+**Left.** A volume at `keys/` that is swapped for another while the node is stopped is listed in no certificate.
+
+**Tests.** `test_a_node_ends_once_one_of_its_folders_is_unmounted` and `test_a_key_node_does_not_start_without_the_mount_of_its_keys`, on real mounts, fail without the fix and pass with it.

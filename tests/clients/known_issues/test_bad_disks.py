@@ -9,7 +9,7 @@ from cluster import MIB, run
 
 from .faults import failing, mount_disk
 from .lab import Lab
-from .verdicts import expect, within
+from .verdicts import expect, require, within
 
 
 def test_a_node_starts_with_a_bad_block_in_one_slot_of_its_mark(lab: Lab) -> None:
@@ -57,6 +57,44 @@ def test_a_node_ends_once_one_of_its_folders_is_unmounted(lab: Lab) -> None:
 
         expect(within(30, says_so), f"{name} goes on without its {path.name}/")
         expect(not any(path.iterdir()), f"{name} wrote beneath its {path.name}/")
+
+
+def test_a_key_node_does_not_start_without_the_mount_of_its_keys(lab: Lab) -> None:
+    lab.found()
+    lab.dev("stop", "key-3")
+    keys = lab.data("key-3") / "keys"
+    volume = keys.rename(lab.scratch / "volume")
+    keys.mkdir()
+    run("mount", "--bind", volume, keys)
+    lab.dev("start", "key-3")
+    lab.dev("stop", "key-3")
+
+    run("umount", keys)
+
+    expect(lab.start("key-3").returncode != 0, "it starts on the folder beneath")
+    expect("mount what is missing" in lab.log("key-3"), "it does not say why it ended")
+    run("mount", "--bind", volume, keys)
+    expect(lab.start("key-3").returncode == 0, "it does not start with its mount either")
+
+
+def test_a_node_that_waits_for_its_segments_goes_on_once_they_are_mounted(lab: Lab) -> None:
+    lab.found()
+    lab.settle()
+    for name in ("storage-2", "storage-3"):
+        lab.dev("stop", name)
+    segments = lab.data("storage-3") / "segments"
+    volume = segments.rename(lab.scratch / "volume")
+    lab.dev("start", "storage-3", "--no-wait")
+    require(within(30, lambda: "so this node waits" in lab.log("storage-3")), "it does not wait")
+
+    run("mount", "--bind", volume, segments)
+
+    def has_ended() -> bool:
+        return "put it back, and start the node" in lab.log("storage-3")
+
+    require(within(30, lambda: has_ended() or lab.is_ready("storage-3")), "it does not serve")
+    expect(not has_ended(), "it has ended")
+    expect(lab.member("storage-3")["incarnation"] == 1, "it gave up its disk")
 
 
 def test_nothing_is_written_beneath_a_disk_that_was_unmounted(lab: Lab) -> None:

@@ -20,6 +20,7 @@ use crate::NodeConfig;
 const OWNER_FILE: &str = "owner";
 /// Says the same, for when the disk will not give the first.
 const SPARE_OWNER_FILE: &str = "owner.spare";
+const MOUNTS_FILE: &str = "mounts";
 const CHECK_PINS_EVERY: Duration = Duration::from_secs(1);
 
 /// The name of the node whose data this is. Another node would take its promises for its own.
@@ -32,6 +33,15 @@ impl Format for Owner {
     const VERSION: u16 = 1;
 }
 
+/// How many folders of a key node's directory were mounts at its last start.
+#[derive(Serialize, Deserialize)]
+struct Mounts(usize);
+
+impl Format for Mounts {
+    const MAGIC: [u8; 4] = *b"KFMN";
+    const VERSION: u16 = 1;
+}
+
 /// Keeps other processes out of the directory for as long as the returned handle is open.
 pub fn claim(config: &NodeConfig) -> Result<File> {
     let dir = &config.data_dir;
@@ -39,6 +49,8 @@ pub fn claim(config: &NodeConfig) -> Result<File> {
         check_owner(&RealDisk::new(dir)?, &config.name)?;
         if config.kind == NodeKind::Storage {
             check_direct_io(dir)?;
+        } else {
+            check_mounts(dir)?;
         }
         Ok(lock)
     });
@@ -91,6 +103,24 @@ fn check_owner(disk: &dyn Disk, name: &str) -> Result<()> {
             Err(error) => tracing::warn!(file, %error, "doing without"),
             Ok(()) => {}
         }
+    }
+    Ok(())
+}
+
+/// A key node has no stamps. Without its volume it would fill the folder beneath, and then report
+/// keys as erased that the volume still has.
+fn check_mounts(dir: &Path) -> Result<()> {
+    let (disk, found): (&dyn Disk, _) = (&RealDisk::new(dir)?, Pin::of_mounts_in(dir)?.len());
+    let before = disk.load_if_sound(MOUNTS_FILE)?.map_or(0, |Mounts(count)| count);
+    if found < before {
+        bail!(
+            "{before} of its folders were mounts, and now {found} are; mount what is missing. If a \
+             volume is gone for good, erase it, and remove the file `{MOUNTS_FILE}`"
+        );
+    } else if found > before
+        && let Err(error) = disk.save(MOUNTS_FILE, &Mounts(found))
+    {
+        tracing::warn!(%error, "cannot note the mounts in `data_dir`");
     }
     Ok(())
 }

@@ -68,7 +68,8 @@ impl Member {
             }
             sleep(LOOK_EVERY).await;
             let (looked_at, is_missing) = (folder.clone(), is_missing.clone());
-            if !folder.run(Queue::Reads, move || is_missing(&*looked_at)).await? {
+            // A folder that has just been mounted over gives an error, until the node restarts.
+            if !folder.run(Queue::Reads, move || is_missing(&*looked_at)).await.unwrap_or(false) {
                 return Err(io::Error::new(io::ErrorKind::Interrupted, format!("{path} is back")));
             }
         }
