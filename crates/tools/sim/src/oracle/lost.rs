@@ -62,6 +62,13 @@ fn other_holder(cluster: &Cluster, copies: &Copies, (node, id): Claim) -> Option
 }
 
 pub fn check_nothing_sound_is_called_lost(cluster: &Cluster) {
+    if let Some(((node, chunk), holder)) = sound_chunk_called_lost(cluster) {
+        panic!("rule 3: node {node} calls {chunk} lost, which node {holder} has");
+    }
+}
+
+/// A claim that has no excuse, and the witness that refutes it.
+pub fn sound_chunk_called_lost(cluster: &Cluster) -> Option<(Claim, NodeId)> {
     let (mut damaged, mut called_lost) = (BTreeSet::new(), Vec::new());
     for node in cluster.storage_nodes() {
         let Some(Storage { member, store, .. }) = node.storage() else { continue };
@@ -72,13 +79,10 @@ pub fn check_nothing_sound_is_called_lost(cluster: &Cluster) {
         });
     }
     if damaged.is_empty() && called_lost.is_empty() {
-        return;
+        return None;
     }
     let copies = Copies::of(cluster);
     cluster.excuses.update(cluster, &copies, damaged);
-    for claim @ (node, chunk) in called_lost {
-        let Some(holder) = other_holder(cluster, &copies, claim) else { continue };
-        let is_excused = cluster.excuses.0.lock().contains_key(&claim);
-        assert!(is_excused, "rule 3: node {node} calls {chunk} lost, which node {holder} has");
-    }
+    called_lost.retain(|claim| !cluster.excuses.0.lock().contains_key(claim));
+    called_lost.into_iter().find_map(|claim| Some((claim, other_holder(cluster, &copies, claim)?)))
 }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use keyfall_control::state::{KeyOrder, Stage};
 use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::control::{LackingChunk, SweepProgress};
 use keyfall_proto::operator::Destruction;
 use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, Storage, until};
-use keyfall_sim::{operator, simulate};
+use keyfall_sim::{operator, oracle, simulate};
+use keyfall_store::Admission;
 use keyfall_types::KeyVersion;
 use tokio::time::sleep;
 
@@ -139,6 +141,39 @@ fn rule_10_a_former_member_keeps_a_copy_that_it_could_not_read_across_a_crash() 
             operator::destroy(cluster, tenant(), Destruction::Now).await.unwrap();
             scene.come_to_rest().await;
         }
+    });
+}
+
+#[test]
+fn the_check_excuses_a_chunk_that_was_lost_only_until_repair_has_tried_twice_more() {
+    simulate(async {
+        let (scene, chunk, [node, first, second, _]) = one_chunk().await;
+        let Storage { member, store, .. } = node.storage().unwrap();
+        let record = store.read(chunk.group, chunk.id).await.unwrap();
+        let object = record.header.owner.object.clone();
+        let stuck = vec![LackingChunk { chunk: chunk.id, object, good_copies: 0 }];
+        let may_call_it_lost = || {
+            let sweep = SweepProgress { stuck: stuck.clone(), ..SweepProgress::default() };
+            member.update_load(|load| load.sweeps = vec![(tenant(), sweep)]);
+            let found = oracle::sound_chunk_called_lost(&scene.cluster);
+            member.update_load(|load| load.sweeps.clear());
+            found.is_none()
+        };
+        scene
+            .cluster
+            .network
+            .watch(|message| LONG * 100 * u32::from(message.method == "repair.fetch"));
+        rot(&node, &chunk, false);
+        store.read(chunk.group, chunk.id).await.unwrap_err();
+        lose(&second, &chunk).await;
+        assert!(!may_call_it_lost(), "one witness has it");
+        lose(&first, &chunk).await;
+        assert!(may_call_it_lost());
+        first.storage().unwrap().store.admit(record, Admission::Repair).await.unwrap();
+        assert!(may_call_it_lost(), "it cannot know yet");
+        let judgements = store.judgements();
+        assert!(until(LONG * 10, || store.judgements() >= judgements + 2).await);
+        assert!(!may_call_it_lost(), "it has asked again");
     });
 }
 
