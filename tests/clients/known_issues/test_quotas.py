@@ -63,7 +63,7 @@ def test_a_completion_is_refused_at_a_quota_of_objects_alone(lab: Lab, limit: st
     bucket = lab.bucket("acme")
     s3 = bucket.tenant.client()
     upload = s3.create_multipart_upload(Bucket="data", Key="key")["UploadId"]
-    etag = s3.upload_part(Bucket="data", Key="key", UploadId=upload, PartNumber=1, Body=b"x")["ETag"]
+    etag = bucket.must("PUT", f"key?partNumber=1&uploadId={upload}", b"x").headers["etag"]
     bucket.must("PUT", "first", b"x")
     limits = {"--objects": "1000", "--bytes": "1000", limit: "1"}
     lab.order("tenant", "quota", "acme", *chain(*limits.items()))
