@@ -9,3 +9,5 @@ Found by a model-run test of the operator's tools.
 **Fix.** While a key node waits to join, it asks control every 5 s whether it has left, and then erases as after a refusal.
 
 **Test.** The scenario `a_key_node_that_is_evicted_before_its_first_view_erases_its_keys` fails with that question put off, and passes with it.
+It used to fail on 15 of 40 other seeds, through its own fault: it cut the node off when the answer to its registration was often on its way. The node then started, and ended at its first renewal,
+and the simulation starts no former key node again. It now drops that answer itself. It passes on 60 seeds, and fails on 8 of 8 without the question.

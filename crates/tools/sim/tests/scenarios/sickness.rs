@@ -420,17 +420,19 @@ fn a_key_node_that_is_evicted_before_its_first_view_erases_its_keys() {
         let start = || cluster.control.view().nodes[&node.id].start;
         let first = start();
         node.crash(cluster, Crash::Kill);
-        for other in cluster.key_nodes().iter().filter(|other| other.id != node.id) {
-            cluster.network.delay_one_way(other.id, node.id, Duration::from_millis(100));
-        }
+        // The first answer only names the last start. The next are lost until after the eviction.
+        let (id, answers) = (node.id, std::sync::atomic::AtomicU32::new(0));
+        cluster.network.watch(move |message| {
+            let is_answer = message.is_reply && message.method.ends_with("register");
+            let is_later = || answers.fetch_add(1, std::sync::atomic::Ordering::Relaxed) > 0;
+            LONG * 10 * u32::from(is_answer && message.to == id && is_later())
+        });
         node.start(cluster);
-        while start() == first {
-            sleep(Duration::from_millis(1)).await;
-        }
-        // The answer is lost, and control gives it again after the eviction.
+        eventually("its registration", || start() != first).await;
         cluster.network.isolate(node.id);
-        assert!(node.started().is_none());
         operator::change_node(cluster, node.id, NodeChange::Evict).await.unwrap();
+        assert!(node.started().is_none());
+        cluster.network.watch(|_| Duration::ZERO);
         cluster.network.heal();
         eventually("the erasure", || !has_keys()).await;
     });
