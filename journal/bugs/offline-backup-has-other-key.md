@@ -17,3 +17,11 @@ The same goes for the first credential key, and a tenant from such an entry give
 **Tests.** `a_key_that_a_cut_off_leader_made_in_vain_gives_its_number_to_the_one_that_disks_know` and `a_tenant_that_a_cut_off_leader_made_in_vain_gives_way_to_the_one_that_disks_know`.
 Both fail with the fix switched off and pass with it, and the script holds.
 What is left is expected to fail in `a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints` and `a_disk_that_was_given_up_brings_the_real_key_of_a_number`.
+
+Three fixes for that were weighed on paper, and none was built:
+
+| Option | What it lacks |
+|---|---|
+| Keep the doubt, so that a late disk or a restored file may still correct the key | Data may be under the doubtful key by then, so control would have to rotate before it serves clients |
+| Call the key unknown unless a disk confirms it | On disks of 0.1.0 that loses it in the usual case, in which it is the real one |
+| Unwrap with any key of that number | Such keys are neither spread nor backed up, so other key nodes would still call the copies damaged |

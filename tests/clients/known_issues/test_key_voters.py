@@ -1,4 +1,4 @@
-"""A key voter whose root key cannot be reached, and one that has a copy."""
+"""Key voters with a root key that cannot be reached, with a copy, or from a backup."""
 
 from __future__ import annotations
 
@@ -6,6 +6,7 @@ import os
 import re
 import signal
 import subprocess
+from dataclasses import replace
 from typing import Literal
 
 import pytest
@@ -13,7 +14,8 @@ import pytest
 from cluster import run
 
 from .faults import failing
-from .lab import Lab
+from .lab import VOTERS, Bucket, Lab
+from .test_procedures import back_up, restore
 from .verdicts import expect, require, within
 
 
@@ -69,3 +71,35 @@ def test_a_voter_votes_again_after_its_copy_was_refused(lab: Lab) -> None:
     lab.kill("key-3")
     rotated = within(30, lambda: lab.attempt("key", "rotate", "acme").returncode == 0)
     expect(rotated, "the original has no vote")
+
+
+def test_two_credential_keys_under_one_number_cost_no_secret(lab: Lab) -> None:
+    lab.found()
+    bucket = lab.bucket("acme")
+    older = back_up(lab, "older")
+    lab.order("reprotect", "--all", "--yes")
+    newer = back_up(lab, "newer")
+    restore(lab, older, older, older)
+    key = ("--backup-key", newer.with_suffix(".key"))
+    lab.order("backup", "restore", newer, "--node", lab.config("key-1"), *key)
+    lab.up()
+
+    def has_both() -> bool:
+        return len(list(lab.data("key-1").glob(f"keys/{0:016x}-2-*.key"))) == 2
+
+    require(within(30, has_both), "the number was not used again")
+    added = lab.admin("access-key", "add", "acme")
+    tenant = replace(bucket.tenant, access_key=added["access_key"], secret_key=added["secret_key"])
+    for name in VOTERS:
+        lab.dev("stop", name)
+        lab.restart_with("storage-1", {})  # It forgets the secrets that it had fetched.
+        for client in (bucket, Bucket(lab, tenant)):
+            expect(client.send("HEAD").status == 200, f"a secret is refused without {name}")
+        lab.start(name)
+        lab.settle()
+
+    def update(name: str) -> bool:
+        done = lab.attempt("backup", "create", newer, "--node", lab.config(name), *key)
+        return done.returncode == 0
+
+    expect(not update("key-2") and update("key-1"), "only the voter with both may update it")

@@ -53,6 +53,7 @@ pub async fn salvage(disk: Arc<dyn Disk>) -> io::Result<Backup> {
     replica.apply(doubtful, applied).await?;
     let mut state = Some(replica.state()).filter(|it| it.cluster.is_some()).ok_or_else(nothing)?;
     state.doubt_changes_since(&committed);
+    state.doubt_credential_key_since(&committed);
     Ok(Backup(state))
 }
 

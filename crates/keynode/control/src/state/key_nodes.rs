@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::{CREDENTIAL_KEY, KeyHolder, KnownKeys, UNUSED_KEY};
 use keyfall_proto::operator::{ArchiveAudit, RecordBackup, VoterList};
+use keyfall_proto::view::ClusterView;
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +67,17 @@ impl State {
     pub fn next_credential_key(&self) -> Option<(TenantId, KeyVersion)> {
         self.view.credential_key?;
         Some((CREDENTIAL_KEY.0, self.view.credential_version().next()))
+    }
+
+    /// Call it after [`Self::doubt_changes_since`]. The control that went on may have given that number to
+    /// another key, because this one had leaked. So a restore replaces it.
+    pub fn doubt_credential_key_since(&mut self, committed: &ClusterView) {
+        let version = self.view.credential_version();
+        if let Some(recall) =
+            self.recall.as_mut().filter(|_| committed.credential_version() < version)
+        {
+            recall.credential_version = recall.credential_version.max(version.next());
+        }
     }
 
     /// A key of its own that the cluster should make now.

@@ -141,3 +141,25 @@ fn a_key_node_that_has_left_is_named_only_until_it_has_erased_its_keys() {
         assert_eq!(outstanding.iter().map(|disk| &*disk.node).collect::<Vec<_>>(), named);
     }
 }
+
+#[test]
+fn a_credential_key_that_a_cut_off_leader_may_have_made_in_vain_is_replaced_once() {
+    let replace = |world: &mut World, name, byte| {
+        let add = KeyCommand::AddClusterKey(name, keyfall_types::Fingerprint([byte; 16]));
+        world.apply(Command::Keys(add)).unwrap();
+    };
+    let mut world = World::new(3);
+    world.state.view.credential_key = Some(Default::default());
+    world.copy.credential_key = Some(Default::default());
+    let (committed, second) = (world.state.view.clone(), world.state.next_credential_key());
+    replace(&mut world, second.unwrap(), 2);
+    let mut backup = world.state.clone();
+    backup.doubt_changes_since(&committed);
+    world.lose_control(&backup);
+    assert_eq!(world.state.due_cluster_key(), None, "nothing else has it replaced");
+    backup.doubt_credential_key_since(&committed);
+    world.lose_control(&backup);
+    let third = world.state.due_cluster_key().expect("the doubtful key stays in use");
+    replace(&mut world, third, 3);
+    assert_eq!(world.state.due_cluster_key(), None);
+}
