@@ -78,6 +78,10 @@ impl Member {
     /// Why this node's disk cannot be spared now. It can as the only one of each of its groups, and
     /// beside a majority of each of its ranges. Silence shows no majority, so those must answer.
     async fn obstacle(&self) -> Option<String> {
+        // It is in no group or range then, and control would not list them for it.
+        if self.view().is_evicted(self.me()) {
+            return None;
+        }
         let Ok(ranges) = self.all_ranges().await else {
             return Some("control does not answer".into());
         };

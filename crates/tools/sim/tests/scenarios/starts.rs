@@ -391,3 +391,24 @@ fn disks_resume_though_their_stand_ins_have_run_on_their_segments() {
         assert_own_disks_serve(&scene).await;
     });
 }
+
+#[test]
+fn a_node_that_is_evicted_while_it_waits_for_its_folder_rejoins() {
+    simulate(async {
+        let scene = Scene::of(5).await;
+        let (cluster, node) = (&scene.cluster, &scene.nodes[0]);
+        node.crash(cluster, Crash::Kill);
+        mount(node, "segments", &MemoryDisk::new(1 << 20));
+        // So that the oracle knows of the loss.
+        let drive = node.drive.lock().image();
+        node.swap_drive(cluster, drive);
+        let id = node.id;
+        cluster.network.watch(move |message| {
+            LONG * u32::from(message.from == id && message.method == "control.find-ranges")
+        });
+        node.start(cluster);
+        eventually("its eviction", || cluster.control.view().is_evicted(node.id)).await;
+        cluster.network.watch(|_| Duration::ZERO);
+        scene.come_to_rest().await;
+    });
+}
