@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_disk::{Disk, Queue};
-use keyfall_proto::catalog::{Position, RangeDescriptor};
+use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor};
 use keyfall_proto::control::{ControlResult, FindRanges};
 use keyfall_proto::lease::WhichProcess;
 use keyfall_proto::store::ConfirmCopies;
@@ -156,7 +156,9 @@ fn missed_by(
     // One that has a new disk may not have its replica back yet.
     let is_kept = |(nth, id): &(usize, NodeId)| {
         let present = view.nodes.get(id).map(|node| &node.incarnation);
-        started.contains(id) && range.incarnations.get(*nth).is_none_or(|it| Some(it) == present)
+        // One that missed the range's split has lost nothing, and may need this node to catch up.
+        let disk = range.incarnations.get(*nth).filter(|it| **it != NO_REPLICA);
+        started.contains(id) && disk.is_none_or(|it| Some(it) == present)
     };
     let others = range.voters.iter().copied().enumerate().filter(|(_, id)| *id != me);
     let (kept, missed): (Vec<_>, Vec<_>) = others.partition(is_kept);
@@ -180,6 +182,7 @@ mod tests {
             missed_by(&range, NodeId(1), &started, &ClusterView::default()).map(|id| id.0)
         };
         assert_eq!(missed(3, &[2, 3], Vec::new()), None);
+        assert_eq!(missed(3, &[2, 3], vec![NO_REPLICA; 3]), None);
         assert_eq!(missed(3, &[2], Vec::new()), Some(3));
         assert_eq!(missed(4, &[2, 3], Vec::new()), Some(4));
         assert_eq!(missed(5, &[2, 3, 5], Vec::new()), None);
