@@ -188,3 +188,17 @@ async fn a_damaged_state_is_replaced_by_an_update_and_does_not_keep_the_keys_bac
     cluster.dev("up");
     read(&s3[1], "first").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_refused_while_another_run_works_on_its_folder() {
+    let (cluster, _, nodes) = backed_up().await;
+    cluster.run("key rotate acme");
+    let dir = cluster.dir().join("backup");
+    let (before, other_run) = (snapshot(&dir), fs::File::open(&dir).unwrap());
+    other_run.lock().unwrap();
+    let (code, said) = cluster.try_run(&backup("create", &nodes[0]));
+    assert!(code == 1 && said.contains("is at work in"), "{code}: {said}");
+    assert!(snapshot(&dir) == before);
+    other_run.unlock().unwrap();
+    update(&cluster, &nodes[0]);
+}

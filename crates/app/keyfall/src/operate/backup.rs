@@ -2,6 +2,7 @@
 //!
 //! Keys are read from the node's own files, so an admin token alone never yields them.
 
+use std::fs::{File, TryLockError};
 use std::io;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -159,6 +160,23 @@ fn ensure_stopped(node: &NodeConfig) -> Result<TcpListener> {
     })
 }
 
+/// A run that overlapped another could write a key after that one had erased it.
+fn lock_folder(dir: &Path) -> Result<File> {
+    let folder = keyfall_disk::create_dir(dir).and_then(|()| File::open(dir));
+    let folder = folder.with_context(|| format!("cannot write in {}", dir.display()))?;
+    match folder.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!(
+            "another `keyfall backup create` is at work in {}; run this again once it has ended",
+            dir.display()
+        ),
+        Err(TryLockError::Error(error)) => {
+            eprintln!("Cannot lock {} ({error}), so let no two runs overlap.", dir.display());
+        }
+        Ok(()) => {}
+    }
+    Ok(folder)
+}
+
 async fn create(places: &Places, offline: bool, session: &Session) -> Result<()> {
     let config = voter_config(&places.node)?;
     let data_dir = config.data_dir.clone();
@@ -167,6 +185,7 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     if resolved(&places.backup_key)?.starts_with(resolved(&dir)?) {
         return Err(exit::usage("keep the backup key and the backup apart"));
     }
+    let _only_run = lock_folder(&dir)?;
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);
     let (mut backup, is_registered) = if offline {
