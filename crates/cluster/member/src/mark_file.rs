@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use keyfall_disk::{Access, Disk, File, Format, FormatError, Queue, is_refusal};
 use keyfall_proto::lease::DiskMark;
-use keyfall_types::{DiskCounter, Timestamp};
+use keyfall_types::{DiskCounter, Start, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +112,7 @@ impl FirstNonce {
 #[derive(Clone)]
 pub(crate) struct MarkFile {
     disk: Arc<dyn Disk>,
+    era: Start,
     slots: Arc<Mutex<Slots>>,
 }
 
@@ -119,6 +120,8 @@ struct Slots {
     file: Arc<dyn File>,
     has_copies: bool,
     mark: DiskMark,
+    /// The file has at least this counter.
+    synced: DiskCounter,
     clocks: Option<Clocks>,
 }
 
@@ -144,10 +147,15 @@ impl MarkFile {
             // Earlier releases kept no copies, and a full disk goes on without.
             let has_copies =
                 file.size()? >= 2 * PAIR_BYTES || file.allocate(2 * PAIR_BYTES).is_ok();
-            io::Result::Ok(Slots { file, has_copies, mark, clocks })
+            let synced = kept.unwrap_or(mark).counter;
+            io::Result::Ok(Slots { file, has_copies, mark, synced, clocks })
         };
         let slots = disk.run(Queue::Writes, open).await?;
-        Ok(Self { disk: disk.clone(), slots: Arc::new(Mutex::new(slots)) })
+        Ok(Self { disk: disk.clone(), era: mark.era, slots: Arc::new(Mutex::new(slots)) })
+    }
+
+    pub fn era(&self) -> Start {
+        self.era
     }
 
     /// Each start begins far above the one before.
@@ -162,6 +170,10 @@ impl MarkFile {
         let advance = move || {
             let mut slots = slots.lock();
             slots.clocks = clocks.or(slots.clocks);
+            // The write would cover an old copy that has come into the same file.
+            if read_disk_mark(&*disk).ok().flatten().is_some_and(|it| it.counter < slots.synced) {
+                return Err(gone_back());
+            }
             let counter = slots.advance()?;
             match slots.restore_if_lost(&*disk) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => return Err(error),
@@ -189,6 +201,11 @@ impl MarkFile {
     }
 }
 
+/// The old copy stays, as the only sign that other files may have gone back too.
+fn gone_back() -> io::Error {
+    io::Error::new(io::ErrorKind::Interrupted, "an old copy has replaced it")
+}
+
 impl Slots {
     fn advance(&mut self) -> io::Result<DiskCounter> {
         let mark = DiskMark { counter: self.mark.counter.next(), ..self.mark };
@@ -199,7 +216,7 @@ impl Slots {
             self.file.write_at(&bytes, PAIR_BYTES + offset)?;
         }
         self.file.sync()?;
-        self.mark = mark;
+        (self.mark, self.synced) = (mark, mark.counter);
         Ok(mark.counter)
     }
 
@@ -207,10 +224,7 @@ impl Slots {
     fn restore_if_lost(&mut self, disk: &dyn Disk) -> io::Result<()> {
         match read_disk_mark(disk)? {
             Some(found) if found == self.mark => Ok(()),
-            // It stays, as the only sign that other files may have gone back too.
-            Some(_) => {
-                Err(io::Error::new(io::ErrorKind::Interrupted, "an old copy has replaced it"))
-            }
+            Some(_) => Err(gone_back()),
             None => {
                 tracing::warn!("the file `{FILE_NAME}` was deleted or emptied; writing it again");
                 disk.replace_file(FILE_NAME, &encode_slot(self.mark, self.clocks).repeat(4))?;
@@ -234,7 +248,7 @@ mod tests {
         incarnation: Incarnation::FIRST,
         counter: DiskCounter(0),
         trusted: true,
-        era: keyfall_types::Start(0),
+        era: Start(0),
     };
 
     async fn marked_disk() -> (MemoryDisk, MarkFile) {
@@ -290,6 +304,18 @@ mod tests {
             let counter = file.advance(None).await.unwrap();
             assert_eq!(read_disk_mark(&disk.synced_image()).unwrap().unwrap().counter, counter);
         }
+    }
+
+    #[tokio::test]
+    async fn an_old_copy_that_is_written_in_place_is_noticed_and_stays() {
+        let (disk, file) = marked_disk().await;
+        let old = disk.files().remove(FILE_NAME).unwrap();
+        file.advance(None).await.unwrap();
+        disk.open(FILE_NAME, Access::Cached).unwrap().write_at(&old, 0).unwrap();
+        for _ in 0..2 {
+            assert_eq!(file.advance(None).await.unwrap_err().kind(), io::ErrorKind::Interrupted);
+        }
+        assert_eq!(read_disk_mark(&disk).unwrap(), Some(FIRST));
     }
 
     #[tokio::test]

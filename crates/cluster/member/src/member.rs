@@ -152,6 +152,11 @@ impl Member {
         self.shared.cluster
     }
 
+    /// 0, or above every number that control gave out before it was last restored.
+    pub fn era(&self) -> Start {
+        self.shared.mark.as_ref().map_or(Start(0), MarkFile::era)
+    }
+
     pub fn start(&self) -> Start {
         self.shared.start
     }

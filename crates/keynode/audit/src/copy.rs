@@ -86,6 +86,8 @@ pub(crate) struct ChainCopy {
     stuck: AtomicBool,
     /// The disk failed while the file was loaded, so it is not known how far the copy goes.
     unread: AtomicBool,
+    /// At the last look the file was gone, or ended before the tip.
+    cut: AtomicBool,
 }
 
 #[derive(Default)]
@@ -108,6 +110,7 @@ impl ChainCopy {
             writer: Mutex::default(),
             stuck: false.into(),
             unread: false.into(),
+            cut: false.into(),
         }
     }
 
@@ -142,6 +145,30 @@ impl ChainCopy {
 
     pub fn is_unread(&self) -> bool {
         self.unread.load(Ordering::Relaxed)
+    }
+
+    /// Looks whether the file still reaches the tip. Most chains get no append that would show it.
+    pub fn check_length(&self) -> io::Result<()> {
+        let is_short = || {
+            let bytes = self.tip().bytes;
+            self.file_bytes().map(|size| size < bytes)
+        };
+        let writer = is_short()?.then(|| self.writer.lock());
+        // It may just have been erased or set aside.
+        let is_cut = writer.is_some() && is_short()?;
+        self.cut.store(is_cut, Ordering::Relaxed);
+        if is_cut {
+            self.get_stuck();
+        }
+        Ok(())
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.cut.load(Ordering::Relaxed)
+    }
+
+    fn file_bytes(&self) -> io::Result<u64> {
+        unless_missing(self.file())?.map_or(Ok(0), |file| file.size())
     }
 
     /// As far as its entries are sound. Changes nothing, so its node may be writing to it.
@@ -283,8 +310,7 @@ impl ChainCopy {
         if !self.stuck.load(Ordering::Relaxed) {
             return Ok(None);
         }
-        let size = unless_missing(self.file())?.map_or(Ok(0), |file| file.size())?;
-        Ok(Some(size.max(self.tip().bytes)))
+        Ok(Some(self.file_bytes()?.max(self.tip().bytes)))
     }
 
     /// The copy that this node has set aside by itself, and that no operator has seen to yet.
@@ -312,6 +338,7 @@ impl ChainCopy {
         (*writer, *self.index.lock()) = (Writer::default(), Index::new(&self.name));
         self.stuck.store(false, Ordering::Relaxed);
         self.unread.store(false, Ordering::Relaxed);
+        self.cut.store(false, Ordering::Relaxed);
         self.disk.sync_dir()
     }
 

@@ -150,6 +150,7 @@ impl Library {
         let (mut views, mut retry) = (self.member.watch(), RETRY);
         loop {
             let view = views.borrow_and_update().clone();
+            self.check_lengths().await;
             self.fetch_missing().await;
             let is_level =
                 |voter| voter == self.net.me() || self.level_with.borrow().contains(&voter);
@@ -167,6 +168,27 @@ impl Library {
                 () = sleep(if is_done { FETCH_EVERY } else { retry.next_pause() }) => {}
             }
         }
+    }
+
+    async fn check_lengths(&self) {
+        let copies = self.copies();
+        let check = move || {
+            for copy in copies {
+                if let Err(error) = copy.check_length() {
+                    tracing::warn!(chain = copy.name, %error, "cannot look at its file");
+                }
+            }
+        };
+        self.disk.run(Queue::Reads, check).await;
+        if self.has_cut_copy() {
+            self.level_with.send_if_modified(|voters| !std::mem::take(voters).is_empty());
+        }
+    }
+
+    fn has_cut_copy(&self) -> bool {
+        let view = self.member.view();
+        let is_needed = |copy: &ChainCopy| !view.has_archived(&copy.name, copy.tip().entries);
+        self.copies().iter().any(|copy| copy.is_cut() && is_needed(copy))
     }
 
     /// Brings a voter level with every key node that answers. Another node tends only its own chains.
@@ -194,7 +216,8 @@ impl Library {
         for copy in self.copies().into_iter().filter(|copy| copy.is_stuck()) {
             let longest =
                 answers.values().filter_map(|tips| Some(tips.get(&copy.name)?.bytes)).max();
-            if let Some(longest) = longest.filter(|longest| *longest > copy.tip().bytes) {
+            let has_more = |longest: &u64| *longest > copy.tip().bytes || copy.is_cut();
+            if let Some(longest) = longest.filter(has_more) {
                 self.make_way(&copy.name, longest).await;
             }
         }
@@ -224,7 +247,7 @@ impl Library {
             };
             let both_vote = is_voter && view.key_voters().any(|id| id == voter);
             let Some(tips) = tips.filter(|_| both_vote) else { continue };
-            if tips.iter().all(has) {
+            if tips.iter().all(has) && !self.has_cut_copy() {
                 level += 1;
                 self.level_with.send_if_modified(|voters| voters.insert(voter));
             } else {

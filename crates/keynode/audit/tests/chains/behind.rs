@@ -79,3 +79,27 @@ async fn a_voter_may_not_leave_with_the_last_sound_copy() {
         assert_eq!(rig.ask(2, CheckRemaining { leaving: IDS[1] }).await.unreachable, ["k1"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_whose_files_are_cut_or_removed_while_it_runs_is_behind_until_it_has_them_again() {
+    for is_removed in [false, true] {
+        let rig = Rig::new().await;
+        let (name, frames) = rig.ten_entries().await;
+        let level = rig.nodes[&1].1.level_with();
+        sleep(SETTLE * 30).await;
+        assert_eq!(level.borrow().len(), 2);
+        rig.network.isolate(IDS[1]);
+        if is_removed {
+            rig.disks[1].remove(&name).unwrap();
+        } else {
+            rig.rewrite(1, &name, &frames[..4]);
+        }
+        sleep(SETTLE * 30).await;
+        assert!(level.borrow().is_empty());
+        rig.network.heal();
+        sleep(SETTLE * 30).await;
+        assert!(rig.disks[1].files()[&name] == frames.concat());
+        assert_eq!(level.borrow().len(), 2);
+        assert_eq!(rig.verify(&[], true).await.repaired.len(), 1);
+    }
+}
