@@ -71,8 +71,17 @@ impl Caller {
             Err(Failure::Refused(Refusal::BucketExists))
                 if self.backend.region == CLASSIC_REGION =>
             {
-                if object_lock && !self.backend.home(&bucket).await?.state.config.object_lock {
-                    return Err(refused(Refusal::BucketExists));
+                if object_lock {
+                    let home = match self.backend.home(&bucket).await {
+                        // It was deleted just now.
+                        Err(Failure::Refused(Refusal::NoSuchBucket)) => {
+                            return Err(refused(Refusal::BucketChanging));
+                        }
+                        home => home?,
+                    };
+                    if !home.state.config.object_lock {
+                        return Err(refused(Refusal::BucketExists));
+                    }
                 }
             }
             outcome => outcome?,

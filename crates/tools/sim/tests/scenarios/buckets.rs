@@ -78,6 +78,29 @@ fn a_deletion_that_another_request_finishes_succeeds() {
 }
 
 #[test]
+fn a_creation_that_races_a_deletion_is_not_told_that_there_is_no_such_bucket() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        for ticks in STALLS_AFTER_TICKS {
+            let bucket = format!("bucket-{ticks}");
+            assert!(to_bucket(&scene, 0, Method::PUT, &bucket).await);
+            let create = Request::new(Method::PUT, &bucket, "")
+                .header("x-amz-bucket-object-lock-enabled", "true");
+            let delete = async {
+                sleep(TICK * ticks).await;
+                scene.nodes[SLOW].freeze(State::Paused);
+                to_bucket(&scene, 0, Method::DELETE, &bucket).await;
+                scene.nodes[SLOW].thaw();
+            };
+            let (created, ()) = tokio::join!(send(&scene, SLOW, create), delete);
+            let said = format!("{:?}", created.err());
+            assert!(!said.contains("NoSuchBucket"), "stalled after {ticks} ticks: {said}");
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+}
+
+#[test]
 fn a_change_that_took_effect_is_not_refused_because_others_follow() {
     simulate(async {
         let scene = Scene::of(3).await;
