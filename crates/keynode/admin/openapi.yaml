@@ -165,6 +165,8 @@ paths:
                 type: object
                 properties:
                   job: { type: integer }
+                  lacks_marks: { type: boolean, description: "The job ended before format 4, so a version may be late and not be marked" }
+                  predates_restore: { type: boolean, description: "Control was restored since the job began, so the audit may have lost reads" }
                   next: { type: [string, "null"] }
                   versions:
                     type: array

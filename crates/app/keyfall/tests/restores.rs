@@ -513,3 +513,29 @@ async fn tenants_from_after_the_backup_stop_neither_backups_nor_a_repeated_delet
     let (code, said) = cluster.try_run("tenant delete gone --yes");
     assert!(code == 1 && said.contains("gone is deleted"), "{said}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_whose_entry_a_restore_has_lost_is_unknown_to_the_list_of_exposed_objects() {
+    let (cluster, s3) = with_an_object(3).await;
+    let was_read = || {
+        let said = eventually("the list", || {
+            Some(cluster.try_run("exposure acme --json")).filter(|it| it.0 == 0)
+        });
+        let line = said.1.lines().find(|line| line.starts_with('{')).unwrap();
+        serde_json::from_str::<Value>(line).unwrap()["read"].as_bool()
+    };
+    cluster.run("sweep pause acme");
+    cluster.run("key revoke acme --yes");
+    back_up(&cluster, "old");
+    read(&s3[0], "first").await;
+    assert_eq!(was_read(), Some(true));
+    cluster.dev("down");
+    restore(&cluster, &cluster.key_nodes());
+    start(&cluster, &cluster.storage_nodes());
+    assert_eq!(was_read(), None);
+
+    insist(&cluster, "sweep resume acme");
+    cluster.run("key destroy acme --wait --yes");
+    cluster.run("reprotect acme --yes");
+    assert_eq!(was_read(), Some(false));
+}

@@ -27,7 +27,7 @@ struct Line {
     #[serde(flatten)]
     version: ExposedVersion,
     /// Whether the audit has a read of it through the custodian. `None` if its chunks are unknown,
-    /// or the entry may be in an archive.
+    /// or the entry may be in an archive or lost in a restore.
     read: Option<bool>,
 }
 
@@ -44,14 +44,20 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     let was_read =
         |ids: &Vec<String>| ids.iter().any(|id| id.parse().is_ok_and(|id| read.contains(&id)));
     let (mut next, mut count) = (Some(String::new()), 0_u64);
-    let (mut lacks_entries, mut late) = (false, Late::default());
+    let (mut gap, mut late) = (None, Late::default());
     while let Some(cursor) = next.filter(|_| !output::is_reader_gone()) {
         let page = page(&api, &args.tenant, &cursor).await?;
         if cursor.is_empty() && page.lacks_marks {
             late = Late::find(&api, &args.tenant, page.job).await?;
         }
-        if cursor.is_empty() {
-            lacks_entries = is_partly_archived(&api, &args.tenant, page.job, &revocations).await?;
+        if cursor.is_empty() && page.predates_restore {
+            gap = Some("Control was restored since the job began, so the audit may lack reads.");
+        } else if cursor.is_empty()
+            && is_partly_archived(&api, &args.tenant, page.job, &revocations).await?
+        {
+            gap = Some(
+                "The job's reads may be in an archive of the audit; see `keyfall audit list --archive`.",
+            );
         }
         if cursor.is_empty() && !out.json {
             output::print("bucket,key,version_id,size,held,modified,deleted,certain,read,late")?;
@@ -60,14 +66,12 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         for mut version in page.versions {
             version.late |= late.includes(&version)?;
             let read = version.chunks.as_ref().map(was_read).or(read.is_empty().then_some(false));
-            let line = Line { version, read: read.filter(|read| *read || !lacks_entries) };
+            let line = Line { version, read: read.filter(|read| *read || gap.is_none()) };
             out.report(&line, || csv(&line))?;
         }
     }
-    if lacks_entries {
-        eprintln!(
-            "The job's reads may be in an archive of the audit; see `keyfall audit list --archive`."
-        );
+    if let Some(gap) = gap {
+        eprintln!("{gap}");
     }
     eprintln!("{count} object version(s)");
     Ok(())

@@ -260,6 +260,9 @@ pub struct ExposedVersions {
     /// The job ended before format 4, so a version may be late and not be marked.
     #[serde(default)]
     pub lacks_marks: bool,
+    /// Control was restored since the job began, so the audit may have lost reads.
+    #[serde(default)]
+    pub predates_restore: bool,
     /// The next page's cursor. A page may be empty, and not the last.
     pub next: Option<String>,
 }

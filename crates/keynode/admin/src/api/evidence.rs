@@ -191,6 +191,7 @@ pub async fn exposure(
     let job = exposure.job;
     let is_open = view.tenants[&tenant].job.is_some_and(|open| open.id == job);
     let lacks_marks = !is_open && exposure.counted_at <= Some(keyfall_types::Revision(0));
+    let predates_restore = job.0 < caller.member()?.era().0;
     let cursor = match page.cursor.split_once('-') {
         None if page.cursor.is_empty() => Some(Vec::new()),
         Some((of_job, place)) if of_job == job.to_string() => hex::decode(place).ok(),
@@ -220,7 +221,13 @@ pub async fn exposure(
         {
             Ok(ExposedPage { versions, next }) => {
                 let next = next.map(|place| format!("{job}-{}", hex::encode(place)));
-                return Ok(Json(ExposedVersions { job, versions, lacks_marks, next }));
+                return Ok(Json(ExposedVersions {
+                    job,
+                    versions,
+                    lacks_marks,
+                    predates_restore,
+                    next,
+                }));
             }
             Err(cause) => why = cause,
         }

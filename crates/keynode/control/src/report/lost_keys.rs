@@ -29,6 +29,10 @@ pub fn find_key(state: &State, fingerprint: Fingerprint) -> ControlResult<FoundK
             "{fingerprint} is one of the cluster's own keys, so a key node or a backup was read; run \
              `keyfall root-key rotate` and `keyfall reprotect --all`, and replace every access key"
         )),
+        false if state.was_restored() => ControlError::NotFound(format!(
+            "control does not know the key {fingerprint}. It was restored, so that may be a key \
+             that was made and destroyed after its backup"
+        )),
         false => ControlError::NotFound(format!("this cluster has never had the key {fingerprint}")),
     })
 }

@@ -24,6 +24,7 @@ impl Reporter {
         let clocks = up.iter().filter_map(|node| self.wrong_clock(*node));
         self.ranges_without_quorum()
             .into_iter()
+            .chain(self.too_few_key_voters())
             .chain(self.waiting_voters())
             .chain(stand_ins)
             .chain(troubles)
@@ -43,6 +44,19 @@ impl Reporter {
              Start the nodes that `keyfall node list` shows as down, on empty disks if their own are gone."
         );
         Some(Blocker::new("no-quorum", advice))
+    }
+
+    /// Control has a leader without most of them if one voter has founded it alone after a restore.
+    fn too_few_key_voters(&self) -> Option<Blocker> {
+        let (up, down): (Vec<_>, Vec<_>) =
+            self.state.view.key_voters().partition(|node| self.state.is_up(*node));
+        let names = Vec::from_iter(down.iter().map(|node| self.name(*node))).join(", ");
+        let advice = format!(
+            "Most voting key nodes are down ({names}), so no key can be made or revoked, and the \
+             audit takes no entries. Start them, on empty disks if their own are gone, or add \
+             voters with `keyfall node add --role key`."
+        );
+        (down.len() >= up.len()).then(|| Blocker::new("no-quorum", advice))
     }
 
     /// Restarted nodes without whose vote a range has no majority, since another of its nodes is down.

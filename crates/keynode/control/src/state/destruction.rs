@@ -117,6 +117,9 @@ impl State {
                 steady_not_before,
             });
             self.record_mut(id).versions[&version].destroy = destroy;
+            if let Some(recall) = &mut self.recall {
+                recall.undecided.remove(&(id, version));
+            }
         }
         if refused {
             return Err(ControlError::Blocked(Vec::new()));

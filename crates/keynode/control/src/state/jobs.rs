@@ -74,6 +74,10 @@ impl State {
             }
             earlier
         } else {
+            // A lower number marks a job from before a restore, which did not always skip them.
+            if self.format() >= FormatVersion::V4 && self.takes_reports_of_keys() {
+                self.last_job = self.last_job.max(self.least_start.0);
+            }
             self.last_job += 1;
             self.tenant_mut(tenant).job = Some(Job { id: JobId(self.last_job), deadline });
             (JobId(self.last_job), self.now)

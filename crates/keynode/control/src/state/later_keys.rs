@@ -61,8 +61,9 @@ impl State {
             self.view.credential_key.get_or_insert(key.fingerprint);
         }
         // A deleted tenant leaves its name to a later one.
-        let (deleted, others): (Vec<_>, Vec<_>) = keys.iter().partition(|(_, it)| is_emptied(it));
-        for (id, known) in deleted.into_iter().chain(others) {
+        let mut oldest_first = Vec::from_iter(&keys);
+        oldest_first.sort_by_key(|(id, it)| (!is_emptied(it), !self.tenants.contains_key(*id)));
+        for (id, known) in oldest_first {
             self.recall_tenant(*id, known, source);
         }
     }

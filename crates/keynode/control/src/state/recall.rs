@@ -309,13 +309,6 @@ impl State {
             Command::Plan(_) if self.awaits_disks() => return Ok(true),
             _ if self.serves_confirmation(command) => {}
             _ if self.awaits_disks() && command.order().is_some() => self.check_current()?,
-            Command::Destroy { tenant, versions, .. } => {
-                let is_meant = |(id, version): &(TenantId, KeyVersion)| {
-                    id == tenant && (versions.is_empty() || versions.contains(version))
-                };
-                let undecided = &mut self.recall_mut().undecided;
-                *undecided = undecided.iter().copied().filter(|key| !is_meant(key)).collect();
-            }
             _ => {}
         }
         Ok(false)

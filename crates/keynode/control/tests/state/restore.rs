@@ -5,7 +5,7 @@ mod later_orders;
 mod recall;
 mod unconfirmed;
 
-use keyfall_control::state::{Command, DeletionStep, KeyCommand};
+use keyfall_control::state::{Command, DeletionStep, KeyCommand, RaiseFormat};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::keys::KnownKeys;
 use keyfall_proto::lease::Register;
@@ -94,4 +94,21 @@ fn a2_no_number_is_given_out_on_the_word_of_two_empty_directories() {
         }
         assert_eq!(world.state.nodes_with_unheard_keys(), []);
     }
+}
+
+#[test]
+fn a_job_is_numbered_above_the_era_though_control_was_restored_before_format_4() {
+    let mut world = World::in_format(3, u32::MAX, FormatVersion::V3);
+    world.restore(&world.state.clone());
+    let readers = world.state.view.nodes.iter().map(|(id, node)| (*id, node.start)).collect();
+    let raise = RaiseFormat { to: FormatVersion::V4, readers };
+    world.apply(Command::RaiseFormat(raise)).unwrap();
+    for node in 11..14 {
+        let start = world.start(node).start;
+        let nothing = KeyCommand::KnownKeys(NodeId(node), start, Default::default());
+        world.apply(Command::Keys(nothing)).unwrap();
+    }
+    world.revoke();
+    let era = world.start(11).disk.era;
+    assert!(era.0 > 0 && world.state.view.tenants[&TENANT].job.unwrap().id.0 > era.0);
 }

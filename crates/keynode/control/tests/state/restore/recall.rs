@@ -131,6 +131,59 @@ fn a_destruction_that_may_have_been_cancelled_waits_for_a_new_order() {
 }
 
 #[test]
+fn a_destruction_that_is_refused_decides_nothing() {
+    let mut world = World::new(3);
+    world.reprotect();
+    let backup = world.state.clone();
+    restore_and_start(&mut world, &backup);
+    world.destroy(Destruction::Now).unwrap_err();
+    assert!(has_problem(&world, "destruction-undecided", ""));
+}
+
+#[test]
+fn a_restored_control_does_not_say_that_it_never_had_a_key() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    let denies = |world: &World| {
+        let found = keyfall_control::report::find_key(&world.state, Fingerprint([0xa; 16]));
+        found.unwrap_err().to_string().contains("never had")
+    };
+    assert!(denies(&world));
+    restore_and_start(&mut world, &backup);
+    assert!(!denies(&world));
+}
+
+#[test]
+fn status_says_so_while_most_voters_are_down() {
+    let mut world = World::new(3);
+    world.kill(2);
+    assert_eq!(problems(&world), []);
+    world.kill(3);
+    assert!(has_problem(&world, "no-quorum", ""));
+}
+
+#[test]
+fn a_name_goes_to_the_deleted_tenant_that_took_it_after_the_backup() {
+    for id in [TenantId(TENANT.0 - 1), TenantId(TENANT.0 + 1)] {
+        let mut world = World::new(3);
+        let backup = world.state.clone();
+        world.delete_tenant(TENANT);
+        world.prove();
+        let serials = world.state.uncertified.iter().copied().collect();
+        world.apply(Command::Certify { serials, heads: Vec::new() }).unwrap();
+        let (name, access_key) = ("acme".into(), "LATER".into());
+        let fingerprint = Fingerprint([0xa; 16]);
+        let tenants = vec![NewTenant { id, name, fingerprint, access_key, salt: [0; 16] }];
+        let create = Command::CreateTenants { order: order(), credential_key: None, tenants };
+        world.apply(create).unwrap();
+        world.delete_tenant(id);
+        assert!(world.state.view.tenants[&id].is_emptied());
+        restore_and_start(&mut world, &backup);
+        assert_eq!(world.state.tenant_named("acme"), Ok(id));
+    }
+}
+
+#[test]
 fn a_tenant_that_was_deleted_after_the_backup_stays_deleted() {
     let mut world = World::new(3);
     let backup = world.state.clone();
