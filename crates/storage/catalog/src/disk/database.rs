@@ -86,7 +86,7 @@ impl Database {
         // A sync that is under way writes both.
         let was_synced = self.mark.try_lock().is_some_and(|mark| mark.syncs > 0);
         was_synced
-            && (self.data_dir.check_small_file(MARK_FILE).is_none() || !store.has_sound_manifest())
+            && (self.data_dir.check_small_file(MARK_FILE).is_none() || store.has_lost_manifest())
     }
 
     pub fn disk(&self) -> &Arc<dyn Disk> {

@@ -311,6 +311,19 @@ async fn a_rotten_manifest_is_replaced() {
     home.close().await;
 }
 
+#[test]
+fn rows_that_have_just_been_sealed_are_not_said_to_have_lost_their_manifest() {
+    let disk = MemoryDisk::new(1 << 30);
+    let store = crate::store::tests::open_moving(&disk, None).unwrap();
+    let database = Database::open(Box::new(store.clone()), Arc::new(disk), Incarnation::FIRST);
+    let (database, key) = (database.unwrap(), crate::store::tests::sealing_key(1));
+    database.sync().unwrap();
+    while database.sealed().is_none() {
+        store.seal_some(&key).unwrap();
+    }
+    assert!(!database.has_lost_small_file(&database.sealed().unwrap()));
+}
+
 #[tokio::test]
 async fn sealed_rows_open_beside_a_damaged_or_unreadable_mark() {
     for is_unreadable in [false, true] {

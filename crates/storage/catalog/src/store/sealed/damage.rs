@@ -51,6 +51,11 @@ impl Sealed {
         self.folder.disk.check_small_file(MANIFEST).is_some()
     }
 
+    /// A store that rows have just moved to has none until its first sync.
+    pub fn has_lost_manifest(&self) -> bool {
+        !self.has_sound_manifest() && self.files.lock().has_manifest && !self.has_sound_manifest()
+    }
+
     /// Has each run written again that a start could not open. Returns the bytes that it read.
     pub fn check_runs(&self) -> u64 {
         let check = |run: &Arc<Run>| {
