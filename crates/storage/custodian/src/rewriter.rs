@@ -175,6 +175,8 @@ impl Rewriter {
                 }
             }
             filled?;
+            // If the rest of a source's copies were dropped meanwhile, its file has just gone.
+            rest.retain(|source| self.opener.store.segment(source.listing.name.id).is_some());
         }
         Ok(())
     }

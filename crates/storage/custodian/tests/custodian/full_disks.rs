@@ -191,3 +191,23 @@ async fn scattered_deletes_make_room_on_a_full_disk() {
         node.assert_holds(&kept.into_iter().map(|(_, chunk)| chunk).collect::<Vec<_>>()).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_whose_last_copies_are_dropped_between_two_parts_is_no_trouble() {
+    let (node, chunks) = filled_by_a_stranger().await;
+    let segment_of = |chunk: &Chunk| node.store.entry(GROUP, chunk.id).unwrap().place().segment;
+    let before = Vec::from_iter(chunks.iter().map(|chunk| (chunk, segment_of(chunk))));
+    let begun = || before.iter().find(|(chunk, old)| segment_of(chunk) != *old).map(|it| it.1);
+    node.set_view(steered(2, false, Some(30_000))).await;
+    until(|| begun().is_some()).await;
+    let rest = chunks.iter().filter(|chunk| Some(segment_of(chunk)) == begun());
+    node.store.drop_copies(&Vec::from_iter(rest.map(|chunk| (GROUP, chunk.id)))).await;
+    for _ in 0..6000 {
+        if node.is_clean(TENANT, 2) {
+            return;
+        }
+        assert_eq!(node.progress().trouble, None);
+        sleep(Duration::from_millis(10)).await;
+    }
+    panic!("the sweep has not ended");
+}
