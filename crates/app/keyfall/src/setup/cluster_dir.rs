@@ -162,13 +162,14 @@ impl ClusterDir {
         write_toml(&self.path.join(INVENTORY_FILE), &self.inventory)
     }
 
+    /// The inventory is written last, so an addition that is cut short can be repeated.
     pub fn add(&mut self, new: NewNode) -> Result<NodeEntry> {
         let authority = Authority::load(&self.authority_path())?;
         let node = self.inventory.add(new)?;
         self.bundle(&node, self.issue(&authority, &node, None)?, None)?
             .install(&self.node_dir(&node.name))?;
-        self.save()?;
         self.announce(&node)?;
+        self.save()?;
         Ok(node)
     }
 

@@ -132,6 +132,19 @@ fn an_empty_name_or_zone_is_refused() {
 }
 
 #[test]
+fn an_addition_of_a_key_node_that_ended_at_its_last_files_can_be_repeated() {
+    let dir = founded(4001);
+    let add = || keyfall(dir.path(), "node add late=127.0.0.2 --role key --dir c");
+    let path = dir.path().join("c/admin.toml");
+    let sound = fs::read(&path).unwrap();
+    fs::write(&path, "not TOML").unwrap();
+    assert_ne!(add().0, 0);
+    fs::write(&path, sound).unwrap();
+    assert_says(add(), 0, &["late"]);
+    assert!(fs::read_to_string(&path).unwrap().contains("127.0.0.2"));
+}
+
+#[test]
 fn joining_again_keeps_the_root_key_and_the_edited_config() {
     let dir = founded(taken_port());
     let run = |line: &str| keyfall(dir.path(), line);
