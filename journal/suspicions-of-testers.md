@@ -8,3 +8,9 @@ Those that were real have their files in `bugs/`. These were not, by reading.
 | A stuck survey stops all merges | It does, on purpose: a survey would have to read both ranges again. No range freezes for that, so it only leaves small ranges apart for longer |
 
 Two behaviours had no test. They now have `a_voter_with_a_lease_is_ready_only_once_it_can_vote` and `no_object_is_given_up_while_copies_are_handed_over_after_a_restore`. Each was seen to fail with its check switched off.
+
+## A chunk is called `no-good-copy` once its group has left a node that is down
+
+This is so, and was left. The verdict asks only the group's present witnesses, and the blocker means that no node that is up has a copy. Its advice begins with starting any node that is down.
+Nothing is lost by it: `rule_3_a_chunk_comes_back_with_a_former_member_that_alone_has_a_good_copy` shows that the key stays, and that the chunk is handed over when that node starts.
+A node's view does not say who was once a member. To withhold the verdict while any node is down would call the holders of a chunk that is really lost sick, for a fault elsewhere.

@@ -102,6 +102,31 @@ fn rule_3_a_chunk_is_not_called_lost_while_its_only_good_copy_is_on_a_node_that_
     });
 }
 
+#[test]
+fn rule_3_a_chunk_comes_back_with_a_former_member_that_alone_has_a_good_copy() {
+    simulate(async {
+        let scene = Scene::of(5).await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        let (members, _) = scene.placement(chunk.group);
+        let [rotten, lacker, holder] = [0, 1, 2].map(|at| &members[at]);
+        // The oracle must expect that it has no majority.
+        scene.cluster.rotted.lock().insert(chunk.id);
+        holder.crash(&scene.cluster, Crash::Kill);
+        rot(rotten, &chunk, false);
+        lose(lacker, &chunk).await;
+        scene.reprotect().await;
+        let is_member = || scene.cluster.control.view().groups[&chunk.group].has_member(holder.id);
+        assert!(until(LONG * 4, || !is_member()).await);
+        let store = rotten.storage().unwrap().store;
+        eventually("the verdict", || store.is_lost(chunk.group, chunk.id)).await;
+        assert!(!scene.is_destroyed());
+        holder.start(&scene.cluster);
+        eventually("the destruction", || scene.is_destroyed()).await;
+        assert!(scene.placement(chunk.group).0.iter().filter(|it| has(it, &chunk)).count() >= 2);
+        scene.come_to_rest().await;
+    });
+}
+
 /// From this start on, every read of the chunk's segment fails with an error that might pass.
 pub async fn restart_with_a_bad_segment(
     scene: &Scene,
