@@ -20,7 +20,7 @@ Two of one group still wait for their folders or an operator. Nothing tells a mi
 **What failed on the way.** An old folder at first waited two leases, as an empty one does. Its node's clean report still stood meanwhile, so `t2nodes-old_segments_pass_the_stamp.py` had a key destroyed. It now waits only while something is in the way.
 For that time the node is like one that is down with an old disk: its old ciphertext goes at its next start.
 Seed 34 of the simulation then found that a node that was evicted as it waited did so for ever, since control no longer answered it (`a_node_that_is_evicted_while_it_waits_for_its_folder_rejoins`).
-Another seed had a node wait for ever for a voter that was up on its first disk. By reading, that voter had no replica of some range yet, which now counts as no loss.
+Another seed had a node wait for ever for a voter that had missed a split. To have no replica yet now counts as no loss (`an_old_catalog_does_not_wait_for_a_voter_that_missed_a_split`).
 
 **Not taken.** Letting an incarnation resume once its folder is back. That would need no wait, but has to undo a registration's mark safely through crashes, and cannot help if the stamp is gone.
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_disk::{Disk, MemoryDisk};
-use keyfall_proto::catalog::Span;
+use keyfall_proto::catalog::{NO_REPLICA, Position, Span};
 use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_sim::cluster::{Crash, Drive, Node, PLAIN_BUCKET};
 use keyfall_sim::simulate;
@@ -409,6 +409,38 @@ fn a_node_that_is_evicted_while_it_waits_for_its_folder_rejoins() {
         node.start(cluster);
         eventually("its eviction", || cluster.control.view().is_evicted(node.id)).await;
         cluster.network.watch(|_| Duration::ZERO);
+        scene.come_to_rest().await;
+    });
+}
+
+#[test]
+fn an_old_catalog_does_not_wait_for_a_voter_that_missed_a_split() {
+    simulate(async {
+        let mut shape = keyfall_sim::cluster::Shape::of(3);
+        shape.settings.range_split_bytes = 4 << 10;
+        let scene = Scene::shaped(shape).await;
+        let (cluster, [node, _, absent]) = (&scene.cluster, &scene.nodes[..]) else {
+            unreachable!()
+        };
+        scene.put_off_evictions().await;
+        let old = node.drive.lock().image().whole();
+        absent.crash(cluster, Crash::Kill);
+        let has_missed_one = || {
+            let directory = cluster.state().directory;
+            let mut ranges = directory.onward_from(&Position::default());
+            ranges.any(|range| range.incarnations.contains(&NO_REPLICA))
+        };
+        for key in 0..100 {
+            scene.put(&name(PLAIN_BUCKET, &key.to_string())).await;
+        }
+        eventually("a split", has_missed_one).await;
+        node.crash(cluster, Crash::Kill);
+        mount(node, "catalog", &old);
+        let drive = node.drive.lock().image();
+        node.swap_drive(cluster, drive);
+        node.start(cluster);
+        absent.start(cluster);
+        scene.wait_until_all_serve().await;
         scene.come_to_rest().await;
     });
 }
