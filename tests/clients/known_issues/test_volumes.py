@@ -4,12 +4,15 @@ from __future__ import annotations
 
 import os
 import shutil
+import time
+from contextlib import suppress
+from http.client import HTTPException
 
 from cluster import MIB, run
 
 from .lab import STORAGE, Lab, in_parallel
 from .test_full_disks import put_metadata
-from .verdicts import expect, require, within
+from .verdicts import expect, open_bug, require, within
 
 
 def test_a_job_ends_on_a_file_system_that_cannot_allocate(lab: Lab) -> None:
@@ -46,3 +49,49 @@ def test_a_full_volume_of_the_catalogs_own_refuses_new_objects(lab: Lab) -> None
     refused = within(20, lambda: b"storage is full" in bucket.send("PUT", "probe").body)
     expect(refused, "new objects are taken")
     require(bucket.send("DELETE", "0").status == 204, "a delete failed")
+
+
+def test_a_catalog_that_is_mounted_late_costs_no_node_its_disk(lab: Lab) -> None:
+    lab.found()
+    lab.bucket("acme").store(5)
+    folder, volume = lab.data("storage-3") / "catalog", lab.scratch / "volume"
+    lab.dev("stop", "storage-3")
+    run("cp", "-a", folder, volume)
+    lab.dev("start", "storage-3")
+    lab.settle()
+
+    run("mount", "--bind", volume, folder)
+
+    signs = ("/catalog was unmounted, moved or replaced", "is older than the rest")
+    require(within(30, lambda: any(it in lab.log("storage-3") for it in signs)), "it goes on")
+    expect(signs[1] not in lab.log("storage-3"), "it took the mount for an old disk")
+
+
+@open_bug("catalog-volume-has-no-ballast")
+def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: Lab) -> None:
+    lab.plan()
+    folders = [lab.data(name) / "catalog" for name in STORAGE]
+    for folder in folders:
+        folder.mkdir(parents=True)
+        run("mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", folder)
+    lab.up()
+    bucket = lab.bucket("acme")
+    in_parallel(lambda n: put_metadata(bucket, str(n)), range(200))
+
+    for folder in folders:
+        require(folder.is_mount(), "the folder is no volume")
+        with (folder / "foreign").open("wb", buffering=0) as file, suppress(OSError):
+            for _ in range(301):
+                file.write(bytes(MIB))
+
+    def has_ended() -> bool:
+        return any("No space left" in lab.log(name) for name in STORAGE)
+
+    # A ballast would be released within a second.
+    time.sleep(3)
+    for key in range(200):
+        if has_ended():
+            break
+        with suppress(OSError, HTTPException):
+            bucket.send("DELETE", str(key))
+    expect(not has_ended(), "a node ran out of space and ended")

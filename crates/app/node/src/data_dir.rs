@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::fs::{File, Permissions, TryLockError};
-use std::iter;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -130,9 +129,13 @@ fn check_mounts(dir: &Path) -> Result<()> {
 pub struct Pins(Vec<Arc<Pin>>);
 
 impl Pins {
-    pub fn open(&mut self, dir: &Path) -> Result<Arc<dyn Disk>> {
-        let mut disk = RealDisk::new(dir)?;
-        for pin in iter::once(Pin::new(dir)?).chain(Pin::of_mounts_in(dir)?).map(Arc::new) {
+    /// `folder` is pinned even if it is no mount, since it may get one later.
+    pub fn open(&mut self, dir: &Path, folder: Option<&str>) -> Result<Arc<dyn Disk>> {
+        let (mut disk, mut pins) = (RealDisk::new(dir)?, vec![Pin::new(dir)?]);
+        if let Some(folder) = folder {
+            pins.push(Pin::new(disk.folder(folder)?.path())?);
+        }
+        for pin in pins.into_iter().chain(Pin::of_mounts_in(dir)?).map(Arc::new) {
             self.0.push(pin.clone());
             disk = disk.within(pin);
         }

@@ -79,10 +79,10 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
 
 fn host(config: &NodeConfig, identities: &Identities, pins: &mut Pins) -> Result<Host> {
     let root_key = config.root_key.as_ref().map(|key| find_root_key(key, &config.data_dir));
-    let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir)));
+    let segments = config.s3.is_some().then(|| pins.open(&segments_dir(&config.data_dir), None));
     Ok(Host {
         on_control: Box::new(|_| ()),
-        data: pins.open(&config.data_dir)?,
+        data: pins.open(&config.data_dir, config.s3.is_some().then_some("catalog"))?,
         rows: RowsIn::Fjall,
         chunk_bytes: keyfall_proto::chunk::MAX_CHUNK_BYTES,
         genesis: config.load_genesis()?,
