@@ -85,7 +85,8 @@ def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: 
                 file.write(bytes(MIB))
 
     def has_ended() -> bool:
-        return any("No space left" in lab.log(name) for name in STORAGE)
+        signs = ("No space left on device (os error 28); restarting", "cannot open the catalog")
+        return any(sign in lab.log(name) for name in STORAGE for sign in signs)
 
     # A ballast would be released within a second.
     time.sleep(3)
@@ -94,4 +95,7 @@ def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: 
             break
         with suppress(OSError, HTTPException):
             bucket.send("DELETE", str(key))
-    expect(not has_ended(), "a node ran out of space and ended")
+    if not has_ended():
+        lab.kill("storage-1")
+        lab.start("storage-1")
+    expect(not within(10, has_ended), "a node ran out of space, and ended or cannot start")
