@@ -232,7 +232,7 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
                           backup, and not again since, WILL WORK AGAIN.";
             output::confirm(yes, effect)?;
             let done: Done = api.post("/access-keys/confirm", &Done {}).await?;
-            out.report(&done, || "Every access key, admin token and node that is listed counts.")
+            out.report(&done, || "Every access key, admin token and node that is left counts.")
         }
         AccessCommand::Revoke { tenant, access_key, yes } => {
             output::confirm(yes, &format!("Clients that use {access_key} will be refused."))?;

@@ -373,6 +373,10 @@ async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
         |name: &str| format!("later --node nodes/{name}/keyfall.toml --backup-key later.key");
     insist(&format!("backup create {}", backup("key-1")));
     cluster.run(&revoke);
+    cluster.run("admin-token add fay --dir .");
+    fs::copy(cluster.dir().join("admin-fay.toml"), cluster.dir().join("kept-fay.toml")).unwrap();
+    let file_with_fay = fs::read_to_string(file("key-1")).unwrap();
+    cluster.run("admin-token remove fay --dir .");
     cluster.run("admin-token remove dana --dir .");
     cluster.run("admin-token remove eve --dir .");
     cluster.dev("stop key-4 --kill");
@@ -393,7 +397,7 @@ async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
 
     let answer = async |client: &Client| client.create_bucket("data").await;
     let assert_refused = |line: &str| {
-        for name in ["dana", "eve"] {
+        for name in ["dana", "eve", "fay"] {
             let (code, said) = cluster.try_run(&format!("--config kept-{name}.toml {line}"));
             assert!(code == 1 && said.contains("admin token"), "{code}: {said}");
         }
@@ -403,6 +407,9 @@ async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     assert_eq!(cluster.try_run("tenant create other").0, 3, "key-4 would get its key");
     cluster.run(&revoke);
     cluster.run("admin-token remove eve --dir .");
+    // Neither the backup nor the node that answers has that name, but a file turns up that does.
+    cluster.run("admin-token remove fay --dir .");
+    cluster.key_nodes().iter().for_each(|it| fs::write(file(&it.name), &file_with_fay).unwrap());
     insist("node evict key-4 --yes");
     cluster.run("access-key confirm --yes");
     cluster

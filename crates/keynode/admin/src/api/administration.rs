@@ -77,11 +77,12 @@ pub async fn add_admin(
 }
 
 pub async fn remove_admin(caller: Caller, Path(name): Path<String>) -> Answer<Done> {
-    // A typing error must not pass for a withdrawal.
+    // A typing error must not pass for a withdrawal. But an unconfirmed restore has forgotten later
+    // names, which another key node's file may still have.
     let view = caller.member()?.view();
     let is_known =
         view.admins.contains_key(&name) || view.restoration.later_admins.contains_key(&name);
-    if caller.admins.hash_of(&name).is_none() && !is_known {
+    if caller.admins.hash_of(&name).is_none() && !is_known && !caller.node.is_unconfirmed() {
         return Err(ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}")));
     }
     if caller.admins.names().all(|other| other == name) {
