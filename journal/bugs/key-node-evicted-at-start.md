@@ -11,3 +11,6 @@ Found by a model-run test of the operator's tools.
 **Test.** The scenario `a_key_node_that_is_evicted_before_its_first_view_erases_its_keys` fails with that question put off, and passes with it.
 It used to fail on 15 of 40 other seeds, through its own fault: it cut the node off when the answer to its registration was often on its way. The node then started, and ended at its first renewal,
 and the simulation starts no former key node again. It now drops that answer itself. It passes on 60 seeds, and fails on 8 of 8 without the question.
+
+**Second look.** A model that did not write the new form compared it with that of 050d544, and finds it as strict. The set-up, the last assertion and its 40 s are the same.
+That the node has not started is now asserted after the eviction, not before. The held answers are 400 s late, so none can start it in time. The scenario's watcher replaces the cluster's, which serves only the random faults.
