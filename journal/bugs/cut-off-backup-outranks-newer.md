@@ -11,6 +11,10 @@ Suspected by a model that read the code, and shown on the simulated network. It 
 
 **Not taken.** Counting only what is surely committed: a backup from a second earlier would then beat the voter that has the last key.
 
-**Cost.** A number in the state. Two backups from before format 4 have no terms, since earlier releases must read them, and are compared as before.
+**Cost.** A number in the state.
+
+**Open.** Two backups from before format 4 have no terms, since earlier releases made them or must read them, and are compared as before. Giving every voter the same backup avoids it.
+Nothing else in them tells a deposed leader from its successor. The time of the last command comes nearest, but it is each leader's own clock and may go back, so it would misorder two ordinary backups.
 
 **Test.** `a_cut_off_leaders_backup_does_not_outrank_its_successors` failed with the fix switched off, and passes with it.
+What is left is expected to fail in `a_cut_off_leaders_backup_from_before_format_4_does_not_outrank_its_successors`.

@@ -7,7 +7,7 @@ use keyfall_control::state::Backup;
 use keyfall_control::{salvage, stage_restore};
 use keyfall_disk::{Format, MemoryDisk};
 use keyfall_proto::operator::*;
-use keyfall_types::NodeId;
+use keyfall_types::{FormatVersion, NodeId};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -77,8 +77,8 @@ async fn voters_that_cannot_reach_the_one_with_the_newest_backup_get_no_rival() 
     assert_eq!(leaders.len(), 1, "{leaders:?} have led a control");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_cut_off_leaders_backup_does_not_outrank_its_successors() {
+/// The stopped cluster, a leader that logged many orders in vain, its backup, and its successor's.
+async fn rival_backups() -> (Cluster, u32, Backup, Backup) {
     let mut cluster = Cluster::new().await;
     sleep(LEASE).await;
     let leader = cluster.leader().await;
@@ -100,6 +100,23 @@ async fn a_cut_off_leaders_backup_does_not_outrank_its_successors() {
 
     let older = salvage(cluster.disk(leader)).await.unwrap();
     assert!(older.0.view.revision > newer.0.view.revision);
+    (cluster, leader, older, newer)
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cut-off leader's backup counts as the newer")]
+async fn a_cut_off_leaders_backup_from_before_format_4_does_not_outrank_its_successors() {
+    let (_cluster, _, mut older, mut newer) = rival_backups().await;
+    for Backup(state) in [&mut older, &mut newer] {
+        (state.view.format, state.term) = (FormatVersion::V3, 0);
+    }
+    assert!(newer.0.is_later_than(&older.0), "the cut-off leader's backup counts as the newer");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_off_leaders_backup_does_not_outrank_its_successors() {
+    let (mut cluster, leader, older, newer) = rival_backups().await;
     for id in KEY_NODES {
         cluster.disks.insert(id, MemoryDisk::new(1 << 30));
         stage_restore(&*cluster.disk(id), if id == leader { &older } else { &newer }).unwrap();
