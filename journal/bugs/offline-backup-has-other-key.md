@@ -10,18 +10,24 @@ stayed unreadable even once a newer backup had brought its file. New objects wen
 **Fix.** The backup notes the keys that come from entries which may be uncommitted. The first disk that knows such a number, from its view, its known keys or its segments, decides its fingerprint.
 The same goes for the first credential key, and a tenant from such an entry gives its name up to one that the disks know.
 
-**Not done.** Leaving those entries out would cost a tenant that was made in the last second its access key. A disk of release 0.1.0 has no fingerprints, and a disk that was given up is heard too late, so neither can correct a key.
+A disk of release 0.1.0 has no fingerprints, and one that was given up is heard too late. So if a disk has data of that version and cannot name its key, or any disk was given up, the doubt stays, in the view.
+Key nodes mint nothing under such a key, and new segments do not bear its fingerprint. All data of that version is therefore under the one key that was committed.
+A late disk may still name it, and so may a voter that has another key file of that number. `status` asks for a rotation, after which the tenant writes again.
+
+| Not taken | Why |
+|---|---|
+| Leave those entries out | A tenant that was made in the last second would lose its access key |
+| Rotate unasked | A disk that was given up may know the next number too |
+| Call the key unknown unless a disk confirms it | The backup's own file would identify it at once |
+| Unwrap with any key of that number | Such keys are neither spread nor backed up, so other key nodes would still call the copies damaged |
 
 **Cost.** While no disk has confirmed such a key, an empty directory does not let the other nodes start. Its own disk or `node resume` does.
+A tenant whose active key stays in doubt takes no writes until it is rotated, though that key is usually the real one.
+
+**Relied on.** Another key file of that number is taken for the real one, since a backup has only keys that were live. By reading, that is wrong if the file is from a second cut-off leader's offline backup,
+or from an order that failed, on a voter that kept its directory through the restore. Both keys' files are kept then.
 
 **Tests.** `a_key_that_a_cut_off_leader_made_in_vain_gives_its_number_to_the_one_that_disks_know` and `a_tenant_that_a_cut_off_leader_made_in_vain_gives_way_to_the_one_that_disks_know`.
 Both fail with the fix switched off and pass with it, and the script holds.
-What is left is expected to fail in `a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints` and `a_disk_that_was_given_up_brings_the_real_key_of_a_number`.
-
-Three fixes for that were weighed on paper, and none was built:
-
-| Option | What it lacks |
-|---|---|
-| Keep the doubt, so that a late disk or a restored file may still correct the key | Data may be under the doubtful key by then, so control would have to rotate before it serves clients |
-| Call the key unknown unless a disk confirms it | On disks of 0.1.0 that loses it in the usual case, in which it is the real one |
-| Unwrap with any key of that number | Such keys are neither spread nor backed up, so other key nodes would still call the copies damaged |
+`a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints` and `a_disk_that_was_given_up_brings_the_real_key_of_a_number` failed until the doubt was kept.
+`a_key_stays_in_doubt_through_a_rotation_and_a_second_restore` and `a_doubtful_key_takes_no_data_and_control_hears_of_its_rival` came with it. A doubt that stays has been tested in each crate, and not on real processes.

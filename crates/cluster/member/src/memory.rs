@@ -38,7 +38,13 @@ impl Memory {
     pub fn of(view: ClusterView) -> Self {
         let tenants = view.tenants.iter().map(|(id, tenant)| (*id, KnownKeys::of(tenant)));
         let sealing = view.credential_key.map(KnownKeys::of_credential_key);
-        let keys = tenants.chain(sealing.map(|key| (CREDENTIAL_KEY.0, key))).collect();
+        let mut keys = BTreeMap::from_iter(tenants.chain(sealing.map(|it| (CREDENTIAL_KEY.0, it))));
+        // A key that one restored control doubted must not be confirmed to the next.
+        for (id, version) in &view.restoration.doubtful_keys {
+            if let Some(key) = keys.get_mut(id).and_then(|known| known.live.get_mut(version)) {
+                key.fingerprint = Fingerprint::UNKNOWN;
+            }
+        }
         Self { view: Some(view), keys, traces: Traces::new() }
     }
 }

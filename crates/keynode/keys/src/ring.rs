@@ -149,6 +149,7 @@ impl KeyRing {
                 let same = view.tenants.ptr_eq(&seen.tenants)
                     && view.credential_key == seen.credential_key
                     && view.cluster_keys == seen.cluster_keys
+                    && view.restoration.doubtful_keys == seen.restoration.doubtful_keys
                     && view.key_holders() == seen.key_holders();
                 if !same {
                     ring.adopt(Roster::of(&view));

@@ -31,6 +31,9 @@ pub(crate) struct Roster {
     /// Deleted tenants, which have no active version.
     #[serde(default, with = "keyfall_types::since_v2")]
     emptied: BTreeSet<TenantId>,
+    /// A restored control may have the wrong key for these.
+    #[serde(skip)]
+    doubtful: BTreeSet<(TenantId, KeyVersion)>,
 }
 
 impl Format for Roster {
@@ -67,6 +70,7 @@ impl Roster {
                 .filter(|(_, t)| t.is_emptied())
                 .map(|(id, _)| *id)
                 .collect(),
+            doubtful: view.restoration.doubtful_keys.iter().copied().collect(),
         }
     }
 
@@ -83,6 +87,12 @@ impl Roster {
     pub fn is_live(&self, name: &KeyName) -> bool {
         let versions = self.live.get(&name.tenant);
         versions.is_some_and(|versions| versions.contains(&(name.version, name.fingerprint)))
+    }
+
+    /// Whether control may take this key for its number, since it knows none or doubts its own.
+    pub fn is_candidate(&self, name: &KeyName) -> bool {
+        self.is_live(&KeyName { fingerprint: Fingerprint::UNKNOWN, ..*name })
+            || self.doubtful.contains(&(name.tenant, name.version)) && !self.is_live(name)
     }
 
     /// Whether the key's version is destroyed, which proved that no disk has anything under that

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::control::{KeyGaps, KeyReport};
-use keyfall_types::{Backoff, Fingerprint, Revision, TenantId};
+use keyfall_types::{Backoff, Revision, TenantId};
 use tokio::time::timeout;
 
 use crate::files::Failures;
 use crate::ring::KeyRing;
-use crate::roster::{KeyName, Roster};
+use crate::roster::Roster;
 
 const RETRY: Backoff = Backoff::between(Duration::from_millis(200), Duration::from_secs(2));
 pub(crate) const STALL: Duration = Duration::from_secs(30);
@@ -100,11 +100,10 @@ impl KeyRing {
         let at = |is_so: bool| if is_so { roster.revision } else { Revision::default() };
         let (holds, has_erased) =
             (lacking.is_empty(), unerased.as_ref().is_some_and(BTreeSet::is_empty));
-        let is_unidentified = |name: &&KeyName| {
-            roster.is_live(&KeyName { fingerprint: Fingerprint::UNKNOWN, ..**name })
-        };
-        let unidentified = state.filed.keys().filter(is_unidentified);
-        let unidentified = unidentified.map(|it| (it.tenant, it.version, it.fingerprint)).collect();
+        let candidates = state.filed.keys().filter(|name| roster.is_candidate(name));
+        let unidentified =
+            Vec::from_iter(candidates.map(|it| (it.tenant, it.version, it.fingerprint)));
+        let has_gaps = !holds || !has_erased || !unidentified.is_empty();
         let gaps = KeyGaps {
             revision: roster.revision,
             lacking,
@@ -115,7 +114,7 @@ impl KeyRing {
             held: at(holds),
             erased: at(has_erased),
             // Without its root key the node has not looked in vain, and no key may pass for lost.
-            gaps: ((!holds || !has_erased) && state.root_trouble.is_none()).then_some(gaps),
+            gaps: (has_gaps && state.root_trouble.is_none()).then_some(gaps),
             ..KeyReport::default()
         };
         self.0.report.send_if_modified(|old| std::mem::replace(old, report.clone()) != report);

@@ -184,6 +184,7 @@ impl Shared {
     pub fn new_segment(&self, key: SegmentKey, phase: Phase) -> SegmentName {
         let view = self.member.view();
         let live = view.tenants.get(&key.tenant).and_then(|t| t.live_keys.get(&key.version));
+        let live = live.filter(|_| !view.restoration.doubts_key(key.tenant, key.version));
         let fingerprint = live.filter(|_| view.format >= FormatVersion::V2).map(|k| k.fingerprint);
         let fingerprint = fingerprint.filter(|it| *it != keyfall_types::Fingerprint::UNKNOWN);
         let hidden_by = self.member.sealing_key().map(|key| key.id());

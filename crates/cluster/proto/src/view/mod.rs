@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 pub use delta::{ViewDelta, ViewUpdate, changes};
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use keyfall_types::{
     Fingerprint, FormatVersion, GroupEpoch, GroupId, Incarnation, JobId, KeyVersion, NodeId,
     Revision, Start, SurveyId, TenantId, Timestamp,
@@ -71,9 +71,16 @@ pub struct Restoration {
     pub confirmer: Option<String>,
     /// For names that the backup lacks, the hash of the last token. It counts only if a key node's file has it too.
     pub later_admins: OrdMap<String, String>,
+    /// An offline backup may have these keys in vain, and data may be under another of the same number.
+    /// They take no new data, so that a late disk or a restored key file can still correct them.
+    pub doubtful_keys: OrdSet<(TenantId, KeyVersion)>,
 }
 
 impl Restoration {
+    pub fn doubts_key(&self, tenant: TenantId, version: KeyVersion) -> bool {
+        self.doubtful_keys.contains(&(tenant, version))
+    }
+
     pub fn rules_out_token(&self, name: &str, hash: &str) -> bool {
         self.later_admins.get(name).is_some_and(|last| last != hash)
     }

@@ -201,6 +201,7 @@ impl State {
             return;
         };
         self.recall_mut().doubtful_keys.remove(&(id, version));
+        self.view.restoration.doubtful_keys.remove(&(id, version));
         if key.fingerprint != found {
             let revision = self.next_revision();
             self.note_recalled(id, version);

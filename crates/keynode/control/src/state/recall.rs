@@ -12,6 +12,7 @@
 //!
 //! An operator may give a node's disk up, which stands in for its answer.
 
+mod doubts;
 mod unconfirmed;
 
 use imbl::{OrdMap, OrdSet};
@@ -122,6 +123,7 @@ impl State {
 
     pub(super) fn doubts_key(&self, name: (TenantId, KeyVersion)) -> bool {
         self.recall.as_ref().is_some_and(|recall| recall.doubtful_keys.contains(&name))
+            || self.view.restoration.doubtful_keys.contains(&name)
     }
 
     /// `backup` is the revision that was restored.
@@ -207,6 +209,7 @@ impl State {
         let memory = Memory::decode(&bytes).map_err(|_| ControlError::NotLeader(None))?;
         let has_copies = memory.traces.values().any(|traces| !traces.used.is_empty());
         if self.is_believed(node) {
+            self.keep_doubts_of(&memory);
             self.take_memory(node, memory);
         }
         if disk.is_some() {
@@ -266,7 +269,7 @@ impl State {
             recall.awaits_confirmation = all_answered && is_enough && is_unconfirmed;
             recall.is_gathering = !(all_answered && is_enough) || is_unconfirmed;
             if !recall.is_gathering {
-                recall.doubtful_keys.clear();
+                self.end_doubts(&mut recall);
                 self.jump_past(recall.newest);
             }
         } else {

@@ -471,9 +471,7 @@ fn restored_with_another_key() -> (World, Memory, Fingerprint) {
     (world, before, real)
 }
 
-/// An open bug: see the README's known issues.
 #[test]
-#[should_panic(expected = "control keeps another key")]
 fn a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints() {
     let (mut world, _, real) = restored_with_another_key();
     let used = [1, 2].map(|version| (KeyVersion(version), None)).into();
@@ -481,16 +479,34 @@ fn a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints()
     (11..14).for_each(|id| {
         world.answer(id, Memory { traces: Clone::clone(&traces), ..Memory::default() })
     });
+    assert!(!world.state.awaits_disks() && has_problem(&world, "key-in-doubt", ""));
     let (revision, unidentified) = (world.state.view.revision, vec![(TENANT, KeyVersion(2), real)]);
     let gaps = Some(KeyGaps { revision, lacking: [].into(), unerased: None, unidentified });
     assert!(world.renew(1, Vec::new(), Some(KeyReport { gaps, ..KeyReport::default() })));
     let key = world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)];
     assert_eq!(key.fingerprint, real, "control keeps another key");
+    assert!(!world.state.view.restoration.doubts_key(TENANT, KeyVersion(2)));
 }
 
-/// An open bug: see the README's known issues.
 #[test]
-#[should_panic(expected = "control keeps another key")]
+fn a_key_stays_in_doubt_through_a_rotation_and_a_second_restore() {
+    let (mut world, before, _) = restored_with_another_key();
+    let backup = world.state.clone();
+    world.answer(11, before);
+    (12..14).for_each(|id| _ = world.change_node(id, NodeChange::Resume).unwrap());
+    assert!(has_problem(&world, "key-in-doubt", ""));
+    let fresh = FreshKey { version: KeyVersion(3), fingerprint: Fingerprint([0xc; 16]) };
+    let tenants = vec![(TENANT, Some(fresh))];
+    world.apply(Command::ChangeKeys { order: order(), change: KeyOrder::Rotate, tenants }).unwrap();
+    assert!(!has_problem(&world, "key-in-doubt", ""));
+    let last = memory(&world);
+    world.lose_control(&backup);
+    (11..14).for_each(|id| world.answer(id, last.clone()));
+    assert!(!world.state.awaits_disks());
+    assert!(world.state.view.restoration.doubts_key(TENANT, KeyVersion(2)));
+}
+
+#[test]
 fn a_disk_that_was_given_up_brings_the_real_key_of_a_number() {
     let (mut world, before, real) = restored_with_another_key();
     world.answer(11, before);

@@ -1,0 +1,53 @@
+//! The keys of an offline backup that are still in doubt once control has gathered.
+//!
+//! Such a key takes no new data. So all data of its version is under the one key that was committed,
+//! and a late disk or a restored key file may name that at any time.
+
+use keyfall_member::Memory;
+use keyfall_proto::operator::{Blocker, quoted};
+use keyfall_proto::view::KeyState;
+use keyfall_types::{KeyVersion, TenantId};
+
+use super::Recall;
+use crate::state::State;
+
+impl State {
+    /// Keeps the doubts about versions that have data, of which the disk cannot name the key.
+    pub(super) fn keep_doubts_of(&mut self, Memory { view, traces, .. }: &Memory) {
+        let unnamed = traces.iter().flat_map(|(id, traces)| {
+            traces.used.iter().filter(|(_, key)| key.is_none()).map(|(version, _)| (*id, *version))
+        });
+        let inherited = view.iter().flat_map(|it| it.restoration.doubtful_keys.iter().copied());
+        let kept = Vec::from_iter(unnamed.chain(inherited).filter(|name| self.doubts_key(*name)));
+        self.keep_doubts(kept);
+    }
+
+    /// No data is under the other versions, unless a disk that was given up has it.
+    pub(super) fn end_doubts(&mut self, recall: &mut Recall) {
+        let open = std::mem::take(&mut recall.doubtful_keys);
+        if !recall.given_up.is_empty() {
+            self.keep_doubts(open);
+        }
+    }
+
+    fn keep_doubts(&mut self, names: impl IntoIterator<Item = (TenantId, KeyVersion)>) {
+        // A tenant's id is drawn with its first key, which therefore has no rival.
+        let later = names.into_iter().filter(|(_, version)| *version > KeyVersion::FIRST);
+        self.view.restoration.doubtful_keys.extend(later);
+    }
+
+    /// The tenants that take no writes for this reason.
+    pub fn doubtful_active_keys(&self) -> impl Iterator<Item = Blocker> {
+        self.view.restoration.doubtful_keys.iter().filter_map(|(id, version)| {
+            let is_active = self.view.key_state(*id, *version) == Some(KeyState::Active);
+            let name = quoted(&self.view.tenants.get(id).filter(|_| is_active)?.name);
+            Some(Blocker::new("key-in-doubt", format!(
+                "Version {version} of the key of {name} is from the last moments of an offline backup, \
+                 and its data may be under another key of that number. It takes no writes until you \
+                 run `keyfall key rotate {name}`. If objects cannot be read, start the nodes that were \
+                 given up, or stop one voter and run `keyfall backup restore` there with a later \
+                 backup, without --control."
+            )))
+        })
+    }
+}
