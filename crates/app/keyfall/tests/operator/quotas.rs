@@ -77,3 +77,18 @@ async fn the_count_of_a_deleted_tenant_does_not_go_to_its_namesake() {
     let noted = entries.iter().filter(|it| it["action"].as_str().unwrap().starts_with("quota-"));
     assert_eq!(noted.count(), 1, "{entries:?}");
 }
+
+#[tokio::test]
+async fn a_quota_that_is_put_back_counts_what_was_written_without_it() {
+    let cluster = Cluster::up(3);
+    let acme = cluster.tenant("acme").remove(0);
+    acme.create_bucket("files").await.unwrap();
+    // Each order outlasts a tick of control's counting.
+    for (quota, bytes) in [("--bytes 1MB", 0), ("--none", 2_000_000)] {
+        cluster.run(&format!("tenant quota acme {quota}"));
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        acme.put("files", "a", vec![0; bytes].into()).await.unwrap();
+    }
+    cluster.run("tenant quota acme --bytes 1MB");
+    POLLING.until("the refusal", async || is_refused(&acme).await).await;
+}

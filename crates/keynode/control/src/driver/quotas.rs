@@ -120,10 +120,13 @@ impl Service {
     }
 
     fn due_counts(&self, counts: &Counts) -> Vec<TenantId> {
-        let tenants = self.replica.with(|state| state.view.tenants.clone()).into_iter();
-        let due = tenants.filter(|(id, tenant)| {
+        let tenants = self.replica.with(|state| state.view.tenants.clone());
+        let is_limited = |it: &Arc<Tenant>| it.quota != Quota::default() && !it.is_emptied();
+        // Gateways report no activity of the others, so their counts go out of date unseen.
+        counts.0.lock().retain(|id, _| tenants.get(id).is_some_and(is_limited));
+        let due = tenants.into_iter().filter(|(id, tenant)| {
             let since = self.activity.lock().get(id).copied().unwrap_or_default();
-            tenant.quota != Quota::default() && !tenant.is_emptied() && {
+            is_limited(tenant) && {
                 let uploading = self.uploading(*id);
                 is_due(tenant, counts.0.lock().get(id), since, uploading)
             }
