@@ -74,6 +74,9 @@ impl Service {
             ))
         })?;
         let bytes = self.replica.compute(move || state.news_in(memory).encode()).await;
+        if let Some(reading) = request.steady {
+            self.commit(Command::ResumeClock((node, reading))).await?;
+        }
         for piece in pieces_of(&bytes) {
             let Register { nonce, disk, name, kind, address, zone, .. } = request.clone();
             let node = Founder { id: node, name, kind, address, zone };

@@ -34,12 +34,16 @@ impl State {
         self.known_downtime = self.known_downtime.max(time.min(self.now).since(self.steady_now()));
     }
 
-    /// A backup's steady clock is as old as the backup. A node's first start after a restore brings
-    /// the last reading that its disk has.
+    /// A backup's steady clock is as old as the backup. Each disk brings its last reading, as it is
+    /// read or at its node's first start.
     pub fn resume_clock(&mut self, id: NodeId, recalled: Option<Timestamp>) {
         let is_first = self.least_start > Start(0)
             && self.view.nodes.get(&id).is_none_or(|node| node.start < self.least_start);
         let Some(recalled) = recalled.filter(|_| is_first) else { return };
+        if self.recall.is_some() && !self.awaits_disks() {
+            // Periods may have been set on the clock by now.
+            return self.note_least_time(recalled);
+        }
         let missed = Duration::from_millis(recalled.0).saturating_sub(self.uptime);
         self.uptime += missed;
         // That time may have passed for downtime.

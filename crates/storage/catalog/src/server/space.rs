@@ -59,6 +59,10 @@ fn room_of(server: &Server, hosted: &Hosted) -> Room {
     if server.spaces.short.lock().is_empty() {
         return Room::Enough;
     }
+    // A leader cannot pause its own log.
+    if server.spaces.of(server.net.me()) == Room::Critical && heir(server, hosted).is_none() {
+        return Room::Critical;
+    }
     let (view, voters) = (server.member.view(), hosted.group.status().voters);
     let useful =
         voters.iter().filter(|it| view.is_up(it.node) && !hosted.group.awaits_snapshot(**it));
@@ -154,7 +158,11 @@ async fn tell_leaders(server: &Server, room: Room) -> BTreeSet<RangeId> {
 
 async fn hand_over(server: &Server, range: RangeId) -> Option<()> {
     let hosted = server.hosted(range)?;
-    let mut voters = hosted.group.status().voters.into_iter();
-    let heir = voters.find(|voter| keeps_up(server, &hosted, *voter))?;
-    hosted.group.transfer_leadership(heir.node).await.ok()
+    hosted.group.transfer_leadership(heir(server, &hosted)?.node).await.ok()
+}
+
+/// Who can lead in place of a full leader. A barred voter is left behind, so it never would.
+fn heir(server: &Server, hosted: &Hosted) -> Option<ReplicaId> {
+    let (view, mut voters) = (server.member.view(), hosted.group.status().voters.into_iter());
+    voters.find(|voter| keeps_up(server, hosted, *voter) && !view.condition(voter.node).barred)
 }

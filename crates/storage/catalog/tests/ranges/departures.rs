@@ -80,7 +80,7 @@ async fn a_lost_report_is_sent_again() {
     cluster.stop().await;
 }
 
-fn bar(cluster: &mut Cluster, node: NodeId) {
+pub fn bar(cluster: &mut Cluster, node: NodeId) {
     cluster.change_view(|view| {
         view.nodes[&node].membership = Membership::Leaving;
         view.conditions.insert(node, Condition { barred: true, ..Condition::default() });

@@ -11,6 +11,7 @@ use keyfall_types::{ChunkId, NodeId, RangeId};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, DISK_BYTES, GATEWAY, eventually, nodes};
+use crate::departures::bar;
 use crate::traffic::{
     all_versions, bucket, delete, newest, put, put_command, put_many, put_padded,
 };
@@ -242,4 +243,21 @@ async fn a_full_voter_takes_no_more_than_fits_from_a_new_leader_either() {
     leave_free(&cluster, full, DISK_BYTES).await;
     assert_eq!(all_versions(&cluster.catalog).await.len(), 60);
     cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_leader_passes_over_barred_voters_and_refuses_data_if_only_those_are_left() {
+    for barred in [1..=1, 1..=2] {
+        let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+        let full = NodeId(3);
+        cluster.a_leader().await;
+        cluster.lead_at(RangeId(1), full).await;
+        barred.clone().for_each(|id| bar(&mut cluster, NodeId(id)));
+        put(&cluster.catalog, "missed by the barred").await;
+        leave_free(&cluster, full, 100_000).await;
+        let written = put_padded(&cluster.catalog, "later", 10).await;
+        let outcome = (cluster.a_leader().await, written.is_ok());
+        assert_eq!(outcome, if barred.contains(&2) { (full, false) } else { (NodeId(2), true) });
+        cluster.stop().await;
+    }
 }

@@ -1,5 +1,7 @@
 //! What a restored control says of the keys that were made or revoked after its backup.
 
+use std::time::Duration;
+
 use keyfall_control::state::{Command, KeyOrder};
 use keyfall_types::{KeyVersion, NodeId};
 
@@ -71,4 +73,14 @@ fn a_lost_access_key_whose_id_was_made_again_is_revoked() {
     world.apply(Command::RevokeAccessKey { order: order(), tenant: TENANT, access_key }).unwrap();
     assert_eq!(Vec::from_iter(world.state.view.access_keys.keys()), ["KEY"]);
     assert!(world.state.view.restoration.lost_access_keys.is_empty());
+}
+
+#[test]
+fn a_node_that_starts_once_a_restored_control_serves_does_not_move_its_steady_clock() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    restore_and_start(&mut world, &backup);
+    let before = world.state.steady_now();
+    world.state.resume_clock(NodeId(4), Some(before.plus(Duration::from_hours(1))));
+    assert_eq!(world.state.steady_now(), before);
 }
