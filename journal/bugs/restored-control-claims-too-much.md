@@ -12,6 +12,7 @@ Leads of a model-run test of the operator's tools. They have no script.
 **Cost.** `read` is also null for a job that had ended before the backup. After a restore from before format 4, a voter learns the era only at its first start in format 4.
 
 **Left.** Of two namesakes that were both made and deleted after the backup, either may get the name: nothing that a disk keeps of their keys orders them. The other is reached by the name with its id.
+`a_name_goes_to_the_last_of_two_deleted_tenants_that_took_it_after_the_backup` is expected to fail.
 
 **Tests.** `a_read_whose_entry_a_restore_has_lost_is_unknown_to_the_list_of_exposed_objects`. These were also seen to fail without the fix: `a_job_is_numbered_above_the_era_though_control_was_restored_before_format_4`,
 `a_restored_control_does_not_say_that_it_never_had_a_key`, `a_name_goes_to_the_deleted_tenant_that_took_it_after_the_backup` and `status_says_so_while_most_voters_are_down`.

@@ -6,7 +6,7 @@ use keyfall_control::state::{
 use keyfall_disk::Format;
 use keyfall_member::{KeyTraces, Memory};
 use keyfall_proto::control::{ControlError, KeyGaps, KeyReport};
-use keyfall_proto::lease::{DiskMark, Register, TokenUse};
+use keyfall_proto::lease::{CleanReport, DiskMark, Register, TokenUse};
 use keyfall_proto::operator::{Administer, Administration, Destruction, NodeChange};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
 use keyfall_proto::view::{Membership, NodeKind};
@@ -162,13 +162,18 @@ fn status_says_so_while_most_voters_are_down() {
     assert!(has_problem(&world, "no-quorum", ""));
 }
 
-#[test]
-fn a_name_goes_to_the_deleted_tenant_that_took_it_after_the_backup() {
-    for id in [TenantId(TENANT.0 - 1), TenantId(TENANT.0 + 1)] {
-        let mut world = World::new(3);
-        let backup = world.state.clone();
-        world.delete_tenant(TENANT);
-        world.prove();
+/// After the backup, the first tenant is deleted, and each of these takes its name and is deleted too.
+fn holder_after_restore(later: &[TenantId]) -> TenantId {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    let mut holder = TENANT;
+    world.delete_tenant(holder);
+    for &id in later {
+        let versions = [KeyVersion::FIRST].into();
+        let report = CleanReport { tenant: holder, versions, ..world.clean_report() };
+        (11..14).for_each(|node| assert!(world.renew(node, vec![report.clone()], None)));
+        world.report_keys(&KEY_NODES);
+        world.pass_surveys();
         let serials = world.state.uncertified.iter().copied().collect();
         world.apply(Command::Certify { serials, heads: Vec::new() }).unwrap();
         let (name, access_key) = ("acme".into(), "LATER".into());
@@ -178,8 +183,25 @@ fn a_name_goes_to_the_deleted_tenant_that_took_it_after_the_backup() {
         world.apply(create).unwrap();
         world.delete_tenant(id);
         assert!(world.state.view.tenants[&id].is_emptied());
-        restore_and_start(&mut world, &backup);
-        assert_eq!(world.state.tenant_named("acme"), Ok(id));
+        holder = id;
+    }
+    restore_and_start(&mut world, &backup);
+    world.state.tenant_named("acme").unwrap()
+}
+
+#[test]
+fn a_name_goes_to_the_deleted_tenant_that_took_it_after_the_backup() {
+    for id in [TenantId(TENANT.0 - 1), TenantId(TENANT.0 + 1)] {
+        assert_eq!(holder_after_restore(&[id]), id);
+    }
+}
+
+#[test]
+#[should_panic(expected = "an earlier tenant has the name")]
+fn a_name_goes_to_the_last_of_two_deleted_tenants_that_took_it_after_the_backup() {
+    let [low, high] = [1, 2].map(|step| TenantId(TENANT.0 + step));
+    for later in [[low, high], [high, low]] {
+        assert_eq!(holder_after_restore(&later), later[1], "an earlier tenant has the name");
     }
 }
 
