@@ -145,8 +145,11 @@ impl KeyRing {
             let roster = self.roster();
             lacking.retain(|name| self.get(name).is_none() && !roster.is_dead(name));
         }
-        if unheard.is_empty() {
-            self.give_up_on(lacking);
+        // An old view may show voters as unstarted that have long had keys, so most must answer.
+        let are_excused = unheard.len() * 2 < roster.voters.len()
+            && unheard.is_subset(&self.0.state.read().unstarted);
+        if unheard.is_empty() || are_excused {
+            self.give_up_on(lacking, &unheard);
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use keyfall_net::Net;
 use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::KeyMaterial;
 use keyfall_proto::view::ClusterView;
+use keyfall_types::{NodeId, Start};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -74,11 +75,19 @@ pub(crate) struct State {
     pub unread: BTreeMap<KeyName, RootId>,
     /// Why a start would not find the root key. Meanwhile no key counts as filed.
     pub root_trouble: Option<String>,
-    /// Live keys that every other voter has said it lacks too.
-    lost: BTreeSet<KeyName>,
+    /// Live keys that most voters have said they lack too, each with the voters that have not.
+    sought: BTreeMap<KeyName, BTreeSet<NodeId>>,
+    /// The voters that have never started under this control, and so were given no key by it.
+    /// Not in the roster, since a saved one may be newer than any view until there is a leader.
+    pub unstarted: BTreeSet<NodeId>,
 }
 
 impl State {
+    fn is_lost(&self, name: &KeyName) -> bool {
+        let may_have = |id| self.roster.voters.contains(id) && !self.unstarted.contains(id);
+        self.sought.get(name).is_some_and(|unheard| !unheard.iter().any(may_have))
+    }
+
     fn missing(&self) -> impl Iterator<Item = KeyName> + '_ {
         self.roster
             .live_keys()
@@ -94,7 +103,7 @@ impl State {
     fn hold(&mut self, name: KeyName, material: KeyMaterial) {
         let held = || Arc::new(HeldKey { name, material, cipher: OnceLock::new() });
         self.keys.entry(name).or_insert_with(held);
-        self.lost.remove(&name);
+        self.sought.remove(&name);
     }
 }
 
@@ -142,10 +151,12 @@ impl KeyRing {
     pub fn follow(&self, mut views: watch::Receiver<Arc<ClusterView>>) {
         let ring = self.clone();
         let mut seen = views.borrow_and_update().clone();
+        ring.note_starts(&seen);
         ring.adopt(Roster::of(&seen));
         self.spawn(async move {
             while views.changed().await.is_ok() {
                 let view = views.borrow_and_update().clone();
+                ring.note_starts(&view);
                 let same = view.tenants.ptr_eq(&seen.tenants)
                     && view.credential_key == seen.credential_key
                     && view.cluster_keys == seen.cluster_keys
@@ -157,6 +168,14 @@ impl KeyRing {
                 seen = view;
             }
         });
+    }
+
+    fn note_starts(&self, view: &ClusterView) {
+        let unstarted = view.key_voters().filter(|id| view.nodes[id].start == Start(0)).collect();
+        if self.0.state.read().unstarted != unstarted {
+            self.change(|state| state.unstarted = unstarted);
+            self.0.changed.notify_one();
+        }
     }
 
     /// False while this node lacks a live key that another voter may have (rule 5).
@@ -208,18 +227,25 @@ impl KeyRing {
     }
 
     pub(crate) fn is_lost(&self, name: &KeyName) -> bool {
-        self.0.state.read().lost.contains(name)
+        self.0.state.read().is_lost(name)
     }
 
     /// Withholding votes would not bring these back, and would stop every other tenant too.
-    pub(crate) fn give_up_on(&self, names: BTreeSet<KeyName>) {
-        for KeyName { tenant, version, fingerprint } in names.iter().filter(|n| !self.is_lost(n)) {
+    /// They count as lost only while no `unheard` voter has started, and are asked for all the same.
+    pub(crate) fn give_up_on(&self, names: BTreeSet<KeyName>, unheard: &BTreeSet<NodeId>) {
+        let news = Vec::from_iter(names.iter().filter(|name| !self.is_lost(name)));
+        self.change(|state| {
+            for name in &names {
+                let left = state.sought.entry(*name).or_insert_with(|| unheard.clone());
+                left.retain(|id| unheard.contains(id));
+            }
+        });
+        for KeyName { tenant, version, fingerprint } in news.iter().filter(|n| self.is_lost(n)) {
             tracing::error!(
                 %tenant, %version, %fingerprint,
                 "no key node has this key; restore it from a backup"
             );
         }
-        self.change(|state| state.lost.extend(names));
     }
 
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
@@ -275,7 +301,7 @@ impl KeyRing {
         let mut state = self.0.state.write();
         change(&mut state);
         let state = parking_lot::RwLockWriteGuard::downgrade(state);
-        let may_vote = state.missing().all(|name| state.lost.contains(&name));
+        let may_vote = state.missing().all(|name| state.is_lost(&name));
         self.0.may_vote.store(may_vote, Ordering::Release);
     }
 }
