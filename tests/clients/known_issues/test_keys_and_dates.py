@@ -4,16 +4,20 @@ from __future__ import annotations
 
 import json
 import os
+import shutil
 import subprocess
 import time
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+import pytest
+
 from cluster import run
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Lab
+from .test_exposure import FIXTURES, FOURTH_VOTER
 from .test_procedures import back_up, restore
 from .verdicts import expect, open_bug, require, within
 
@@ -125,6 +129,37 @@ def test_an_earlier_outage_does_not_delay_a_destruction(lab: Lab) -> None:
     require(lab.api("/tenants/acme/destroy", {"when": soon()}).status == 200, "it was refused")
 
     destroyed = within(OUTAGE_S / 2, lambda: first_version(lab) == "destroyed")
+    expect(destroyed, "the key is still there 16 s after its time")
+
+
+@open_bug("old-format-restore-delays-dates")
+def test_a_restore_from_before_format_4_does_not_delay_a_destruction(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The stored cluster ran on for 37 s after this backup."""
+    clock, backup = WallClock(lab), lab.directory / "stale-backup"
+    lab.directory.mkdir()
+    run("tar", "xf", FIXTURES / "format-3.tar.xz", "-C", lab.directory)
+    stopped_at = (lab.data("key-1") / "member").stat().st_mtime
+    for name, value in clock.env.items():
+        monkeypatch.setenv(name, value)
+    # For the nodes and the commands, the stored cluster has only just stopped.
+    shift_s = round(stopped_at - time.time())
+    clock.shift(shift_s)
+    for name in (*VOTERS, FOURTH_VOTER):
+        shutil.rmtree(lab.data(name))
+        node = ("--node", lab.config(name), "--backup-key", backup.with_suffix(".key"))
+        lab.order("backup", "restore", backup, "--control", *node)
+    for name in (*VOTERS, FOURTH_VOTER, *STORAGE):
+        lab.dev("start", name, "--no-wait")
+    require(within(30, lambda: lab.order("access-key", "confirm", "--yes")), "no confirmation")
+    require(within(20, lambda: lab.order("tenant", "create", "late")), "orders are refused")
+    lab.order("key", "revoke", "late", "--yes")
+    require(within(30, lambda: lab.admin("status", "late")["phase"] == "proven"), "no proof")
+
+    lab.order("key", "destroy", "late", "--at", soon(shift_s), "--yes")
+
+    destroyed = within(20, lambda: lab.admin("key", "list", "late")[0]["state"] == "destroyed")
     expect(destroyed, "the key is still there 16 s after its time")
 
 

@@ -14,10 +14,10 @@ import pytest
 
 from cluster import MIB
 
-from .faults import found_on_small_disks, free_bytes, mount_disk
-from .lab import STORAGE, Lab, in_parallel
+from .faults import found_on_small_disks, free_bytes, mount_disk, take_space
+from .lab import STORAGE, Bucket, Lab, in_parallel
 from .test_full_disks import put_metadata
-from .verdicts import expect, require, within
+from .verdicts import expect, open_bug, require, within
 
 
 def spooled_bytes(pid: int) -> int:
@@ -93,3 +93,72 @@ def test_a_node_starts_on_a_tiny_disk_that_its_own_metadata_filled(lab: Lab) -> 
         log = lab.log("storage-1")
         ends = [sign for sign in ("cannot open the catalog", "28); restarting") if sign in log]
         expect(not ends, f"with {free_bytes(lab, 'storage-1')} bytes free, it ends: {ends}")
+
+
+def raft_files(lab: Lab, name: str) -> list[Path]:
+    """There are two while the log is copied to a new file."""
+    return sorted(lab.data(name).glob("catalog/*/raft/*.log"))
+
+
+@open_bug("log-rewrite-ends-nearly-full-nodes")
+@pytest.mark.time_limit(140)
+def test_no_node_ends_when_its_raft_log_is_rewritten_on_a_nearly_full_disk(lab: Lab) -> None:
+    found_on_small_disks(lab, 160)
+    idle, busy = lab.bucket("idle"), lab.bucket("busy")
+    room = 11 * MIB  # The headroom is 10 MiB.
+    first = {name: raft_files(lab, name) for name in STORAGE}
+
+    def overwrite(bucket: Bucket) -> None:
+        """Only the log grows by it."""
+        in_parallel(partial(put_metadata, bucket), [f"{n % 24:01000}" for n in range(72)], 12)
+
+    def rewriting() -> set[str]:
+        return {name for name in STORAGE if raft_files(lab, name) != first[name]}
+
+    # A range keeps up to 16 MiB of log, so a rewrite has to copy all of this.
+    while first["storage-1"][0].stat().st_size < 13 * MIB:
+        overwrite(idle)
+    for name in STORAGE:
+        take_space(lab, name, leave=room)
+    pool = ThreadPoolExecutor(1)
+    writes = pool.submit(overwrite, busy)
+    while not rewriting():
+        for name in STORAGE:  # The other program only ever gives space up.
+            foreign, lacking = lab.data(name) / "foreign", room - free_bytes(lab, name)
+            if lacking > 0 and name not in rewriting():
+                os.truncate(foreign, foreign.stat().st_size - lacking)
+        if writes.done():
+            writes = pool.submit(overwrite, busy)
+        time.sleep(0.02)
+    pool.shutdown(wait=False)  # Requests may hang once nodes end.
+
+    def ended() -> set[str]:
+        return {name for name in STORAGE if "; restarting" in lab.log(name)}
+
+    has_ended = within(10, ended)
+    expect(not has_ended, f"{ended()} ran out of space and restarted", sign=ended() & rewriting())
+
+
+@open_bug("metadata-wedges-tiny-disks")
+@pytest.mark.time_limit(140)
+def test_deletes_make_room_when_the_rows_in_memory_outgrow_the_free_space(lab: Lab) -> None:
+    found_on_small_disks(lab, 100, "delete_grace=1s")
+    bucket, keys = lab.bucket("acme"), [str(n) for n in range(2900)]
+    # The last 6 MiB of these rows are only in the log and in memory.
+    require(set(in_parallel(partial(put_metadata, bucket), keys)) == {200}, "a PUT was refused")
+    time.sleep(3)
+    for name in STORAGE:  # About where more PUTs would be refused.
+        take_space(lab, name, leave=4500 * 1024)
+    time.sleep(1)
+
+    s3, on_disk = bucket.tenant.client(), keys[:2000]
+    for first in range(0, len(on_disk), 250):
+        batch = on_disk[first : first + 250]
+        s3.delete_objects(Bucket="data", Delete={"Objects": [{"Key": key} for key in batch]})
+    require(bucket.send("HEAD", on_disk[-1]).status == 404, "the deletes failed")
+
+    has_room = within(20, lambda: put_metadata(bucket, "new") == 200)
+    free = sorted(free_bytes(lab, name) for name in STORAGE)
+    # Under half the headroom, it would be the bug of a voter that is too full to follow.
+    follows = 100 * MIB // 32 < free[1] < 5 * MIB
+    expect(has_room, f"15 MB are deleted, and PUTs are refused; bytes free: {free}", sign=follows)
