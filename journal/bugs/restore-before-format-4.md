@@ -22,3 +22,6 @@ Objects in later groups could not be read. Two or three nodes of one group that 
 `disks_with_no_stored_view_bring_back_the_groups_that_the_backup_lacks`, and control's `tests/state/restore/unconfirmed.rs`. The first two fail on the build before the fix, three of control's four
 failed with parts of it switched off, and all pass with it. The script holds.
 They replace three tests that expected an evicted node and a removed token to stay out with no word from the operator, which nothing can know.
+
+An independent model-run reading checked these tests, and found three checks that the fix had loosened. Each is strict again: a stored backup's restore serves no S3 before the confirmation,
+the revoked access key then finds the port closed and not just any error, and each token must be refused in the refusal's own words.

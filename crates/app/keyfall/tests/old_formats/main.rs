@@ -290,6 +290,11 @@ fn start_unconfirmed(cluster: &Cluster) {
     eventually("control to ask for a confirmation", || is_asked().then_some(()));
 }
 
+/// Until the confirmation, no storage node opens its S3 port.
+fn assert_unserved(error: keyfall_s3_client::Error) {
+    assert_eq!(error.code(), "Unreachable", "{error}");
+}
+
 async fn assert_its_backup_restores(archive: &Path) {
     let (cluster, seen) = unpack(archive);
     let has_views = cluster.storage_nodes()[0].data_dir.join("last-view.0").exists();
@@ -302,6 +307,12 @@ async fn assert_its_backup_restores(archive: &Path) {
     }
     if !has_views {
         start_unconfirmed(&cluster);
+        // Nothing shows which access keys were revoked after the backup, so none may get an answer.
+        for node in cluster.storage_nodes() {
+            let endpoint = keyfall_s3_client::Endpoint::new(&node.s3_url.unwrap()).unwrap();
+            let client = Client::new(endpoint, keyfall_s3_client::Credentials::new("any", "any"));
+            assert_unserved(client.get(BUCKET, "held", None).await.unwrap_err());
+        }
         cluster.run("access-key confirm --yes");
     }
     cluster.dev("up");
@@ -396,14 +407,16 @@ async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     start_unconfirmed(&cluster);
 
     let answer = async |client: &Client| client.create_bucket("data").await;
-    let assert_refused = |line: &str| {
-        for name in ["dana", "eve", "fay"] {
+    let assert_refused = |line: &str, reasons: [&str; 3]| {
+        for (name, why) in ["dana", "eve", "fay"].into_iter().zip(reasons) {
             let (code, said) = cluster.try_run(&format!("--config kept-{name}.toml {line}"));
-            assert!(code == 1 && said.contains("admin token"), "{code}: {said}");
+            assert!(code == 1 && said.contains(why), "{name}, {code}: {said}");
         }
     };
-    assert!(answer(&leaked).await.is_err());
-    assert_refused("access-key confirm --yes");
+    let unknown = "the admin token is unknown";
+    let not_yet = "accepts only the admin token that `keyfall backup restore` was run with";
+    assert_unserved(answer(&leaked).await.unwrap_err());
+    assert_refused("access-key confirm --yes", [unknown, not_yet, unknown]);
     assert_eq!(cluster.try_run("tenant create other").0, 3, "key-4 would get its key");
     cluster.run(&revoke);
     cluster.run("admin-token remove eve --dir .");
@@ -416,7 +429,7 @@ async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
         .storage_nodes()
         .iter()
         .for_each(|node| _ = cluster.dev(&format!("start {}", node.name)));
-    assert_refused("tenant list");
+    assert_refused("tenant list", [unknown; 3]);
     let nodes = cluster.json("node list");
     let evicted = nodes.as_array().unwrap().iter().filter(|node| node["state"] == "evicted");
     assert!(evicted.map(|node| &node["name"]).eq(["key-4"]), "{nodes}");
