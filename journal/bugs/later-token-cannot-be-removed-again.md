@@ -12,4 +12,4 @@ Once the restore was confirmed, that voter's file brought the token back for all
 **Cost.** In that time a mistyped name passes. And `admin-token list` still shows only what control and the answering node know.
 
 **Test.** `a_restore_before_format_4_revives_no_access_key_token_or_voter` now has such a token.
-It passes, and the script holds. The test was not run without the fix; the script failed without it.
+It passes, and the script holds. Without the fix both fail, the test at the second removal of that token.

@@ -32,3 +32,4 @@ Both fail with the fix switched off and pass with it, and the script holds.
 `a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints` and `a_disk_that_was_given_up_brings_the_real_key_of_a_number` failed until the doubt was kept.
 `a_key_stays_in_doubt_through_a_rotation_and_a_second_restore` and `a_doubtful_key_takes_no_data_and_control_hears_of_its_rival` came with it. A doubt that stays has been tested in each crate, and not on real processes.
 `a_doubtful_key_takes_no_data_and_control_hears_of_its_rival` fails if a doubtful key may mint, and also if its rival is not reported.
+`a_key_stays_in_doubt_through_a_rotation_and_a_second_restore` fails if a restore does not take over the doubts in a disk's view.
