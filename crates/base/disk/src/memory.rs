@@ -662,6 +662,7 @@ impl File for MemoryFile {
         let inode = medium.inode(self.inode);
         inode.unsynced.push(size as usize..inode.bytes.len());
         Arc::make_mut(&mut inode.bytes).truncate(size as usize);
+        inode.holes.retain(|hole| *hole < size as usize);
         Ok(())
     }
 

@@ -63,6 +63,9 @@ pub struct Reserve {
 impl Reserve {
     /// Call this before anything else writes to the data directory.
     pub async fn start(data: Arc<dyn Disk>) -> Self {
+        // One that was copied may have its size and no blocks.
+        let disk = data.clone();
+        _ = data.run(Queue::Reads, move || disk.open(BALLAST, Access::Cached)?.truncate(0)).await;
         let tend_once = move || {
             let disk = data.clone();
             data.run(Queue::Reads, move || tend(&*disk).unwrap_or(NO_SPACE))

@@ -259,7 +259,10 @@ impl SpaceKeeper {
         } else if missing > 0 && free_bytes > self.segment_bytes() * 5 / 2 + missing {
             let file = self.disk.open(BALLAST, Access::Cached);
             let file = file.or_else(|_| self.disk.create(BALLAST, Access::Cached))?;
-            *ballast = None;
+            // One that was copied may have its size and no blocks, and not every `allocate` fills holes.
+            if ballast.take().is_none() {
+                file.truncate(0)?;
+            }
             file.allocate(wanted)?;
             *ballast = Some(wanted);
         }

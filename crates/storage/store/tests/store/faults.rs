@@ -458,6 +458,17 @@ async fn a17_a_start_on_a_full_disk_first_gives_up_the_ballast() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_start_makes_a_hollow_ballast_afresh() {
+    let disk = Node::new().await.disk.crash();
+    let free_bytes = || disk.space().unwrap().free_bytes;
+    let (before, ballast) = (free_bytes(), disk.open("ballast", Access::Cached).unwrap());
+    ballast.punch_hole(0..ballast.size().unwrap()).unwrap();
+    assert!(free_bytes() > before);
+    let _node = Node::start(disk.clone(), view(1)).await;
+    assert!(free_bytes() <= before);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bad_block_in_the_log_of_drops_stops_no_start_and_the_log_cannot_come_back() {
     let node = Node::new().await;
     let records = node.fill(3, 500).await;
