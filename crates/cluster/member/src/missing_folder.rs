@@ -79,7 +79,8 @@ impl Member {
     /// beside a majority of each of its ranges. Silence shows no majority, so those must answer.
     async fn obstacle(&self) -> Option<String> {
         // It is in no group or range then, and control would not list them for it.
-        if self.view().is_evicted(self.me()) {
+        // A fake member has no control to ask.
+        if self.view().is_evicted(self.me()) || self.shared.finder.is_none() {
             return None;
         }
         let Ok(ranges) = self.all_ranges().await else {
