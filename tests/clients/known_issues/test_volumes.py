@@ -99,3 +99,23 @@ def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: 
         lab.kill("storage-1")
         lab.start("storage-1")
     expect(not within(10, has_ended), "a node ran out of space, and ended or cannot start")
+
+
+@open_bug("swapped-keys-folder-is-certified-erased")
+def test_a_keys_folder_that_was_swapped_is_not_certified_as_erased(lab: Lab) -> None:
+    lab.found()
+    lab.bucket("acme").store(5)
+    lab.settle()
+    leaked = lab.admin("key", "list", "acme")[0]["fingerprint"]
+    keys = lab.data("key-3") / "keys"
+    require(within(30, lambda: any(keys.rglob(f"*{leaked}*"))), "the voter lacks the key")
+    lab.dev("stop", "key-3")
+    keys.rename(lab.scratch / "volume")
+    keys.mkdir()
+    lab.dev("start", "key-3")
+    lab.settle()
+
+    lab.order("reprotect", "acme", "--yes")
+
+    disks = lab.admin("certificate", "show", "acme")["disks_outstanding"]
+    expect(any(it["node"] == "key-3" for it in disks), "the volume with the key is not listed")
