@@ -7,7 +7,7 @@ use keyfall_catalog::{Catalog, Ranges};
 use keyfall_custodian::{Custodian, Opener};
 use keyfall_gateway::{Gateway, GatewayConfig};
 use keyfall_key_client::{CustodianKeys, KeyClient};
-use keyfall_member::{Applicant, Member, MemberConfig};
+use keyfall_member::{Applicant, Member, MemberConfig, STAMP_FILE};
 use keyfall_net::Net;
 use keyfall_repair::Repair;
 use keyfall_replicas::Replicas;
@@ -45,10 +45,12 @@ impl StorageParts {
         };
 
         release_ballast_if_full(&segments).await?;
-        let applicant = Applicant::new(net.clone(), member).await?;
+        let mut applicant = Applicant::new(net.clone(), member).await?;
         if applicant.mark().is_none() {
             Store::begin_folder(&segments).await?;
         }
+        applicant.look_at_stamp("segments", &segments, STAMP_FILE.into()).await;
+        Ranges::look_at_stamp(&mut applicant, &host.data).await;
         let folder = segments.clone();
         applicant.offer_memory(Arc::new(move || find_traces(&*folder)));
         let member = applicant.join().await?;

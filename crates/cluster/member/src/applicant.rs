@@ -19,6 +19,7 @@ use crate::leader::LeaderFinder;
 use crate::mark_file::{Clocks, FirstNonce, MarkFile, read_clocks, read_disk_mark};
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::memory::{FindTraces, ViewKeeper, serve_memory};
+use crate::stamps::may_have_gone_back;
 use crate::voters::{Addresses, KnownVoters};
 
 #[derive(Clone)]
@@ -46,6 +47,7 @@ pub enum JoinError {
 pub struct Applicant {
     config: MemberConfig,
     mark: Option<DiskMark>,
+    doubts_folder: bool,
     /// Runs while the node waits for control.
     boot_time: Option<BootTime>,
     /// Tells this process from any other with the same identity.
@@ -89,6 +91,7 @@ impl Applicant {
         Ok(Self {
             config,
             mark,
+            doubts_folder: false,
             boot_time: clocks?.and_then(BootTime::resumed),
             nonce,
             known,
@@ -128,6 +131,17 @@ impl Applicant {
             self.mark = Some(self.config.disk.run(Queue::Writes, move || file.distrust()).await?);
         }
         Ok(())
+    }
+
+    /// If [`Member::check_stamp`] may fail, has the registration itself void this node's reports.
+    /// So no key is destroyed on their word while the node waits for the folder.
+    pub async fn look_at_stamp(&mut self, name: &str, folder: &Arc<dyn Disk>, stamp: String) {
+        let Some(DiskMark { incarnation, .. }) = self.mark else { return };
+        let (data_dir, name, looked_at) =
+            (self.config.disk.clone(), name.to_owned(), folder.clone());
+        let look =
+            move || may_have_gone_back((&*data_dir, &name), (&*looked_at, &stamp), incarnation);
+        self.doubts_folder |= folder.run(Queue::Reads, look).await;
     }
 
     /// Registers this start, waiting for control as long as it takes. Returns with a view, but
@@ -213,6 +227,7 @@ impl Applicant {
             identity,
             token,
             steady,
+            doubts_folder: self.doubts_folder,
         };
         loop {
             match self.finder.call(request.clone(), CALL_PATIENCE).await {

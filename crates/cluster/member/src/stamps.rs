@@ -113,17 +113,35 @@ fn note_of(name: &str) -> String {
     format!("{name}.{STAMP_FILE}")
 }
 
-/// A folder with no stamp may be from before format 4. A stamp that does not read shows nothing.
-fn has_gone_back(
+/// A folder with no stamp may be from before format 4. `None` if a stamp does not read.
+fn is_behind_note(
     (data_dir, note): (&dyn Disk, &str),
     (folder, stamp): (&dyn Disk, &str),
     incarnation: Incarnation,
-) -> bool {
-    let noted = data_dir.load::<Stamp>(note).ok().flatten();
+) -> Option<bool> {
+    let noted = data_dir.load::<Stamp>(note).ok()?;
     // A new incarnation relies on nothing that the folder should have.
     let noted = noted.filter(|it| it.incarnation == Stamp::new(incarnation, 0).incarnation);
-    let found = folder.load::<Stamp>(stamp).ok();
-    noted.zip(found).is_some_and(|(noted, found)| found.is_none_or(|it| it.is_behind(&noted)))
+    let Some(noted) = noted else { return Some(false) };
+    Some(folder.load::<Stamp>(stamp).ok()?.is_none_or(|it| it.is_behind(&noted)))
+}
+
+/// A stamp that does not read costs no disk.
+fn has_gone_back(
+    note: (&dyn Disk, &str),
+    stamp: (&dyn Disk, &str),
+    incarnation: Incarnation,
+) -> bool {
+    is_behind_note(note, stamp, incarnation).unwrap_or(false)
+}
+
+/// A stamp that does not read now may do so at the check that follows.
+pub(crate) fn may_have_gone_back(
+    (data_dir, name): (&dyn Disk, &str),
+    stamp: (&dyn Disk, &str),
+    incarnation: Incarnation,
+) -> bool {
+    is_behind_note((data_dir, &note_of(name)), stamp, incarnation).unwrap_or(true)
 }
 
 fn went_back(folder: &dyn Disk) -> io::Error {
@@ -154,7 +172,7 @@ impl Member {
             return Ok(());
         }
         // It may be what lies beneath a mount, and then perhaps on every node.
-        // But its node's reports are void, so it waits no longer than it must.
+        // But it may hold revoked copies, so it waits no longer than it must.
         self.wait_beside_loss(folder, is_old, Duration::ZERO, WENT_BACK, &advice).await?;
         let member = self.clone();
         data_dir.run(Queue::Writes, move || member.disown_disk()).await;

@@ -58,6 +58,9 @@ pub struct Register {
     /// The last reading of the steady clock that the disk has, for a control that was restored.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub steady: Option<Timestamp>,
+    /// One of its folders may be old or empty, so what the disk has proven no longer counts.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    pub doubts_folder: bool,
 }
 
 /// Which host starts with the identity from which join token.

@@ -165,6 +165,14 @@ impl State {
         DiskCounter(on_disk.max(given.unwrap_or_default()).0.saturating_add(COUNTERS_PER_START))
     }
 
+    /// The node keeps its disk, as the folder may yet be mounted. It reports again once it is.
+    pub(super) fn doubt_folder(&mut self, id: NodeId) {
+        if self.format() >= FormatVersion::V4 && !self.view.is_evicted(id) {
+            self.void_disk_reports(id);
+            self.void_catalog_proofs();
+        }
+    }
+
     /// A disk that comes back as it left resumes its incarnation: its Raft replicas have forgotten
     /// nothing. Its copies count again only once they are level, as another disk took writes meanwhile.
     pub(super) fn change_disk(&mut self, id: NodeId, disk: Option<DiskMark>) {

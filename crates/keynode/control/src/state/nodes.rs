@@ -124,13 +124,15 @@ impl State {
         }
         self.check_registration(id, &request)?;
         let is_unconfirmed = self.missed_confirmation(id, &request);
-        let Register { nonce, name, kind, address, zone, disk, token, .. } = request;
+        let Register { nonce, name, kind, address, zone, disk, token, doubts_folder, .. } = request;
         if !self.nodes.contains_key(&id) {
             self.audit(CLUSTER_ACTOR, "node-join", About::Cluster, &name);
             self.add_node(Founder { id, name, kind, address: address.clone(), zone: zone.clone() });
         }
         if !self.is_same_disk(id, disk) {
             self.change_disk(id, disk);
+        } else if doubts_folder {
+            self.doubt_folder(id);
         }
         let counter = self.first_counter(id, disk);
         self.lapse_with_start(id, disk);

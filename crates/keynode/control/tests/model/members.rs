@@ -49,6 +49,7 @@ impl World<'_> {
             id,
             Register {
                 steady: None,
+                doubts_folder: false,
                 nonce,
                 name,
                 kind,

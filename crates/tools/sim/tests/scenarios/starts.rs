@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyfall_control::state::{KeyOrder, Stage};
 use keyfall_disk::{Disk, MemoryDisk};
 use keyfall_proto::catalog::{NO_REPLICA, Position, Span};
+use keyfall_proto::operator::Destruction;
 use keyfall_proto::view::{Membership, NodeKind};
 use keyfall_sim::cluster::{Crash, Drive, Node, PLAIN_BUCKET};
-use keyfall_sim::simulate;
-use keyfall_types::{Incarnation, Revision, Start};
+use keyfall_sim::{operator, simulate};
+use keyfall_types::{Incarnation, KeyVersion, Revision, Start};
 use tokio::time::sleep;
 
 use crate::scene::{LONG, Scene, eventually, has, lose, name, tenant};
@@ -443,4 +445,48 @@ fn an_old_catalog_does_not_wait_for_a_voter_that_missed_a_split() {
         scene.wait_until_all_serve().await;
         scene.come_to_rest().await;
     });
+}
+
+#[test]
+fn no_key_is_destroyed_while_a_node_waits_with_an_old_or_empty_folder() {
+    for (path, is_empty) in
+        [("segments", false), ("segments", true), ("catalog", false), ("catalog", true)]
+    {
+        simulate(async move {
+            let scene = Scene::of(3).await;
+            let (cluster, [node, absent, _]) = (&scene.cluster, &scene.nodes[..]) else {
+                unreachable!()
+            };
+            scene.put_off_evictions().await;
+            scene.put(&name(PLAIN_BUCKET, "kept")).await;
+            let old =
+                if is_empty { MemoryDisk::new(1 << 20) } else { node.drive.lock().image().whole() };
+            let revoke = KeyOrder::Revoke(vec![KeyVersion::FIRST]);
+            operator::change_keys(cluster, tenant(), revoke).await.unwrap();
+            let is_proven = || matches!(cluster.state().jobs[&tenant()].stage, Stage::Proven(_));
+            eventually("the proof", is_proven).await;
+            restart_cleanly(&scene, node).await;
+            assert!(is_proven(), "a start on the right folders voided the proof");
+
+            let listed = || cluster.control.view().nodes[&node.id].clone();
+            let start = listed().start;
+            absent.crash(cluster, Crash::Kill);
+            node.crash(cluster, Crash::Kill);
+            let volume = node.drive.lock().image().whole();
+            mount(node, path, &old);
+            node.start(cluster);
+            eventually("its registration", || listed().start > start).await;
+            assert!(!is_proven(), "the proof outlasted the registration");
+            _ = operator::destroy(cluster, tenant(), Destruction::Now).await;
+            sleep(LONG).await;
+            assert!(!scene.is_destroyed());
+
+            node.crash(cluster, Crash::Kill);
+            mount(node, path, &volume);
+            node.start(cluster);
+            absent.start(cluster);
+            eventually("the next proof", || scene.is_destroyed() || is_proven()).await;
+            assert_eq!(listed().incarnation, Incarnation::FIRST);
+        });
+    }
 }
