@@ -14,3 +14,15 @@ Two behaviours had no test. They now have `a_voter_with_a_lease_is_ready_only_on
 This is so, and was left. The verdict asks only the group's present witnesses, and the blocker means that no node that is up has a copy. Its advice begins with starting any node that is down.
 Nothing is lost by it: `rule_3_a_chunk_comes_back_with_a_former_member_that_alone_has_a_good_copy` shows that the key stays, and that the chunk is handed over when that node starts.
 A node's view does not say who was once a member. To withhold the verdict while any node is down would call the holders of a chunk that is really lost sick, for a fault elsewhere.
+
+## Not tried yet
+
+Each is from reading the code, or from one run.
+
+- A damaged replica may not be replaced while another voter is left behind for its eviction, and a merge's offer may show that voter its names.
+- A flush that fails may block purges, and a sync for a split or an erasure may end a full node. A job stood three times on a node whose ballast another program had taken.
+- Deleting a thousand objects on nearly full disks of 100 MiB once freed nothing within 8 s.
+- A mount over `keys/` under every running key node, and a restart within 10 s, once gave `key-lost`.
+- A chunk that is only in unread segments blocks a job, and its object is not named.
+- A key node that is refused after a restore's confirmation may keep its keys and be on no certificate. A second restore forgets that confirmation.
+- After a restore, a certificate gives the restore's time as that of a recalled revocation.
