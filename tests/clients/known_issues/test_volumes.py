@@ -7,6 +7,7 @@ import shutil
 import time
 from contextlib import suppress
 from http.client import HTTPException
+from pathlib import Path
 
 from cluster import MIB, run
 
@@ -31,13 +32,18 @@ def test_a_job_ends_on_a_file_system_that_cannot_allocate(lab: Lab) -> None:
     expect(ended, f"the job stands: {blockers}", sign="not supported" in blockers)
 
 
-def test_a_full_volume_of_the_catalogs_own_refuses_new_objects(lab: Lab) -> None:
+def found_with_catalog_volumes(lab: Lab) -> list[Path]:
     lab.plan()
     folders = [lab.data(name) / "catalog" for name in STORAGE]
     for folder in folders:
         folder.mkdir(parents=True)
         run("mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", folder)
     lab.up()
+    return folders
+
+
+def test_a_full_volume_of_the_catalogs_own_refuses_new_objects(lab: Lab) -> None:
+    folders = found_with_catalog_volumes(lab)
     bucket = lab.bucket("acme")
     in_parallel(lambda n: put_metadata(bucket, str(n)), range(10))
 
@@ -69,12 +75,7 @@ def test_a_catalog_that_is_mounted_late_costs_no_node_its_disk(lab: Lab) -> None
 
 @open_bug("catalog-volume-has-no-ballast")
 def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: Lab) -> None:
-    lab.plan()
-    folders = [lab.data(name) / "catalog" for name in STORAGE]
-    for folder in folders:
-        folder.mkdir(parents=True)
-        run("mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", folder)
-    lab.up()
+    folders = found_with_catalog_volumes(lab)
     bucket = lab.bucket("acme")
     in_parallel(lambda n: put_metadata(bucket, str(n)), range(200))
 
