@@ -1,5 +1,20 @@
 # The fault run's results
 
+## On feb2af1
+
+An optimised build without LTO, each round run once with a fresh seed, at 600 requests a second beside other work. All five passed.
+
+| Run | Seed | Faults | Jobs | Checked operations |
+|---|---|---|---|---|
+| Every family | 318096 | 15 | 18 | 96,418 |
+| `--backups` | 872608 | 15 | 16 | 108,314 |
+| `--single` | 398077 | 26 | 15 | 107,978 |
+| `--upgrade` from 7524ba6 | 351589 | 40 | 37 | 203,766 |
+| `--upgrade` from 021fbf0 | 940188 | 37 | 35 | 214,081 |
+
+Of the first 1,000 fresh seeds of the simulation, one failed, for a ballast that a key node changed on another cluster's disk. That is fixed.
+On the way there, 1 of 3,000 seeds failed on 050d544, for a deadlock of control's recovery; 90 of 6,000 on 838fa8b, all with a node that never served again, as in the wait for a folder that was then mended; and none of 1,000 on 1784ab3.
+
 ## On 7285637
 
 An optimised build without LTO, each round run once with a fresh seed, at 600 requests a second beside other work. All five passed.

@@ -18,7 +18,7 @@ no error, so one whose figures stand still for 30 s counts as trouble.
 **A sick key node is not evicted.** That would cost a vote for good, and no job needs it: a destruction waits only for the voters that are fit. `e3_a_job_is_certified_…` makes each
 voter sick in three ways, and fails without that rule. A key file that hangs gave no error, so a step that takes 30 s now counts as trouble.
 
-**A segment that stays unread,** as after the two [lasting read errors](reading-store-and-repair.md), is the sweep's trouble. `e2_a_segment_that_stays_unread_…` sees the node and the
+**A segment that stays unread,** as after the two [lasting read errors](reading-store-and-repair.md), is the sweep's trouble. `e2_a_file_that_stays_unread_…` sees the node and the
 file named, and the job end unaided after `evict_after`. It uses a file that cannot be opened, and not those very errors.
 
 **Weakness.** If only one node is still sweeping and the audit cannot be written, that node looks sick, and is rebuilt after `evict_after`.

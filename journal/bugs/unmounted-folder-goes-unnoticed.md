@@ -14,3 +14,5 @@ The script renames a plain folder in place of an unmount, so this fix does not r
 **Left.** A volume at `keys/` that is swapped for another while the node is stopped is [listed in no certificate](swapped-keys-folder-is-certified-erased.md).
 
 **Tests.** `test_a_node_ends_once_one_of_its_folders_is_unmounted` and `test_a_key_node_does_not_start_without_the_mount_of_its_keys`, on real mounts, fail without the fix and pass with it.
+
+A model-run test of that fix reached the same end with a `keys/` that links to a missed mount on another device, which still counts as a mount: `t7last-linked_keys_volume_passes_mount_check.py`.

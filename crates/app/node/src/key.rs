@@ -82,6 +82,7 @@ impl KeyParts {
             }
             joined => joined?,
         };
+        Reserve::renew_ballast(&data).await;
         let audit = Audit::start(net.clone(), member.clone(), data).await?;
         let keys = KeyService::start(net.clone(), member.clone(), ring, audit);
         reserve.report_to(member.clone());

@@ -63,9 +63,6 @@ pub struct Reserve {
 impl Reserve {
     /// Call this before anything else writes to the data directory.
     pub async fn start(data: Arc<dyn Disk>) -> Self {
-        // One that was copied may have its size and no blocks.
-        let disk = data.clone();
-        _ = data.run(Queue::Reads, move || disk.open(BALLAST, Access::Cached)?.truncate(0)).await;
         let tend_once = move || {
             let disk = data.clone();
             data.run(Queue::Reads, move || tend(&*disk).unwrap_or(NO_SPACE))
@@ -78,6 +75,17 @@ impl Reserve {
             }
         });
         Self { space, tasks: vec![AbortOnDropHandle::new(tending)] }
+    }
+
+    /// A ballast that was copied may have its size and no blocks. Call this only once the disk is
+    /// known to be the node's own, since another's must not change.
+    pub async fn renew_ballast(data: &Arc<dyn Disk>) {
+        let disk = data.clone();
+        let renew = move || {
+            disk.open(BALLAST, Access::Cached)?.truncate(0)?;
+            tend(&*disk)
+        };
+        _ = data.run(Queue::Reads, renew).await;
     }
 
     /// Puts the free space in the node's renewals and metrics.

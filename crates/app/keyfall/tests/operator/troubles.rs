@@ -8,6 +8,7 @@ use std::process::Stdio;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use keyfall_net::pki::Identity;
+use keyfall_s3_client::Client;
 use serde_json::Value;
 
 use crate::api::Http;
@@ -115,22 +116,43 @@ fn e6_a_log_that_nobody_reads_stops_no_work() {
     server.wait().unwrap();
 }
 
-#[tokio::test]
-async fn e2_a_segment_that_stays_unread_has_its_node_named_and_then_evicted_unaided() {
+/// Begins a job while storage-4 cannot open a segment, or a stranger's file. Returns that file's name.
+async fn job_beside_unreadable_file(is_segment: bool) -> (Cluster, Client, String) {
     let cluster = Cluster::up(4);
     let client = cluster.tenant("acme").remove(0);
     fill(&client).await;
     cluster.dev("stop storage-4");
-    let files = keyfall_testing::files_under(&cluster.dir().join("nodes/storage-4/data/segments"));
-    let segment =
-        files.iter().find(|file| file.extension().is_some_and(|end| end == "seg")).unwrap();
+    let folder = cluster.dir().join("nodes/storage-4/data/segments");
+    let mut file = folder.join("stranger");
+    if is_segment {
+        let mut files = keyfall_testing::files_under(&folder).into_iter();
+        file = files.find(|file| file.extension().is_some_and(|end| end == "seg")).unwrap();
+        std::fs::remove_file(&file).unwrap();
+    }
     // A link that leads to itself cannot be opened, even by root.
-    std::fs::remove_file(segment).unwrap();
-    std::os::unix::fs::symlink(segment, segment).unwrap();
+    symlink(&file, &file).unwrap();
     cluster.dev("start storage-4");
     cluster.run("reprotect acme --no-wait --yes");
-    let name = segment.file_name().unwrap().to_str().unwrap();
-    let names_it = |said: &String| said.contains("[node-trouble storage-4]") && said.contains(name);
+    (cluster, client, file.file_name().unwrap().to_str().unwrap().into())
+}
+
+#[tokio::test]
+async fn e2_a_segment_that_stays_unread_is_named_and_given_up_with_no_eviction() {
+    let (cluster, client, name) = job_beside_unreadable_file(true).await;
+    eventually("the job", || (cluster.json("status acme")["phase"] == "done").then_some(()));
+    let log = std::fs::read_to_string(cluster.dir().join("nodes/storage-4/keyfall.log")).unwrap();
+    assert!(log.lines().any(|line| line.contains("giving up a segment") && line.contains(&name)));
+    let file = cluster.dir().join("nodes/storage-4/data/segments").join(name);
+    assert!(file.symlink_metadata().is_err(), "it is still there");
+    assert_eq!(cluster.json("certificate show acme")["disks_outstanding"], serde_json::json!([]));
+    assert_filled(&client).await;
+}
+
+#[tokio::test]
+async fn e2_a_file_that_stays_unread_has_its_node_named_and_then_evicted_unaided() {
+    let (cluster, client, name) = job_beside_unreadable_file(false).await;
+    let names_it =
+        |said: &String| said.contains("[node-trouble storage-4]") && said.contains(&name);
     eventually("the blocker", || Some(cluster.run("status acme")).filter(names_it));
     cluster.run("settings set evict_after=2s");
     eventually("the job", || (cluster.json("status acme")["phase"] == "done").then_some(()));
