@@ -1,11 +1,23 @@
-# Open: a key node whose `keys/` was swapped is certified as erased
+# A key node whose `keys/` was swapped was certified as erased
 
-Script: `t5core-unmounted_keys_folder_is_certified_erased.py`, with `start`. Found by a model-run test of the core. It is what [the fix for unmounted folders](unmounted-folder-goes-unnoticed.md) left.
+Script: `t5core-unmounted_keys_folder_is_certified_erased.py`, with `start`. Found by a model-run test of the core. A later test reached it with a mount that comes late, over a running node's folder: `t8ops-keys_left_beneath_mount.py`, with `late`.
+It is what [the fix for unmounted folders](unmounted-folder-goes-unnoticed.md) left.
 
-**How it shows.** A stopped voter's `keys/` is put aside, and it starts with an empty one. After a job the certificate counts it as erased and lists no disk, though the former folder has the key's file.
+**How it showed.** A stopped voter's `keys/` was put aside, and it started with an empty one. After a job the certificate counted it as erased and listed no disk, though the former folder had the key's file.
 
-**Cause.** A key whose file is not in the folder counts as erased. `keys/` has no stamp, so the node stays the same incarnation, and control records no former disk.
+**Cause.** A key whose file is not in the folder counts as erased. `keys/` had no stamp, so control recorded no former disk.
 
-**A way to fix it.** Stamp `keys/` as `segments/` is, and record a former disk when the stamp is behind. That must not lose the keys when every voter misses its folder at once. It has not been tried.
+**Fix.** From format 4 a key node stamps `keys/` before it passes on any report of its keys. If the stamp is missing or behind, it first has control record a former disk, which certificates list as they do others.
+That covers an older copy too, and a swap under a running node. A node that has left confirms no erasure from a swapped folder.
 
-**Test.** `test_a_keys_folder_that_was_swapped_is_not_certified_as_erased` is expected to fail.
+**Not taken.** A new incarnation, as for `segments/`: it needs a restart, and if `keys/` goes on every voter, their memory has the last copies.
+A refusal to start: a voter that has lost its keys must fetch them unaided.
+
+**Cost.** Two small writes and three syncs for each change of a key node's report, and one new command in control's log. A folder that was only deleted is listed too, as an emptied disk is.
+
+**Left.** Nothing is stamped before format 4. A copy with the latest stamp passes for the folder itself, as a copy of a whole data directory does, and so does a folder whose stamp cannot be read.
+A stand-in is not recorded if the right folder is back before the node has reached control.
+
+**Tests.** `k30_a_certificate_lists_a_folder_of_keys_that_was_swapped`, `k30_a_voter_that_leaves_without_its_folder_of_keys_confirms_no_erasure` and
+`no_key_is_lost_when_every_voter_misses_its_folder_of_keys` fail without the fix and pass with it. `test_a_keys_folder_that_was_swapped_is_not_certified_as_erased` now passes. The later script holds with `late`; the first was not run again.
+`b2_a_key_node_that_is_drained_erases_its_keys_and_its_root_key` now lets the stamp stay beside the roster.

@@ -11,7 +11,7 @@ Script: `t5core-unmounted_keys_folder_is_certified_erased.py`. Suspected in a re
 **Not taken.** Doing that for plain folders. If `keys/` is deleted on every voter, their memory has the last copies, and to exit would lose them.
 The script renames a plain folder in place of an unmount, so this fix does not reach it.
 
-**Left.** A volume at `keys/` that is swapped for another while the node is stopped is [listed in no certificate](swapped-keys-folder-is-certified-erased.md).
+**Left.** A volume at `keys/` that is swapped for another while the node is stopped was [listed in no certificate](swapped-keys-folder-is-certified-erased.md).
 
 **Tests.** `test_a_node_ends_once_one_of_its_folders_is_unmounted` and `test_a_key_node_does_not_start_without_the_mount_of_its_keys`, on real mounts, fail without the fix and pass with it.
 

@@ -102,7 +102,6 @@ def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: 
     expect(not within(10, has_ended), "a node ran out of space, and ended or cannot start")
 
 
-@open_bug("swapped-keys-folder-is-certified-erased")
 def test_a_keys_folder_that_was_swapped_is_not_certified_as_erased(lab: Lab) -> None:
     lab.found()
     lab.bucket("acme").store(5)

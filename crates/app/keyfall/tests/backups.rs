@@ -272,7 +272,8 @@ async fn b2_a_key_node_that_is_drained_erases_its_keys_and_its_root_key() {
         (has("keys-erased") && has("replace-credential-key")).then_some(())
     });
     let left = files_under(&nodes[2].data_dir.join("keys"));
-    assert!(left.iter().all(|file| file.ends_with("roster")) && !root_key(&nodes[2]).exists());
+    assert!(left.iter().all(|file| file.ends_with("roster") || file.ends_with("stamp")));
+    assert!(!root_key(&nodes[2]).exists());
     read(&s3[1], "first").await;
 }
 

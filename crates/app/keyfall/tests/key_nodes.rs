@@ -3,7 +3,7 @@
 mod common;
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -346,4 +346,95 @@ fn x13_a_voter_that_has_left_erases_its_keys_and_identity_though_its_root_key_ha
     let identity = leaver.dir().join("identity/node.pem");
     common::eventually("the erasure", || (!identity.exists()).then_some(()));
     assert!(!has_keys());
+}
+
+/// Puts an empty folder in the place of the node's keys, and returns where those are now.
+fn swap_keys(node: &Node) -> PathBuf {
+    let (keys, volume) = (node.data_dir.join("keys"), node.dir().join("volume"));
+    fs::rename(&keys, &volume).unwrap();
+    fs::create_dir(keys).unwrap();
+    volume
+}
+
+fn put_keys_back(node: &Node, from: &Path) {
+    fs::remove_dir_all(node.data_dir.join("keys")).unwrap();
+    fs::rename(from, node.data_dir.join("keys")).unwrap();
+}
+
+/// The nodes whose disks the certificate of a new job lists.
+fn outstanding_after_a_job(cluster: &Cluster) -> Vec<String> {
+    cluster.wait_until_settled();
+    cluster.run("reprotect acme --yes");
+    let disks = cluster.json("certificate show acme")["disks_outstanding"].take();
+    disks.as_array().unwrap().iter().map(|it| it["node"].as_str().unwrap().into()).collect()
+}
+
+fn has_lost_a_key(cluster: &Cluster) -> bool {
+    cluster.try_run("status --json").1.contains("key-lost")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn k30_a_certificate_lists_a_folder_of_keys_that_was_swapped() {
+    let (cluster, s3) = with_an_object().await;
+    let (nodes, copy) = (cluster.key_nodes(), cluster.dir().join("copy"));
+    cluster.dev("stop key-1");
+    copy_dir(&nodes[0].data_dir.join("keys"), &copy);
+    cluster.dev("start key-1");
+    assert_eq!(outstanding_after_a_job(&cluster), [""; 0]);
+
+    cluster.dev("stop key-1 --kill");
+    put_keys_back(&nodes[0], &copy);
+    cluster.dev("start key-1");
+    assert_eq!(outstanding_after_a_job(&cluster), ["key-1"], "an older copy");
+
+    // Each job destroys a key that was made after the swap before.
+    cluster.dev("stop key-2");
+    swap_keys(&nodes[1]);
+    cluster.dev("start key-2");
+    assert!(outstanding_after_a_job(&cluster).contains(&"key-2".into()), "an empty one");
+
+    cluster.signal("key-3", Signal::STOP);
+    swap_keys(&nodes[2]);
+    cluster.signal("key-3", Signal::CONT);
+    assert!(outstanding_after_a_job(&cluster).contains(&"key-3".into()), "under a running node");
+
+    // The next key may have been on its way to the former folder.
+    outstanding_after_a_job(&cluster);
+    assert_eq!(outstanding_after_a_job(&cluster), [""; 0]);
+    read(&s3[1], "first").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_is_lost_when_every_voter_misses_its_folder_of_keys() {
+    let (cluster, s3) = with_an_object().await;
+    cluster.wait_until_settled();
+    let nodes = cluster.key_nodes();
+    let on_each = |verb: &str, option: &str| {
+        nodes.iter().for_each(|node| _ = cluster.dev(&format!("{verb} {} {option}", node.name)));
+    };
+    let volumes: Vec<_> = nodes.iter().map(swap_keys).collect();
+    on_each("stop", "--kill");
+    on_each("start", "--no-wait");
+    eventually("the loss", || has_lost_a_key(&cluster).then_some(()));
+
+    on_each("stop", "--kill");
+    nodes.iter().zip(&volumes).for_each(|(node, volume)| put_keys_back(node, volume));
+    cluster.dev("up");
+    assert_eq!(outstanding_after_a_job(&cluster).len(), 3);
+    assert!(!has_lost_a_key(&cluster));
+    read(&s3[1], "first").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn k30_a_voter_that_leaves_without_its_folder_of_keys_confirms_no_erasure() {
+    let (cluster, _) = with_an_object().await;
+    cluster.wait_until_settled();
+    let leaver = cluster.key_nodes().remove(2);
+    cluster.dev("stop key-3");
+    eventually("the eviction", || (cluster.try_run("node evict key-3 --yes").0 == 0).then_some(()));
+    swap_keys(&leaver);
+    cluster.dev("start key-3 --no-wait");
+    eventually("the erasure", || (!leaver.dir().join("identity/node.pem").exists()).then_some(()));
+    cluster.run("reprotect acme --yes");
+    assert_eq!(cluster.json("certificate show acme")["disks_outstanding"][0]["node"], "key-3");
 }

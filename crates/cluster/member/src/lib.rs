@@ -32,5 +32,5 @@ pub use foreground::{ForegroundLatency, Percentiles};
 pub use mark_file::read_disk_mark;
 pub use member::Member;
 pub use memory::{FindTraces, KeyTraces, Memory, ReadMemory, Traces};
-pub use stamps::STAMP_FILE;
+pub use stamps::{FolderStamp, STAMP_FILE};
 pub use steady::SteadyClock;

@@ -149,6 +149,29 @@ fn went_back(folder: &dyn Disk) -> io::Error {
     io::Error::new(io::ErrorKind::Interrupted, cause)
 }
 
+/// For a folder that its node refills as it runs, so that another in its place needs no new
+/// incarnation. Its count runs on through all of them. Every call blocks.
+pub struct FolderStamp(StampedFolder);
+
+impl FolderStamp {
+    pub fn new(data_dir: Arc<dyn Disk>, name: &str, folder: Arc<dyn Disk>) -> Self {
+        Self(StampedFolder::new(data_dir, name, folder, 0))
+    }
+
+    /// Whether another folder, or an older copy, is in the place of the one that was last stamped.
+    pub fn is_swapped(&self) -> bool {
+        let StampedFolder { data_dir, note, folder, .. } = &self.0;
+        has_gone_back((&**data_dir, note), (&**folder, STAMP_FILE), Incarnation::FIRST)
+    }
+
+    /// Takes the folder that is there now for the node's own.
+    pub fn renew(&self) -> io::Result<()> {
+        self.0.recall();
+        self.0.written.store(0, Ordering::SeqCst);
+        self.0.advance(Incarnation::FIRST)
+    }
+}
+
 impl Member {
     /// Fails with [`io::ErrorKind::Interrupted`] if the stamp at the path `stamp` in `folder` has gone
     /// back. The next start is then a new incarnation, unless the right folder came back meanwhile.

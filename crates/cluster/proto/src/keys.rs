@@ -299,6 +299,10 @@ pub struct MustEraseKeys {
     pub has_erased: bool,
 }
 
+/// From a key node whose folder of keys is not the one that it last had. That one may still have keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OtherKeysFolder;
+
 /// The asked key node draws a new root key, seals its key files under it and erases the old ones.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RotateRootKey;
@@ -312,6 +316,7 @@ pub struct RootKeyRotated {
 
 requests! {
     MustEraseKeys => ControlResult<bool>, "control.must-erase-keys", Consensus, [Key], OPEN_TO_EVICTED;
+    OtherKeysFolder => ControlResult<()>, "control.other-keys-folder", Foreground, [Key];
     NodeSealingKey => Result<KeyMaterial, KeyError>, "keys.sealing-key", Foreground, [Storage], OPEN_TO_EVICTED;
     ReportKnownKeys => ControlResult<Revision>, "control.known-keys", Foreground, [Storage];
     FindFingerprints => ControlResult<Vec<Option<Fingerprint>>>, "control.fingerprints", Foreground, [Storage], OPEN_TO_EVICTED;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use keyfall_crypto::{RootKey, SealedKey};
 use keyfall_disk::{Access, BLOCK_BYTES, Disk, File, Format, FormatError, Queue};
+use keyfall_member::FolderStamp;
 use keyfall_proto::keys::KeyMaterial;
 use keyfall_types::{KeyVersion, TenantId};
 use serde::{Deserialize, Serialize};
@@ -175,17 +176,19 @@ pub(crate) fn about(name: FileName, error: &io::Error) -> io::Error {
 pub(crate) struct KeyFiles {
     disk: Arc<dyn Disk>,
     queue: Queue,
+    stamp: Arc<FolderStamp>,
 }
 
 impl KeyFiles {
     pub async fn open(data: Arc<dyn Disk>) -> io::Result<Self> {
-        let queue = Queue::Writes;
-        Ok(Self { disk: data.clone().run(queue, move || data.folder(FOLDER)).await?, queue })
+        let (queue, parent) = (Queue::Writes, data.clone());
+        let disk = data.run(queue, move || parent.folder(FOLDER)).await?;
+        Ok(Self { stamp: Arc::new(FolderStamp::new(data, FOLDER, disk.clone())), disk, queue })
     }
 
     /// For work on every file, which a new key or an erasure must not wait for.
     pub fn in_background(&self) -> Self {
-        Self { disk: self.disk.clone(), queue: Queue::Background }
+        Self { queue: Queue::Background, ..self.clone() }
     }
 
     /// Damaged files too.
@@ -252,6 +255,26 @@ impl KeyFiles {
 
     pub async fn save_roster(&self, roster: Arc<Roster>) -> io::Result<()> {
         self.run(move |disk| disk.save(ROSTER_FILE, &*roster)).await
+    }
+
+    /// Whether the node has had another folder, of whose files this one says nothing.
+    pub async fn is_swapped(&self) -> bool {
+        let stamp = self.stamp.clone();
+        self.run(move |_| stamp.is_swapped()).await
+    }
+
+    /// False, with nothing written, if that would hide a swap that control has not `recorded`.
+    /// A stamp that cannot be written holds up no job.
+    pub async fn stamp(&self, recorded: bool) -> bool {
+        let stamp = self.stamp.clone();
+        self.run(move |_| {
+            let may_stamp = recorded || !stamp.is_swapped();
+            if may_stamp && let Err(error) = stamp.renew() {
+                tracing::warn!(%error, "cannot stamp the folder `{FOLDER}`");
+            }
+            may_stamp
+        })
+        .await
     }
 
     /// Runs `job` on a disk thread.

@@ -121,7 +121,11 @@ impl<'a> Voters<'a> {
     async fn erase(&self, files: &KeyFiles, root_key: Option<RootKeyFile>) -> io::Result<Erased> {
         files.erase(files.list().await?).await?.check()?;
         let root_key = erase_root_key(root_key).await;
-        self.ask(true).await;
+        if files.is_swapped().await {
+            tracing::warn!("this node has had another folder of keys; erase that one by hand");
+        } else {
+            self.ask(true).await;
+        }
         Ok(Erased { root_key })
     }
 

@@ -6,7 +6,9 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use keyfall_audit::{Audit, Counted, Release};
@@ -16,20 +18,24 @@ use keyfall_net::{Net, Peer, Request};
 use keyfall_proto::control::KeyReport;
 use keyfall_proto::keys::{
     AccessSecret, Bulk, CREDENTIAL_KEY, CustodianUnwrap, DataKey, Envelope, KeyError, Keys,
-    MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, RotateRootKey, Secret, Unwrap, UnwrapPath,
-    UnwrapReply,
+    MAX_KEYS_PER_CALL, Mint, MintReply, NodeSealingKey, OtherKeysFolder, RotateRootKey, Secret,
+    Unwrap, UnwrapPath, UnwrapReply,
 };
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, KeyState};
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_types::{FormatVersion, KeyVersion, TenantId};
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::ring::{HeldKey, KeyRing};
 use crate::roster::KeyName;
+use crate::tending::STALL;
 
 /// About 100 us of work. A larger call yields between slices, so control's tasks keep running.
 const SLICE: usize = 128;
+
+const TELL_EVERY: Duration = Duration::from_secs(1);
 
 const DENIED: &str = "a node that is being evicted gets no keys";
 
@@ -68,7 +74,9 @@ impl KeyService {
         }
         ring.follow(member.watch());
         ring.take_new_keys();
-        ring.spawn(forward_reports(ring.clone(), audit.clone(), member.clone()));
+        let (checked, reports) = watch::channel(Checked::default());
+        ring.spawn(check_folder(ring.clone(), member.clone(), checked));
+        ring.spawn(forward_reports(ring.clone(), reports, audit.clone(), member.clone()));
         member.add_fence_keeper(Arc::new(CountKeeper(audit.clone())));
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let large_calls = Semaphore::new(threads.div_ceil(2));
@@ -316,14 +324,58 @@ fn releases(envelopes: &[Envelope], keys: &Unwrapped) -> Vec<Release> {
         .collect()
 }
 
-async fn forward_reports(ring: KeyRing, audit: Audit, member: Member) {
-    let (mut files, mut level, mut views) =
-        (ring.0.report.subscribe(), audit.level_with(), member.watch());
+#[derive(Clone, Default)]
+struct Checked {
+    report: KeyReport,
+    /// Why the next report waits.
+    trouble: Option<String>,
+}
+
+/// A key whose file is not in the folder counts as erased. So a report is passed on only once
+/// control knows of every other folder that the node has had.
+async fn check_folder(ring: KeyRing, member: Member, checked: watch::Sender<Checked>) {
+    let (mut reports, mut views) = (ring.0.report.subscribe(), member.watch());
+    loop {
+        let (format, report) = (member.view().format, reports.borrow_and_update().clone());
+        let mut stamped = pin!(stamp_folder(&ring, &member));
+        if format >= FormatVersion::V4 && timeout(STALL, &mut stamped).await.is_err() {
+            let why = format!("checking the folder of keys has taken over {STALL:?}");
+            checked.send_modify(|it| it.trouble = Some(why));
+            stamped.await;
+        }
+        checked.send_replace(Checked { report, trouble: None });
+        tokio::select! {
+            biased;
+            _ = reports.changed() => {}
+            _ = views.wait_for(|view| view.format != format) => {}
+        }
+    }
+}
+
+async fn stamp_folder(ring: &KeyRing, member: &Member) {
+    if ring.0.files.stamp(false).await {
+        return;
+    }
+    tracing::warn!("the folder of keys was swapped or emptied; certificates will list the former");
+    while member.call_control(OtherKeysFolder).await.is_err() {
+        sleep(TELL_EVERY).await;
+    }
+    ring.0.files.stamp(true).await;
+}
+
+async fn forward_reports(
+    ring: KeyRing,
+    mut files: watch::Receiver<Checked>,
+    audit: Audit,
+    member: Member,
+) {
+    let (mut level, mut views) = (audit.level_with(), member.watch());
     let mut trouble = ring.0.trouble.subscribe();
     loop {
         let (format, audit_level_with) = (member.view().format, level.borrow_and_update().clone());
-        member.report_keys(KeyReport { audit_level_with, ..files.borrow_and_update().clone() });
-        member.report_trouble(Work::Keys, ring.trouble());
+        let checked = files.borrow_and_update().clone();
+        member.report_keys(KeyReport { audit_level_with, ..checked.report });
+        member.report_trouble(Work::Keys, ring.trouble().or(checked.trouble));
         tokio::select! {
             biased;
             _ = trouble.changed() => {}

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use keyfall_disk::Format;
 use keyfall_net::Peer;
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::keys::{KeyHolder, MustEraseKeys, PrepareKeys, ReportKnownKeys};
+use keyfall_proto::keys::{
+    KeyHolder, MustEraseKeys, OtherKeysFolder, PrepareKeys, ReportKnownKeys,
+};
 use keyfall_proto::operator::{
     ArchiveAudit, CheckCurrent, FindKey, ListArchived, ListBackups, ReadControlState, RecordBackup,
     SignCertificate, StatePiece,
@@ -37,6 +39,9 @@ impl Service {
         self.handle(Self::read_state);
         self.handle(Self::learn_keys);
         self.handle(Self::must_erase_keys);
+        self.handle_relayed(|service, peer, OtherKeysFolder| async move {
+            service.commit(Command::Keys(KeyCommand::OtherKeysFolder(peer.node))).await
+        });
         self.handle(|service, _, SignCertificate { serial }| async move {
             let is_issued = |state: &State| {
                 state.destructions.get(&serial).is_some_and(|facts| facts.issued.is_some())

@@ -8,7 +8,7 @@ use keyfall_proto::control::{
     ControlError, ControlResult, DiskErased, EndPairing, GroupFilled, IsAllRewritten, PlaceRange,
     ReportRanges, ReportSurveys,
 };
-use keyfall_proto::keys::FindFingerprints;
+use keyfall_proto::keys::{FindFingerprints, OtherKeysFolder};
 use keyfall_proto::lease::{Register, Registered, StopCleanly};
 use keyfall_types::{Fingerprint, NodeId};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ requests! {
     Relayed<EndPairing> => ControlResult<()>, "control.relayed-end-pairing", Consensus, [Key];
     Relayed<GroupFilled> => ControlResult<()>, "control.relayed-group-filled", Foreground, [Key];
     Relayed<DiskErased> => ControlResult<()>, "control.relayed-disk-erased", Foreground, [Key];
+    Relayed<OtherKeysFolder> => ControlResult<()>, "control.relayed-other-keys-folder", Foreground, [Key];
     Relayed<ReportRanges> => ControlResult<()>, "control.relayed-ranges", Foreground, [Key];
     Relayed<ReportSurveys> => ControlResult<()>, "control.relayed-surveys", Foreground, [Key];
     Relayed<FindFingerprints> => ControlResult<Vec<Option<Fingerprint>>>, "control.relayed-fingerprints", Foreground, [Key];

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::{About, CLUSTER_ACTOR, State, invalid};
 
 const FORMER_DISKS_KEPT: usize = 64;
+/// No disk has this number, so it stands for the folders of keys that a key node has had.
+const KEYS_FOLDERS: Incarnation = Incarnation(0);
 /// More renewals than any start makes.
 const COUNTERS_PER_START: u64 = 1 << 32;
 
@@ -171,6 +173,19 @@ impl State {
             self.void_disk_reports(id);
             self.void_catalog_proofs();
         }
+    }
+
+    /// The node keeps its incarnation, as its Raft replica has forgotten nothing. If the former
+    /// folder comes back, the record stays for the one that stood in for it.
+    pub(super) fn note_other_keys_folder(&mut self, id: NodeId) -> ControlResult<()> {
+        let Some(node) = self.view.nodes.get(&id).filter(|it| it.kind != NodeKind::Storage) else {
+            return invalid("that is no key node");
+        };
+        let (detail, left) = (format!("{}, its folder of keys", node.name), self.next_revision());
+        let folder = FormerDisk { counter: DiskCounter(0), left, may_resume: false };
+        self.nodes[&id].former_disks.disks.insert(KEYS_FOLDERS, folder);
+        self.audit(CLUSTER_ACTOR, "node-new-disk", About::Cluster, detail);
+        Ok(())
     }
 
     /// A disk that comes back as it left resumes its incarnation: its Raft replicas have forgotten

@@ -21,6 +21,8 @@ pub enum KeyCommand {
     ArchiveAudit(ArchiveAudit),
     #[serde(with = "keyfall_types::only_v4")]
     ListVoters(VoterList),
+    #[serde(with = "keyfall_types::only_v4")]
+    OtherKeysFolder(NodeId),
 }
 
 /// What control knows of the cluster's own keys beyond the view.
@@ -49,6 +51,7 @@ impl State {
                 self.cluster_keys.voter_list = Some(list);
             }
             KeyCommand::ListVoters(_) => {}
+            KeyCommand::OtherKeysFolder(node) => self.note_other_keys_folder(node)?,
             KeyCommand::Backup(record) => self.record_backup(record)?,
             KeyCommand::ArchiveAudit(order) => self.archive_audit(order),
         }
