@@ -15,6 +15,7 @@ use keyfall_proto::audit::ChainHead;
 use keyfall_s3_client::{Client, Credentials, Endpoint, Method, Request};
 use keyfall_testing::{copy_dir, files_under};
 use rustix::process::Signal;
+use serde_json::Value;
 
 async fn with_an_object() -> (Cluster, Vec<Client>) {
     let cluster = Cluster::up(3);
@@ -437,4 +438,38 @@ async fn k30_a_voter_that_leaves_without_its_folder_of_keys_confirms_no_erasure(
     eventually("the erasure", || (!leaver.dir().join("identity/node.pem").exists()).then_some(()));
     cluster.run("reprotect acme --yes");
     assert_eq!(cluster.json("certificate show acme")["disks_outstanding"][0]["node"], "key-3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_voters_that_restart_together_vote_beside_a_lost_key_and_a_gone_voter() {
+    let (cluster, s3) = with_an_object().await;
+    let nodes = cluster.key_nodes();
+    cluster.wait_until_settled();
+    cluster.run(&backup("create", "old", &nodes[0]));
+    let later = cluster.tenant("later");
+    later[0].create_bucket("theirs").await.unwrap();
+    later[0].put("theirs", "lost", "lost".into()).await.unwrap();
+    cluster.dev("down");
+    for node in &nodes[..2] {
+        lose_disk_and_root_key(node);
+        cluster.run(&format!("{} --control", backup("restore", "old", node)));
+        cluster.dev(&format!("start {} --no-wait", node.name));
+    }
+    let skip = "node skip-recovery key-1";
+    eventually("the advice", || cluster.try_run("status").1.contains(skip).then_some(()));
+    cluster.run(&format!("{skip} --yes"));
+    for node in cluster.storage_nodes() {
+        cluster.dev(&format!("start {} --no-wait", node.name));
+    }
+    let have_voted = || {
+        let listed: Value = serde_json::from_str(&cluster.try_run("node list --json").1).ok()?;
+        let is_settled = |node: &Value| node["settled"] == true || node["name"] == "key-3";
+        (listed.as_array()?.iter().all(is_settled) && has_lost_a_key(&cluster)).then_some(())
+    };
+    eventually("the restore", have_voted);
+
+    nodes[..2].iter().for_each(|node| _ = cluster.dev(&format!("stop {} --kill", node.name)));
+    nodes[..2].iter().for_each(|node| _ = cluster.dev(&format!("start {} --no-wait", node.name)));
+    eventually("a leader", have_voted);
+    read(&s3[1], "first").await;
 }

@@ -28,6 +28,7 @@ use crate::report::Reporter;
 use crate::state::{Command, Outcome, State};
 
 pub(super) const GROUP: GroupKey = GroupKey(1);
+const RETRY_CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Service {
     pub net: Net,
@@ -87,6 +88,27 @@ pub(super) fn redirect(error: RaftError) -> ControlError {
     }
 }
 
+fn unstarted_since_restore(state: &State) -> Vec<NodeId> {
+    let unstarted = state.view.key_voters().filter(|id| state.view.nodes[id].start == Start(0));
+    if state.was_restored() { unstarted.collect() } else { Vec::new() }
+}
+
+/// A voter that lacks a key votes only once it knows which silent voters cannot have it (rule 5).
+/// Until there is a leader, only the checkpoint tells it.
+async fn checkpoint_first_starts(replica: Arc<Replica>, mut checkpointed: Vec<NodeId>) {
+    loop {
+        replica.wait_until(|state| unstarted_since_restore(state) != checkpointed).await;
+        let unstarted = replica.with(unstarted_since_restore);
+        match replica.make_durable().await {
+            Ok(()) => checkpointed = unstarted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot write control's checkpoint");
+                tokio::time::sleep(RETRY_CHECKPOINT_AFTER).await;
+            }
+        }
+    }
+}
+
 impl Service {
     pub async fn open(shared: &Shared, incarnation: Incarnation) -> Result<Arc<Self>, OpenError> {
         let Shared { net, config, directories, views, stopped, .. } = shared;
@@ -98,6 +120,7 @@ impl Service {
             }
             opened => Arc::new(opened.map_err(OpenError::Io)?),
         };
+        let checkpointed = replica.with(unstarted_since_restore);
         let factory = Arc::new(OneReplica { replica: replica.clone(), confirmed: false.into() });
         let may_vote = config.may_vote.clone();
         // Control's record of a clean stop cannot be read before control runs, so none is assumed.
@@ -138,6 +161,7 @@ impl Service {
         service.serve_questions();
         service.serve_peers();
         service.spawn(service.replica.clone().mend_checkpoint());
+        service.spawn(checkpoint_first_starts(service.replica.clone(), checkpointed));
         service.spawn(service.clone().commit_renewals(queue));
         service.spawn(service.clone().do_chores(config.genesis.clone(), shared.staged.clone()));
         Ok(service)
