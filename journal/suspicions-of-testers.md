@@ -15,6 +15,16 @@ This is so, and was left. The verdict asks only the group's present witnesses, a
 Nothing is lost by it: `rule_3_a_chunk_comes_back_with_a_former_member_that_alone_has_a_good_copy` shows that the key stays, and that the chunk is handed over when that node starts.
 A node's view does not say who was once a member. To withhold the verdict while any node is down would call the holders of a chunk that is really lost sick, for a fault elsewhere.
 
+## A mount over `keys/` on every key node, and a restart, gives `key-lost`
+
+This is so, and is the right answer: no node can read the key then. A running node writes its keys again at its next check of the files, once a minute, and a restart before that empties its memory.
+Nothing is erased. `no_key_is_lost_when_every_voter_misses_its_folder_of_keys` swaps the folders under the running voters, restarts them, sees `key-lost`, and reads everything once the folders are back.
+
+## A voter whose audit chain is cut, and which no peer has, stays unsettled
+
+This is so until it restarts, and was left. Its memory is then the only sign that those entries existed, so it does not give them up by itself, and `audit verify` names the damage.
+`a_cut_of_entries_that_no_peer_has_keeps_a_voter_behind_until_it_restarts` shows both, and the manual now names that step.
+
 ## Not tried yet
 
 Each is from reading the code, or from one run.
@@ -22,7 +32,6 @@ Each is from reading the code, or from one run.
 - A damaged replica may not be replaced while another voter is left behind for its eviction, and a merge's offer may show that voter its names.
 - A flush that fails may block purges, and a sync for a split or an erasure may end a full node. A job stood three times on a node whose ballast another program had taken.
 - Deleting a thousand objects on nearly full disks of 100 MiB once freed nothing within 8 s.
-- A mount over `keys/` under every running key node, and a restart within 10 s, once gave `key-lost`.
 - A chunk that is only in unread segments blocks a job, and its object is not named.
 - A key node that is refused after a restore's confirmation may keep its keys and be on no certificate. A second restore forgets that confirmation.
 - After a restore, a certificate gives the restore's time as that of a recalled revocation.

@@ -103,3 +103,25 @@ async fn a_voter_whose_files_are_cut_or_removed_while_it_runs_is_behind_until_it
         assert_eq!(rig.verify(&[], true).await.repaired.len(), 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_of_entries_that_no_peer_has_keeps_a_voter_behind_until_it_restarts() {
+    let mut rig = Rig::new().await;
+    let (name, frames) = rig.ten_entries().await;
+    sleep(SETTLE * 30).await;
+    IDS.into_iter().for_each(|id| rig.network.isolate(id));
+    (0..3).for_each(|node| rig.rewrite(node, &name, &frames[..4]));
+    // These two forget that they had more.
+    for node in [0, 2] {
+        rig.restart(node, MemoryDisk::crash).await;
+    }
+    rig.network.heal();
+    let level = |rig: &Rig| rig.nodes[&1].1.level_with().borrow().len();
+    sleep(SETTLE * 60).await;
+    assert_eq!(level(&rig), 0);
+    assert!(rig.problems(&[]).await.contains(&("k2".into(), 5, ChainFault::Truncated)));
+
+    rig.restart(1, MemoryDisk::crash).await;
+    sleep(SETTLE * 30).await;
+    assert_eq!(level(&rig), 2);
+}
