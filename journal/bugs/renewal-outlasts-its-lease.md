@@ -16,4 +16,10 @@ With the fix switched off, that one failed in only 5 of 13 seeds, and not in its
 **A second way,** found by writing a test that forces the order. A renewal that waited for its disk until the lease had ended was still sent once, before its timeout was looked at. It is now dropped.
 `a_renewal_that_waited_for_the_disk_beyond_its_lease_does_not_make_a_node_settled` fails in four seeds of four with either fix switched off, and passes with both.
 
-**Left,** by reading: a renewal that has left in time, and that the network delivers only after the lease, counts until the node's next one arrives.
+**A third way,** suspected by reading and then shown. A renewal that had left in time, and that the network delivered only after the lease, made the node up and settled.
+Control's leader now notes the view's revision whenever a renewal finds its node down. Until the node renews with that view or a later one, it counts as not having compared its groups.
+A sound node loses nothing by that, since it cannot use its new lease without that view. To doubt only the first renewal would not do: a node tries several within its lease, and all may arrive.
+`renewals_that_the_network_delivers_after_their_lease_do_not_make_a_node_settled` fails without the fix and passes with it.
+
+**Left,** by reading. The note is in the leader's memory, so a second late renewal counts if it reaches a new leader. So does one that arrives while the lease's end is being committed. Either lasts until the node's next renewal, or for three fifths of a lease.
+To close that, a logged renewal would have to do something else, which takes a new format.

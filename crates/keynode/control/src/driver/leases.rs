@@ -1,5 +1,6 @@
 //! Granting leases, noticing their end, and waiting until a fence holds.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +30,28 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const EXPIRY_WAIT: Duration = Duration::from_millis(200);
 const EXPIRY_CHECKS_PER_LEASE: u32 = 20;
 
-pub(super) type QueuedRenewal = ((NodeId, Renewal), oneshot::Sender<ControlResult<Grant>>);
+/// With the revision whose fences its sender had stored, which a [`Renewal`] has only from format 4.
+pub(super) type QueuedRenewal =
+    ((NodeId, Renewal), Revision, oneshot::Sender<ControlResult<Grant>>);
+
+/// For each node, the last revision at which a renewal found it down.
+#[derive(Default)]
+struct Lapses(BTreeMap<NodeId, Revision>);
+
+impl Lapses {
+    /// The network may deliver a renewal after its lease, when the node has missed writes. A node uses
+    /// its next lease only with a later view, so what it compared under an earlier one has lapsed.
+    fn discount(&mut self, state: &State, (node, renewal): &mut (NodeId, Renewal), seen: Revision) {
+        if !state.view.is_up(*node) {
+            self.0.insert(*node, state.view.revision);
+        }
+        if let Some(standing) = &mut renewal.standing
+            && self.0.get(node).is_some_and(|lapse| seen < *lapse)
+        {
+            standing.groups_uncompared = standing.groups_uncompared.max(1);
+        }
+    }
+}
 
 /// With 2% to spare, for clocks that run at different rates.
 fn longest_lease(state: &State) -> Duration {
@@ -143,7 +165,7 @@ impl Service {
         self.loads.lock().insert(node, Arc::new(request.load));
         let (reply, grant) = oneshot::channel();
         // If the queue is full, `reply` is dropped and the node asks again.
-        _ = self.renewals.try_send(((node, request.renewal), reply));
+        _ = self.renewals.try_send(((node, request.renewal), request.fenced, reply));
         grant.await.unwrap_or(Err(ControlError::NotLeader(None)))
     }
 
@@ -167,7 +189,7 @@ impl Service {
 
     /// Commits as one command whatever has queued up during the last.
     pub async fn commit_renewals(self: Arc<Self>, mut queue: mpsc::Receiver<QueuedRenewal>) {
-        let mut clocks = Clocks::default();
+        let (mut clocks, mut lapses) = (Clocks::default(), Lapses::default());
         while let Some(first) = queue.recv().await {
             let mut bytes = encoded_bytes(&first.0);
             let mut batch = vec![first];
@@ -177,7 +199,11 @@ impl Service {
                 bytes += encoded_bytes(&next.0);
                 batch.push(next);
             }
-            let (renewals, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            self.replica.with(|state| {
+                batch.iter_mut().for_each(|(it, seen, _)| lapses.discount(state, it, *seen));
+            });
+            let (renewals, replies): (Vec<_>, Vec<_>) =
+                batch.into_iter().map(|(renewal, _, reply)| (renewal, reply)).unzip();
             for (node, _) in &renewals {
                 self.loads.lock().get(node).inspect(|load| clocks.note(*node, load.time));
             }

@@ -120,6 +120,36 @@ fn a_renewal_that_waited_for_the_disk_beyond_its_lease_does_not_make_a_node_sett
 }
 
 #[test]
+fn renewals_that_the_network_delivers_after_their_lease_do_not_make_a_node_settled() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (cluster, away) = (&scene.cluster, &scene.nodes[2]);
+        let (id, lease) = (away.id, cluster.control.view().settings.lease);
+        scene.put_off_evictions().await;
+        listed(&scene, away, "settled", |info| info.settled).await;
+        // Each that the node tries within its lease arrives by itself, long after.
+        cluster.network.watch(move |message| {
+            lease * 2 * u32::from(message.from == id && message.method.contains("renew"))
+        });
+        listed(&scene, away, "down", |info| !info.up).await;
+        scene.nodes[..2].iter().for_each(|peer| cluster.network.cut(id, peer.id));
+        let chunk = scene.put(&name(PLAIN_BUCKET, "missed")).await;
+        listed(&scene, away, "up again", |info| info.up).await;
+        let until = Instant::now() + lease * 2;
+        listed(&scene, away, "through", |info| {
+            assert!(!info.settled, "it lacks a chunk");
+            Instant::now() > until
+        })
+        .await;
+        assert!(!has(away, &chunk));
+        cluster.network.watch(|_| Duration::ZERO);
+        cluster.network.heal();
+        listed(&scene, away, "settled again", |info| info.settled).await;
+        assert!(has(away, &chunk));
+    });
+}
+
+#[test]
 fn e2_a_job_names_a_node_whose_syncs_fail_and_then_finishes_without_it() {
     simulate(async {
         let scene = Scene::of(4).await;
