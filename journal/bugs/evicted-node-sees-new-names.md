@@ -10,6 +10,9 @@ The removal of a damaged replica asks the same question as the drop, which used 
 
 **What failed on the way.** Ranges of three at first dropped it too. In the simulation one then lost a disk and with it its majority, and another stood still while one node was cut off. A voter that is only behind can catch up in both cases.
 
+**Merges,** suspected by reading and then shown. A merge's offer has all of a range's rows, and went to any voter of its neighbour. A barred one now gets it only if no other is up.
+`a_merge_offers_no_rows_to_a_barred_voter` failed in 20 runs of 20 without that, and in none of 200 with it.
+
 **Cost.** A range has one current copy fewer while it moves, as if the node had died. If it then needs the barred voter, writes wait for a second and for that voter's backlog. Each append, and each tick of a leader, looks the voters up in the view.
 
 **Open.** A range that has no majority without the barred voter sends it all that it has missed. The only other choice is to serve nothing, with most voters up.

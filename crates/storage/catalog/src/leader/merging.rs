@@ -8,8 +8,9 @@ use keyfall_net::{Ask, Lane, Miss, Request};
 use keyfall_objects::{Rows, Table};
 use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
 use keyfall_proto::control::FindRanges;
+use keyfall_proto::view::ClusterView;
 use keyfall_raft::RaftError;
-use keyfall_types::{Backoff, FormatVersion};
+use keyfall_types::{Backoff, FormatVersion, NodeId};
 use tokio::time::sleep;
 
 use crate::jittered;
@@ -148,7 +149,15 @@ async fn ask_left<T, R: Request<Reply = RangeReply<T>>>(
         let call = server.net.call(node, request(target), time_left);
         async { call.await.ok().and_then(|reply| reply.result.ok()).ok_or(Miss::Elsewhere(())) }
     };
-    server.net.ask(&QUESTION, || left.voters.clone(), attempt).await.ok()
+    let voters = || askable(&server.member.view(), &left.voters);
+    server.net.ask(&QUESTION, voters, attempt).await.ok()
+}
+
+/// An offer has names, which a barred voter gets only if no other is up to pass it to the leader.
+fn askable(view: &ClusterView, voters: &[NodeId]) -> Vec<NodeId> {
+    let unbarred: Vec<_> =
+        voters.iter().copied().filter(|it| !view.condition(*it).barred).collect();
+    if unbarred.iter().any(|it| view.is_up(*it)) { unbarred } else { voters.to_vec() }
 }
 
 pub async fn may_merge(

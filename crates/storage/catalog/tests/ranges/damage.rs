@@ -4,17 +4,22 @@ use std::time::Duration;
 
 use keyfall_disk::Disk;
 use keyfall_proto::settings::Settings;
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, RangeId};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, eventually, nodes};
+use crate::departures::bar;
 use crate::traffic::{Stored, all_versions, delete, newest, put};
 
 const OBJECTS: usize = 1500;
 
 /// Each node has all its rows in one run.
 async fn sealed(settings: Settings) -> (Cluster, Vec<Stored>) {
-    let mut cluster = Cluster::in_memory(3, 3, settings).await;
+    sealed_among(3, settings).await
+}
+
+async fn sealed_among(count: u32, settings: Settings) -> (Cluster, Vec<Stored>) {
+    let mut cluster = Cluster::in_memory(count, 3, settings).await;
     // One at a time, or remembered replies would fill much of the run.
     let mut stored = Vec::new();
     for number in 0..OBJECTS {
@@ -86,6 +91,29 @@ async fn a_write_that_meets_a_bad_block_stalls_one_replica_until_it_is_replaced(
         assert_eq!(all_versions(&cluster.catalog).await, []);
         stop_unfailed(cluster).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_replica_is_replaced_once_a_barred_voter_has_its_successor() {
+    let (mut cluster, stored) = sealed_among(4, Settings::default()).await;
+    let (leader, successor) = (cluster.a_leader().await, NodeId(4));
+    let [barred, damaged] = [0, 1].map(|nth| NodeId((leader.0 + nth) % 3 + 1));
+    cluster.network.isolate(successor);
+    cluster.world.lock().placement = vec![leader, damaged, successor];
+    bar(&mut cluster, barred);
+    sleep(Duration::from_secs(5)).await;
+    let log_end = || cluster.ranges(barred).replica(RangeId(1)).group.log_end();
+    let (before, file) = (log_end(), flip_bit(&cluster, damaged, 50));
+    for one in &stored {
+        delete(&cluster.catalog, one).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster.ranges(damaged).has_waiting_replica());
+    assert_eq!(log_end(), before, "the barred voter got entries");
+    cluster.network.heal();
+    until_mended(&cluster, damaged, &file).await;
+    assert_eq!(all_versions(&cluster.catalog).await, []);
+    stop_unfailed(cluster).await;
 }
 
 #[tokio::test(start_paused = true)]

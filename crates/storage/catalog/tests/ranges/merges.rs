@@ -1,9 +1,12 @@
 //! A range is out of service from its freeze until the one before it has answered.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use keyfall_catalog::machine::RangeOrder;
-use keyfall_catalog::wire::Target;
+use keyfall_catalog::wire::{Absorb, Target};
+use keyfall_net::Request;
 use keyfall_objects::{Query, Wanted};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::settings::Settings;
@@ -11,6 +14,7 @@ use keyfall_types::NodeId;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, eventually, nodes};
+use crate::departures::bar;
 use crate::traffic::{all_versions, bucket, put_many, put_padded};
 
 type Led = (RangeDescriptor, NodeId);
@@ -63,6 +67,31 @@ async fn a_merge_does_not_wait_for_a_voter_that_hangs() {
     let began = Instant::now();
     assert_eq!(all_versions(&cluster.catalog).await.len(), 200);
     assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_offers_no_rows_to_a_barred_voter() {
+    let (mut cluster, (left, _), (right, _)) = neighbours().await;
+    let (barred, offers) = (NodeId(1), Arc::new(AtomicUsize::new(0)));
+    bar(&mut cluster, barred);
+    sleep(Duration::from_secs(5)).await;
+    let counted = offers.clone();
+    // Slow enough for the question to go to every voter that it may.
+    cluster.network.watch(move |message| {
+        let is_offer = message.method == Absorb::METHOD;
+        counted.fetch_add((is_offer && message.to == barred).into(), Ordering::Relaxed);
+        Duration::from_millis(300) * u32::from(is_offer)
+    });
+    let (_, leader) = cluster.leaders().into_iter().find(|(it, _)| it.id == right.id).unwrap();
+    let replica = cluster.ranges(leader).replica(right.id);
+    let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
+    replica.propose(&freeze).await.unwrap();
+    // The next leader finds the merge begun.
+    _ = replica.group.transfer_leadership(NodeId(5 - leader.0)).await;
+    eventually("the merge", || cluster.ranges_on(leader).iter().all(|it| it.id != right.id)).await;
+    assert_eq!(all_versions(&cluster.catalog).await.len(), 200);
+    assert_eq!(offers.load(Ordering::Relaxed), 0);
     cluster.stop().await;
 }
 
