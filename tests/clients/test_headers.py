@@ -75,6 +75,7 @@ def test_a_412_names_the_one_condition_of_its_request(tenant: Tenant, s3: S3Clie
     s3.put_object(Bucket="data", Key="key")
     for headers, named in [
         ({"If-None-Match": "*"}, [b"If-None-Match"]),
+        ({"If-None-Match": "*", "X-Amz-Meta-What-If-Run": "1"}, [b"If-None-Match"]),
         ({"If-Match": '"other"'}, [b"If-Match"]),
         ({"If-Match": '"other"', "If-None-Match": '"another"'}, []),
     ]:

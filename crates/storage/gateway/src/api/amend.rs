@@ -35,7 +35,9 @@ pub(crate) fn amend_error(response: &mut HttpResponse, request_id: &str) -> [Opt
 
 /// The request's condition as S3 names it, if it has just one. A 412 can then be for no other.
 pub(crate) fn sole_condition(request: &HeaderMap) -> Option<&'static str> {
-    let is_condition = |name: &&str| name.starts_with("if-") || name.contains("-if-");
+    let is_condition = |name: &&str| {
+        ["if-", "x-amz-if-", "x-amz-copy-source-if-"].iter().any(|start| name.starts_with(start))
+    };
     let mut conditions = request.keys().map(|name| name.as_str()).filter(is_condition);
     let sole = conditions.next().filter(|_| conditions.next().is_none())?;
     ["If-Match", "If-None-Match", "If-Unmodified-Since"]
