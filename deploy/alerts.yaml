@@ -16,6 +16,14 @@ groups:
         annotations:
           summary: No node has a lease, so no client is served
           advice: Start the key nodes. Most of them must be up.
+      # A balancer then sends no requests, so none fails. Only storage nodes have the second metric.
+      - alert: KeyfallNoStorageNodeReady
+        expr: absent(keyfall_ready == 1 and keyfall_s3_certificate_seconds_left)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: No storage node is ready, so no client is served
+          advice: "`keyfall node list` says what each lacks."
       - alert: KeyfallRequestsFailing
         expr: sum(rate(keyfall_s3_failures_total[5m])) > 0.01 * sum(rate(keyfall_s3_requests_total[5m]))
         for: 2m

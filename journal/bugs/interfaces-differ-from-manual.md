@@ -19,3 +19,6 @@ Found by a model-run test on real processes, with no script.
 **Cost.** A reader of the CSV must undo the doubling, which the changelog says.
 
 **Tests.** The seven of `test_interfaces.py` in `tests/clients/known_issues`, seen to fail without the fix and pass with it.
+
+**Found again by a later reading.** With every storage node unready and the key nodes well, no critical alert came for 30 minutes. `KeyfallNoStorageNodeReady` now comes after two.
+It was tried by hand with `promtool test rules`, on a node that is unready and on one that is gone. The project's tests check only that its metrics exist.
