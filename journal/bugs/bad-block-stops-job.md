@@ -16,7 +16,7 @@ One part of it stays, and has no test: a rewrite also takes sound copies that ne
 **Cost.** Such a job takes two surveys. Ranges do not merge while the first is open. Before format 4 the job stands as it did.
 
 **Tests.** `a_job_ends_beside_segments_that_no_start_can_read` and `test_a_job_ends_beside_a_bad_block_in_an_open_segment` fail without the fix and pass with it.
-`an_unread_segment_outlasts_a_job_whose_other_copies_only_seemed_sound` and control's `early_surveys` guard the last copy. The script holds, with `many` too, and so does that of the loss.
+`an_unread_segment_outlasts_a_job_whose_other_copies_only_seemed_sound` and control's `early_surveys` guard the last copy. The first also sees `status` name the file, and fails with that report switched off. The script holds, with `many` too, and so does that of the loss.
 
 **A test that had to change.** One waited for such a segment's node to be named as a blocker and evicted, and the job now ends first. It keeps those checks with a stranger's unreadable file, which is never given up.
 `e2_a_segment_that_stays_unread_is_named_and_given_up_with_no_eviction` has the segment.

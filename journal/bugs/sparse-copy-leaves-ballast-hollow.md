@@ -8,7 +8,7 @@ Script: `t6disks-sparse_copy_leaves_ballast_hollow.py`. Found by a model-run tes
 
 **Fix.** Each process empties the file before it first allocates it. A storage node does so only when it has room for a whole new one, so a start on a nearly full disk keeps what it has.
 
-**What failed on the way.** A key node first did so before it knew whose disk it had, and the simulation's seed 8000173 caught it changing another cluster's file. It now does so once it has joined.
+**What failed on the way.** A key node first did so before it knew whose disk it had, and the simulation's seed 8000173 caught it changing another cluster's file. It now does so once it has joined. The test of `keyfall-audit` was seen to fail with the old order.
 
 **Cost.** Without `fallocate`, a start writes up to 96 MiB of zeroes.
 

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::operator::{Blocker, GetTenantStatus};
 use keyfall_sim::cluster::{Node, PLAIN_BUCKET};
-use keyfall_sim::simulate;
+use keyfall_sim::{operator, simulate};
 use tokio::time::sleep;
 
-use crate::scene::{LONG, Scene, eventually, has, name, rot};
+use crate::scene::{LONG, Scene, eventually, has, name, rot, tenant};
 use crate::space::restart_with_a_bad_segment;
 
 async fn with_one_object() -> (Scene, ChunkRef) {
@@ -19,6 +20,11 @@ async fn with_one_object() -> (Scene, ChunkRef) {
 
 fn has_unread(node: &Arc<Node>) -> bool {
     node.storage().unwrap().store.has_unread_segments()
+}
+
+async fn blockers(scene: &Scene) -> Vec<Blocker> {
+    let status = GetTenantStatus { tenant: scene.cluster.tenant(tenant()).name.clone() };
+    operator::ask(&scene.cluster, status).await.unwrap().blockers
 }
 
 #[test]
@@ -48,6 +54,13 @@ fn an_unread_segment_outlasts_a_job_whose_other_copies_only_seemed_sound() {
         scene.reprotect().await;
         sleep(LONG * 3).await;
         assert!(has_unread(node) && !scene.is_destroyed());
+        let blockers = blockers(&scene).await;
+        let names_file = |it: &Blocker| {
+            it.kind == "node-trouble"
+                && it.node == Some(node.name())
+                && it.advice.contains(&file_name)
+        };
+        assert!(blockers.iter().any(names_file), "no file is named: {blockers:?}");
         node.drive.lock().files.at(&file_name).fail_reads(false);
         eventually("the good copy", || has(node, &chunk)).await;
         eventually("the destruction", || scene.is_destroyed()).await;
