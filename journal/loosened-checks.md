@@ -39,3 +39,26 @@ The test of a copied disk judged only its last answer, and now judges all.
 After that fix, seeds 0 to 259 passed; the change gave the two seeds other faults. Three rounds of the fault run passed, each run once: the upgrade, one of `silence`, `kill` and `freeze`, and one with damaged files and `--backups`.
 
 With the checks as they are now, seeds 0 to 699 passed, and so did three rounds with failing reads, lost disks and flipped bits. No node replaced a copy during a job in those rounds; a flipped bit on a real cluster gave the log's line.
+
+## A second reading
+
+A model that had written none of this compared each check at 74d9e33 with the commit before it was loosened.
+
+| Commit | Check | Verdict |
+|---|---|---|
+| 9de6851 | A voter is replaced beside a damaged audit | As strict. Both guards are gone. A flip still goes only where another voter has the bytes, since the rest was never committed |
+| 9de6851, 8f206cd | A key's file is lost; a doubtful fill | Stricter. No exception is left, not even that for a node that is starting |
+| 444f232 | No live chunk is called lost | **Was not back.** The old check was of *reads*: none may end in `Missing`. What had been put back judges sweeps. A gateway's 503 does not say why, so beside three requests in ten the simulation now reads a live chunk beneath the gateway, with the old excuse of failed reads alone. Seeds 0 to 399 passed. With reads that give up at the first member that lacks the chunk, seed 2 fails |
+| 444f232, 710d528 | No `skip-recovery` | As strict. The simulation has no such call, and another scenario has the crash |
+| e015ab2 | A repair of the audit drops nothing | A sound replacement. It applies to every attempt, and adds only voters that answered during it to the holders |
+| e015ab2 | A start forgets a chunk | Rightly left. It still fails for the record that the index had |
+| 0201b3d | Unwraps | Stricter than the first form for each node, which had only the sum. It allows only for replaced copies |
+| 2eb887a | Faults during `silence` | As strict. The pause is gone |
+| e4d0b51 | `*.bak` | As strict for every file but the planted one |
+| 173185d | Settling after a restore | Stricter. Each node must settle before the further job |
+| c1648b2, 09291ea | Early destruction | Stricter than ever. The excuse for a default retention's shown date is older than these commits; `d20_clocks_that_are_behind_shorten_no_default_retention` checks how long it lasts |
+| ff25cf2 | Revoked after a restore | Stricter. It is now asked before any wait |
+| 3525626 | Format 3's fixture | Back. The test also sees that no node was refilled in place of reading its files |
+| 607eec2, 5b20432, 2b7cec7 | Tests of three fixes | They exist. Their fixes were not taken out again |
+
+Each of the [six removed fixes](finding-removed-fixes.md) that seeds miss has a test of its own in `tests/rule-removal/rules.toml`. Seeds were not tried on them again.

@@ -21,6 +21,7 @@ pub struct StorageParts {
     pub store: Store,
     pub ranges: Ranges,
     pub catalog: Catalog,
+    pub replicas: Replicas,
     pub gateway: Gateway,
     custodian: Custodian,
     repairing: AbortOnDropHandle<()>,
@@ -82,11 +83,21 @@ impl StorageParts {
         let repairing = AbortOnDropHandle::new(repairing);
 
         let gateway =
-            Gateway::new(gateway_config, member.clone(), keys, catalog.clone(), replicas)?;
+            Gateway::new(gateway_config, member.clone(), keys, catalog.clone(), replicas.clone())?;
         gateway.serve(&net);
         let finishing = gateway.clone().finish_bucket_changes(ranges.unsettled_buckets());
         let finishing = AbortOnDropHandle::new(tokio::spawn(finishing));
-        Ok(Self { member, store, ranges, catalog, gateway, custodian, repairing, finishing })
+        Ok(Self {
+            member,
+            store,
+            ranges,
+            catalog,
+            replicas,
+            gateway,
+            custodian,
+            repairing,
+            finishing,
+        })
     }
 
     pub(crate) async fn stop(&self) {

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::view::ClusterView;
+use keyfall_replicas::{Demand, ReplicaError};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::{Clients, Failure};
 use crate::cluster::{LOCKED_BUCKET, PLAIN_BUCKET, Storage};
+use crate::oracle::{self, Copies};
 use crate::{one_of, pick, random_ms};
 
 const BUSY_KEYS: u32 = 5;
@@ -21,9 +23,30 @@ impl Clients {
             sleep(random_ms(0..=150)).await;
             let nodes = self.cluster.storage_nodes();
             if let Some(node) = pick(nodes.iter().filter_map(|node| node.serving())) {
+                if rand::random_bool(0.3) {
+                    running.spawn(self.clone().read_a_live_chunk(node.clone()));
+                }
                 running.spawn(self.clone().ask_and_note(node, faultless));
             }
         }
+    }
+
+    /// P1: no read calls a live chunk lost. This asks beneath the gateway, whose 503 does not say why.
+    async fn read_a_live_chunk(self, node: Storage) {
+        let cluster = &self.cluster;
+        let Some((tenant, piece)) = pick(oracle::live_pieces(cluster)) else { return };
+        // A write that is tried again stores its bytes as another chunk, and only one must last.
+        let chunks = Copies::of(cluster).chunks_of(piece);
+        for chunk in chunks.clone() {
+            let replicas = node.replicas.clone();
+            let read = async move { replicas.read(tenant, &chunk, Demand::Once).await };
+            if node.process.run(read).await != Some(Err(ReplicaError::Missing)) {
+                return;
+            }
+        }
+        let is_lost = oracle::live_pieces(cluster).contains(&(tenant, piece))
+            && cluster.failed_readers.lock().is_empty();
+        assert!(!is_lost, "P1: node {} calls {piece:?} lost: {chunks:?}", node.member.me());
     }
 
     async fn ask_and_note(self, node: Storage, faultless: bool) {

@@ -14,6 +14,7 @@ use keyfall_net::{Net, Role};
 use keyfall_node::{Host, KeyNode, NodeConfig, S3Config};
 use keyfall_proto::settings::Founder;
 use keyfall_proto::view::NodeKind;
+use keyfall_replicas::Replicas;
 use keyfall_store::{SegmentId, Store};
 use keyfall_types::{ChunkId, GroupId, Incarnation, NodeId, Start};
 use parking_lot::Mutex;
@@ -104,6 +105,7 @@ pub struct Storage {
     pub member: Member,
     pub store: Store,
     pub catalog: Catalog,
+    pub replicas: Replicas,
     pub gateway: Gateway,
 }
 
@@ -174,6 +176,7 @@ impl Node {
             member: node.member().clone(),
             store: parts.store.clone(),
             catalog: parts.catalog.clone(),
+            replicas: parts.replicas.clone(),
             gateway: parts.gateway.clone(),
         })
     }

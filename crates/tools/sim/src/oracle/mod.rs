@@ -104,7 +104,7 @@ fn check_majority(
     );
 }
 
-fn live_pieces(cluster: &Cluster) -> Vec<(TenantId, Piece)> {
+pub fn live_pieces(cluster: &Cluster) -> Vec<(TenantId, Piece)> {
     let history = cluster.history.lock();
     history
         .pieces()
