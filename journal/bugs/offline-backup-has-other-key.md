@@ -12,7 +12,7 @@ The same goes for the first credential key, and a tenant from such an entry give
 
 A disk of release 0.1.0 has no fingerprints, and one that was given up is heard too late. So if a disk has data of that version and cannot name its key, or any disk was given up, the doubt stays, in the view.
 Key nodes mint nothing under such a key, and new segments do not bear its fingerprint. All data of that version is therefore under the one key that was committed.
-A late disk may still name it, and so may a voter that has another key file of that number. `status` asks for a rotation, after which the tenant writes again.
+A late disk may still name it, and so may a voter that [knows which key was committed](leftover-key-replaces-real-one.md). `status` asks for a rotation, after which the tenant writes again.
 
 | Not taken | Why |
 |---|---|
@@ -24,12 +24,8 @@ A late disk may still name it, and so may a voter that has another key file of t
 **Cost.** While no disk has confirmed such a key, an empty directory does not let the other nodes start. Its own disk or `node resume` does.
 A tenant whose active key stays in doubt takes no writes until it is rotated, though that key is usually the real one.
 
-**Relied on.** Another key file of that number is taken for the real one, since a backup has only keys that were live. By reading, that is wrong if the file is from a second cut-off leader's offline backup,
-or from an order that failed, on a voter that kept its directory through the restore. Both keys' files are kept then.
-
 **Tests.** `a_key_that_a_cut_off_leader_made_in_vain_gives_its_number_to_the_one_that_disks_know` and `a_tenant_that_a_cut_off_leader_made_in_vain_gives_way_to_the_one_that_disks_know`.
 Both fail with the fix switched off and pass with it, and the script holds.
 `a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints` and `a_disk_that_was_given_up_brings_the_real_key_of_a_number` failed until the doubt was kept.
-`a_key_stays_in_doubt_through_a_rotation_and_a_second_restore` and `a_doubtful_key_takes_no_data_and_control_hears_of_its_rival` came with it. A doubt that stays has been tested in each crate, and not on real processes.
-`a_doubtful_key_takes_no_data_and_control_hears_of_its_rival` fails if a doubtful key may mint, and also if its rival is not reported.
+`a_key_stays_in_doubt_through_a_rotation_and_a_second_restore` and what is now `a_doubtful_key_takes_no_data_and_a_failed_orders_file_is_no_rival` came with it. The latter fails if a doubtful key may mint.
 `a_key_stays_in_doubt_through_a_rotation_and_a_second_restore` fails if a restore does not take over the doubts in a disk's view.

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use common::{Cluster, Node, eventually, read, write};
+use keyfall_control::state::Backup;
 use keyfall_disk::Format;
 use keyfall_s3_client::Client;
 use keyfall_testing::files_under;
@@ -64,6 +65,17 @@ fn await_advice(cluster: &Cluster, advice: &str) {
 fn state_of(cluster: &Cluster, name: &str) -> Value {
     let nodes = cluster.json("node list");
     nodes.as_array().unwrap().iter().find(|node| node["name"] == name).unwrap()["state"].clone()
+}
+
+/// Leaves the storage disks with only that key's number, as release 0.1.0 does.
+fn hide_fingerprint(cluster: &Cluster, key: &str) {
+    for file in cluster.storage_nodes().iter().flat_map(|node| files_under(&node.data_dir)) {
+        if file.file_stem().is_some_and(|stem| stem == "last-view" || stem == "known-keys") {
+            fs::remove_file(file).unwrap();
+        } else {
+            fs::rename(&file, file.to_str().unwrap().replace(&format!("-{key}"), "")).unwrap();
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -153,14 +165,7 @@ async fn disks_with_no_stored_view_still_keep_a_number_from_a_second_key() {
     let second = cluster.json("key list acme")[1]["fingerprint"].as_str().unwrap().to_owned();
     back_up(&cluster, "new");
     cluster.dev("down");
-    for file in cluster.storage_nodes().iter().flat_map(|node| files_under(&node.data_dir)) {
-        if file.file_stem().is_some_and(|stem| stem == "last-view" || stem == "known-keys") {
-            fs::remove_file(file).unwrap();
-        } else {
-            // As release 0.1.0 names a segment.
-            fs::rename(&file, file.to_str().unwrap().replace(&format!("-{second}"), "")).unwrap();
-        }
-    }
+    hide_fingerprint(&cluster, &second);
     restore(&cluster, &cluster.key_nodes());
     cluster.dev("up");
     await_advice(&cluster, "key-lost");
@@ -423,7 +428,7 @@ async fn objects_outlast_a_restore_before_format_4_that_has_them_only_on_retired
     let (cluster, _) = with_an_object(3).await;
     back_up(&cluster, "old");
     let file = cluster.dir().join("old/control.state");
-    let mut old = keyfall_control::state::Backup::load(&file).unwrap().unwrap();
+    let mut old = load_backup(&cluster, "old");
     old.0.view.format = keyfall_types::FormatVersion::V3;
     old.save(&file).unwrap();
     cluster.dev("add --count 3");
@@ -538,4 +543,97 @@ async fn a_read_whose_entry_a_restore_has_lost_is_unknown_to_the_list_of_exposed
     cluster.run("key destroy acme --wait --yes");
     cluster.run("reprotect acme --yes");
     assert_eq!(was_read(), Some(false));
+}
+
+fn load_backup(cluster: &Cluster, dir: &str) -> Backup {
+    Backup::load(&cluster.dir().join(dir).join("control.state")).unwrap().unwrap()
+}
+
+fn second_key(cluster: &Cluster) -> String {
+    let list = || serde_json::from_str::<Value>(&cluster.try_run("key list acme --json").1).ok();
+    eventually("the key", || Some(list()?[1]["fingerprint"].as_str()?.to_owned()))
+}
+
+/// Makes it the offline backup of a voter whose last entries came after the backup `committed`.
+fn doubt_backup(cluster: &Cluster, dir: &str, committed: &str) {
+    let mut backup = load_backup(cluster, dir);
+    backup.0.doubt_changes_since(&load_backup(cluster, committed).0.view);
+    backup.save(&cluster.dir().join(dir).join("control.state")).unwrap();
+}
+
+/// A stopped cluster whose disks have "second" under a version 2 that they cannot name, and that key.
+/// The backup `old` is from before it, `new` has it, and `in-vain` is a cut-off leader's, with another.
+async fn with_two_keys_of_one_number() -> (Cluster, Vec<Client>, String) {
+    let (cluster, s3) = with_an_object(3).await;
+    back_up(&cluster, "old");
+    cluster.dev("down");
+    let copy = |from: &str, to: &str| {
+        let mut cp = std::process::Command::new("cp");
+        assert!(cp.args(["-a", from, to]).current_dir(cluster.dir()).status().unwrap().success());
+    };
+    copy("nodes", "nodes-before");
+    cluster.dev("up");
+    insist(&cluster, "key rotate acme");
+    back_up(&cluster, "in-vain");
+    doubt_backup(&cluster, "in-vain", "old");
+    cluster.dev("down");
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    copy("nodes-before", "nodes");
+    cluster.dev("up");
+    insist(&cluster, "key rotate acme");
+    write(&s3[0], "second").await;
+    back_up(&cluster, "new");
+    let real = second_key(&cluster);
+    cluster.dev("down");
+    hide_fingerprint(&cluster, &real);
+    (cluster, s3, real)
+}
+
+fn restore_keys(cluster: &Cluster, dir: &str, voter: &Node) {
+    cluster.dev(&format!("stop {}", voter.name));
+    cluster.run(&backup("restore", dir, voter));
+    cluster.dev(&format!("start {}", voter.name));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_was_made_in_vain_does_not_replace_a_real_one_that_is_in_doubt() {
+    let (cluster, s3, real) = with_two_keys_of_one_number().await;
+    doubt_backup(&cluster, "new", "old");
+    let voters = cluster.key_nodes();
+    restore_from(&cluster, "new", &voters);
+    cluster.dev("up");
+    restore_keys(&cluster, "in-vain", &voters[0]);
+    cluster.wait_until_settled();
+    assert_eq!(second_key(&cluster), real);
+    read(&s3[0], "second").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_was_made_in_vain_takes_no_data_under_an_unknown_number_and_gives_it_back() {
+    let (cluster, s3, real) = with_two_keys_of_one_number().await;
+    let voters = cluster.key_nodes();
+    restore(&cluster, &voters);
+    cluster.dev("up");
+    restore_keys(&cluster, "in-vain", &voters[0]);
+    await_advice(&cluster, "key-in-doubt");
+    restore_keys(&cluster, "new", &voters[0]);
+    eventually("the real key", || (second_key(&cluster) == real).then_some(()));
+    cluster.wait_until_settled();
+    read(&s3[0], "second").await;
+    write(&s3[0], "third").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offline_backup_whose_key_was_corrected_can_be_brought_up_to_date() {
+    let (cluster, s3, real) = with_two_keys_of_one_number().await;
+    let voters = cluster.key_nodes();
+    restore_from(&cluster, "in-vain", &voters);
+    cluster.dev("up");
+    await_advice(&cluster, "key-in-doubt");
+    restore_keys(&cluster, "new", &voters[0]);
+    eventually("the real key", || (second_key(&cluster) == real).then_some(()));
+    cluster.wait_until_settled();
+    cluster.run("reprotect acme --yes");
+    read(&s3[0], "second").await;
+    cluster.run(&backup("create", "in-vain", &voters[0]));
 }

@@ -62,14 +62,13 @@ impl KeyPlace<'_> {
 
 /// Only adds files, and returns the live keys that neither the node nor the backup has.
 ///
-/// Makes the backup key only for a folder that has no keys yet. One that `may_be_newer` than control
-/// is refused if it has a key that the node lacks, since it may be all that is left of that key.
+/// Makes the backup key only for a folder that has no keys yet. One is refused if the node lacks a key
+/// of it that control `may_have_forgotten`, since it may be all that is left of that key.
 pub async fn back_up_keys(
     node: KeyPlace<'_>,
     backup: KeyPlace<'_>,
     live: &[KeyName],
-    is_destroyed: impl Fn(&KeyName) -> bool,
-    may_be_newer: bool,
+    may_have_forgotten: impl Fn(&KeyName) -> bool,
 ) -> io::Result<Vec<KeyName>> {
     let mut theirs = node.read().await?;
     let sealing_key = RootKeyFile::at(backup.sealing_key)?;
@@ -87,10 +86,8 @@ pub async fn back_up_keys(
         loaded => Arc::new(loaded?),
     };
     let ours = backup.check_opened(read(&files, roots.clone(), Reading::Synced).await?)?;
-    let is_only_here = |name: &&KeyName| !theirs.contains_key(name) && !is_destroyed(name);
-    if let Some(KeyName { fingerprint, .. }) =
-        ours.keys().find(is_only_here).filter(|_| may_be_newer)
-    {
+    let is_only_here = |name: &&KeyName| !theirs.contains_key(name) && may_have_forgotten(name);
+    if let Some(KeyName { fingerprint, .. }) = ours.keys().find(is_only_here) {
         return Err(io::Error::other(format!(
             "{} has the key {fingerprint}, which this node lacks, so control is older than that backup. It \
              is unchanged; restore from it, or give another folder",
@@ -131,10 +128,12 @@ pub struct Restored {
 }
 
 /// Only adds files. The node must be stopped. Without `live`, its roster says which keys there are.
+/// Only the `committed` ones may later take the place of a key that control doubts.
 pub async fn restore_keys(
     backup: KeyPlace<'_>,
     node: KeyPlace<'_>,
     live: Option<Vec<KeyName>>,
+    committed: Vec<KeyName>,
     is_destroyed: impl Fn(&KeyName) -> bool,
 ) -> io::Result<Restored> {
     let theirs = backup.read().await?;
@@ -159,5 +158,10 @@ pub async fn restore_keys(
     let keys = new.len();
     new.retain(|(name, _)| !ours.contains_key(name));
     files.write(&new, roots.current()).await?.check()?;
+    let mut noted = roster.clone();
+    noted.note_committed(committed);
+    if noted != roster {
+        files.save_roster(Arc::new(noted)).await?;
+    }
     Ok(Restored { keys, lacking, destroyed: dead.len() })
 }

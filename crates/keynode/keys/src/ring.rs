@@ -160,7 +160,7 @@ impl KeyRing {
                 let same = view.tenants.ptr_eq(&seen.tenants)
                     && view.credential_key == seen.credential_key
                     && view.cluster_keys == seen.cluster_keys
-                    && view.restoration.doubtful_keys == seen.restoration.doubtful_keys
+                    && view.restoration == seen.restoration
                     && view.key_holders() == seen.key_holders();
                 if !same {
                     ring.adopt(Roster::of(&view));
@@ -252,8 +252,9 @@ impl KeyRing {
         tokio::spawn(self.0.stopped.clone().run_until_cancelled_owned(task));
     }
 
-    pub(crate) fn adopt(&self, roster: Roster) {
+    pub(crate) fn adopt(&self, mut roster: Roster) {
         self.change(|state| {
+            roster.inherit_committed(&state.roster);
             if roster.revision >= state.roster.revision && roster != *state.roster {
                 state.roster = Arc::new(roster);
                 self.0.changed.notify_one();

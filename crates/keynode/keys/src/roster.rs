@@ -32,8 +32,15 @@ pub(crate) struct Roster {
     #[serde(default, with = "keyfall_types::since_v2")]
     emptied: BTreeSet<TenantId>,
     /// A restored control may have the wrong key for these.
-    #[serde(skip)]
+    #[serde(default, with = "keyfall_types::since_v4")]
     doubtful: BTreeSet<(TenantId, KeyVersion)>,
+    /// A restored control has yet to hear the disks, so any key may turn out wrong.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    is_provisional: bool,
+    /// Keys that an earlier roster or a backup was sure of, while this one is sure of none of that
+    /// number. A file alone shows nothing, since an order that failed leaves one too.
+    #[serde(default, with = "keyfall_types::since_v4")]
+    committed: BTreeSet<KeyName>,
 }
 
 impl Format for Roster {
@@ -71,6 +78,8 @@ impl Roster {
                 .map(|(id, _)| *id)
                 .collect(),
             doubtful: view.restoration.doubtful_keys.iter().copied().collect(),
+            is_provisional: view.restoration.awaits_disks,
+            committed: BTreeSet::new(),
         }
     }
 
@@ -89,10 +98,41 @@ impl Roster {
         versions.is_some_and(|versions| versions.contains(&(name.version, name.fingerprint)))
     }
 
-    /// Whether control may take this key for its number, since it knows none or doubts its own.
-    pub fn is_candidate(&self, name: &KeyName) -> bool {
-        self.is_live(&KeyName { fingerprint: Fingerprint::UNKNOWN, ..*name })
-            || self.doubtful.contains(&(name.tenant, name.version)) && !self.is_live(name)
+    /// Whether control knows only the number of this key's version.
+    pub fn is_unidentified(&self, name: &KeyName) -> bool {
+        self.fingerprint_for(name) == Some(Fingerprint::UNKNOWN)
+    }
+
+    /// Whether this key was committed, and control knows none of its number or doubts its own.
+    pub fn settles_doubt(&self, name: &KeyName) -> bool {
+        self.committed.contains(name) && self.is_in_doubt(name)
+    }
+
+    pub fn note_committed(&mut self, names: impl IntoIterator<Item = KeyName>) {
+        let is_news = |name: &KeyName| !self.is_sure_of(name) && !self.is_dead(name);
+        let news = Vec::from_iter(names.into_iter().filter(is_news));
+        self.committed.extend(news);
+    }
+
+    pub fn inherit_committed(&mut self, earlier: &Self) {
+        let sure = earlier.live_keys().filter(|name| earlier.is_sure_of(name));
+        self.note_committed(sure.chain(earlier.committed.iter().copied()));
+    }
+
+    /// Of the live key with that number.
+    fn fingerprint_for(&self, name: &KeyName) -> Option<Fingerprint> {
+        let versions = self.live.get(&name.tenant)?;
+        let index = versions.binary_search_by_key(&name.version, |(version, _)| *version).ok()?;
+        Some(versions[index].1)
+    }
+
+    fn is_in_doubt(&self, name: &KeyName) -> bool {
+        self.is_unidentified(name) || self.doubtful.contains(&(name.tenant, name.version))
+    }
+
+    /// Whether it is settled which live key has that number.
+    fn is_sure_of(&self, name: &KeyName) -> bool {
+        !self.is_provisional && self.fingerprint_for(name).is_some() && !self.is_in_doubt(name)
     }
 
     /// Whether the key's version is destroyed, which proved that no disk has anything under that

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::files::Failures;
 use crate::ring::KeyRing;
-use crate::roster::Roster;
+use crate::roster::{KeyName, Roster};
 
 const RETRY: Backoff = Backoff::between(Duration::from_millis(200), Duration::from_secs(2));
 pub(crate) const STALL: Duration = Duration::from_secs(30);
@@ -100,15 +100,19 @@ impl KeyRing {
         let at = |is_so: bool| if is_so { roster.revision } else { Revision::default() };
         let (holds, has_erased) =
             (lacking.is_empty(), unerased.as_ref().is_some_and(BTreeSet::is_empty));
-        let candidates = state.filed.keys().filter(|name| roster.is_candidate(name));
-        let unidentified =
-            Vec::from_iter(candidates.map(|it| (it.tenant, it.version, it.fingerprint)));
-        let has_gaps = !holds || !has_erased || !unidentified.is_empty();
+        let files = |is_wanted: fn(&Roster, &KeyName) -> bool| {
+            let names = state.filed.keys().filter(|name| is_wanted(roster, name));
+            Vec::from_iter(names.map(|it| (it.tenant, it.version, it.fingerprint)))
+        };
+        let (unidentified, committed) =
+            (files(Roster::is_unidentified), files(Roster::settles_doubt));
+        let has_gaps = !holds || !has_erased || !committed.is_empty();
         let gaps = KeyGaps {
             revision: roster.revision,
             lacking,
             unerased: unerased.clone(),
             unidentified,
+            committed,
         };
         let report = KeyReport {
             held: at(holds),

@@ -220,9 +220,12 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     // What a state refers to is there before it, and stays until it is replaced. So the folder can
     // be restored wherever this stops.
     let (live, destroyed) = (live_keys(&backup.0.view), destroyed(&backup));
-    let may_be_newer = newer.is_some() || is_damaged;
+    let may_have_forgotten = |key: &KeyName| {
+        let is_unknown = |newer| !was_made_in_vain(key, newer, &backup);
+        (is_damaged || newer.as_ref().is_some_and(is_unknown)) && !destroyed(key)
+    };
     let lacking =
-        back_up_keys(keys_of(&config), places.backup(), &live, &destroyed, may_be_newer).await?;
+        back_up_keys(keys_of(&config), places.backup(), &live, may_have_forgotten).await?;
     // No later run would find a key that all have lost.
     let may_come = |key: &&KeyName| !offline && !backup.0.has_lost_key(key.tenant, key.version);
     if let Some(KeyName { version, fingerprint, .. }) = lacking.iter().find(may_come) {
@@ -282,6 +285,18 @@ fn destroyed(Backup(state): &Backup) -> impl Fn(&KeyName) -> bool + use<> {
     move |key| state.has_destroyed(key.tenant, key.version, key.fingerprint)
 }
 
+fn committed_keys(Backup(state): &Backup) -> Vec<KeyName> {
+    let is_committed = |key: &KeyName| state.sure_key(key.tenant, key.version).is_some();
+    live_keys(&state.view).into_iter().filter(is_committed).collect()
+}
+
+/// The folder's own state does not vouch for the key, and control has given its number to another.
+fn was_made_in_vain(key: &KeyName, Backup(folder): &Backup, Backup(control): &Backup) -> bool {
+    let KeyName { tenant, version, fingerprint } = *key;
+    folder.sure_key(tenant, version) != Some(fingerprint)
+        && control.sure_key(tenant, version).is_some_and(|real| real != fingerprint)
+}
+
 fn certified_heads(Backup(state): &Backup) -> impl Iterator<Item = &ChainHead> {
     state
         .certified_heads
@@ -321,7 +336,8 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         }
         Err(error) if is_damage(&error) => {
             let _port = ensure_stopped(&config)?;
-            let keys = restore_keys(places.backup(), keys_of(&config), None, |_| false).await?;
+            let keys = restore_keys(places.backup(), keys_of(&config), None, Vec::new(), |_| false)
+                .await?;
             let lacking = lacking_keys(&keys.lacking).unwrap_or_default();
             bail!(
                 "{error:#}. Its {} keys are restored, but not its audit. Start the node, and run \
@@ -351,8 +367,10 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
             name_confirmer(&mut backup, tokens, session)?;
         }
     }
-    let live = Some(live_keys(&backup.0.view));
-    let keys = restore_keys(places.backup(), keys_of(&config), live, &destroyed(&backup)).await?;
+    let (live, committed) = (Some(live_keys(&backup.0.view)), committed_keys(&backup));
+    let keys =
+        restore_keys(places.backup(), keys_of(&config), live, committed, &destroyed(&backup))
+            .await?;
     let audit = copy_chains(&places.dir, &data_dir)?;
     if control {
         backup.0.reopen_backups();

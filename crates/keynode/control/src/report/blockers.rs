@@ -6,17 +6,24 @@ use keyfall_proto::view::NodeKind;
 use keyfall_types::{NodeId, SurveyId, TenantId};
 
 use super::Reporter;
-use crate::state::{Gap, Without};
+use crate::state::{Gap, State, Without};
 
 const MAX_BLOCKERS: usize = 200;
 
 /// `handing_over` is a node whose copies a restored control may not have known of.
-fn lacking(chunk: &LackingChunk, handing_over: Option<&str>) -> Blocker {
+fn lacking(state: &State, chunk: &LackingChunk, handing_over: Option<&str>) -> Blocker {
     let blocker = if let Some(name) = handing_over.filter(|_| chunk.good_copies == 0) {
         let advice = "Control was restored, and this node has yet to hand copies over to their \
                       groups. Part of this object may be among them, so delete nothing. If this \
                       lasts, start any node that is down, and see this node's log.";
         Blocker::new("too-few-copies", advice).on(name)
+    } else if chunk.good_copies == 0 && state.doubts_a_live_key_of(chunk.object.tenant) {
+        let advice = "Part of this object cannot be read. Control was restored, and may have the \
+                      wrong key for it. Start any node that is down or was given up, or stop one \
+                      voter and run `keyfall backup restore` there with a later backup, without \
+                      --control. Only if neither can bring the key, delete the version that fails \
+                      to download.";
+        Blocker::new("key-in-doubt", advice)
     } else if chunk.good_copies == 0 {
         let advice = "No good copy of part of this object was found. Start any node that is down \
                       (see `keyfall node list`), or one on the disk or directory that it ran on \
@@ -184,7 +191,7 @@ impl Reporter {
         let progress = self.progress(node, tenant).cloned().unwrap_or_default();
         let stuck =
             progress.stuck.into_iter().map(|chunk| LackingChunk { good_copies: 0, ..chunk });
-        let mut blockers: Vec<_> = stuck.map(|chunk| lacking(&chunk, None)).collect();
+        let mut blockers: Vec<_> = stuck.map(|chunk| lacking(&self.state, &chunk, None)).collect();
         let of_sweep = progress.trouble.map(|trouble| {
             if progress.lacks_keys {
                 let advice = format!(
@@ -216,7 +223,8 @@ impl Reporter {
         };
         let handing_over = self.loads.iter().find(has_strays).map(|(id, _)| self.name(*id));
         let chunks = self.state.surveys[&survey].lacking();
-        let mut found: Vec<_> = chunks.map(|chunk| lacking(chunk, handing_over)).collect();
+        let mut found: Vec<_> =
+            chunks.map(|chunk| lacking(&self.state, chunk, handing_over)).collect();
         found.extend(self.survey_waits(survey));
         let advice = "The catalog is confirming every chunk. If that lasts, start any node that \
                       is down (see `keyfall node list`).";

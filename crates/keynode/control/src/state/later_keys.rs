@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_member::{KeyTraces, Memory, Traces};
+use keyfall_proto::control::KeyGaps;
 use keyfall_proto::keys::{CREDENTIAL_KEY, KnownKeys, UNUSED_KEY};
 use keyfall_proto::operator::Order;
 use keyfall_proto::view::{Deletion, LiveKey, Tenant};
@@ -26,6 +27,15 @@ impl State {
     /// Whether it is for the disks to say which key has that number.
     fn is_unidentified(&self, id: TenantId, version: KeyVersion, key: &LiveKey) -> bool {
         key.fingerprint == Fingerprint::UNKNOWN || self.doubts_key((id, version))
+    }
+
+    /// The key that has or had this number, unless a restore has left that unknown or in doubt.
+    pub fn sure_key(&self, id: TenantId, version: KeyVersion) -> Option<Fingerprint> {
+        let key = match self.tenants.get(&id) {
+            Some(record) => record.versions.get(&version).map(|key| key.fingerprint),
+            None => self.view.credential_key.filter(|_| (id, version) == CREDENTIAL_KEY),
+        };
+        key.filter(|key| *key != Fingerprint::UNKNOWN && !self.doubts_key((id, version)))
     }
 
     /// Leaves out what the state has, since most disks remember the same.
@@ -215,16 +225,31 @@ impl State {
 
     /// Takes the fingerprints of the key files that voters have for such versions, unless they differ.
     pub(super) fn identify_restored_keys(&mut self) {
-        let mut found = BTreeMap::<_, BTreeSet<_>>::new();
-        let gaps = self.view.key_voters().filter_map(|id| self.nodes[&id].keys.gaps.as_ref());
-        for (tenant, version, fingerprint) in gaps.flat_map(|gaps| &gaps.unidentified) {
-            found.entry((*tenant, *version)).or_default().insert(*fingerprint);
+        let source = "from a restored key file";
+        for ((tenant, version), key) in self.unrivalled_files(|gaps| &gaps.committed) {
+            self.identify_key(tenant, version, key, source);
         }
-        for ((tenant, version), fingerprints) in found {
-            if let [only] = Vec::from_iter(fingerprints)[..] {
-                self.identify_key(tenant, version, only, "from a restored key file");
+        // Any other may be from an order that failed. It is tried for reads, and stays in doubt.
+        for ((tenant, version), key) in self.unrivalled_files(|gaps| &gaps.unidentified) {
+            let live = self.view.tenants.get(&tenant).and_then(|it| it.live_keys.get(&version));
+            if live.is_some_and(|live| live.fingerprint == Fingerprint::UNKNOWN) {
+                self.identify_key(tenant, version, key, source);
+                self.keep_doubts([(tenant, version)]);
             }
         }
+    }
+
+    fn unrivalled_files(
+        &self,
+        files: fn(&KeyGaps) -> &Vec<(TenantId, KeyVersion, Fingerprint)>,
+    ) -> Vec<((TenantId, KeyVersion), Fingerprint)> {
+        let mut found = BTreeMap::<_, BTreeSet<_>>::new();
+        let gaps = self.view.key_voters().filter_map(|id| self.nodes[&id].keys.gaps.as_ref());
+        for (tenant, version, fingerprint) in gaps.flat_map(files) {
+            found.entry((*tenant, *version)).or_default().insert(*fingerprint);
+        }
+        found.retain(|_, keys| keys.len() == 1);
+        found.into_iter().filter_map(|(name, keys)| Some((name, *keys.first()?))).collect()
     }
 
     /// Any of them may have been cancelled since the backup, and none can be undone.

@@ -96,7 +96,13 @@ fn a_key_that_every_voter_lacks_unsettles_none_but_lets_no_key_be_destroyed_or_e
     let lack_the_new_key = |world: &mut World, id| {
         let (revision, lacking) =
             (world.state.view.revision, [(TENANT, [KeyVersion(2)].into())].into());
-        let gaps = Some(KeyGaps { revision, lacking, unerased: None, unidentified: Vec::new() });
+        let gaps = Some(KeyGaps {
+            revision,
+            lacking,
+            unerased: None,
+            unidentified: Vec::new(),
+            committed: Vec::new(),
+        });
         let report = KeyReport {
             gaps,
             audit_level_with: KEY_NODES.map(NodeId).into(),

@@ -1,7 +1,8 @@
-//! The keys of an offline backup that are still in doubt once control has gathered.
+//! The keys that are in doubt once control has gathered: those of an offline backup's last moments,
+//! and those that only a key file has named.
 //!
 //! Such a key takes no new data. So all data of its version is under the one key that was committed,
-//! and a late disk or a restored key file may name that at any time.
+//! and a late disk, or a voter that knows it as committed, may name that at any time.
 
 use keyfall_member::Memory;
 use keyfall_proto::operator::{Blocker, quoted};
@@ -30,10 +31,19 @@ impl State {
         }
     }
 
-    fn keep_doubts(&mut self, names: impl IntoIterator<Item = (TenantId, KeyVersion)>) {
+    pub(in crate::state) fn keep_doubts(
+        &mut self,
+        names: impl IntoIterator<Item = (TenantId, KeyVersion)>,
+    ) {
         // A tenant's id is drawn with its first key, which therefore has no rival.
         let later = names.into_iter().filter(|(_, version)| *version > KeyVersion::FIRST);
         self.view.restoration.doubtful_keys.extend(later);
+    }
+
+    /// If so, a sound copy may pass for damaged.
+    pub fn doubts_a_live_key_of(&self, tenant: TenantId) -> bool {
+        let live = self.view.tenants.get(&tenant).into_iter().flat_map(|it| it.live_keys.keys());
+        live.copied().any(|version| self.doubts_key((tenant, version)))
     }
 
     /// The tenants that take no writes for this reason.
@@ -42,7 +52,7 @@ impl State {
             let is_active = self.view.key_state(*id, *version) == Some(KeyState::Active);
             let name = quoted(&self.view.tenants.get(id).filter(|_| is_active)?.name);
             Some(Blocker::new("key-in-doubt", format!(
-                "Version {version} of the key of {name} is from the last moments of an offline backup, \
+                "Version {version} of the key of {name} may be from an order that never took effect, \
                  and its data may be under another key of that number. It takes no writes until you \
                  run `keyfall key rotate {name}`. If objects cannot be read, start the nodes that were \
                  given up, or stop one voter and run `keyfall backup restore` there with a later \

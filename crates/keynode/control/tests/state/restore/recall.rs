@@ -256,7 +256,13 @@ fn a_version_that_only_segments_show_keeps_its_number_until_a_backup_brings_its_
     let report = |world: &mut World, id, unidentified| {
         let (revision, lacking) =
             (world.state.view.revision, [(TENANT, [KeyVersion(2)].into())].into());
-        let gaps = Some(KeyGaps { revision, lacking, unerased: None, unidentified });
+        let gaps = Some(KeyGaps {
+            revision,
+            lacking,
+            unerased: None,
+            unidentified,
+            committed: Vec::new(),
+        });
         assert!(world.renew(id, Vec::new(), Some(KeyReport { gaps, ..KeyReport::default() })));
     };
     KEY_NODES.into_iter().for_each(|id| report(&mut world, id, Vec::new()));
@@ -264,6 +270,11 @@ fn a_version_that_only_segments_show_keeps_its_number_until_a_backup_brings_its_
     let real = Fingerprint([2; 16]);
     report(&mut world, 1, vec![(TENANT, KeyVersion(2), real)]);
     assert_eq!(world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)].fingerprint, real);
+    // Neither the same report again, nor another such file, ends the doubt.
+    report(&mut world, 2, Vec::new());
+    report(&mut world, 1, vec![(TENANT, KeyVersion(2), Fingerprint([3; 16]))]);
+    assert_eq!(world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)].fingerprint, real);
+    assert!(has_problem(&world, "key-in-doubt", ""));
 }
 
 #[test]
@@ -502,8 +513,9 @@ fn a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints()
         world.answer(id, Memory { traces: Clone::clone(&traces), ..Memory::default() })
     });
     assert!(!world.state.awaits_disks() && has_problem(&world, "key-in-doubt", ""));
-    let (revision, unidentified) = (world.state.view.revision, vec![(TENANT, KeyVersion(2), real)]);
-    let gaps = Some(KeyGaps { revision, lacking: [].into(), unerased: None, unidentified });
+    let (revision, committed) = (world.state.view.revision, vec![(TENANT, KeyVersion(2), real)]);
+    let (lacking, unidentified) = Default::default();
+    let gaps = Some(KeyGaps { revision, lacking, unerased: None, unidentified, committed });
     assert!(world.renew(1, Vec::new(), Some(KeyReport { gaps, ..KeyReport::default() })));
     let key = world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)];
     assert_eq!(key.fingerprint, real, "control keeps another key");
@@ -612,7 +624,13 @@ fn u8_status_names_each_lost_key_of_a_tenant() {
     let lost = [2, 3].map(KeyVersion);
     for id in KEY_NODES {
         let (revision, lacking) = (world.state.view.revision, [(TENANT, lost.into())].into());
-        let gaps = Some(KeyGaps { revision, lacking, unerased: None, unidentified: Vec::new() });
+        let gaps = Some(KeyGaps {
+            revision,
+            lacking,
+            unerased: None,
+            unidentified: Vec::new(),
+            committed: Vec::new(),
+        });
         assert!(world.renew(id, Vec::new(), Some(KeyReport { gaps, ..KeyReport::default() })));
     }
     let said = format!("{:?}", world.reporter().cluster_status().problems);
