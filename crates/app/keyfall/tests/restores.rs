@@ -637,3 +637,31 @@ async fn an_offline_backup_whose_key_was_corrected_can_be_brought_up_to_date() {
     read(&s3[0], "second").await;
     cluster.run(&backup("create", "in-vain", &voters[0]));
 }
+
+/// A retention that was set between the restores would end early by what the clock gains.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_one_restore_gave_up_does_not_put_the_steady_clock_ahead_in_the_next() {
+    let (cluster, _) = with_an_object(3).await;
+    back_up(&cluster, "old");
+    let (voters, storage) = (cluster.key_nodes(), cluster.storage_nodes());
+    storage[..2].iter().for_each(|node| _ = cluster.dev(&format!("stop {}", node.name)));
+    thread::sleep(Duration::from_secs(30));
+    let lag = |dir| {
+        back_up(&cluster, dir);
+        let Backup(state) = load_backup(&cluster, dir);
+        state.now.since(state.steady_now())
+    };
+    cluster.dev("down");
+    restore(&cluster, &voters);
+    start(&cluster, &storage[..2]);
+    await_advice(&cluster, "keyfall node resume storage-3");
+    insist(&cluster, "node resume storage-3");
+    insist(&cluster, "access-key add acme");
+    let before = lag("between");
+
+    cluster.dev("down");
+    restore(&cluster, &voters);
+    cluster.dev("up");
+    let after = lag("after");
+    assert!(after >= before, "the clock lagged by {before:?}, and now by {after:?}");
+}

@@ -8,7 +8,7 @@ use keyfall_net::Net;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::lease::{DiskMark, REGISTERS, Register, Registered, TokenUse, WhichProcess};
 use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_types::{FormatVersion, Incarnation, NodeId, Start};
+use keyfall_types::{FormatVersion, Incarnation, NodeId, Start, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -215,6 +215,7 @@ impl Applicant {
         let host = self.finder.net().identity().and_then(|identity| identity.host());
         let token = TokenUse { join_by: None, host };
         let steady = self.stored_clocks().await?.map(|clocks| clocks.steady);
+        let steady = steady.filter(|reading| *reading > Timestamp(0));
         let mut request = Register {
             nonce,
             name,

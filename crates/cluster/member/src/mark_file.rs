@@ -25,6 +25,7 @@ struct Slot(DiskMark, #[serde(default, with = "keyfall_types::since_v4")] Option
 /// As of the last renewal.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Clocks {
+    /// Zero until the node has had a lease in its mark's era, whose clock may be behind the last one.
     pub steady: Timestamp,
     pub boot: Option<BootTime>,
     /// What `boot` gave as this was written. Unlike that, it holds after a reboot.
@@ -139,7 +140,10 @@ impl MarkFile {
         mark.counter.0 += kept.map_or(0, |found| (found.counter.0 ^ mark.counter.0) % 2);
         let folder = disk.clone();
         let open = move || {
-            let clocks = read_clocks(&*folder)?;
+            let mut clocks = read_clocks(&*folder)?;
+            if found.is_some_and(|found| found.era != mark.era) {
+                clocks.iter_mut().for_each(|clocks| clocks.steady = Timestamp(0));
+            }
             if kept.is_none() {
                 folder.replace_file(FILE_NAME, &encode_slot(mark, clocks).repeat(4))?;
             }

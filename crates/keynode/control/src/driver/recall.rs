@@ -74,8 +74,8 @@ impl Service {
             ))
         })?;
         let bytes = self.replica.compute(move || state.news_in(memory).encode()).await;
-        if let Some(reading) = request.steady {
-            self.commit(Command::ResumeClock((node, reading))).await?;
+        if let Some((disk, reading)) = request.disk.zip(request.steady) {
+            self.commit(Command::ResumeClock((disk.era, reading))).await?;
         }
         for piece in pieces_of(&bytes) {
             let Register { nonce, disk, name, kind, address, zone, .. } = request.clone();

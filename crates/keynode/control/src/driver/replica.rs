@@ -123,10 +123,10 @@ impl Inner {
             // The wall clock is read once in the cluster's life.
             let state = &mut self.checkpoint.state;
             state.run_until(steady.max(self.checkpoint.steady).unwrap_or(time));
-            if let Command::Register(node, request) = &command {
-                state.resume_clock(*node, request.steady);
+            if let Command::Register(_, request) = &command {
+                request.steady.into_iter().for_each(|reading| state.note_least_time(reading));
             }
-            let reading = state.steady_now();
+            let reading = state.logged_clock();
             self.checkpoint.steady = Some(reading);
             if self.term.replace(term) == Some(term) {
                 self.steady.raise_to(reading);
@@ -232,7 +232,8 @@ impl Replica {
 
     /// Counts the time for which control has run, on no wall clock. `None` before format 2.
     pub fn steady_clock(&self) -> Option<Timestamp> {
-        self.inner.lock().steady.now()
+        let inner = self.inner.lock();
+        inner.steady.now().map(|logged| inner.checkpoint.state.steady_at(logged))
     }
 
     /// The reading for a command of `term`. A leader starts from the last that was committed, or
@@ -242,7 +243,7 @@ impl Replica {
         if inner.term == Some(term) {
             return inner.steady.now();
         }
-        Some(inner.checkpoint.state.steady_now()).filter(|reading| *reading > Timestamp(0))
+        Some(inner.checkpoint.state.logged_clock()).filter(|reading| *reading > Timestamp(0))
     }
 
     pub fn state(&self) -> State {

@@ -8,7 +8,7 @@ use keyfall_proto::operator::{Administer, Destruction, NodeChange, Order, Steer}
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{COPIES, Move, Rights};
 use keyfall_types::{
-    Fingerprint, GroupEpoch, GroupId, Incarnation, KeyVersion, NodeId, Revision, SurveyId,
+    Fingerprint, GroupEpoch, GroupId, Incarnation, KeyVersion, NodeId, Revision, Start, SurveyId,
     TenantId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -113,9 +113,9 @@ pub enum Command {
     /// Starts the job's early survey, unless one has begun after that revision.
     #[serde(with = "keyfall_types::only_v4")]
     SurveyEarly((TenantId, Revision)),
-    /// The last reading of the steady clock on the disk that a restored control is about to read.
+    /// The era of the disk that a restored control is about to read, and its last steady reading.
     #[serde(with = "keyfall_types::only_v4")]
-    ResumeClock((NodeId, Timestamp)),
+    ResumeClock((Start, Timestamp)),
 }
 
 /// For a shared or a mutable reference alike.

@@ -18,9 +18,19 @@ impl State {
         self.uptime = self.uptime.max(Duration::from_millis(steady.0));
     }
 
+    /// The reading that commands carry, which never goes back.
+    pub fn logged_clock(&self) -> Timestamp {
+        Timestamp(0).plus(self.uptime)
+    }
+
     /// The steady clock, as of the latest command.
     pub fn steady_now(&self) -> Timestamp {
-        Timestamp(0).plus(self.uptime)
+        self.steady_at(self.logged_clock())
+    }
+
+    pub fn steady_at(&self, logged: Timestamp) -> Timestamp {
+        let setback = self.recall.as_ref().map_or(Duration::ZERO, |recall| recall.clock_setback);
+        Timestamp(0).plus(logged.since(Timestamp(0).plus(setback)))
     }
 
     /// A time that has come whatever the wall clocks say. `None` before format 4.
@@ -30,21 +40,29 @@ impl State {
 
     /// The steady clock itself must not catch up, since periods have been set on it meanwhile. The
     /// wall clock only keeps a boot clock that runs fast from adding up.
-    pub(super) fn note_least_time(&mut self, time: Timestamp) {
+    pub fn note_least_time(&mut self, time: Timestamp) {
         self.known_downtime = self.known_downtime.max(time.min(self.now).since(self.steady_now()));
     }
 
-    /// A backup's steady clock is as old as the backup. Each disk brings its last reading, as it is
-    /// read or at its node's first start.
-    pub fn resume_clock(&mut self, id: NodeId, recalled: Option<Timestamp>) {
-        let is_first = self.least_start > Start(0)
-            && self.view.nodes.get(&id).is_none_or(|node| node.start < self.least_start);
-        let Some(recalled) = recalled.filter(|_| is_first) else { return };
-        if self.recall.is_some() && !self.awaits_disks() {
-            // Periods may have been set on the clock by now.
-            return self.note_least_time(recalled);
+    /// A backup's steady clock is as old as the backup. Each storage disk brings its last reading.
+    /// Only those of the latest era count: it may have missed time, and then set periods on its clock.
+    pub fn resume_clock(&mut self, era: Start, recalled: Timestamp) {
+        if self.awaits_disks() {
+            let (now, is_gathering) = (self.steady_now(), self.is_gathering());
+            let recall = self.recall_mut();
+            if era > recall.clock_era {
+                recall.clock_era = era;
+                recall.clock_setback += now.since(recalled);
+            }
+            // Once storage nodes have leases, they may set periods on what those say.
+            if era == recall.clock_era && is_gathering {
+                self.skip_time(recalled.since(now));
+            }
         }
-        let missed = Duration::from_millis(recalled.0).saturating_sub(self.uptime);
+        self.note_least_time(recalled);
+    }
+
+    fn skip_time(&mut self, missed: Duration) {
         self.uptime += missed;
         // That time may have passed for downtime.
         self.known_downtime = self.known_downtime.saturating_sub(missed);

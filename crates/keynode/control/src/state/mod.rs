@@ -219,7 +219,7 @@ impl State {
             Command::Certify { serials, heads } => self.certify(&serials, heads),
             Command::Count(tenant) => return Ok(Outcome::Counting(self.start_count(tenant))),
             Command::EndCount(survey) => self.end_count(survey),
-            Command::ResumeClock((node, reading)) => self.resume_clock(node, Some(reading)),
+            Command::ResumeClock((era, reading)) => self.resume_clock(era, reading),
             Command::SurveyEarly((tenant, after)) => self.survey_early(tenant, after),
             Command::Audit(action) => self.unrecorded.push_back(action),
             Command::Recorded(count) => self.forget_recorded(count),

@@ -15,6 +15,8 @@
 mod doubts;
 mod unconfirmed;
 
+use std::time::Duration;
+
 use imbl::{OrdMap, OrdSet};
 use keyfall_disk::Format;
 use keyfall_member::Memory;
@@ -58,6 +60,10 @@ pub struct Recall {
     pub(super) doubtful_keys: OrdSet<(TenantId, KeyVersion)>,
     awaits_confirmation: bool,
     was_confirmed: bool,
+    /// The era whose steady clock this control carries on.
+    pub(super) clock_era: Start,
+    /// By how much restores have put the steady clock back, as a later era's was behind.
+    pub(super) clock_setback: Duration,
 }
 
 /// Part of an encoded [`Memory`], from the process that registers with this nonce and this disk.
@@ -126,8 +132,8 @@ impl State {
             || self.view.restoration.doubtful_keys.contains(&name)
     }
 
-    /// `backup` is the revision that was restored.
-    pub(super) fn begin_recall(&mut self, backup: Revision) {
+    /// `backup` is the revision that was restored, and `era` is of the control that made it.
+    pub(super) fn begin_recall(&mut self, backup: Revision, era: Start) {
         let earlier = self.recall.take().unwrap_or_default();
         self.recall = Some(Recall {
             id: self.least_start.0,
@@ -138,6 +144,8 @@ impl State {
             undecided: earlier.undecided,
             credential_version: earlier.credential_version,
             doubtful_keys: earlier.doubtful_keys,
+            clock_era: if self.awaits_disks() { earlier.clock_era } else { era },
+            clock_setback: earlier.clock_setback,
             ..Recall::default()
         });
         self.view.restoration.awaits_disks = true;

@@ -46,12 +46,12 @@ impl State {
         let Ok(Backup(state)) = Backup::decode(&bytes) else {
             return invalid("the backup is damaged; restore another");
         };
-        let (taken_at, revision) = (state.now, state.view.revision);
+        let (taken_at, revision, era) = (state.now, state.view.revision, state.least_start);
         *self = Self { now: self.now, ..state };
         self.jump_ahead();
         self.audit(CLUSTER_ACTOR, "restore", About::Cluster, format!("to the state of {taken_at}"));
         if self.format() >= FormatVersion::V4 {
-            self.begin_recall(revision);
+            self.begin_recall(revision, era);
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyfall_control::stage_restore;
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, MemoryDisk};
-use keyfall_proto::operator::ReadControlState;
+use keyfall_proto::operator::{ChangeNode, NodeChange, ReadControlState};
 use keyfall_types::{NodeId, Timestamp};
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,23 @@ async fn reading(cluster: &Cluster) -> (Timestamp, Instant) {
     cluster.settle().await;
     sleep(LEASE).await;
     (cluster.member(11).await.steady_clock().unwrap(), Instant::now())
+}
+
+async fn back_up(cluster: &Cluster) -> Backup {
+    let saved = cluster.call(ReadControlState { id: rand::random(), offset: 0 }).await.unwrap();
+    Backup::decode(&saved.bytes).unwrap()
+}
+
+/// Leaves the storage nodes stopped.
+async fn restore(cluster: &mut Cluster, backup: &Backup) {
+    for id in Vec::from_iter(cluster.nodes.keys().copied()) {
+        cluster.crash(id).await;
+    }
+    for id in KEY_NODES {
+        cluster.disks.insert(id, MemoryDisk::new(1 << 30));
+        stage_restore(&*cluster.disk(id), backup).unwrap();
+        cluster.start(id);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -54,18 +71,41 @@ async fn a_voter_that_ran_on_through_an_outage_does_not_leap_the_clock_when_it_l
 #[tokio::test(start_paused = true)]
 async fn a_restored_control_resumes_the_clock_that_its_nodes_last_had() {
     let mut cluster = Cluster::new().await;
-    let saved = cluster.call(ReadControlState { id: 1, offset: 0 }).await.unwrap();
-    let backup = Backup::decode(&saved.bytes).unwrap();
+    let backup = back_up(&cluster).await;
     sleep(LONG).await;
     let (before, since) = reading(&cluster).await;
-    for id in KEY_NODES.into_iter().chain(STORAGE) {
-        cluster.crash(id).await;
-    }
-    for id in KEY_NODES {
-        cluster.disks.insert(id, MemoryDisk::new(1 << 30));
-        stage_restore(&*cluster.disk(id), &backup).unwrap();
-    }
-    KEY_NODES.into_iter().chain(STORAGE).for_each(|id| cluster.start(id));
+    restore(&mut cluster, &backup).await;
+    STORAGE.into_iter().for_each(|id| cluster.start(id));
     let (after, until) = reading(&cluster).await;
     assert!(after > before && after.since(before) < until - since + SLACK, "{before} to {after}");
+}
+
+/// Node 13 has run for longer than the others, and is given up in a first restore.
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_does_not_catch_up_with_what_the_first_one_missed() {
+    for (first, is_backup_newer) in [(11, false), (13, false), (11, true)] {
+        let mut cluster = Cluster::new().await;
+        let older = back_up(&cluster).await;
+        reading(&cluster).await;
+        for id in [11, 12] {
+            cluster.crash(id).await;
+        }
+        sleep(LEASE * 20).await;
+        let newer = back_up(&cluster).await;
+        restore(&mut cluster, &older).await;
+        [11, 12].into_iter().for_each(|id| cluster.start(id));
+        sleep(LEASE).await;
+        let (node, change) = ("node-13".into(), NodeChange::Resume);
+        cluster.call(ChangeNode { order: order(), node, change }).await.unwrap();
+        sleep(LEASE * 2).await;
+        let (before, since) = (cluster.member(11).await.steady_clock().unwrap(), Instant::now());
+
+        restore(&mut cluster, if is_backup_newer { &newer } else { &older }).await;
+        cluster.start(first);
+        sleep(LEASE).await;
+        STORAGE.into_iter().filter(|id| *id != first).for_each(|id| cluster.start(id));
+        let (after, until) = reading(&cluster).await;
+        let (ran, most) = (after.since(before), until - since + SLACK);
+        assert!(after > before && ran < most, "{ran:?} in {most:?}: {first}, {is_backup_newer}");
+    }
 }

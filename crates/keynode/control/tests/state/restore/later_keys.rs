@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_control::state::{Command, KeyOrder};
-use keyfall_types::{KeyVersion, NodeId};
+use keyfall_types::{KeyVersion, NodeId, Start};
 
 use super::recall::restore_and_start;
 use crate::world::*;
@@ -81,6 +81,6 @@ fn a_node_that_starts_once_a_restored_control_serves_does_not_move_its_steady_cl
     let backup = world.state.clone();
     restore_and_start(&mut world, &backup);
     let before = world.state.steady_now();
-    world.state.resume_clock(NodeId(4), Some(before.plus(Duration::from_hours(1))));
+    world.state.resume_clock(Start(0), before.plus(Duration::from_hours(1)));
     assert_eq!(world.state.steady_now(), before);
 }
