@@ -13,7 +13,7 @@ A node drops its reading as it enters a new era, and a key node's reading only a
 **Not taken.** To set the clock only once every disk is heard would make it leap while nodes have leases.
 
 **Cost.** Retentions end late by the backup's age if control is lost again before any storage node has renewed its lease twice. A restore's state and one logged command have new fields in format 4.
-If a second restore hears no disk of the first one's era, nothing tells it of that clock.
+If a second restore hears no disk of the first one's era before it serves, and its backup is from before that era, nothing tells it of that clock.
 
 **Tests.** `a_second_restore_does_not_catch_up_with_what_the_first_one_missed` gained 80 s without the fix. `a_disk_that_one_restore_gave_up_does_not_put_the_steady_clock_ahead_in_the_next` shows it on real processes.
 Both fail without the fix and pass with it. They measure the clock, and set no retention.
