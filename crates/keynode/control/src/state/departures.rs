@@ -258,7 +258,11 @@ impl State {
         if !is_present || self.nodes[&id].closed {
             return invalid("the node must start again before it rejoins");
         }
-        if self.nodes[&id].unerased_since.take().is_some() {
+        // A sick node runs while it leaves, and may have emptied its disk before its eviction.
+        let left_empty = self.format() >= FormatVersion::V4
+            && self.view.is_evicted(id)
+            && !self.nodes[&id].stays_out;
+        if self.nodes[&id].unerased_since.take().is_some() || left_empty {
             self.audit(
                 CLUSTER_ACTOR,
                 "disk-erased",

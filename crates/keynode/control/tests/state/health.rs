@@ -60,6 +60,22 @@ fn e2_a_sick_node_is_named_passed_over_and_in_time_evicted() {
 }
 
 #[test]
+fn a_sick_node_that_emptied_its_disk_before_its_eviction_rejoins() {
+    let mut world = World::new(5);
+    world.stand(11, troubled(Work::Store));
+    world.pass(MINUTE * 10);
+    world.plan();
+    assert_eq!(world.membership(11), Leaving);
+    let empty_at = Some(world.state.view.revision);
+    world.stand(11, Standing { empty_at, ..troubled(Work::Store) });
+    world.finish_departures();
+    assert_eq!(world.membership(11), Evicted);
+    let incarnation = world.start(11).disk.incarnation;
+    world.apply(Command::DiskErased(NodeId(11), incarnation)).unwrap();
+    assert_eq!(world.membership(11), Member);
+}
+
+#[test]
 fn c11_status_names_the_nodes_whose_disks_are_full() {
     let mut world = World::new(3);
     world.stand(11, troubled(Work::Space));
