@@ -32,6 +32,9 @@ pub async fn run(config: NodeConfig, shutdown: CancellationToken) -> Result<Exit
     let identities = Identities::listen(&config).await?;
     let net = &identities.net;
     let _data_dir = data_dir::claim(&config)?;
+    if let Err(error) = keyfall_disk::take_over_lost_and_found(&config.data_dir) {
+        tracing::warn!(%error, "cannot take over a volume's `lost+found`");
+    }
     let admin = Admin::start(&config.name, config.admin.clone(), net.clone()).await?;
     if let Some(certificate) = identities.s3.clone() {
         admin.watch_s3_certificate(move || certificate.borrow().expires);

@@ -2,6 +2,7 @@
 
 mod buffer;
 mod disk;
+mod lost_and_found;
 #[cfg(feature = "memory")]
 mod memory;
 mod real;
@@ -12,6 +13,7 @@ mod threads;
 
 pub use buffer::AlignedBuffer;
 pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, SET_ASIDE, Space};
+pub use lost_and_found::take_over_lost_and_found;
 #[cfg(feature = "memory")]
 pub use memory::{MemoryDisk, is_removed as is_sync_removed};
 pub use real::{Pin, RealDisk, drop_cache};
