@@ -21,4 +21,4 @@ A restored control now writes a checkpoint whenever its set of unstarted voters 
 **Tests.** `a_lost_key_waits_for_no_voter_that_has_not_started_since_a_restore` and `a_voter_that_hears_no_majority_gives_no_key_up`, in `keyfall-keys`.
 The first failed with the fix switched off, and the second without the need for a majority. Both scripts hold, also in their forms `five` and `old`.
 `restored_voters_that_restart_together_vote_beside_a_lost_key_and_a_gone_voter`, on real processes, finds no leader without the checkpoint and passes with it. The scripts were not run again for that.
-It replaces `a_lost_key_takes_no_vote_after_a_crash_that_leaves_control_no_view`, which played control and so could not see a fix there.
+The test that was expected to fail played control, and so could not see a fix there. It is now handed the checkpoint's view, as `a_lost_key_takes_no_vote_after_a_crash_given_the_view_of_controls_checkpoint`.
