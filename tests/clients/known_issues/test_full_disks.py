@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import os
+import re
 import time
 
 import pytest
@@ -26,6 +27,12 @@ def put_metadata(bucket: Bucket, key: str) -> int:
     """An empty object that takes about 8 kB of the catalog."""
     noise = base64.b64encode(os.urandom(5700)).decode()
     return bucket.send("PUT", key, headers={"x-amz-meta-noise": noise}).status
+
+
+def ran_out_of_space(lab: Lab, name: str) -> bool:
+    """Whether the node has ended, or could not start, on a write that did not fit."""
+    signs = r"(os error 28|no storage space|cannot write the Raft log).*; restarting"
+    return bool(re.search(f"{signs}|cannot open the catalog", lab.log(name)))
 
 
 @pytest.mark.parametrize("interruption", ["crash", "pause"])
@@ -70,7 +77,7 @@ def test_a_snapshot_that_does_not_fit_ends_no_node(lab: Lab) -> None:
 
     lab.start("storage-3")
 
-    ended = within(20, lambda: "(os error 28); restarting" in lab.log("storage-3"))
+    ended = within(20, lambda: ran_out_of_space(lab, "storage-3"))
     expect(not ended, "the node ran out of space and restarted")
 
 

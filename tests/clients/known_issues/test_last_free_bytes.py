@@ -16,7 +16,7 @@ from cluster import MIB
 
 from .faults import found_on_small_disks, free_bytes, mount_disk, take_space
 from .lab import STORAGE, Bucket, Lab, in_parallel
-from .test_full_disks import put_metadata
+from .test_full_disks import put_metadata, ran_out_of_space
 from .verdicts import expect, open_bug, require, within
 
 
@@ -90,9 +90,8 @@ def test_a_node_starts_on_a_tiny_disk_that_its_own_metadata_filled(lab: Lab) -> 
         lab.kill("storage-1")
         lab.start("storage-1")
         time.sleep(2)
-        log = lab.log("storage-1")
-        ends = [sign for sign in ("cannot open the catalog", "28); restarting") if sign in log]
-        expect(not ends, f"with {free_bytes(lab, 'storage-1')} bytes free, it ends: {ends}")
+        ended = ran_out_of_space(lab, "storage-1")
+        expect(not ended, f"with {free_bytes(lab, 'storage-1')} bytes free, it ends")
 
 
 def raft_files(lab: Lab, name: str) -> list[Path]:
@@ -100,7 +99,6 @@ def raft_files(lab: Lab, name: str) -> list[Path]:
     return sorted(lab.data(name).glob("catalog/*/raft/*.log"))
 
 
-@open_bug("log-rewrite-ends-nearly-full-nodes")
 @pytest.mark.time_limit(140)
 def test_no_node_ends_when_its_raft_log_is_rewritten_on_a_nearly_full_disk(lab: Lab) -> None:
     found_on_small_disks(lab, 160)
@@ -136,7 +134,9 @@ def test_no_node_ends_when_its_raft_log_is_rewritten_on_a_nearly_full_disk(lab: 
         return {name for name in STORAGE if "; restarting" in lab.log(name)}
 
     has_ended = within(10, ended)
-    expect(not has_ended, f"{ended()} ran out of space and restarted", sign=ended() & rewriting())
+    expect(not has_ended, f"{ended()} ran out of space and restarted")
+    is_over = within(10, lambda: all(len(raft_files(lab, name)) == 1 for name in STORAGE))
+    expect(is_over, "a rewrite has begun, and does not end")
 
 
 @open_bug("metadata-wedges-tiny-disks")

@@ -276,7 +276,7 @@ impl Host {
 
     /// Seals the log from now on. Returns once no file of it is in the clear.
     pub async fn seal_log(&self, key: Arc<dyn crate::LogKey>) -> std::io::Result<()> {
-        self.0.context.wal.seal(key).await
+        self.0.context.wal.seal(key, self.0.context.config.timing).await
     }
 
     /// Hands over every leadership, stops every replica and marks the log as cleanly stopped.
@@ -391,7 +391,8 @@ async fn tick(inner: Weak<Inner>, context: Arc<Context>) {
     while context.stopped.run_until_cancelled(interval.tick()).await.is_some() {
         let Some(replicas) = inner.upgrade().map(|inner| inner.replicas()) else { return };
         let live_bytes = context.wal.live_bytes();
-        let limits = LogLimits::new(context.config.checkpoint_entries, live_bytes, replicas.len());
+        let limits = LogLimits::new(context.config.checkpoint_entries, live_bytes, replicas.len())
+            .within(context.wal.retry_copy(), replicas.len());
         tick += 1;
         replicas.iter().for_each(|replica| replica.handle_tick(tick, limits));
     }

@@ -16,19 +16,30 @@ pub struct LogSize {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct LogLimits(LogSize);
+pub struct LogLimits {
+    most: LogSize,
+    catch_up_bytes: u64,
+}
 
 impl LogLimits {
     pub fn new(checkpoint_entries: u64, host_bytes: u64, groups: usize) -> Self {
         let share = HOST_BYTES / groups.max(1) as u64;
         let bytes = if host_bytes > HOST_BYTES { share.min(GROUP_BYTES) } else { GROUP_BYTES };
-        Self(LogSize { entries: checkpoint_entries, bytes })
+        let most = LogSize { entries: checkpoint_entries, bytes };
+        Self { most, catch_up_bytes: CATCH_UP_BYTES }
+    }
+
+    /// With `room`, all logs together must shrink to that, or their file would grow until the disk is full.
+    pub fn within(self, room: Option<u64>, groups: usize) -> Self {
+        let Some(room) = room else { return self };
+        let bytes = self.most.bytes.min(room / groups.max(1) as u64);
+        Self { most: LogSize { bytes, ..self.most }, catch_up_bytes: 0 }
     }
 
     /// How many entries to leave for slow followers, if it is time to purge the rest.
     pub fn entries_to_keep(self, log: LogSize, sending_snapshot: bool) -> Option<u64> {
-        let full = log.entries > self.0.entries || log.bytes > self.0.bytes;
-        let needed = sending_snapshot && log.bytes < CATCH_UP_BYTES;
-        (full && !needed).then(|| log.entries.min(self.0.entries) / 4)
+        let full = log.entries > self.most.entries || log.bytes > self.most.bytes;
+        let needed = sending_snapshot && log.bytes < self.catch_up_bytes;
+        (full && !needed).then(|| log.entries.min(self.most.entries) / 4)
     }
 }

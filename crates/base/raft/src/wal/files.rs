@@ -34,7 +34,7 @@ const DRAFT: &str = "next.tmp";
 const FILE_HEADER_BYTES: usize = 20;
 const FRAME_HEADER_BYTES: usize = 12;
 /// A sync is much cheaper if the file need not grow, so a busy log is zeroed ahead by this much.
-const ZEROED_AHEAD_BYTES: usize = 256 << 10;
+pub const ZEROED_AHEAD_BYTES: usize = 256 << 10;
 const BUSY_FILE_BYTES: u64 = 32 << 10;
 
 pub struct Files {

@@ -3,7 +3,8 @@
 //! Each group's unpurged entries live in memory; the files are replayed only at a start. Whatever
 //! queues up during one sync goes out in the next. When the newest file has outgrown the live
 //! data, a new one is begun, each group's image is copied into it between other writes, and the
-//! older files are deleted. So an idle group pins nothing.
+//! older files are deleted. So an idle group pins nothing. A copy that does not fit waits, and the
+//! host purges its logs until it does.
 //!
 //! Locks nest in this order: `groups`, a group's log, `queue`. A disk may run a job on the
 //! caller's thread, so none is held while a write is started.
@@ -21,13 +22,14 @@ use keyfall_disk::Disk;
 use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::sleep;
 
-use self::files::{Files, Written};
+use self::files::{Files, Written, ZEROED_AHEAD_BYTES};
 pub use self::record::{Change, GroupLog};
 use self::record::{CleanStop, CompleteLogs, Floors, Record};
 use crate::engine::{LogEntry, LogId};
 use crate::error::Failure;
-use crate::{GroupKey, HostConfig, LogKey, OpenError};
+use crate::{GroupKey, HostConfig, LogKey, OpenError, Timing};
 
 /// A file is replaced once it holds this much more than four times the live data.
 const SLACK_BYTES: u64 = 16 << 20;
@@ -48,6 +50,8 @@ pub struct Wal {
     written: Mutex<Written>,
     /// The newest file must be replaced, whatever its size.
     is_rotten: AtomicBool,
+    /// While a copy waits for room: how many live bytes would fit.
+    scarce_room: Mutex<Option<u64>>,
     groups: Mutex<Groups>,
     queue: Mutex<Queue>,
     failure: Failure,
@@ -99,6 +103,7 @@ impl Wal {
             is_sealed,
             written,
             is_rotten: AtomicBool::new(false),
+            scarce_room: Mutex::default(),
             groups: Mutex::new(Groups { live: live.collect(), destroyed: replayed.destroyed }),
             queue: Mutex::new(Queue { idle_writer, ..Queue::default() }),
             failure,
@@ -130,6 +135,19 @@ impl Wal {
         self.groups.lock().live.values().map(|log| log.lock().bytes).sum()
     }
 
+    /// If a copy waits for room, tries it again, and returns how many live bytes would have fitted.
+    pub fn retry_copy(self: &Arc<Self>) -> Option<u64> {
+        let room = (*self.scarce_room.lock())?;
+        // A waiter with no record runs the writer, and takes no space.
+        let mut queue = self.queue.lock();
+        if queue.waiters.is_empty() {
+            queue.waiters.push(Box::new(drop));
+        }
+        drop(queue);
+        self.start_writing();
+        Some(room)
+    }
+
     pub fn was_destroyed(&self, group: GroupKey, serial: u64) -> bool {
         self.groups.lock().destroyed.get(&group).is_some_and(|highest| serial <= *highest)
     }
@@ -155,10 +173,13 @@ impl Wal {
     }
 
     /// Each write takes the move to a sealed file a step further.
-    pub async fn seal(self: &Arc<Self>, key: Arc<dyn LogKey>) -> io::Result<()> {
+    pub async fn seal(self: &Arc<Self>, key: Arc<dyn LogKey>, timing: Timing) -> io::Result<()> {
         *self.new_key.lock() = Some(key);
         while !self.is_sealed.load(Ordering::Relaxed) {
             self.write(Record::Started).await?;
+            while self.scarce_room.lock().is_some() && !self.is_closed() {
+                sleep(timing.tick).await;
+            }
         }
         Ok(())
     }
@@ -225,14 +246,14 @@ impl Wal {
                 if queue.closed {
                     return;
                 }
-                if queue.records.is_empty() {
+                if queue.records.is_empty() && queue.waiters.is_empty() {
                     queue.idle_writer = Some(writer);
                     return;
                 }
                 (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
             };
             let stopping = matches!(records.last(), Some(Record::Stopped(_)));
-            let written = writer.files.append(&records);
+            let written = if records.is_empty() { Ok(()) } else { writer.files.append(&records) };
             let written =
                 written.and_then(|()| if stopping { writer.files.trim() } else { Ok(()) });
             for waiter in waiters {
@@ -262,19 +283,17 @@ impl Wal {
         }
         files.key = self.new_key.lock().take().or(files.key.take());
         self.is_sealed.store(files.is_sealed(), Ordering::Relaxed);
-        let tail_bytes = files.tail_bytes();
-        let must_seal = files.key.is_some() && !files.is_sealed();
-        if !files.has_older_files() && (self.is_rotten.swap(false, Ordering::Relaxed) || must_seal)
-        {
-            files.start_next()?;
-        } else if !files.has_older_files() {
-            if tail_bytes < *count_at_bytes {
-                return Ok(());
-            }
-            if tail_bytes < SLACK_BYTES + 4 * self.live_bytes() {
-                *count_at_bytes = tail_bytes + COPY_STEP_BYTES;
-                return Ok(());
-            }
+        let is_due = files.has_older_files()
+            || self.is_rotten.load(Ordering::Relaxed)
+            || files.key.is_some() && !files.is_sealed()
+            || self.is_mostly_dead(files.tail_bytes(), count_at_bytes);
+        let scarce_room = is_due.then(|| self.room_if_scarce(to_copy.as_deref())).flatten();
+        *self.scarce_room.lock() = scarce_room;
+        if !is_due || scarce_room.is_some() {
+            return Ok(());
+        }
+        if !files.has_older_files() {
+            self.is_rotten.store(false, Ordering::Relaxed);
             *count_at_bytes = SLACK_BYTES;
             files.start_next()?;
         }
@@ -296,6 +315,29 @@ impl Wal {
             }
         }
         Ok(())
+    }
+
+    fn is_mostly_dead(&self, file_bytes: u64, count_at_bytes: &mut u64) -> bool {
+        if file_bytes < *count_at_bytes {
+            return false;
+        }
+        let is_mostly_dead = file_bytes >= SLACK_BYTES + 4 * self.live_bytes();
+        if !is_mostly_dead {
+            *count_at_bytes = file_bytes + COPY_STEP_BYTES;
+        }
+        is_mostly_dead
+    }
+
+    /// How many live bytes fit, if the logs of `to_copy`, or else of all groups, have more.
+    fn room_if_scarce(&self, to_copy: Option<&[GroupKey]>) -> Option<u64> {
+        let free_bytes = self.disk.space().ok()?.free_bytes;
+        // The rest is for the writes that come meanwhile.
+        let room = free_bytes.saturating_sub(ZEROED_AHEAD_BYTES as u64) / 4 * 3;
+        let bytes_of = |keys: &[GroupKey]| {
+            let groups = self.groups.lock();
+            keys.iter().filter_map(|key| groups.live.get(key)).map(|log| log.lock().bytes).sum()
+        };
+        (to_copy.map_or_else(|| self.live_bytes(), bytes_of) > room).then_some(room)
     }
 }
 

@@ -25,6 +25,8 @@ pub const DISK_BYTES: u64 = 1 << 30;
 pub struct Cluster {
     pub network: Network,
     pub checkpoint_entries: u64,
+    /// Beside the machines' files, unless this names a folder.
+    pub log_folder: Option<&'static str>,
     pub ages_are_checked: bool,
     /// As on storage nodes, and not on key nodes.
     pub starts_are_known: bool,
@@ -50,6 +52,7 @@ impl Cluster {
         Self {
             network,
             checkpoint_entries: 40,
+            log_folder: None,
             ages_are_checked: true,
             starts_are_known: true,
             date: Timestamp(0),
@@ -102,7 +105,8 @@ impl Cluster {
     pub async fn open(&mut self, node: u32, clean_stop: bool) -> Result<(), OpenError> {
         let incarnation = self.incarnations.get(&node).copied().unwrap_or(Incarnation::FIRST);
         let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(DISK_BYTES));
-        let disk = Arc::new(disk.clone());
+        let disk: Arc<dyn keyfall_disk::Disk> = Arc::new(disk.clone());
+        let log = self.log_folder.map_or(Ok(disk.clone()), |name| disk.folder(name))?;
         let given_up = self.given_up.clone();
         self.starts.entry(NodeId(node)).or_default().0 += 1;
         let config = HostConfig {
@@ -115,7 +119,7 @@ impl Cluster {
             checkpoint_entries: self.checkpoint_entries,
             vote_gate: self.vote_gates.get(&node).cloned(),
             entry_gate: self.entry_gates.get(&node).cloned(),
-            ..HostConfig::new(disk.clone(), incarnation, Role::Storage)
+            ..HostConfig::new(log, incarnation, Role::Storage)
         };
         let journals = Journals::new(disk);
         let net = self.network.join(NodeId(node), Role::Storage);

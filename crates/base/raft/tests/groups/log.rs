@@ -1,10 +1,13 @@
 //! The shared log's files: damage, and size.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
 
-use keyfall_raft::{GroupKey, OpenError};
+use keyfall_raft::{GroupKey, LogKey, OpenError};
+use tokio::time::timeout;
 
-use crate::cluster::{Cluster, DISK_BYTES, GROUP, seconds};
+use crate::cluster::{Cluster, DISK_BYTES, GROUP, eventually, seconds};
 
 fn log_files(cluster: &Cluster) -> Vec<String> {
     cluster.disks[&1].files().into_keys().filter(|name| name.ends_with(".log")).collect()
@@ -141,6 +144,91 @@ async fn an_idle_group_pins_no_files_and_loses_nothing() {
     assert_eq!(cluster.converge(GROUP).await.len(), 303);
     cluster.found_group(GroupKey(8), 1).await;
     assert!(cluster.host(1).group(GroupKey(8)).is_none(), "its destruction is remembered");
+}
+
+const IDLE: GroupKey = GroupKey(7);
+const FIRST_FILE: &str = "log/000000000001.log";
+
+/// One node, whose group [`IDLE`] has 3 MB of live log.
+async fn with_idle_log() -> Cluster {
+    let mut cluster = Cluster::new(0);
+    cluster.log_folder = Some("log");
+    let cluster = cluster.found(1).await;
+    cluster.found_group(IDLE, 1).await;
+    for _ in 0..30 {
+        cluster.leader(IDLE).await.propose(vec![7; 100_000].into()).await.unwrap();
+    }
+    cluster
+}
+
+fn leave_log_2_mb(cluster: &Cluster) {
+    let log = cluster.disks[&1].at("log");
+    log.set_capacity(log_bytes(cluster) as u64 + 2_000_000);
+}
+
+async fn first_file_goes_and_nothing_is_lost(mut cluster: Cluster) {
+    let is_gone = || !log_files(&cluster).contains(&FIRST_FILE.into());
+    tokio::select! {
+        cause = async { cluster.host(1).failed().await } => panic!("{cause}"),
+        () = eventually("the log is rewritten", is_gone) => {}
+    }
+    cluster.commit("last").await;
+    let commands = cluster.converge(GROUP).await;
+    cluster.crash(1).await;
+    cluster.start(1).await;
+    assert_eq!(cluster.converge(GROUP).await, commands);
+    assert_eq!(cluster.converge(IDLE).await.len(), 31);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewrite_that_does_not_fit_waits_until_the_logs_are_purged() {
+    let cluster = with_idle_log().await;
+    while log_files(&cluster) == [FIRST_FILE] {
+        assert!(log_bytes(&cluster) < 50_000_000, "the file grows for ever");
+        leave_log_2_mb(&cluster);
+        cluster.commit(vec![1; 200_000]).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    first_file_goes_and_nothing_is_lost(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewrite_that_a_start_takes_up_waits_for_room_too() {
+    let mut cluster = with_idle_log().await;
+    cluster.stop(1).await;
+    let header = cluster.copy_disk(1).await[FIRST_FILE][..20].to_vec();
+    let log: &dyn keyfall_disk::Disk = &cluster.disks[&1].at("log");
+    log.replace_file("000000000002.log", &header).unwrap();
+    leave_log_2_mb(&cluster);
+    cluster.start(1).await;
+    first_file_goes_and_nothing_is_lost(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewrite_for_rot_waits_for_room_too() {
+    let cluster = with_idle_log().await;
+    leave_log_2_mb(&cluster);
+    cluster.disks[&1].flip_bit(FIRST_FILE, 100, 0);
+    seconds(20).await;
+    first_file_goes_and_nothing_is_lost(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sealing_waits_for_room_too() {
+    struct NoSecret;
+    impl LogKey for NoSecret {
+        fn seal(&self, _: u64, _: u64, _: &mut Vec<u8>, _: usize) {}
+        fn open(&self, _: u64, _: u64, _: &mut Vec<u8>) -> bool {
+            true
+        }
+    }
+    let cluster = with_idle_log().await;
+    leave_log_2_mb(&cluster);
+    let sealed = timeout(Duration::from_secs(20), async {
+        cluster.host(1).seal_log(Arc::new(NoSecret)).await
+    });
+    sealed.await.unwrap().unwrap();
+    assert_eq!(log_files(&cluster), ["log/000000000002.log"]);
 }
 
 #[tokio::test(start_paused = true)]
