@@ -13,13 +13,13 @@ One run may take half the disk, so with a third of the rows deleted evenly that 
 
 **Cost.** A node that is short of space syncs and samples its runs every 2 s while rows are deleted. Pieces can raise the number of runs to 64, until there is room to merge them. They need a file system that can punch holes.
 
-**Tests.** `purges_free_a_full_disk_whose_rows_are_mostly_deleted_and_revive_no_row` and `deletes_shrink_a_catalog_on_full_disks_and_a_voter_that_gets_none_keeps_its_vote` fail without the fix. Before pieces, the script held only while such voters were removed. With them it held in its one run.
+**Tests.** `purges_free_a_full_disk_whose_rows_are_mostly_deleted_and_revive_no_row` and `deletes_shrink_a_catalog_on_full_disks_and_a_voter_that_gets_none_keeps_its_vote` fail without the fix. Before pieces, the script held only while such voters were removed. With them it held only [by chance](dead-log-leaves-voter-too-full.md).
 
 Pieces have `a_run_whose_live_rows_do_not_fit_is_purged_in_pieces_from_format_4`, `the_blocks_of_a_piece_stay_while_an_older_view_may_read_them` and `a_purge_in_pieces_outlasts_a_failure_or_a_power_cut_at_any_step`. `test_deleting_objects_shrinks_a_catalog_that_filled_the_disk` deletes a third or all on real small disks, and failed for a third before the fix.
 
-**Open.** A voter with under half its headroom free still gets no deletes, so its rows stay until something else makes room. A fix must let it drop its rows and keep its log and its vote. `test_deletes_make_room_on_a_voter_that_is_too_full_to_follow` is expected to fail.
+**Open.** A voter with under half its headroom free, even once it has freed its log, still gets no deletes, so its rows stay until something else makes room. A fix must let it drop its rows and keep its log and its vote. `test_deletes_make_room_on_a_voter_that_is_too_full_to_follow` is expected to fail.
 
 Two ways were thought through, and neither was built:
 
-- Letting it take entries that add no rows. One missed PUT stands before all later deletes, so this helps only a voter that was up to date. And those entries can make its Raft log move to a new file, which needs room for the whole live log and ends the node if there is none.
+- Letting it take entries that add no rows. One missed PUT stands before all later deletes, so this helps only a voter that was up to date.
 - Dropping its rows and fetching a snapshot. The range then has one copy fewer of all its old names until a snapshot fits, which may be never.

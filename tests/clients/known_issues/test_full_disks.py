@@ -110,8 +110,9 @@ def test_deletes_make_room_on_a_voter_that_is_too_full_to_follow(lab: Lab) -> No
     bucket, keys = lab.bucket("acme"), [str(n) for n in range(3000)]
     in_parallel(lambda key: put_metadata(bucket, key), keys)
     time.sleep(3)
-    take_space(lab, "storage-3", leave=3 * MIB)  # Under half the headroom.
-    time.sleep(3)
+    for _ in range(2):  # The second time, it takes what the node has freed of its log.
+        take_space(lab, "storage-3", leave=3 * MIB)  # Under half the headroom.
+        time.sleep(3)
     s3 = bucket.tenant.client()
     for first in range(0, len(keys), 250):
         s3.delete_objects(

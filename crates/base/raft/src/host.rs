@@ -264,6 +264,11 @@ impl Host {
         self.0.context.backlog_bytes.store(bytes, Ordering::Relaxed);
     }
 
+    /// Until the next call, the logs are purged and rewritten while their file has more than `file_bytes`.
+    pub fn shrink_log_to(&self, file_bytes: Option<u64>) {
+        self.0.context.wal.shrink_to(file_bytes);
+    }
+
     /// Of the entries that the logs have, and the machines not yet.
     pub fn unapplied_bytes(&self) -> u64 {
         self.0.replicas().iter().map(|replica| replica.unapplied_bytes()).sum()

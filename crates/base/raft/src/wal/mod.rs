@@ -16,7 +16,7 @@ mod scrub;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use keyfall_disk::Disk;
 use openraft::LogIdOptionExt;
@@ -52,6 +52,8 @@ pub struct Wal {
     is_rotten: AtomicBool,
     /// While a copy waits for room: how many live bytes would fit.
     scarce_room: Mutex<Option<u64>>,
+    /// A file of more bytes is replaced as soon as purges have left a quarter of it live.
+    wanted_file_bytes: AtomicU64,
     groups: Mutex<Groups>,
     queue: Mutex<Queue>,
     failure: Failure,
@@ -104,6 +106,7 @@ impl Wal {
             written,
             is_rotten: AtomicBool::new(false),
             scarce_room: Mutex::default(),
+            wanted_file_bytes: u64::MAX.into(),
             groups: Mutex::new(Groups { live: live.collect(), destroyed: replayed.destroyed }),
             queue: Mutex::new(Queue { idle_writer, ..Queue::default() }),
             failure,
@@ -137,7 +140,16 @@ impl Wal {
 
     /// If a copy waits for room, tries it again, and returns how many live bytes would have fitted.
     pub fn retry_copy(self: &Arc<Self>) -> Option<u64> {
-        let room = (*self.scarce_room.lock())?;
+        let room = *self.scarce_room.lock();
+        room.inspect(|_| self.wake_writer())
+    }
+
+    pub fn shrink_to(self: &Arc<Self>, file_bytes: Option<u64>) {
+        self.wanted_file_bytes.store(file_bytes.unwrap_or(u64::MAX), Ordering::Relaxed);
+        file_bytes.inspect(|_| self.wake_writer());
+    }
+
+    fn wake_writer(self: &Arc<Self>) {
         // A waiter with no record runs the writer, and takes no space.
         let mut queue = self.queue.lock();
         if queue.waiters.is_empty() {
@@ -145,7 +157,6 @@ impl Wal {
         }
         drop(queue);
         self.start_writing();
-        Some(room)
     }
 
     pub fn was_destroyed(&self, group: GroupKey, serial: u64) -> bool {
@@ -287,9 +298,13 @@ impl Wal {
             || self.is_rotten.load(Ordering::Relaxed)
             || files.key.is_some() && !files.is_sealed()
             || self.is_mostly_dead(files.tail_bytes(), count_at_bytes);
-        let scarce_room = is_due.then(|| self.room_if_scarce(to_copy.as_deref())).flatten();
+        let is_too_large = files.tail_bytes() > self.wanted_file_bytes.load(Ordering::Relaxed);
+        let most_live_bytes =
+            if is_due { Some(u64::MAX) } else { is_too_large.then(|| files.tail_bytes() / 4) };
+        let scarce_room =
+            most_live_bytes.and_then(|most| self.room_if_scarce(to_copy.as_deref(), most));
         *self.scarce_room.lock() = scarce_room;
-        if !is_due || scarce_room.is_some() {
+        if most_live_bytes.is_none() || scarce_room.is_some() {
             return Ok(());
         }
         if !files.has_older_files() {
@@ -328,11 +343,11 @@ impl Wal {
         is_mostly_dead
     }
 
-    /// How many live bytes fit, if the logs of `to_copy`, or else of all groups, have more.
-    fn room_if_scarce(&self, to_copy: Option<&[GroupKey]>) -> Option<u64> {
-        let free_bytes = self.disk.space().ok()?.free_bytes;
+    /// How many live bytes fit, up to `most_bytes`, if the logs of `to_copy`, or else of all groups, have more.
+    fn room_if_scarce(&self, to_copy: Option<&[GroupKey]>, most_bytes: u64) -> Option<u64> {
+        let free_bytes = self.disk.space().map_or(u64::MAX, |space| space.free_bytes);
         // The rest is for the writes that come meanwhile.
-        let room = free_bytes.saturating_sub(ZEROED_AHEAD_BYTES as u64) / 4 * 3;
+        let room = most_bytes.min(free_bytes.saturating_sub(ZEROED_AHEAD_BYTES as u64) / 4 * 3);
         let bytes_of = |keys: &[GroupKey]| {
             let groups = self.groups.lock();
             keys.iter().filter_map(|key| groups.live.get(key)).map(|log| log.lock().bytes).sum()

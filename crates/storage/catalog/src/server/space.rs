@@ -41,6 +41,11 @@ fn room_in(space: Space) -> Room {
     }
 }
 
+/// A smaller log is not worth rewriting.
+fn least_log_bytes(space: Space) -> u64 {
+    space.headroom_bytes() / 8
+}
+
 impl Spaces {
     fn of(&self, node: NodeId) -> Room {
         let told = self.short.lock().get(&node).copied();
@@ -125,11 +130,19 @@ fn keeps_up(server: &Server, hosted: &Hosted, voter: ReplicaId) -> bool {
 pub async fn watch(server: Arc<Server>, replicas: Arc<LocalReplicas>) {
     loop {
         let replicas = replicas.clone();
-        let space = server.data_dir.run(Queue::Reads, move || replicas.space()).await;
-        let room = space.map_or(Room::Enough, room_in);
+        let measure = move || {
+            let space = replicas.space().ok();
+            let room = space.map_or(Room::Enough, room_in);
+            // A purge of the log comes after a sync of the rows.
+            let can_purge = room == Room::Critical && replicas.room_left() > 0;
+            (room, space.filter(|_| can_purge).map(least_log_bytes))
+        };
+        let (room, log_bytes) = server.data_dir.run(Queue::Reads, measure).await;
         let led_here = spare(&server, server.net.me(), room);
         let paused =
             if room == Room::Enough { BTreeSet::new() } else { tell_leaders(&server, room).await };
+        // Its log may be all that makes it fuller than the others. Once it is behind, it gets no deletes.
+        server.host.shrink_log_to(log_bytes.filter(|_| !paused.is_empty()));
         *server.spaces.paused.lock() = paused;
         join_all(led_here.into_iter().map(|range| hand_over(&server, range))).await;
         sleep(MEASURE_EVERY).await;

@@ -7,6 +7,7 @@ use keyfall_disk::{Access, Disk};
 use keyfall_objects::{Command, Commit, ObjectChange};
 use keyfall_proto::settings::Settings;
 use keyfall_proto::view::Membership;
+use keyfall_raft::Machine;
 use keyfall_types::{ChunkId, NodeId, RangeId};
 use tokio::time::{sleep, timeout};
 
@@ -24,6 +25,14 @@ async fn leave_free(cluster: &Cluster, node: NodeId, bytes: u64) {
     let filler = disk.space().unwrap().free_bytes.saturating_sub(bytes);
     disk.create("filler", Access::Cached).unwrap().allocate(filler).unwrap();
     sleep(Duration::from_secs(3)).await;
+}
+
+/// Also takes what the node then frees of its log.
+async fn keep_full(cluster: &Cluster, node: NodeId, bytes: u64) {
+    leave_free(cluster, node, bytes).await;
+    leave_free(cluster, node, bytes).await;
+    let free_bytes = cluster.memory_disks[&node].space().unwrap().free_bytes;
+    assert!(free_bytes < HEADROOM_BYTES / 2, "{free_bytes} bytes are enough to follow");
 }
 
 #[tokio::test(start_paused = true)]
@@ -130,6 +139,7 @@ async fn deletes_shrink_a_catalog_on_full_disks_and_a_voter_that_gets_none_keeps
     for (node, eighths) in nodes(1..=3).into_iter().zip([6, 6, 3]) {
         leave_free(&cluster, node, HEADROOM_BYTES / 8 * eighths).await;
     }
+    keep_full(&cluster, NodeId(3), HEADROOM_BYTES / 8 * 3).await;
     sleep(Duration::from_secs(30)).await;
     assert!(cluster.leaders().iter().all(|(range, _)| range.voters.len() == 3));
 
@@ -150,6 +160,26 @@ async fn deletes_shrink_a_catalog_on_full_disks_and_a_voter_that_gets_none_keeps
     cluster.stop().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_its_log_makes_too_full_to_follow_gives_the_log_up_and_gets_deletes() {
+    let (mut cluster, full) = (Cluster::in_memory(3, 3, Settings::default()).await, NodeId(3));
+    seal_and_lead_at_first(&mut cluster).await;
+    for _ in 0..8 {
+        let doomed = put_padded(&cluster.catalog, "doomed", 1 << 20).await.unwrap();
+        delete(&cluster.catalog, &doomed).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    leave_free(&cluster, full, HEADROOM_BYTES / 8 * 3).await;
+    sleep(Duration::from_secs(5)).await;
+    assert!(cluster.memory_disks[&full].space().unwrap().free_bytes > HEADROOM_BYTES);
+
+    let last = put(&cluster.catalog, "last").await;
+    delete(&cluster.catalog, &last).await;
+    let applied = |node| cluster.ranges(node).replica(RangeId(1)).replica.applied().index();
+    eventually("it follows", || applied(full) == applied(NodeId(1))).await;
+    cluster.stop().await;
+}
+
 async fn assert_runs_on(cluster: &Cluster, node: NodeId) {
     let failure = timeout(Duration::from_secs(30), cluster.ranges(node).failed()).await;
     assert_eq!(failure.ok(), None);
@@ -167,7 +197,7 @@ async fn a_replica_whose_deletes_do_not_fit_is_erased_once_they_do() {
     seal(&mut cluster).await;
     sleep(Duration::from_secs(30)).await;
     let before = run_bytes(&cluster, full);
-    leave_free(&cluster, full, HEADROOM_BYTES / 4).await;
+    keep_full(&cluster, full, HEADROOM_BYTES / 4).await;
     cluster.world.lock().placement = nodes([1, 2, 4]);
     cluster.change_view(|view| view.nodes[&full].membership = Membership::Leaving);
     eventually("the move", || cluster.replicas_on(full) == 0).await;
