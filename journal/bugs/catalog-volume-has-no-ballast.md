@@ -1,11 +1,16 @@
-# A `catalog/` on a volume of its own has no ballast
+# A `catalog/` on a volume of its own had no ballast
 
 Script: `t6disks-catalog_volume_has_no_ballast.py`. Found by a model-run test of the fixes for volumes.
 
-**How it shows.** Another program fills that volume. A node ends, since it cannot write its Raft log, and its next start fails and names `data_dir`. If clients' metadata fills the volume, `node list` shows no trouble.
+**How it showed.** Another program filled that volume. A node ended, since it could not write its Raft log, and its next start failed and named `data_dir`. If clients' metadata fills the volume, `node list` shows no trouble.
 
-**Cause.** The only ballast is in `segments/`, and a node's free space and `space` trouble come from that volume alone.
+**Cause.** The only ballast was in `segments/`, and a node's free space and `space` trouble come from that volume alone.
 
-**What a fix needs.** A ballast in `catalog/` if it is on another device, and a trouble from the catalog's own watch of its space. It was not tried.
+**Fix.** If `catalog/` and `segments/` are on different devices, the catalog keeps a ballast of half its headroom, and makes it only from space above the headroom.
+Under a 16th of the headroom it gives that up and logs an error that names the folder. It looks four times a second, and at a start before it writes.
 
-**Open.** `test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog` in `tests/clients/known_issues` is expected to fail.
+**Cost.** A 32nd of that volume, up to 128 MiB. As with the other ballasts, a write can meet the full volume first, and the node then restarts once; and a program that goes on writing takes that space too.
+
+**Test.** `test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog` fails without the fix and passes with it. It now fills the volume in one step, lest its last writes take the ballast's space.
+
+**Open.** No trouble names the volume: `test_status_names_a_full_volume_of_the_catalogs_own` is expected to fail. It was not tried. A `space` trouble also makes other nodes pass this one over for copies, for which it has room.

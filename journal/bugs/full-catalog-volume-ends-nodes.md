@@ -6,7 +6,7 @@ Found by a model-run test of the storage core. Script: `t5core-full_catalog_volu
 
 **Cause.** The catalog measured the free space of the data directory.
 
-**Fix.** It measures its own folder. Such a volume has no ballast, so another program that fills it can still keep the node from starting.
+**Fix.** It measures its own folder. Such a volume got [a ballast](catalog-volume-has-no-ballast.md) later.
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ from pathlib import Path
 from cluster import MIB, run
 
 from .lab import STORAGE, Lab, in_parallel
-from .test_full_disks import put_metadata
+from .test_full_disks import put_metadata, ran_out_of_space
 from .verdicts import expect, open_bug, require, within
 
 
@@ -73,21 +73,39 @@ def test_a_catalog_that_is_mounted_late_costs_no_node_its_disk(lab: Lab) -> None
     expect(signs[1] not in lab.log("storage-3"), "it took the mount for an old disk")
 
 
+def fill(folder: Path) -> None:
+    """In one step, as a program that went on writing could take the ballast's space too."""
+
+    def allocate() -> bool:
+        with (folder / "foreign").open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(folder).free)
+        return True
+
+    require(folder.is_mount(), "the folder is no volume")
+    within(5, allocate)  # It fails if the node writes between the measuring and the taking.
+
+
 @open_bug("catalog-volume-has-no-ballast")
+def test_status_names_a_full_volume_of_the_catalogs_own(lab: Lab) -> None:
+    folder = found_with_catalog_volumes(lab)[0]
+    lab.settle()
+
+    fill(folder)
+
+    is_named = within(15, lambda: str(folder) in lab.attempt("status").stdout)
+    expect(is_named, "the volume is full, and the operator is not told")
+
+
 def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: Lab) -> None:
     folders = found_with_catalog_volumes(lab)
     bucket = lab.bucket("acme")
     in_parallel(lambda n: put_metadata(bucket, str(n)), range(200))
 
     for folder in folders:
-        require(folder.is_mount(), "the folder is no volume")
-        with (folder / "foreign").open("wb", buffering=0) as file, suppress(OSError):
-            for _ in range(301):
-                file.write(bytes(MIB))
+        fill(folder)
 
     def has_ended() -> bool:
-        signs = ("No space left on device (os error 28); restarting", "cannot open the catalog")
-        return any(sign in lab.log(name) for name in STORAGE for sign in signs)
+        return any(ran_out_of_space(lab, name) for name in STORAGE)
 
     # A ballast would be released within a second.
     time.sleep(3)

@@ -90,6 +90,10 @@ pub trait Disk: Send + Sync + 'static {
     fn free_inodes(&self) -> io::Result<Option<u64>> {
         Ok(None)
     }
+    /// Of two subfolders. False only if they are known to be on different devices.
+    fn share_a_volume(&self, _one: &str, _other: &str) -> bool {
+        true
+    }
 }
 
 pub trait File: Send + Sync {

@@ -249,6 +249,11 @@ impl Disk for RealDisk {
         let stat = rustix::fs::statvfs(&self.dir)?;
         Ok((stat.f_files > 0).then_some(stat.f_favail))
     }
+
+    fn share_a_volume(&self, one: &str, other: &str) -> bool {
+        let device = |name| fs::metadata(self.dir.join(name)).map(|stat| stat.dev()).ok();
+        device(one).zip(device(other)).is_none_or(|(one, other)| one == other)
+    }
 }
 
 /// Makes the next read show what the disk has, or a sync can still give it. Linux goes on serving

@@ -2,6 +2,7 @@
 //! its birth to its removal.
 
 mod absences;
+mod ballast;
 mod calls;
 mod earlier;
 mod exposure;
@@ -121,8 +122,14 @@ impl Ranges {
         rows_in: RowsIn,
     ) -> io::Result<Self> {
         let (founder, disk, runtime) = (member.clone(), data_dir.clone(), Handle::current());
-        let open = move || open_replicas(&founder, disk, rows_in, runtime);
-        let (log, rows, replicas, arrivals) = data_dir.run(DiskQueue::Writes, open).await?;
+        let open = move || {
+            io::Result::Ok((
+                ballast::prepare(&*disk)?,
+                open_replicas(&founder, disk, rows_in, runtime)?,
+            ))
+        };
+        let (own_volume, (log, rows, replicas, arrivals)) =
+            data_dir.run(DiskQueue::Writes, open).await?;
         let mut config = HostConfig::new(log.clone(), member.incarnation(), Role::Storage);
         config.format = member.view().format;
         config.starts = member.view().nodes.iter().map(|(id, node)| (*id, node.start)).collect();
@@ -174,6 +181,7 @@ impl Ranges {
         server.spawn(space::watch(server.clone(), replicas.clone()));
         server.spawn(reclaiming::run(server.clone(), replicas.clone()));
         server.spawn(mending::run(server.clone(), replicas.clone()));
+        own_volume.into_iter().for_each(|folder| server.spawn(ballast::keep(folder)));
         exposure::keep_fences(&server);
         calls::serve(&server);
         Ok(Self { _stop_on_drop: server.stopping.clone().drop_guard(), server, replicas })
