@@ -7,6 +7,7 @@ Those that were real have their files in `bugs/`. These were not, by reading.
 | A resent commit whose access key is revoked gets 403, though it applied | The gateway answers every refusal of a warrant with 503. Only [its text](bugs/applied-write-said-to-have-lost-its-right.md) was wrong. A client's own retry is a new request, and is rightly refused |
 | A damaged replica is not replaced while another voter is left behind for its eviction | It waits for that voter's successor, and is replaced then: `a_damaged_replica_is_replaced_once_a_barred_voter_has_its_successor`. It votes meanwhile, and its node is not settled. To remove it sooner would leave a range that must send the barred voter every name |
 | A stuck survey stops all merges | It does, on purpose: a survey would have to read both ranges again. No range freezes for that, so it only leaves small ranges apart for longer |
+| A job stands on a node whose ballast another program has taken | It must, once no byte is free: a rewrite writes its output before it frees its input. `room_for_part` makes do with half of whatever is free. The three runs were not repeated |
 
 Two behaviours had no test. They now have `a_voter_with_a_lease_is_ready_only_once_it_can_vote` and `no_object_is_given_up_while_copies_are_handed_over_after_a_restore`. Each was seen to fail with its check switched off.
 
@@ -30,7 +31,6 @@ This is so until it restarts, and was left. Its memory is then the only sign tha
 
 Each is from reading the code, or from one run.
 
-- A flush that fails may block purges, and a sync for a split or an erasure may end a full node. A job stood three times on a node whose ballast another program had taken.
 - Deleting a thousand objects on nearly full disks of 100 MiB once freed nothing within 8 s.
 - A chunk that is only in unread segments blocks a job, and its object is not named.
 - A key node that is refused after a restore's confirmation may keep its keys and be on no certificate. A second restore forgets that confirmation.

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use keyfall_disk::{Format, Queue};
 use keyfall_objects::Rows;
 use keyfall_proto::catalog::{Position, Span};
-use keyfall_raft::{Applied, Entry, Founding, GroupKey, Machine, ReplicaId, SnapshotStream};
+use keyfall_raft::{
+    Applied, Entry, Founding, GroupKey, Machine, NoRoom, ReplicaId, SnapshotStream,
+};
 use keyfall_types::{NodeId, RangeId};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -356,6 +358,13 @@ impl Replica {
         Ok((replies, reshaped))
     }
 
+    /// The sync that ends a split or a merge cannot wait for room. This one can, and leaves it little to write.
+    async fn sync_if_room_is_short(&self) -> io::Result<()> {
+        let home = self.0.home.clone();
+        let room = self.0.home.promptly(move || Ok(home.room_left())).await?;
+        if room < 2 * MAX_UNWRITTEN_BYTES { self.make_durable().await } else { Ok(()) }
+    }
+
     fn apply_and_write(&self, work: Work) -> io::Result<Vec<Bytes>> {
         // Taken first, so that a split's parent is never written without its child.
         let writing = self.0.writing.lock();
@@ -433,11 +442,10 @@ impl Replica {
         // A crash keeps no delete without the batch before it, so these need not wait for room to sync.
         let synced = home.database.sync();
         abandoned.into_iter().for_each(|abandoned| home.clear_away(abandoned));
-        synced?;
         if is_erasure {
             home.forget(self);
         }
-        Ok(())
+        synced
     }
 
     pub(super) fn home(&self) -> &Arc<LocalReplicas> {
@@ -478,6 +486,10 @@ impl Machine for Replica {
         let only_commits = orders.iter().all(|(.., order)| {
             matches!(order, RangeOrder::Commit { .. } | RangeOrder::Relayed { .. })
         });
+        let reshapes = |order: &_| matches!(order, RangeOrder::Split(_) | RangeOrder::Absorb(_));
+        if orders.iter().any(|(.., order)| reshapes(order)) {
+            self.sync_if_room_is_short().await?;
+        }
         let (replica, work) = (self.clone(), Work { orders, bytes, applied });
         if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
             home.promptly(move || replica.apply_and_write(work)).await
@@ -512,8 +524,11 @@ impl Machine for Replica {
     }
 
     async fn erase(&self) -> io::Result<()> {
-        let replica = self.clone();
-        self.0.home.blocking(move || replica.replace(None)).await?;
+        let (replica, home) = (self.clone(), &self.0.home);
+        match home.repeatable(move || replica.replace(None)).await {
+            Err(error) if NoRoom::is_cause_of(&error) => home.sync_once_there_is_room().await?,
+            erased => erased?,
+        }
         self.0.erased.cancel();
         Ok(())
     }

@@ -105,6 +105,19 @@ impl LocalReplicas {
         }
     }
 
+    pub(super) async fn sync_once_there_is_room(self: &Arc<Self>) -> io::Result<()> {
+        tracing::warn!("no room to sync the catalog; waiting for some");
+        loop {
+            let pause = self.closed.run_until_cancelled(tokio::time::sleep(WRITE_AGAIN_AFTER));
+            pause.await.ok_or_else(|| io::Error::other("the catalog is closed"))?;
+            let home = self.clone();
+            match self.repeatable(move || home.database.sync()).await {
+                Err(error) if NoRoom::is_cause_of(&error) => {}
+                synced => return synced,
+            }
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.all.lock().is_empty()
     }

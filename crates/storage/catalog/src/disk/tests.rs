@@ -189,6 +189,14 @@ fn open_on(disk: &MemoryDisk) -> Database {
     Database::open(RowsIn::Memory.open(&disk).unwrap(), disk, Incarnation::FIRST).unwrap()
 }
 
+async fn split(replica: &Replica) -> io::Result<()> {
+    let (at, founders) = (bucket(1).home(), vec![ReplicaId::founder(ME, Incarnation::FIRST)]);
+    let split =
+        Split { at, child: RangeId(2), founders, left_bytes: 0, right_bytes: 0, scatter: false };
+    let entry = Entry { index: 2, term: 1, command: RangeOrder::Split(split).encode().into() };
+    replica.apply(vec![entry], replica.applied()).await.map(drop)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Found,
@@ -214,21 +222,7 @@ async fn each_step_that_raft_or_control_relies_on_outlasts_a_power_cut() {
                 install(&replica, bucket(1), 2).await;
                 replica.make_durable().await.unwrap();
             }
-            Step::Split => {
-                let (at, founders) =
-                    (bucket(1).home(), vec![ReplicaId::founder(ME, Incarnation::FIRST)]);
-                let split = Split {
-                    at,
-                    child: RangeId(2),
-                    founders,
-                    left_bytes: 0,
-                    right_bytes: 0,
-                    scatter: false,
-                };
-                let entry =
-                    Entry { index: 2, term: 1, command: RangeOrder::Split(split).encode().into() };
-                replica.apply(vec![entry], replica.applied()).await.unwrap();
-            }
+            Step::Split => split(&replica).await.unwrap(),
             Step::Supersede => replica.supersede(None, 100).await.unwrap(),
             Step::Erase => replica.erase().await.unwrap(),
         }
@@ -378,6 +372,43 @@ async fn deletes_that_are_still_in_memory_free_a_cramped_disk() {
         () = write_back => {}
     }
     assert!(disk.space().unwrap().free_bytes > 400_000);
+}
+
+/// The rows in memory do not fit.
+fn with_no_room_to_sync(disk: &MemoryDisk) -> (Arc<LocalReplicas>, Replica) {
+    let (home, replica) = found_in(open_sealed(disk));
+    let mut batch = database::Batch::default();
+    batch.put(b"z", &Vec::from_iter((0..100_000).map(|_| rand::random::<u8>())));
+    home.database.commit(batch).unwrap();
+    disk.set_capacity((1 << 30) - disk.space().unwrap().free_bytes + 50_000);
+    (home, replica)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_split_on_a_full_disk_fails_no_node_and_is_applied_once_there_is_room() {
+    let disk = MemoryDisk::new(1 << 30);
+    let (home, replica) = with_no_room_to_sync(&disk);
+    assert!(keyfall_raft::NoRoom::is_cause_of(&split(&replica).await.unwrap_err()));
+    assert!(futures::FutureExt::now_or_never(home.failed()).is_none());
+    assert_eq!(replica.reader().unwrap().span().end, None);
+
+    disk.set_capacity(1 << 30);
+    split(&replica).await.unwrap();
+    assert_eq!(open_sealed(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_on_a_full_disk_fails_no_node_and_ends_once_it_is_durable() {
+    let disk = MemoryDisk::new(1 << 30);
+    let (home, replica) = with_no_room_to_sync(&disk);
+    let mut erasure = replica.erase();
+    assert!(tokio::time::timeout(std::time::Duration::from_secs(10), &mut erasure).await.is_err());
+    assert!(futures::FutureExt::now_or_never(home.failed()).is_none() && !replica.is_erased());
+
+    disk.set_capacity(1 << 30);
+    erasure.await.unwrap();
+    assert!(home.is_empty());
+    assert!(open_sealed(&disk.power_loss(0)).view().under(keys::HEADERS).unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

@@ -361,11 +361,21 @@ impl RowStore for Sealed {
     fn write_back(&self) -> io::Result<bool> {
         let (mut files, layers) = (self.files.lock(), self.layers());
         // A flush that failed is made again.
-        if layers.recent_bytes >= FLUSH_BYTES || layers.flushing_bytes > 0 {
-            self.flush(&mut files)?;
-        }
+        let is_due = layers.recent_bytes >= FLUSH_BYTES || layers.flushing_bytes > 0;
+        let flushed = if is_due { self.flush(&mut files) } else { Ok(()) };
         drop((files, layers));
-        self.merge_some()
+        match flushed {
+            Ok(()) => self.merge_some(),
+            // A purge may free the room that it lacks.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                if self.merge_some()? {
+                    Ok(true)
+                } else {
+                    Err(error)
+                }
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Runs are compressed, and the cache is not.

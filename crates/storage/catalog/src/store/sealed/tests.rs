@@ -273,6 +273,19 @@ fn a_run_whose_live_rows_do_not_fit_is_purged_in_pieces_from_format_4() {
 }
 
 #[test]
+fn a_purge_goes_on_beside_rows_that_do_not_fit_and_makes_room_for_them() {
+    let (disk, store, mut model) = with_a_third_deleted();
+    let value: Bytes = (0..free_bytes(&disk)).map(|_| rand::random::<u8>()).collect();
+    model.insert("late".into(), value.clone());
+    store.commit([("late".into(), Some(value))].into()).unwrap();
+    assert_eq!(store.sync().unwrap_err().kind(), io::ErrorKind::StorageFull);
+    reclaim(&store, true).unwrap();
+    store.sync().unwrap();
+    let disk: Arc<dyn Disk> = Arc::new(disk.power_loss(0));
+    assert_holds(&Sealed::open(&disk, Some(&sealing_key(1))).unwrap().unwrap(), &model);
+}
+
+#[test]
 fn the_blocks_of_a_piece_stay_while_an_older_view_may_read_them() {
     let (disk, store, model) = with_a_third_deleted();
     let (before, view) = (free_bytes(&disk), store.view());
