@@ -349,7 +349,70 @@ fn the_repeat_of_a_second_order_to_delete_spares_a_later_tenant_of_that_name() {
     http.headers += "idempotency-key: second\r\n";
     assert_eq!(http.send("DELETE", "/v1/tenants/acme", "").0, 200);
     cluster.tenant("acme");
-    assert_eq!(http.send("DELETE", "/v1/tenants/acme", "").0, 200);
+    let (status, answer) = http.send("DELETE", "/v1/tenants/acme", "");
+    assert!(status == 200 && answer.contains(r#""deletion":"emptied""#), "{status}: {answer}");
     assert_eq!(cluster.json("status acme")["deletion"], Value::Null);
     assert_eq!(cluster.key_states("acme"), ["active"]);
+}
+
+/// Sends every request under that idempotency key.
+fn keyed(cluster: &Cluster, key: &str) -> Http {
+    let mut http = Http::to(cluster, "key-1", true);
+    http.headers += &format!("idempotency-key: {key}\r\n");
+    http
+}
+
+#[test]
+fn the_repeat_of_an_order_for_an_access_key_does_not_undo_its_revocation() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    let (http, rights) = (keyed(&cluster, "grant"), r#"{"write":true,"release_locks":true}"#);
+    let add = || http.send("POST", "/v1/tenants/acme/access-keys", rights);
+    let added: Value = serde_json::from_str(&add().1).unwrap();
+    cluster.run(&format!("access-key revoke acme {} --yes", added["access_key"].as_str().unwrap()));
+    let (status, answer) = add();
+    assert!(status == 404 && answer.contains("revoked already"), "{status}: {answer}");
+    assert_eq!(cluster.json("access-key list acme").as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn the_repeat_of_a_creation_neither_revives_its_tenant_nor_shows_a_later_ones_secret() {
+    let cluster = Cluster::up(3);
+    let create = |key| keyed(&cluster, key).send("POST", "/v1/tenants", r#"{"names":["acme"]}"#);
+    let assert_repeatable = |keys: [_; 2]| {
+        let answers = keys.map(create);
+        assert_eq!((answers[0].0, answers[1].0), (200, 200), "{answers:?}");
+        assert_eq!(keys.map(create), answers);
+    };
+    let assert_refused = || {
+        for (status, answer) in ["makes", "finds"].map(create) {
+            assert!(status == 400 && answer.contains("carried out before"), "{status}: {answer}");
+        }
+    };
+    assert_repeatable(["makes", "finds"]);
+    cluster.run("tenant delete acme --yes");
+    assert_refused();
+    assert_eq!(cluster.json("status acme")["deletion"], "emptied");
+    assert_repeatable(["makes another", "finds another"]);
+    assert_refused();
+}
+
+#[test]
+fn the_repeat_of_an_order_about_all_tenants_spares_those_made_since() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    let http = keyed(&cluster, "all");
+    let order_all = || {
+        for path in ["/v1/reprotect", "/v1/rotate", "/v1/revoke"] {
+            let (status, answer) = http.send("POST", path, r#"{"tenants":"all"}"#);
+            assert!(status == 200 && answer.contains("acme"), "{path}: {status}: {answer}");
+        }
+    };
+    order_all();
+    cluster.tenant("later");
+    order_all();
+    assert_eq!(cluster.key_states("later"), ["active"]);
+    assert_eq!(cluster.key_states("acme").len(), 4);
+    assert_eq!(keyed(&cluster, "new").send("POST", "/v1/rotate", r#"{"tenants":"all"}"#).0, 200);
+    assert_eq!(cluster.key_states("later"), ["retired", "active"]);
 }

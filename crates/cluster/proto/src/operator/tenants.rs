@@ -62,6 +62,13 @@ pub struct DeleteTenant {
     pub tenant: String,
 }
 
+/// The status of the tenant that `order` meant, whoever has its name now. Needs format 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMeantStatus {
+    pub order: Order,
+    pub tenant: String,
+}
+
 /// Has a storage node spend a few seconds on deleting the objects and buckets of such a tenant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EmptyTenant(pub TenantId);
@@ -80,6 +87,7 @@ pub enum Emptiness {
 
 requests! {
     DeleteTenant => ControlResult<()>, "operator.delete-tenant", Background, [Key];
+    GetMeantStatus => ControlResult<super::TenantStatus>, "operator.meant-status", Background, [Key];
     EmptyTenant => Result<Emptiness, String>, "gateway.empty-tenant", Background, [Key];
     IsBeingEmptied => ControlResult<bool>, "control.is-being-emptied", Background, [Storage];
     CreateTenants => ControlResult<Vec<CreatedTenant>>, "operator.create-tenants", Background, [Key];

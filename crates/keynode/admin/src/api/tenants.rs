@@ -8,7 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::keys::AccessSecret;
 use keyfall_proto::operator::{
     AccessKeyInfo, AddAccessKey, Administration, CreateTenants, CreatedTenant, DeleteTenant,
-    GetTenantStatus, ListAccessKeys, ListTenants, RevokeAccessKey, TenantStatus, TenantSummary,
+    GetMeantStatus, GetTenantStatus, ListAccessKeys, ListTenants, RevokeAccessKey, TenantStatus,
+    TenantSummary,
 };
 use keyfall_proto::quota::{GetUsage, Quota, TenantUsage};
 use keyfall_proto::view::Rights;
@@ -85,7 +86,10 @@ pub async fn delete(caller: Caller, Path(tenant): Path<String>) -> Answer<Tenant
     caller.refuse_while_upgrading()?;
     let _begun =
         caller.control(DeleteTenant { order: caller.order(), tenant: tenant.clone() }).await?;
-    caller.control(GetTenantStatus { tenant }).await
+    if caller.member()?.view().format < FormatVersion::V4 {
+        return caller.control(GetTenantStatus { tenant }).await;
+    }
+    caller.control(GetMeantStatus { order: caller.order(), tenant }).await
 }
 
 pub async fn usage(caller: Caller, Path(tenant): Path<String>) -> Answer<TenantUsage> {

@@ -33,8 +33,13 @@ pub(super) fn tenant_ids(
 ) -> ControlResult<Vec<TenantId>> {
     match tenants {
         Tenants::All => {
-            let all = state.tenant_names.values().copied();
-            Ok(all.filter(|id| !state.view.tenants[id].is_emptied()).collect())
+            // A repeat spares the tenants that were made since.
+            let since = order.and_then(|order| state.first_key_revision_of(order));
+            let is_meant = |id: &TenantId| {
+                !state.view.tenants[id].is_emptied()
+                    && since.is_none_or(|it| state.tenants[id].first().made_no_earlier() <= it)
+            };
+            Ok(state.tenant_names.values().copied().filter(is_meant).collect())
         }
         Tenants::Named(names) => {
             check_count(names)?;
@@ -166,6 +171,7 @@ impl Service {
         check_count(&names)?;
         let turn = self.making_keys.lock().await;
         let state = self.read().await?;
+        state.check_repeated_creation(&order, &names)?;
         let new = state.new_tenant_names(&names)?;
         let ids: Vec<_> = new.iter().map(|_| TenantId(rand::random_range(1..u64::MAX))).collect();
         let lacks_credential_key = state.view.credential_key.is_none() && !new.is_empty();
@@ -222,21 +228,24 @@ impl Service {
         let AddAccessKey { order, tenant, rights } = request;
         let state = self.read().await?;
         let tenant = state.tenant_meant(&order, &tenant)?;
+        let add = |access_key: &String| Command::AddAccessKey {
+            order: order.clone(),
+            tenant,
+            access_key: access_key.clone(),
+            rights,
+            salt: rand::random(),
+        };
         // A forgotten order may come again. Under its first id, a restore would bring the first secret back.
+        // One that is remembered keeps its id, by which it is known for a repeat.
         let mut ids = (0..).map(|skip| access_key_id(tenant, order.id.wrapping_add(skip)));
-        let id = ids.find(|id| !state.has_ended_access_key(tenant, id)).expect("few have ended");
+        let id = ids
+            .find(|id| !state.has_ended_access_key(tenant, id) || state.has_obeyed(&add(id)))
+            .expect("few have ended");
         if state.view.access_keys.contains_key(&id) {
             let actor = order.actor.clone();
             self.commit(audit_entry(actor, "show-access-key", Some(tenant), id.clone())).await?;
         }
-        self.commit(Command::AddAccessKey {
-            order,
-            tenant,
-            access_key: id.clone(),
-            rights,
-            salt: rand::random(),
-        })
-        .await?;
+        self.commit(add(&id)).await?;
         self.await_spread().await;
         let keys = report::access_keys(&self.replica.state(), tenant);
         let added = keys.into_iter().find(|key| key.access_key == id);

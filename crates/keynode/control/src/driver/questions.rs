@@ -56,6 +56,10 @@ impl Service {
             let reporter = service.fresh_reporter().await?;
             Ok(reporter.tenant_status(reporter.state.tenant_named(&tenant)?))
         });
+        self.handle(|service, _, GetMeantStatus { order, tenant }| async move {
+            let reporter = service.fresh_reporter().await?;
+            Ok(reporter.tenant_status(reporter.state.tenant_meant(&order, &tenant)?))
+        });
         self.handle(|service, _, ListTenants| async move {
             Ok(service.fresh_reporter().await?.tenants())
         });

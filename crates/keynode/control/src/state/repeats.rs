@@ -74,6 +74,11 @@ impl State {
         digest.is_some_and(|digest| self.obeyed.0.contains(&digest))
     }
 
+    /// Where it stands among the latest orders with an idempotency key, oldest first.
+    pub(super) fn place_of_order(&self, order: u64) -> Option<usize> {
+        self.keys_used.0.iter().position(|(_, id)| *id == order)
+    }
+
     /// An order may wait for minutes after the key node that took it has checked its token.
     fn is_withdrawn(&self, Order { actor, token_hash, .. }: &Order) -> bool {
         let is_another =
