@@ -45,7 +45,8 @@ impl Clients {
             }
         }
         let is_lost = oracle::live_pieces(cluster).contains(&(tenant, piece))
-            && cluster.failed_readers.lock().is_empty();
+            && cluster.failed_readers.lock().is_empty()
+            && chunks.iter().all(|chunk| !cluster.left_behind.lock().contains(&chunk.id));
         assert!(!is_lost, "P1: node {} calls {piece:?} lost: {chunks:?}", node.member.me());
     }
 

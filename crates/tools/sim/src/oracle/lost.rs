@@ -26,6 +26,8 @@ impl Excuses {
     /// A group may move on from a member that is down, though its other copy has rotted.
     pub(super) fn note_move(&self, cluster: &Cluster, copies: &Copies) {
         let rotted = cluster.rotted.lock().clone();
+        let is_left_behind = |id: &&ChunkId| holding_witnesses(cluster, copies, **id).is_empty();
+        cluster.left_behind.lock().extend(rotted.iter().filter(is_left_behind));
         let nodes = cluster.storage_nodes().into_iter();
         let claims = nodes.flat_map(|node| rotted.iter().map(move |chunk| (node.id, *chunk)));
         self.update(cluster, copies, claims.collect());
@@ -53,12 +55,20 @@ impl Excuses {
     }
 }
 
+fn holding_witnesses(cluster: &Cluster, copies: &Copies, id: ChunkId) -> Vec<NodeId> {
+    let mut chunks = copies.piece_in(id).into_iter().flat_map(|piece| copies.chunks_of(piece));
+    let Some(chunk) = chunks.find(|chunk| chunk.id == id) else { return Vec::new() };
+    let view = cluster.control.view();
+    view.groups[&chunk.group]
+        .witnesses()
+        .filter(|it| copies.is_kept(cluster, *it, &chunk))
+        .collect()
+}
+
 /// One whose reads were made to fail may not know that its copy is good.
 fn other_holder(cluster: &Cluster, copies: &Copies, (node, id): Claim) -> Option<NodeId> {
-    let chunk = copies.chunks_of(copies.piece_in(id)?).into_iter().find(|chunk| chunk.id == id)?;
-    let (view, failed_readers) = (cluster.control.view(), cluster.failed_readers.lock().clone());
-    let mut others = view.groups[&chunk.group].witnesses().filter(|other| *other != node);
-    others.find(|other| !failed_readers.contains(other) && copies.is_kept(cluster, *other, &chunk))
+    let mut holders = holding_witnesses(cluster, copies, id).into_iter();
+    holders.find(|other| *other != node && !cluster.failed_readers.lock().contains(other))
 }
 
 pub fn check_nothing_sound_is_called_lost(cluster: &Cluster) {
