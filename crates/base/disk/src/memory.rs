@@ -50,6 +50,7 @@ struct Medium {
     failing_syncs: Failures,
     failing_reads: Failures,
     held_jobs: Option<Vec<Job>>,
+    refuses_holes: bool,
 }
 
 /// How many more calls fail, by folder.
@@ -375,6 +376,10 @@ impl MemoryDisk {
         (medium.failing_syncs, medium.failing_reads, medium.changes_left) = Default::default();
     }
 
+    pub fn refuse_holes(&self) {
+        self.medium.lock().refuses_holes = true;
+    }
+
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.medium.lock().capacity_bytes.insert(self.path.clone(), capacity_bytes);
     }
@@ -671,12 +676,14 @@ impl File for MemoryFile {
     }
 
     fn punch_hole(&self, span: Range<u64>) -> io::Result<()> {
+        if self.disk.medium.lock().refuses_holes {
+            return Err(io::ErrorKind::Unsupported.into());
+        } else if span.start >= self.size()? {
+            return Ok(());
+        }
         let mut medium = self.disk.lock_to_change()?;
         let (inode, span) = (medium.inode(self.inode), span.start as usize..span.end as usize);
         assert!((span.start | span.end).is_multiple_of(BLOCK_BYTES), "a hole must be aligned");
-        if span.start >= inode.bytes.len() {
-            return Ok(());
-        }
         Arc::make_mut(&mut inode.bytes)[span.clone()].fill(0);
         inode.bad_block.take_if(|bad| span.contains(&bad.offset));
         inode.holes.extend(span.clone().step_by(BLOCK_BYTES));

@@ -182,7 +182,8 @@ impl Rewriter {
     }
 
     /// Also says whether the wait for the operator's limit is over. Where space is short that wait
-    /// comes first, for a second's worth, so that no space is held through it.
+    /// comes first, for a second's worth, so that no space is held through it. Without holes a part
+    /// frees nothing, so the wait is then for all the rest, which no pause cuts short.
     async fn room_for(
         &self,
         rest: &VecDeque<Source>,
@@ -194,12 +195,16 @@ impl Rewriter {
         if let Some(room) = store.spare_room(bytes, limit.is_some()).await? {
             return Ok((room, false));
         }
-        if let Some(limit) = limit {
+        let has_holes = rest[0].claim.can_punch_holes().await;
+        if let Some(limit) = limit.filter(|_| has_holes) {
             let most = limit.clamp(store.segment_bytes() / 64, store.segment_bytes() / 8);
             bytes = sizes().take(count_fitting(sizes(), most).max(1)).sum();
+        }
+        let waits_first = limit.is_some() || !has_holes;
+        if waits_first {
             steered.before_block(bytes as usize).await?;
         }
-        Ok((store.room_for_part(bytes).await?, limit.is_some()))
+        Ok((store.room_for_part(bytes).await?, waits_first))
     }
 
     async fn fill(

@@ -13,6 +13,17 @@ use crate::format::{SegmentName, scan};
 use crate::store::Shared;
 
 impl Claim {
+    /// Whether the file system takes a hole. It is tried past the file's end, where it changes nothing.
+    pub async fn can_punch_holes(&self) -> bool {
+        let name = self.info.name;
+        let job = self.shared.run(Queue::Writes, move |shared| {
+            let file = shared.cached_file(name)?;
+            let end = file.size()?.next_multiple_of(BLOCK_BYTES as u64);
+            file.punch_hole(end..end + BLOCK_BYTES as u64)
+        });
+        job.await.is_ok()
+    }
+
     /// A failure costs only space, until the segment is rewritten.
     pub async fn punch_holes(self: &Arc<Self>) {
         let (claim, name) = (self.clone(), self.info.name);

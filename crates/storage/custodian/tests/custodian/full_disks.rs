@@ -129,6 +129,21 @@ async fn jobs_under_a_limit_hold_no_space_that_clients_or_other_jobs_need() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn jobs_under_a_limit_end_on_a_full_disk_that_cannot_punch_holes() {
+    let (node, chunks) = filled_by_clients(&[&OTHERS[..], &[TENANT]].concat()).await;
+    node.disk.refuse_holes();
+    let slow = steered(2, false, Some(20_000));
+    node.set_view(with_others(slow.clone(), &slow)).await;
+    until(|| {
+        assert!(free_bytes(&node) > 2 * SEGMENT_BYTES);
+        OTHERS.iter().all(|tenant| node.is_clean(*tenant, 2))
+    })
+    .await;
+    node.swept(2).await;
+    node.assert_holds(&chunks).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn jobs_on_a_full_disk_leave_the_half_of_the_headroom_that_deletes_need() {
     let (node, chunks) = filled_by_clients(&[&OTHERS[..], &[TENANT]].concat()).await;
     node.set_view(with_others(steered(2, true, None), &steered(2, true, None))).await;
