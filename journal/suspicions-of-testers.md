@@ -27,11 +27,14 @@ Nothing is erased. `no_key_is_lost_when_every_voter_misses_its_folder_of_keys` s
 This is so until it restarts, and was left. Its memory is then the only sign that those entries existed, so it does not give them up by itself, and `audit verify` names the damage.
 `a_cut_of_entries_that_no_peer_has_keeps_a_voter_behind_until_it_restarts` shows both, and the manual now names that step.
 
+## A certificate dates a recalled revocation from the restore
+
+This is so, by reading, and was left. Storage nodes remember that a version was revoked, but not when or by whom, and the audit of it is gone. So the certificate gives the time at which the restored control revoked it,
+and names `cluster` as the one who did. The key was surely revoked by then. [The manual](../docs/backup.md#what-comes-back) now says so.
+
 ## Not tried yet
 
 Each is from reading the code, or from one run.
 
 - Deleting a thousand objects on nearly full disks of 100 MiB once freed nothing within 8 s.
 - A chunk that is only in unread segments blocks a job, and its object is not named.
-- A key node that is refused after a restore's confirmation may keep its keys and be on no certificate. A second restore forgets that confirmation.
-- After a restore, a certificate gives the restore's time as that of a recalled revocation.

@@ -10,6 +10,9 @@ Found by a model-run test of the fixes to restores.
 Commands that are on their way carry the earlier reading, so that one never goes back, and the difference is kept beside it. The clock moves ahead only until storage nodes may start.
 A node drops its reading as it enters a new era, and a key node's reading only adds to the known downtime.
 
+**On the way.** A disk that registered before format 4 notes no era. The first fix ignored its reading if an earlier release had once restored the cluster, so it now counts for that era.
+`a_disk_that_registered_before_format_4_brings_its_clock_though_it_notes_no_era` came with that.
+
 **Not taken.** To set the clock only once every disk is heard would make it leap while nodes have leases.
 
 **Cost.** Retentions end late by the backup's age if control is lost again before any storage node has renewed its lease twice. A restore's state and one logged command have new fields in format 4.

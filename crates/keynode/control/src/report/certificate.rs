@@ -15,6 +15,8 @@ const NEVER_SCANNED: [&str; 3] = [
 ];
 const UNCOUNTED: &str = "The counts of what was rewritten may leave out the work of a disk that was lost or \
     evicted during the job, and a node's work before a restart in format 1, as in an upgrade from 0.1.0.";
+const UNLISTED_NODES: &str = "Control was restored from a backup from before format 4. A node that joined \
+    after that backup, and is not in `keyfall node list`, may still have keys or copies.";
 const CLEAR_NAMES: &str =
     "Object names, sizes, digests and user metadata, which are not encrypted.";
 const SEALED_NAMES: &str =
@@ -84,6 +86,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         audit_heads: state.heads_of(issued).to_vec(),
         not_scanned: former_disks
             .chain(backups)
+            .chain(state.may_lack_nodes_at(serial).then(|| UNLISTED_NODES.into()))
             .chain(NEVER_SCANNED.map(String::from))
             .chain(issued.excepts_older_files.then(|| UNCOUNTED.into()))
             .chain([names.into()])

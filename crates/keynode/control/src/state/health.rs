@@ -50,6 +50,7 @@ impl State {
         if self.awaits_disks() {
             let (now, is_gathering) = (self.steady_now(), self.is_gathering());
             let recall = self.recall_mut();
+            let era = era.max(recall.unmarked_era);
             if era > recall.clock_era {
                 recall.clock_era = era;
                 recall.clock_setback += now.since(recalled);

@@ -62,8 +62,12 @@ pub struct Recall {
     was_confirmed: bool,
     /// The era whose steady clock this control carries on.
     pub(super) clock_era: Start,
+    /// The last era from before format 4. Disks that registered in it have not noted that.
+    pub(super) unmarked_era: Start,
     /// By how much restores have put the steady clock back, as a later era's was behind.
     pub(super) clock_setback: Duration,
+    /// The last certificate before a restore that may have left later nodes unknown.
+    unlisted_nodes_after: Option<u64>,
 }
 
 /// Part of an encoded [`Memory`], from the process that registers with this nonce and this disk.
@@ -135,6 +139,7 @@ impl State {
     /// `backup` is the revision that was restored, and `era` is of the control that made it.
     pub(super) fn begin_recall(&mut self, backup: Revision, era: Start) {
         let earlier = self.recall.take().unwrap_or_default();
+        let is_first = !self.awaits_disks() && earlier.answers.is_empty();
         self.recall = Some(Recall {
             id: self.least_start.0,
             is_gathering: true,
@@ -145,7 +150,14 @@ impl State {
             credential_version: earlier.credential_version,
             doubtful_keys: earlier.doubtful_keys,
             clock_era: if self.awaits_disks() { earlier.clock_era } else { era },
+            unmarked_era: if is_first { era } else { earlier.unmarked_era },
             clock_setback: earlier.clock_setback,
+            unlisted_nodes_after: (earlier.unlisted_nodes_after).or(self
+                .view
+                .restoration
+                .confirmer
+                .as_ref()
+                .map(|_| self.last_serial)),
             ..Recall::default()
         });
         self.view.restoration.awaits_disks = true;

@@ -71,8 +71,16 @@ impl State {
     }
 
     /// It joined after the backup, and was not there for the confirmation. So it may have been evicted.
+    /// The same goes for a node that an earlier restored control never listed.
     pub(in crate::state) fn missed_confirmation(&self, id: NodeId, request: &Register) -> bool {
-        self.was_confirmed() && request.disk.is_some() && !self.nodes.contains_key(&id)
+        let Some((recall, disk)) = self.recall.as_ref().zip(request.disk) else { return false };
+        (recall.was_confirmed || disk.era.max(recall.unmarked_era) < recall.clock_era)
+            && !self.nodes.contains_key(&id)
+    }
+
+    /// Whether a node that control has never heard of may have what this certificate is about.
+    pub fn may_lack_nodes_at(&self, serial: u64) -> bool {
+        self.recall.as_ref().and_then(|it| it.unlisted_nodes_after).is_some_and(|it| it < serial)
     }
 
     pub(in crate::state) fn check_confirmed(

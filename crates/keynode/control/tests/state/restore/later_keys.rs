@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_control::state::{Command, KeyOrder};
-use keyfall_types::{KeyVersion, NodeId, Start};
+use keyfall_types::{FormatVersion, KeyVersion, NodeId, Start};
 
 use super::recall::restore_and_start;
 use crate::world::*;
@@ -83,4 +83,17 @@ fn a_node_that_starts_once_a_restored_control_serves_does_not_move_its_steady_cl
     let before = world.state.steady_now();
     world.state.resume_clock(Start(0), before.plus(Duration::from_hours(1)));
     assert_eq!(world.state.steady_now(), before);
+}
+
+#[test]
+fn a_disk_that_registered_before_format_4_brings_its_clock_though_it_notes_no_era() {
+    let mut world = World::in_format(3, u32::MAX, FormatVersion::V3);
+    world.restore(&world.state.clone());
+    let era = world.start(11).disk.era;
+    let mut backup = world.state.clone();
+    backup.view.format = FormatVersion::V4;
+    world.lose_control(&backup);
+    let reading = world.state.steady_now().plus(Duration::from_hours(1));
+    world.state.resume_clock(era, reading);
+    assert_eq!((era, world.state.steady_now()), (Start(0), reading));
 }

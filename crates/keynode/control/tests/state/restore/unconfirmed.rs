@@ -6,7 +6,7 @@ use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::Register;
 use keyfall_proto::operator::{Administer, Administration, NodeChange};
 use keyfall_proto::view::{Membership, NodeKind};
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, Timestamp};
 
 use crate::world::*;
 
@@ -107,4 +107,46 @@ fn two_or_three_retired_members_of_a_group_are_evicted_again_before_or_after_the
         world.finish_departures();
         assert!(retired.iter().all(|id| world.membership(*id) == Membership::Evicted));
     }
+}
+
+/// Restored and confirmed without key node 4, which joined after the backup.
+fn confirmed_without_a_key_node() -> (World, State) {
+    let mut world = World::new(3);
+    let backup = backup_of(&world);
+    world.start(4);
+    world.restore(&backup);
+    confirm(&mut world).unwrap();
+    (11..14).for_each(|id| _ = world.start(id));
+    assert!(!may_start(&world, 4));
+    (world, backup)
+}
+
+#[test]
+fn a_key_node_that_missed_the_confirmation_stays_out_after_a_second_restore() {
+    for is_backup_newer in [true, false] {
+        let (mut world, old) = confirmed_without_a_key_node();
+        let (last, new) = (Memory::of(world.state.view.clone()), world.state.clone());
+        world.lose_control_at(if is_backup_newer { &new } else { &old }, Timestamp(1 << 41));
+        for id in 11..14 {
+            world.apply(Command::ResumeClock((world.disks[&id].era, Timestamp(1)))).unwrap();
+            world.answer(id, last.clone());
+        }
+        assert!(!may_start(&world, 4) && may_start(&world, 5), "{is_backup_newer}");
+    }
+}
+
+#[test]
+fn a_certificate_says_that_a_restore_before_format_4_may_not_know_every_disk() {
+    let says_so = |mut world: World| {
+        world.report_keys(&KEY_NODES);
+        world.reprotect();
+        world.prove();
+        world.report_keys(&KEY_NODES);
+        let serial = *world.state.destructions.keys().next_back().unwrap();
+        world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
+        let certificate = keyfall_control::report::certificate(&world.state, serial).unwrap();
+        certificate.not_scanned.iter().any(|what| what.contains("joined after"))
+    };
+    assert!(says_so(confirmed_without_a_key_node().0));
+    assert!(!says_so(World::new(3)));
 }
