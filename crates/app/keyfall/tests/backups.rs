@@ -6,6 +6,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use common::{Cluster, Node, eventually, read, root_key, write};
+use keyfall_disk::Format;
 use keyfall_keys::{RootKeys, read_key_file};
 use keyfall_s3_client::Client;
 use keyfall_testing::files_under;
@@ -302,4 +303,43 @@ async fn a2_a_restore_names_the_key_whose_file_is_damaged_and_fails() {
     let (code, said) = cluster.try_run(&backup("restore --control", "backup", &nodes[0]));
     assert!(code == 1 && said.contains(&fingerprint), "{code}: {said}");
     assert!(!files_under(&nodes[0].data_dir.join("keys")).is_empty());
+}
+
+/// What a key node notes of the volumes in its data directory.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Mounts(usize);
+
+impl Format for Mounts {
+    const MAGIC: [u8; 4] = *b"KFMN";
+    const VERSION: u16 = 1;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_puts_no_key_beneath_a_volume_that_is_not_mounted() {
+    let (cluster, _, nodes) = with_an_object().await;
+    create(&cluster, "disk", &nodes[0]);
+    cluster.dev("down");
+    Mounts(1).save(&nodes[0].data_dir.join("mounts")).unwrap();
+    for (node, volume) in nodes.iter().zip(["keys", ""]) {
+        let volume = node.data_dir.join(volume);
+        fs::remove_dir_all(&volume).unwrap();
+        fs::create_dir(&volume).unwrap();
+        let (code, said) = cluster.try_run(&backup("restore", "disk", node));
+        assert!(code == 1 && said.contains("mount"), "{code}: {said}");
+        assert_eq!(files_under(&volume), [] as [PathBuf; 0]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_is_not_mounted_is_not_called_current() {
+    let (cluster, _, nodes) = with_an_object().await;
+    create(&cluster, "disk", &nodes[0]);
+    cluster.run("reprotect acme --yes");
+    fs::rename(cluster.dir().join("disk"), cluster.dir().join("unmounted")).unwrap();
+    let (code, said) = cluster.try_run(&backup("create", "disk", &nodes[0]));
+    assert!(code == 1 && said.contains("backup forget"), "{code}: {said}");
+    let listed = &cluster.json("backup list")[0];
+    assert_eq!(listed["holds_destroyed_keys"], true);
+    cluster.run(&format!("backup forget {}", listed["place"].as_str().unwrap()));
+    create(&cluster, "disk", &nodes[0]);
 }

@@ -56,6 +56,10 @@ pub fn claim(config: &NodeConfig) -> Result<File> {
     claimed.with_context(|| format!("cannot use {} as `data_dir`", dir.display()))
 }
 
+pub fn was_claimed(dir: &Path) -> bool {
+    [OWNER_FILE, SPARE_OWNER_FILE].iter().any(|file| dir.join(file).exists())
+}
+
 fn lock(dir: &Path) -> Result<File> {
     keyfall_disk::create_dir(dir)?;
     let handle = File::open(dir)?;

@@ -18,9 +18,9 @@ use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{KeyName, KeyPlace, back_up_keys, erase_from_backup, live_keys, restore_keys};
 use keyfall_member::read_disk_mark;
-use keyfall_node::NodeConfig;
+use keyfall_node::{NodeConfig, claim_data_dir, was_data_dir_claimed};
 use keyfall_proto::audit::{AuditProblem, ChainHead};
-use keyfall_proto::operator::{BackupInfo, BackupStep};
+use keyfall_proto::operator::{BackupInfo, BackupStep, quoted};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::FormatVersion;
 use serde_json::json;
@@ -160,6 +160,17 @@ fn ensure_stopped(node: &NodeConfig) -> Result<TcpListener> {
     })
 }
 
+/// Checks the directory as a start does. No node would ever erase keys that lie beneath a mount.
+fn claim_for_restore(node: &NodeConfig, control: bool) -> Result<(TcpListener, File)> {
+    let (port, dir) = (ensure_stopped(node)?, &node.data_dir);
+    ensure!(
+        control || was_data_dir_claimed(dir) || read_disk_mark(&RealDisk::new(dir)?)?.is_some(),
+        "no node has run in {}; mount its disk, or if that is new, start the node once",
+        dir.display()
+    );
+    Ok((port, claim_data_dir(node)?))
+}
+
 /// A run that overlapped another could write a key after that one had erased it.
 fn lock_folder(dir: &Path) -> Result<File> {
     let folder = keyfall_disk::create_dir(dir).and_then(|()| File::open(dir));
@@ -213,6 +224,7 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
         );
     }
     let has_state = earlier.is_some();
+    check_is_there(&dir, &place, &backup)?;
     // Control may have come from an older backup.
     let newer = earlier.filter(|Backup(it)| backup.0.was_restored_since(it));
     backup.0.note_own_backup(&place, BackupStep::Begin)?;
@@ -280,6 +292,19 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     })
 }
 
+/// A new backup would take the place of the one in control's list, which may only be out of sight.
+fn check_is_there(dir: &Path, place: &str, Backup(state): &Backup) -> Result<()> {
+    let was_made_here = |known: &BackupInfo| known.place == place && known.finished_at.is_some();
+    ensure!(
+        dir.join("keys").exists() || !state.backup_infos().iter().any(was_made_here),
+        "{} lacks the backup that was made there. Mount it, or give another folder. If it is \
+         destroyed, run `keyfall backup forget {}` first",
+        dir.display(),
+        quoted(place)
+    );
+    Ok(())
+}
+
 fn destroyed(Backup(state): &Backup) -> impl Fn(&KeyName) -> bool + use<> {
     let state = state.clone();
     move |key| state.has_destroyed(key.tenant, key.version, key.fingerprint)
@@ -335,7 +360,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
             bail!("{error:#}; restore control from another backup, and then this one's keys")
         }
         Err(error) if is_damage(&error) => {
-            let _port = ensure_stopped(&config)?;
+            let _claim = claim_for_restore(&config, control)?;
             let keys = restore_keys(places.backup(), keys_of(&config), None, Vec::new(), |_| false)
                 .await?;
             let lacking = lacking_keys(&keys.lacking).unwrap_or_default();
@@ -360,7 +385,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         );
     }
     // A node that runs would go on writing to the same audit files.
-    let _port = ensure_stopped(&config)?;
+    let _claim = claim_for_restore(&config, control)?;
     if let Some(tokens) = config.admin.tokens.as_ref().filter(|_| control) {
         withdraw_tokens(&mut backup, tokens)?;
         if backup.0.may_need_confirmation() {
