@@ -473,3 +473,33 @@ async fn restored_voters_that_restart_together_vote_beside_a_lost_key_and_a_gone
     eventually("a leader", have_voted);
     read(&s3[1], "first").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn k13_a_lost_key_holds_up_the_sweep_of_no_other_version() {
+    let (cluster, s3) = with_an_object().await;
+    let nodes = cluster.key_nodes();
+    cluster.wait_until_settled();
+    cluster.run(&backup("create", "old", &nodes[0]));
+    cluster.run("key rotate acme");
+    let holds = |node: &Node, version: u32| {
+        let found = cluster.json(&format!("inspect {}", node.data_dir.display()));
+        found.as_array().unwrap().iter().any(|it| it["key_version"] == version)
+    };
+    let storage = cluster.storage_nodes();
+    while !storage.iter().all(|node| holds(node, 2)) {
+        write(&s3[0], "lost").await;
+    }
+    cluster.dev("down");
+    for node in &nodes {
+        lose_disk_and_root_key(node);
+        cluster.run(&format!("{} --control", backup("restore", "old", node)));
+    }
+    cluster.dev("up");
+    eventually("the loss", || has_lost_a_key(&cluster).then_some(()));
+    let order = "reprotect acme --yes --no-wait";
+    eventually("the order", || (cluster.try_run(order).0 == 0).then_some(()));
+
+    eventually("the sweep", || (!storage.iter().any(|node| holds(node, 1))).then_some(()));
+    assert!(storage.iter().all(|node| holds(node, 2)));
+    read(&s3[1], "first").await;
+}

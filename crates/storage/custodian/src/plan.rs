@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use keyfall_store::{MAX_SEGMENT_COPIES, Phase, SegmentInfo, SegmentKey};
+use keyfall_types::KeyVersion;
+use tokio::time::Instant;
 
 /// A run shares its key calls, so it takes steps until it has this many copies.
 const RUN_COPIES: u64 = 768;
@@ -15,6 +17,18 @@ const MERGE_FAN_IN: usize = 8;
 
 /// Segments whose live copies fit one new segment.
 pub type Step = Vec<SegmentInfo>;
+
+/// The versions whose last run got no keys, and when. One key that is lost fails a whole run, so
+/// each of these has runs of its own, after the others.
+#[derive(Clone, Default)]
+pub struct LackedKeys(pub BTreeMap<KeyVersion, Instant>);
+
+impl LackedKeys {
+    fn rank(&self, segment: &SegmentInfo) -> Option<(Instant, KeyVersion)> {
+        let version = segment.name.key.version;
+        Some((*self.0.get(&version)?, version))
+    }
+}
 
 /// Cuts `segments` into steps, in order.
 fn steps(
@@ -39,21 +53,25 @@ fn steps(
 
 /// Empty segments go first, as they free space at no cost. Then the most read for their size, as
 /// each read of a copy under a revoked key costs an audited call.
-pub fn sweep_order(mut segments: Vec<SegmentInfo>) -> VecDeque<SegmentInfo> {
+pub fn sweep_order(mut segments: Vec<SegmentInfo>, lacked: &LackedKeys) -> VecDeque<SegmentInfo> {
     let heat = |s: &SegmentInfo| (s.reads << 20).checked_div(s.live_bytes.div_ceil(1024));
-    segments.sort_by_cached_key(|s| (heat(s).map(Reverse), s.name.id));
+    segments.sort_by_cached_key(|s| (lacked.rank(s), heat(s).map(Reverse), s.name.id));
     segments.into()
 }
 
 /// Takes the sweep's next steps off the front.
-pub fn next_run(segments: &mut VecDeque<SegmentInfo>, segment_bytes: u64) -> Vec<Step> {
-    let mut copies = 0;
-    let wanted =
-        steps(segments.iter().copied(), segment_bytes).take(MAX_RUN_STEPS).take_while(|step| {
-            let is_short = copies < RUN_COPIES;
-            copies += step.iter().map(|segment| segment.live_copies).sum::<u64>();
-            is_short
-        });
+pub fn next_run(
+    segments: &mut VecDeque<SegmentInfo>,
+    segment_bytes: u64,
+    lacked: &LackedKeys,
+) -> Vec<Step> {
+    let (mut copies, rank) = (0, segments.front().and_then(|first| lacked.rank(first)));
+    let alike = segments.iter().copied().take_while(|segment| lacked.rank(segment) == rank);
+    let wanted = steps(alike, segment_bytes).take(MAX_RUN_STEPS).take_while(|step| {
+        let is_short = copies < RUN_COPIES;
+        copies += step.iter().map(|segment| segment.live_copies).sum::<u64>();
+        is_short
+    });
     let run: Vec<_> = wanted.collect();
     segments.drain(..run.iter().map(Vec::len).sum::<usize>());
     run
@@ -149,7 +167,7 @@ pub fn hiding(segments: &[SegmentInfo], segment_bytes: u64) -> Compaction {
 #[cfg(test)]
 mod tests {
     use keyfall_store::{SegmentId, SegmentName};
-    use keyfall_types::{KeyVersion, TenantId};
+    use keyfall_types::TenantId;
 
     use super::*;
 
@@ -177,10 +195,26 @@ mod tests {
     fn a_sweep_takes_empty_segments_first_and_then_the_most_read() {
         let segments = [(1, 64, 0), (2, 64, 90), (3, 8, 20), (4, 0, 0), (5, 64, 5)];
         let segments = segments.map(|(id, live, reads)| segment(id, live, 64, reads));
+        let lacked = LackedKeys::default();
         assert_eq!(
-            ids(&next_run(&mut sweep_order(segments.into()), 64 * MIB)),
+            ids(&next_run(&mut sweep_order(segments.into(), &lacked), 64 * MIB, &lacked)),
             [vec![4, 3], vec![2], vec![5]]
         );
+    }
+
+    #[test]
+    fn a_version_that_lacked_keys_is_swept_apart_and_after_the_others() {
+        let segments = [1, 2, 3, 4, 1].into_iter().zip(0..).map(|(version, id)| {
+            let mut segment = segment(id, 1, 1, 0);
+            segment.name.key.version = KeyVersion(version);
+            segment
+        });
+        let earlier = Instant::now();
+        let later = earlier + std::time::Duration::from_secs(1);
+        let lacked = LackedKeys([(KeyVersion(1), later), (KeyVersion(2), earlier)].into());
+        let mut left = sweep_order(segments.collect(), &lacked);
+        let runs = [(); 3].map(|()| ids(&next_run(&mut left, 64 * MIB, &lacked)).concat());
+        assert_eq!(runs, [vec![2, 3], vec![1], vec![0, 4]]);
     }
 
     #[test]

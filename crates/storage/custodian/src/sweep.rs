@@ -114,6 +114,7 @@ struct State {
     failed_run: Option<(String, Instant)>,
     /// The last time that it lacked a key, which is no fault of this node.
     missing_key: Option<(String, Instant)>,
+    lacked: plan::LackedKeys,
 }
 
 impl State {
@@ -439,6 +440,7 @@ impl Sweep {
 
     /// And whether the job is small.
     fn claim_run(&self) -> (Vec<Vec<Arc<Claim>>>, bool) {
+        let lacked = self.state.lock().lacked.clone();
         let (store, mut pass) = (self.store(), self.pass.lock());
         if pass.untried.is_empty()
             || pass.ordered_at.is_none_or(|at| at.elapsed() > ORDER_HOLDS_FOR)
@@ -448,9 +450,10 @@ impl Sweep {
             pass.is_small = left.bytes <= SMALL_JOB.bytes && left.copies <= SMALL_JOB.copies;
             segments.retain(|s| s.phase == Phase::Sealed && !s.name.is_foreign(&view));
             segments.retain(|s| !pass.tried.contains(&s.name.id));
-            (pass.untried, pass.ordered_at) = (plan::sweep_order(segments), Some(Instant::now()));
+            (pass.untried, pass.ordered_at) =
+                (plan::sweep_order(segments, &lacked), Some(Instant::now()));
         }
-        let run = plan::next_run(&mut pass.untried, store.segment_bytes());
+        let run = plan::next_run(&mut pass.untried, store.segment_bytes(), &lacked);
         pass.tried.extend(run.iter().flatten().map(|segment| segment.name.id));
         let claim_all =
             |step: plan::Step| step.iter().filter_map(|s| store.claim(s.name.id)).collect();
@@ -464,9 +467,12 @@ impl Sweep {
     ) -> Result<(), RewriteError> {
         let step_lens: Vec<_> = steps.iter().map(Vec::len).collect();
         let claims: Vec<_> = steps.into_iter().flatten().collect();
+        let versions: Vec<_> = claims.iter().map(|claim| claim.info.name.key.version).collect();
         let sources = stream::iter(claims).map(|claim| self.all.rewriter.source(claim));
         let mut sources: Vec<_> = sources.buffered(LISTINGS_AT_ONCE).try_collect().await?;
-        let version = self.add_keys(&mut sources).await?;
+        let added = self.add_keys(&mut sources).await;
+        self.note_keys(&versions, matches!(added, Err(RewriteError::Keys(_))));
+        let version = added?;
         let class = if is_small { Class::SmallJob } else { Class::Sweep };
         for len in step_lens {
             let step = sources.drain(..len).collect();
@@ -474,6 +480,15 @@ impl Sweep {
             self.all.rewriter.rewrite(step, key, class, &self.steered).await?;
         }
         Ok(())
+    }
+
+    fn note_keys(&self, versions: &[KeyVersion], has_lacked: bool) {
+        let (lacked, now) = (&mut self.state.lock().lacked.0, Instant::now());
+        if has_lacked {
+            lacked.extend(versions.iter().map(|version| (*version, now)));
+        } else {
+            lacked.retain(|version, _| !versions.contains(version));
+        }
     }
 
     /// Returns the version of the new keys.
