@@ -103,3 +103,21 @@ def test_two_credential_keys_under_one_number_cost_no_secret(lab: Lab) -> None:
         return done.returncode == 0
 
     expect(not update("key-2") and update("key-1"), "only the voter with both may update it")
+
+
+def test_a_voter_replaces_a_damaged_log_on_a_volume_of_its_own(lab: Lab) -> None:
+    lab.found()
+    lab.settle()
+    lab.dev("stop", "key-3")
+    folder = lab.data("key-3") / "control"
+    run("mount", "--bind", folder, folder)
+    log = min(folder.rglob("*.log"))
+    damaged = bytearray(log.read_bytes())
+    damaged[200] ^= 1
+    log.write_bytes(damaged)
+
+    expect(lab.start("key-3").returncode == 0, "it does not start")
+
+    lab.settle()
+    kept = [file.read_bytes() for file in folder.glob("set-aside/**/*.log")]
+    expect(bytes(damaged) in kept, "the damaged log is not kept")

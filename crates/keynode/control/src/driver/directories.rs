@@ -1,5 +1,6 @@
 //! Where control's replica lives: `control/INCARNATION/` in the data directory.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -52,6 +53,16 @@ impl Directories {
     /// Keeps a damaged replica for inspection.
     pub async fn set_aside(&self) -> io::Result<()> {
         let disk = self.0.clone();
-        self.0.run(Queue::Writes, move || disk.set_aside(ROOT)).await
+        match self.0.run(Queue::Writes, move || disk.set_aside(ROOT)).await {
+            // A mount cannot be moved. The newest goes last, so that a crash brings no older one back.
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                self.in_root(|root| {
+                    let all = BTreeSet::from_iter(existing(root)?);
+                    all.iter().try_for_each(|replica| root.set_aside(&replica.to_string()))
+                })
+                .await
+            }
+            moved => moved,
+        }
     }
 }
