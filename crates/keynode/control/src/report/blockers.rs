@@ -27,15 +27,19 @@ fn lacking(state: &State, chunk: &LackingChunk, handing_over: Option<&str>) -> B
     } else if chunk.good_copies == 0 {
         let advice = "No good copy of part of this object was found. Start any node that is down \
                       (see `keyfall node list`), or one on the disk or directory that it ran on \
-                      before. If none has it, delete the version that fails to \
-                      download, by its version id and after lifting any hold. This clears once \
-                      `delete_grace` has passed, ten minutes by default.";
+                      before, and mend any that is in trouble. If none has it, delete the \
+                      version that fails to download, by its version id and after lifting any \
+                      hold. This clears once `delete_grace` has passed, ten minutes by default.";
         Blocker::new("no-good-copy", advice)
     } else {
         let advice = "Part of this object has too few good copies. Repair adds them by itself; \
                       start any node that is down (see `keyfall node list`).";
         Blocker::new("too-few-copies", advice)
     };
+    on_object_of(chunk, blocker)
+}
+
+fn on_object_of(chunk: &LackingChunk, blocker: Blocker) -> Blocker {
     Blocker { object: Some(format!("{}/{}", chunk.object.bucket, chunk.object.key)), ..blocker }
 }
 
@@ -55,10 +59,23 @@ impl Reporter {
         let gaps = self.state.destruction_gaps(tenant).into_iter();
         let mut blockers: Vec<_> = gaps.flat_map(|gap| self.explain(gap, Some(tenant))).collect();
         if !blockers.is_empty() {
+            blockers.extend(self.maybe_unread(tenant, &blockers));
             blockers.extend(self.lost_key(tenant).map(|advice| Blocker::new("key-lost", advice)));
         }
         blockers.extend(self.certificate_waits(tenant));
         sorted(blockers)
+    }
+
+    /// The objects for which a node keeps its unread segments, but for those that are `named` already.
+    fn maybe_unread(&self, tenant: TenantId, named: &[Blocker]) -> Vec<Blocker> {
+        let early = self.state.jobs.get(&tenant).and_then(|job| job.early_survey);
+        let survey = early.and_then(|(id, _)| self.state.surveys.get(&id));
+        let chunks = survey.into_iter().flat_map(|survey| survey.lacking());
+        let advice = "Part of this object is not yet rewritten on two nodes, and may be only in a \
+                      segment that a node cannot read. Mend any node that is in trouble, and start \
+                      any that is down (see `keyfall node list`).";
+        let all = chunks.map(|chunk| on_object_of(chunk, Blocker::new("too-few-copies", advice)));
+        all.filter(|new| named.iter().all(|old| old.object != new.object)).collect()
     }
 
     /// What would hold up a job that started now.

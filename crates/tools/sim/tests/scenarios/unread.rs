@@ -1,6 +1,7 @@
 //! Jobs beside a segment that a node has not been able to read since its start.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::operator::{Blocker, GetTenantStatus};
@@ -8,7 +9,7 @@ use keyfall_sim::cluster::{Node, PLAIN_BUCKET};
 use keyfall_sim::{operator, simulate};
 use tokio::time::sleep;
 
-use crate::scene::{LONG, Scene, eventually, has, name, rot, tenant};
+use crate::scene::{LONG, Scene, eventually, has, lose, name, rot, tenant};
 use crate::space::restart_with_a_bad_segment;
 
 async fn with_one_object() -> (Scene, ChunkRef) {
@@ -63,6 +64,30 @@ fn an_unread_segment_outlasts_a_job_whose_other_copies_only_seemed_sound() {
         assert!(blockers.iter().any(names_file), "no file is named: {blockers:?}");
         node.drive.lock().files.at(&file_name).fail_reads(false);
         eventually("the good copy", || has(node, &chunk)).await;
+        eventually("the destruction", || scene.is_destroyed()).await;
+        scene.clients.get(&scene.gateway(), &name(PLAIN_BUCKET, "0")).await.unwrap();
+    });
+}
+
+#[test]
+fn a_job_names_the_object_of_a_chunk_that_is_only_in_unread_segments() {
+    simulate(async {
+        let (scene, chunk) = with_one_object().await;
+        let (node, peers) = scene.nodes.split_first().unwrap();
+        scene.cluster.rotted.lock().insert(chunk.id);
+        scene.cluster.network.watch(|message| LONG * u32::from(message.method == "repair.fetch"));
+        for peer in peers {
+            lose(peer, &chunk).await;
+        }
+        let file_name = restart_with_a_bad_segment(&scene, node, &chunk).await;
+        scene.cluster.network.watch(|_| Duration::ZERO);
+        scene.reprotect().await;
+        sleep(LONG * 2).await;
+        let blockers = blockers(&scene).await;
+        let named: Vec<_> =
+            blockers.iter().filter_map(|it| Some((&*it.kind, it.object.clone()?))).collect();
+        assert_eq!(named, [("too-few-copies", format!("{PLAIN_BUCKET}/0"))], "{blockers:?}");
+        node.drive.lock().files.at(&file_name).fail_reads(false);
         eventually("the destruction", || scene.is_destroyed()).await;
         scene.clients.get(&scene.gateway(), &name(PLAIN_BUCKET, "0")).await.unwrap();
     });
