@@ -37,4 +37,3 @@ and names `cluster` as the one who did. The key was surely revoked by then. [The
 Each is from reading the code, or from one run.
 
 - Deleting a thousand objects on nearly full disks of 100 MiB once freed nothing within 8 s.
-- A chunk that is only in unread segments blocks a job, and its object is not named.
