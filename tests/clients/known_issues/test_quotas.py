@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import os
+import signal
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
@@ -55,6 +57,34 @@ def test_running_uploads_count_together_and_only_while_they_run(lab: Lab) -> Non
         expect(within(20, lambda: is_refused(bucket)), "6 MiB have come under a quota of 5")
 
     expect(within(20, lambda: not is_refused(bucket)), "uploads that were given up still count")
+
+
+def test_an_upload_counts_though_its_node_ends_right_after_it(lab: Lab) -> None:
+    lab.found()
+    bucket = lab.bucket("acme")
+    lab.order("tenant", "quota", "acme", "--bytes", "10MiB")
+    pid = lab.process("storage-1")["pid"]
+
+    def body() -> Iterator[bytes]:
+        yield bytes(8 * MIB)
+        time.sleep(4)
+        os.kill(pid, signal.SIGTERM)
+        yield bytes(MIB)
+
+    headers = sign(bucket.tenant, "PUT", "/data/slow", {"Content-Length": str(9 * MIB)})
+    with closing(connect(bucket.tenant)) as connection:
+        connection.request("PUT", "/data/slow", body(), headers)
+        require(connection.getresponse().status == 200, "the upload failed")
+    require(within(30, lambda: not lab.member("storage-1")["up"]), "the node did not stop")
+    other = bucket.through("storage-2")
+    other.must("PUT", "quick", bytes(2 * MIB))
+
+    refused = within(30, lambda: is_refused(other))
+    expect(
+        refused,
+        "11 MiB are stored under a quota of 10",
+        sign=other.send("PUT", "last").status == 200,
+    )
 
 
 @pytest.mark.parametrize("limit", ["--objects", "--bytes"])

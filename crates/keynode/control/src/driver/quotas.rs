@@ -42,14 +42,27 @@ struct Counted {
     usage: Usage,
     ended: Instant,
     took: Duration,
+    /// The most that each node had running since the count began. One that stops as an upload
+    /// commits never reports it.
+    uploads: BTreeMap<NodeId, u64>,
+}
+
+impl Counted {
+    fn note_uploads(&mut self, running: BTreeMap<NodeId, u64>) {
+        for (node, bytes) in running {
+            let most = self.uploads.entry(node).or_default();
+            *most = bytes.max(*most);
+        }
+    }
 }
 
 fn plus(usage: Usage, bytes: u64) -> Usage {
     Usage { bytes: usage.bytes.saturating_add(bytes), ..usage }
 }
 
-fn is_due(tenant: &Tenant, counted: Option<&Counted>, since: Activity, uploading: u64) -> bool {
-    let Some(Counted { usage, ended, took, .. }) = counted.filter(|it| it.quota == tenant.quota)
+fn is_due(tenant: &Tenant, counted: Option<&Counted>, since: Activity) -> bool {
+    let Some(Counted { usage, ended, took, uploads, .. }) =
+        counted.filter(|it| it.quota == tenant.quota)
     else {
         return true;
     };
@@ -60,7 +73,9 @@ fn is_due(tenant: &Tenant, counted: Option<&Counted>, since: Activity, uploading
     };
     let (may_have_crossed, lapse) = match tenant.is_at_quota {
         true => (since.has_deleted, LAPSE_AT_QUOTA),
-        false => (tenant.quota.is_reached_by(plus(at_most, uploading)), LAPSE_BELOW_QUOTA),
+        false => {
+            (tenant.quota.is_reached_by(plus(at_most, uploads.values().sum())), LAPSE_BELOW_QUOTA)
+        }
     };
     let rest = match may_have_crossed {
         true => *took * REST_PER_COUNT,
@@ -127,20 +142,21 @@ impl Service {
         let due = tenants.into_iter().filter(|(id, tenant)| {
             let since = self.activity.lock().get(id).copied().unwrap_or_default();
             is_limited(tenant) && {
-                let uploading = self.uploading(*id);
-                is_due(tenant, counts.0.lock().get(id), since, uploading)
+                let (running, mut counts) = (self.uploads(*id), counts.0.lock());
+                counts.entry(*id).and_modify(|counted| counted.note_uploads(running));
+                is_due(tenant, counts.get(id), since)
             }
         });
         due.map(|(id, _)| id).collect()
     }
 
     /// The bytes of the tenant's running uploads, as of each node's last renewal.
-    fn uploading(&self, id: TenantId) -> u64 {
+    fn uploads(&self, id: TenantId) -> BTreeMap<NodeId, u64> {
         let of_node =
             |(node, load): (&NodeId, &Arc<NodeLoad>)| Some((*node, *load.uploading.get(&id)?));
         let reported: Vec<_> = self.loads.lock().iter().filter_map(of_node).collect();
         let is_up = |node| self.replica.with(|state| state.is_up(node));
-        reported.into_iter().filter(|(node, _)| is_up(*node)).map(|(_, bytes)| bytes).sum()
+        reported.into_iter().filter(|(node, _)| is_up(*node)).collect()
     }
 
     async fn enforce_quota(&self, counts: &Counts, id: TenantId) -> ControlResult<()> {
@@ -148,13 +164,14 @@ impl Service {
         let Some(tenant) = tenant else { return Ok(()) };
         counts.0.lock().remove(&id);
         self.activity.lock().remove(&id);
-        let began = Instant::now();
+        let (began, uploads) = (Instant::now(), self.uploads(id));
         let (usage, took) = (self.count_usage(id).await?, began.elapsed());
         let (mut all, quota) = (usage, tenant.quota);
-        if !quota.is_reached_by(usage) && quota.is_reached_by(plus(usage, self.uploading(id))) {
+        let with_uploads = || plus(usage, self.uploads(id).values().sum());
+        if !quota.is_reached_by(usage) && quota.is_reached_by(with_uploads()) {
             // Only renewals from after the count leave out the uploads that it found complete.
             sleep(self.replica.with(|state| state.view.settings.lease) / 2).await;
-            all = plus(usage, self.uploading(id));
+            all = with_uploads();
         }
         let is_news = |state: &State| {
             // The command has only its name, which a deleted tenant may have left to another.
@@ -170,7 +187,7 @@ impl Service {
             }))
             .await?;
         }
-        counts.0.lock().insert(id, Counted { quota, usage, ended: Instant::now(), took });
+        counts.0.lock().insert(id, Counted { quota, usage, ended: Instant::now(), took, uploads });
         Ok(())
     }
 }
