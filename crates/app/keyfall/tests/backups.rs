@@ -343,3 +343,17 @@ async fn a_backup_that_is_not_mounted_is_not_called_current() {
     cluster.run(&format!("backup forget {}", listed["place"].as_str().unwrap()));
     create(&cluster, "disk", &nodes[0]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn root_restores_nothing_into_the_directory_of_another_user() {
+    // Only root can give a directory away, or write in one.
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let (cluster, _, nodes) = with_an_object().await;
+    create(&cluster, "disk", &nodes[0]);
+    cluster.dev("down");
+    std::os::unix::fs::chown(&nodes[0].data_dir, Some(65534), None).unwrap();
+    let (code, said) = cluster.try_run(&backup("restore", "disk", &nodes[0]));
+    assert!(code == 1 && said.contains("run this as that user"), "{code}: {said}");
+}

@@ -23,11 +23,13 @@ use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::operator::{BackupInfo, BackupStep, quoted};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::FormatVersion;
+use rustix::process::geteuid;
 use serde_json::json;
 use tokio::time::timeout;
 
 use super::Session;
 use crate::client::ClientConfig;
+use crate::setup::hosts::check_owner;
 use crate::{exit, output};
 
 const CONTROL_FILE: &str = "control.state";
@@ -353,6 +355,7 @@ fn audit_gaps(copied: &Copied, backup: &Backup) -> Option<String> {
 async fn restore(places: &Places, control: bool, session: &Session) -> Result<()> {
     let config = voter_config(&places.node)?;
     let data_dir = config.data_dir.clone();
+    check_owner(&data_dir, geteuid())?;
     let unfinished =
         || format!("{} holds no finished backup; check the path", places.dir.display());
     let mut backup = match load_control(&places.dir) {

@@ -222,12 +222,12 @@ fn read_token() -> io::Result<String> {
 }
 
 /// Only their maker can read the new files, and only root could make them in another user's folder.
-fn check_owner(dir: &Path, user: Uid) -> Result<()> {
+pub fn check_owner(dir: &Path, user: Uid) -> Result<()> {
     let owner = dir.metadata().map_or(user.as_raw(), |folder| folder.uid());
     ensure!(
         !user.is_root() || owner == user.as_raw(),
         "{} belongs to the user with id {owner}, who could not read files that root writes; run this \
-         as that user, such as with `runuser -u keyfall -- keyfall join`",
+         as that user, such as with `runuser -u keyfall -- keyfall …`",
         dir.display()
     );
     Ok(())
