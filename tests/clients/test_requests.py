@@ -46,6 +46,8 @@ WRONG_MD5 = {"Content-MD5": encoded(hashlib.md5(b"other").digest())}
 WRONG_SHA256 = {"X-Amz-Content-SHA256": hashlib.sha256(b"other").hexdigest()}
 SIGNED_CHUNKS = streaming(4, "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER")
 UNANNOUNCED_CHUNKS = {"Content-Encoding": "aws-chunked", "X-Amz-Decoded-Content-Length": "4"}
+UNANNOUNCED_TRAILER = {name: it for name, it in streaming(4).items() if name != "X-Amz-Trailer"}
+MD5_TRAILER = streaming(4) | {"X-Amz-Trailer": "content-md5"}
 CHUNK_SIGNATURE = b";chunk-signature=" + b"0" * 64 + b"\r\n"
 DELETE_KEPT = b"<Delete><Object><Key>kept</Key></Object></Delete>"
 LONG_AGO = "Sat, 01 Jan 2000 00:00:00 GMT"
@@ -80,6 +82,8 @@ REFUSALS: list[tuple[str, str, raw.Headers, bytes]] = [
     ("MalformedXML", "POST /data?delete", {}, b"<Delete>" * 50_000),
     ("PreconditionFailed", "PUT /data/kept", {"If-None-Match": '"*"'}, b"other"),
     # What Keyfall lacks.
+    ("NotImplemented", NEW, UNANNOUNCED_TRAILER, in_one_chunk(b"body", crc32(b"other"))),
+    ("NotImplemented", NEW, MD5_TRAILER, b"4\r\nbody\r\n0\r\ncontent-md5:AAAA\r\n\r\n"),
     ("NotImplemented", "PUT /data/kept", {"If-Unmodified-Since": LONG_AGO}, b"other"),
     ("NotImplemented", "DELETE /data/kept", {"If-Unmodified-Since": LONG_AGO}, b""),
     ("NotImplemented", "DELETE /data/kept", {"If-None-Match": "*"}, b""),

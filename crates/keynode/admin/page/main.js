@@ -279,7 +279,8 @@ async function refresh() {
 
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN, encodeURIComponent(tokenInput.value.trim()));
+  // No token has a character that a header cannot carry, but the server should be the one to say so.
+  sessionStorage.setItem(TOKEN, tokenInput.value.trim().replace(/[^ -~]/g, "?"));
   tokenInput.value = "";
   refresh();
 });

@@ -77,6 +77,15 @@ test("a wrong token shows nothing of the cluster", async () => {
   assert.doesNotMatch(await page.content(), /globex|storage-1/);
 });
 
+test("a token is sent as it was typed", async () => {
+  const page = await signIn("wrong");
+  await page.getByText("the admin token is unknown").waitFor();
+  const sent = page.waitForRequest((request) => request.url().includes("/v1/"));
+  await page.getByLabel("Admin token").fill("a+b/c=");
+  await page.getByRole("button", { name: "Sign in" }).click();
+  assert.equal((await sent).headers().authorization, "Bearer a+b/c=");
+});
+
 test("a job is shown from its sweep, through a blocker, to its certificate", async (t) => {
   keyfall("reprotect acme --yes");
   writeFileSync(join(dir, "acme.json"), keyfall("tenant create acme --json"));

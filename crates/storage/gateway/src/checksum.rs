@@ -210,6 +210,14 @@ impl Claims {
         if self.md5.is_some_and(|claimed| claimed != md5) {
             return Err(s3_error!(BadDigest, "The body does not match its Content-MD5."));
         }
+        let announced = self.checksum.as_ref().filter(|(_, value)| value.is_none());
+        let announced = announced.map(|(algorithm, _)| header(*algorithm));
+        let mut names = trailers.into_iter().flat_map(HeaderMap::keys);
+        if let Some(name) = names.find(|name| announced != Some(name.as_str())) {
+            return Err(lacking(format_args!(
+                "a trailer ({name}) other than the x-amz-checksum- one that x-amz-trailer names"
+            )));
+        }
         let Some((algorithm, value)) = &self.checksum else { return Ok(()) };
         let header = header(*algorithm);
         match value.as_deref().or_else(|| trailers?.get(header)?.to_str().ok()) {

@@ -416,3 +416,21 @@ fn the_repeat_of_an_order_about_all_tenants_spares_those_made_since() {
     assert_eq!(keyed(&cluster, "new").send("POST", "/v1/rotate", r#"{"tenants":"all"}"#).0, 200);
     assert_eq!(cluster.key_states("later"), ["retired", "active"]);
 }
+
+#[test]
+fn an_order_with_what_its_route_does_not_take_is_refused() {
+    let cluster = Cluster::up(3);
+    cluster.tenant("acme");
+    let (http, keyless) = (Http::to(&cluster, "key-1", true), keyed(&cluster, ""));
+    let (acme, dry_run) = (r#"{"tenants":["acme"]}"#, r#"{"dry_run":true}"#);
+    let statuses = [
+        keyless.send("POST", "/v1/rotate", acme),
+        http.send("POST", "/v1/reprotect?dry_run=true", acme),
+        http.send("POST", "/v1/rotate-root-keys", dry_run),
+        http.send("DELETE", "/v1/tenants/acme?dry_run=true", ""),
+        http.send("DELETE", "/v1/tenants/acme", dry_run),
+    ];
+    assert_eq!(statuses.map(|(status, _)| status), [400; 5]);
+    assert_eq!(cluster.json("status acme")["deletion"], Value::Null);
+    assert_eq!(cluster.key_states("acme"), ["active"]);
+}

@@ -71,6 +71,9 @@ pub(super) async fn authenticate(
         Err(_) => return Err(ApiError::new(ErrorCode::Invalid, "the body did not come in time")),
     };
     let (actor, admins) = check().await?;
+    if !head.method.is_safe() {
+        refuse_ignored_input(&head, &body)?;
+    }
     let order = Order { token_hash: admins.hash_of(&actor).map(String::from), ..Order::by(&actor) };
     let mut caller = Caller { order, admins: Arc::new(admins), node };
     if !is_way_out {
@@ -82,6 +85,35 @@ pub(super) async fn authenticate(
     }
     head.extensions.insert(caller);
     Ok(next.run(extract::Request::from_parts(head, body.into())).await)
+}
+
+/// An order must not be carried out without a part of it, such as `dry_run`.
+fn refuse_ignored_input(head: &Parts, body: &[u8]) -> Result<(), ApiError> {
+    let route = Vec::from_iter(head.uri.path().split('/').skip(1));
+    let takes_query = matches!(route[..], ["tenants", _, "destroy"]);
+    let takes_no_body = head.method == Method::DELETE
+        || matches!(
+            route[..],
+            ["access-keys", "confirm"]
+                | ["audit", "close"]
+                | ["nodes", _, "skip-recovery"]
+                | ["rotate-root-keys"]
+        );
+    let says_something = || {
+        let text = Vec::from_iter(body.iter().copied().filter(|it| !it.is_ascii_whitespace()));
+        !matches!(&text[..], b"" | b"null" | b"{}")
+    };
+    let why = if !takes_query && head.uri.query().is_some_and(|query| !query.is_empty()) {
+        "this order takes no query"
+    } else if takes_no_body && says_something() {
+        "this order takes no body"
+    } else if head.headers.get(IDEMPOTENCY_HEADER).is_some_and(|key| key.is_empty()) {
+        // As from a variable that is not set. Each later order would pass for a repeat.
+        "the Idempotency-Key is empty"
+    } else {
+        return Ok(());
+    };
+    Err(ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was done")))
 }
 
 /// The states of nodes, jobs and keys, and the ways to go on without a node.
