@@ -11,6 +11,7 @@ use keyfall_types::{Revision, to_marked};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+use super::leases::may_see_view;
 use super::service::Service;
 
 const PIECE_BYTES: usize = 1 << 20;
@@ -59,8 +60,7 @@ impl Service {
             let bytes = self.replica.compute(move || to_marked(&update)).await.into();
             kept.push(Encoded { from: have, to, bytes, used: Instant::now(), readers: 0 });
         }
-        // As in `watch_view`.
-        if self.replica.with(|state| state.view.is_former_key_node(peer.node)) {
+        if !self.replica.with(|state| may_see_view(state, peer.node)) {
             return None;
         }
         let update = kept.iter_mut().find(|update| serves(update))?;

@@ -62,6 +62,12 @@ fn lease_end(state: &State, renewals: &Renewals, node: NodeId) -> Instant {
     renewals.last(node) + longest_lease(state)
 }
 
+/// A former key node may have kept the credential key, and the view has what else goes into
+/// the secrets of later access keys. So it hears nothing more.
+pub(super) fn may_see_view(state: &State, node: NodeId) -> bool {
+    !state.view.is_former_key_node(node) && !state.has_outlived_its_control(node)
+}
+
 impl Service {
     pub fn serve_leases(self: &Arc<Self>) {
         self.handle_relayed(Self::register);
@@ -87,15 +93,15 @@ impl Service {
         self.handle(move |service, peer, read| service.read_view_piece(large.clone(), peer, read));
     }
 
-    /// A former key node may have kept the credential key, and the view has what else goes into
-    /// the secrets of later access keys. So it hears nothing more.
     async fn watch_view(self: Arc<Self>, peer: Peer, poll: WatchView) -> Option<Arc<ViewUpdate>> {
         let update = async {
             let update = self.replica.update_from(poll.have).await;
-            if self.replica.with(|state| state.view.is_former_key_node(peer.node)) {
-                return std::future::pending().await;
+            if self.replica.with(|state| may_see_view(state, peer.node)) {
+                return update;
             }
-            update
+            // This replica may not have applied the node's registration yet.
+            self.replica.wait_until(|state| may_see_view(state, peer.node)).await;
+            self.replica.update_from(poll.have).await
         };
         timeout(LONGEST_POLL, update).await.ok()
     }

@@ -7,7 +7,7 @@
 use keyfall_disk::Format;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::view::{Deletion, NodeKind};
-use keyfall_types::{FormatVersion, GroupEpoch, Incarnation, Revision, Start};
+use keyfall_types::{FormatVersion, GroupEpoch, Incarnation, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, NodeRecord, State, invalid};
@@ -36,6 +36,17 @@ impl State {
     /// Then this state need not descend from `earlier`.
     pub fn was_restored_since(&self, earlier: &Self) -> bool {
         self.least_start != earlier.least_start
+    }
+
+    /// A process from before a restore would store the view over the one that its disk remembers,
+    /// and act on outdated orders. It is refused a lease too, and so starts again.
+    pub fn has_outlived_its_control(&self, id: NodeId) -> bool {
+        self.recall.is_some()
+            && self.view.nodes.get(&id).is_none_or(|node| match node.kind {
+                // An eviction closes its start too, and it has to see that one.
+                NodeKind::Storage => self.is_gathering() || !self.has_started_since_restore(id),
+                _ => self.nodes[&id].closed,
+            })
     }
 
     pub(super) fn restore(&mut self, piece: BackupPiece) -> ControlResult<()> {

@@ -8,7 +8,7 @@ use keyfall_control::{salvage, stage_restore};
 use keyfall_disk::{Format, MemoryDisk};
 use keyfall_proto::operator::*;
 use keyfall_types::{FormatVersion, NodeId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::*;
 
@@ -43,6 +43,61 @@ async fn what_a_cut_off_leader_logged_in_vain_does_not_outrank_a_later_revocatio
     KEY_NODES.into_iter().chain(STORAGE).for_each(|id| cluster.start(id));
     cluster.settle().await;
     assert_eq!(cluster.call(list).await.unwrap().len(), 0);
+}
+
+/// Returns the cluster with its voters restored from before a revocation, which only the nodes that
+/// keep running have stored. The other storage nodes have started again.
+async fn restored_beside(running: &[u32]) -> Cluster {
+    let mut cluster = Cluster::new().await;
+    let backup = Backup::decode(&cluster.call(BackUpControl).await.unwrap()).unwrap();
+    let stopped = Vec::from_iter(STORAGE.into_iter().filter(|id| !running.contains(id)));
+    for id in &stopped {
+        cluster.crash(*id).await;
+    }
+    let list = ListAccessKeys { tenant: "acme".into() };
+    let access_key = cluster.call(list).await.unwrap().remove(0).access_key;
+    let revoke = RevokeAccessKey { order: order(), tenant: "acme".into(), access_key };
+    cluster.call(revoke).await.unwrap();
+    for id in KEY_NODES {
+        cluster.crash(id).await;
+        cluster.disks.insert(id, MemoryDisk::new(1 << 30));
+        stage_restore(&*cluster.disk(id), &backup).unwrap();
+    }
+    KEY_NODES.into_iter().chain(stopped).for_each(|id| cluster.start(id));
+    cluster
+}
+
+/// Each is told to start again, which a real node does by itself.
+async fn assert_revoked_after_restart_of(mut cluster: Cluster, running: &[u32]) {
+    sleep(LEASE * 20).await;
+    for id in running {
+        timeout(LEASE, cluster.member(*id).await.superseded()).await.unwrap();
+        cluster.crash(*id).await;
+        cluster.start(*id);
+    }
+    cluster.settle().await;
+    let keys = cluster.call(ListAccessKeys { tenant: "acme".into() }).await.unwrap();
+    assert!(keys.is_empty(), "the revoked access key is back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn storage_nodes_that_run_on_through_a_restore_keep_what_they_remember() {
+    for running in [&STORAGE[..1], &STORAGE] {
+        let cluster = restored_beside(running).await;
+        assert_revoked_after_restart_of(cluster, running).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_node_that_was_given_up_still_tells_of_a_revocation() {
+    let cluster = restored_beside(&[11]).await;
+    cluster.network.isolate(NodeId(11));
+    sleep(LEASE * 4).await;
+    let resume = ChangeNode { order: order(), node: "node-11".into(), change: NodeChange::Resume };
+    cluster.call(resume).await.unwrap();
+    cluster.member(12).await;
+    cluster.network.heal();
+    assert_revoked_after_restart_of(cluster, &[11]).await;
 }
 
 #[tokio::test(start_paused = true)]
