@@ -8,6 +8,8 @@ Script: `t8core-no_hole_punching_wedges_jobs.py`. Found by a model-run test of t
 
 **Fix.** On a tight disk a rewrite first tries a hole past the end of its source. If that fails, it waits for the limit for all of its copies, and then moves them in one turn, which no pause cuts short.
 
+**What failed on the way.** The turn at first still gave only a part's room, which is under a segment once metadata has taken its share of the headroom (`t9disks-no_holes_still_wedges_jobs.py`).
+
 **Cost.** One more system call for each part, on tight disks only. Without holes the limit is met in bursts of a segment.
 
-**Test.** `jobs_under_a_limit_end_on_a_full_disk_that_cannot_punch_holes` failed without the fix and passes with it. The script holds.
+**Test.** `jobs_under_a_limit_end_on_a_full_disk_that_cannot_punch_holes` failed without the fix and passes with it. Both scripts hold.

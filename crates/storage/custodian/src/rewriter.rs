@@ -204,7 +204,7 @@ impl Rewriter {
         if waits_first {
             steered.before_block(bytes as usize).await?;
         }
-        Ok((store.room_for_part(bytes).await?, waits_first))
+        Ok((store.room_for_part(bytes, has_holes).await?, waits_first))
     }
 
     async fn fill(

@@ -96,8 +96,9 @@ impl Store {
         job.await
     }
 
-    /// Room for as much of `bytes` as fits. Whoever has it must not wait for long.
-    pub async fn room_for_part(&self, bytes: u64) -> io::Result<Room> {
+    /// Room for as much of `bytes` as fits, or for all that cannot be split. Whoever has it must not
+    /// wait for long.
+    pub async fn room_for_part(&self, bytes: u64, can_split: bool) -> io::Result<Room> {
         let turn = self.0.space.headroom_turn.clone().lock_owned().await;
         let job = self.0.run(Queue::Writes, move |shared| {
             let space = &shared.space;
@@ -106,7 +107,7 @@ impl Store {
             }
             let mut promised = space.promised_bytes.lock();
             let free_bytes = space.disk.space()?.free_bytes.saturating_sub(*promised);
-            let bytes = bytes.min(space.part_bytes(free_bytes));
+            let bytes = if can_split { bytes.min(space.part_bytes(free_bytes)) } else { bytes };
             Ok(space.promise(&mut promised, bytes, Some(turn)))
         });
         job.await

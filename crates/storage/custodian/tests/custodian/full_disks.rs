@@ -130,17 +130,22 @@ async fn jobs_under_a_limit_hold_no_space_that_clients_or_other_jobs_need() {
 
 #[tokio::test(start_paused = true)]
 async fn jobs_under_a_limit_end_on_a_full_disk_that_cannot_punch_holes() {
-    let (node, chunks) = filled_by_clients(&[&OTHERS[..], &[TENANT]].concat()).await;
-    node.disk.refuse_holes();
-    let slow = steered(2, false, Some(20_000));
-    node.set_view(with_others(slow.clone(), &slow)).await;
-    until(|| {
-        assert!(free_bytes(&node) > 2 * SEGMENT_BYTES);
-        OTHERS.iter().all(|tenant| node.is_clean(*tenant, 2))
-    })
-    .await;
-    node.swept(2).await;
-    node.assert_holds(&chunks).await;
+    // Once metadata has taken its share of the headroom, a part is less than a segment.
+    for metadata_bytes in [0, SEGMENT_BYTES * 5 / 4] {
+        let (node, chunks) = filled_by_clients(&[&OTHERS[..], &[TENANT]].concat()).await;
+        node.disk.refuse_holes();
+        node.disk.set_capacity(DISK_BYTES - metadata_bytes);
+        let least_bytes = free_bytes(&node) - SEGMENT_BYTES * 5 / 4;
+        let slow = steered(2, false, Some(20_000));
+        node.set_view(with_others(slow.clone(), &slow)).await;
+        until(|| {
+            assert!(free_bytes(&node) > least_bytes, "more than one output holds space");
+            OTHERS.iter().all(|tenant| node.is_clean(*tenant, 2))
+        })
+        .await;
+        node.swept(2).await;
+        node.assert_holds(&chunks).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
