@@ -73,11 +73,11 @@ def test_a_catalog_that_is_mounted_late_costs_no_node_its_disk(lab: Lab) -> None
     expect(signs[1] not in lab.log("storage-3"), "it took the mount for an old disk")
 
 
-def fill(folder: Path) -> None:
+def fill(folder: Path, name: str = "foreign") -> None:
     """In one step, as a program that went on writing could take the ballast's space too."""
 
     def allocate() -> bool:
-        with (folder / "foreign").open("wb") as file:
+        with (folder / name).open("wb") as file:
             os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(folder).free)
         return True
 
@@ -118,6 +118,21 @@ def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: 
         lab.kill("storage-1")
         lab.start("storage-1")
     expect(not within(10, has_ended), "a node ran out of space, and ended or cannot start")
+
+
+@open_bug("catalog-volume-has-no-ballast")
+def test_a_node_starts_beside_a_program_that_goes_on_filling_its_volume(lab: Lab) -> None:
+    folder = found_with_catalog_volumes(lab)[0]
+    lab.bucket("acme").store(20)
+    require(within(10, (folder / "ballast").exists), "there is no ballast")
+    fill(folder)
+    require(within(10, lambda: not (folder / "ballast").exists()), "the ballast stays")
+
+    lab.kill("storage-1")
+    fill(folder, "more")
+    lab.start("storage-1")
+
+    expect(not within(10, lambda: ran_out_of_space(lab, "storage-1")), "the node cannot start")
 
 
 def test_a_keys_folder_that_was_swapped_is_not_certified_as_erased(lab: Lab) -> None:
