@@ -44,7 +44,11 @@ impl State {
 
     pub(in crate::state) fn confirm(&mut self) {
         if self.view.restoration.confirmer.take().is_some() {
-            self.recall_mut().was_confirmed = true;
+            // No disk says whether the credential key was replaced after the backup, as for a leak.
+            let next = self.next_credential_key().map(|(_, version)| version);
+            let recall = self.recall_mut();
+            recall.credential_version = recall.credential_version.max(next.unwrap_or_default());
+            recall.was_confirmed = true;
             self.count_answers();
         }
     }

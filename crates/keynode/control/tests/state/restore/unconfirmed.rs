@@ -1,12 +1,12 @@
 //! A restore from before format 4, in which no disk has a view.
 
-use keyfall_control::state::{Command, State};
+use keyfall_control::state::{Command, KeyCommand, State};
 use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::Register;
 use keyfall_proto::operator::{Administer, Administration, NodeChange};
 use keyfall_proto::view::{Membership, NodeKind};
-use keyfall_types::{NodeId, Timestamp};
+use keyfall_types::{Fingerprint, NodeId, Timestamp};
 
 use crate::world::*;
 
@@ -44,6 +44,20 @@ fn no_storage_node_starts_and_no_right_is_given_until_the_operator_confirms() {
     confirm(&mut world).unwrap();
     assert!(!world.state.awaits_disks() && may_start(&world, 11));
     assert!(world.state.view.is_denied_keys(NodeId(14)));
+}
+
+#[test]
+fn a_credential_key_that_may_have_been_replaced_is_replaced_once() {
+    let mut world = World::new(3);
+    world.state.view.credential_key = Some(Default::default());
+    world.copy.credential_key = Some(Default::default());
+    world.lose_control(&backup_of(&world));
+    [11, 12, 13].into_iter().for_each(|id| world.answer(id, Memory::default()));
+    confirm(&mut world).unwrap();
+    let next = world.state.due_cluster_key().expect("the backup's key stays in use");
+    world.apply(Command::Keys(KeyCommand::AddClusterKey(next, Fingerprint([2; 16])))).unwrap();
+    _ = confirm(&mut world);
+    assert_eq!(world.state.due_cluster_key(), None);
 }
 
 #[test]
