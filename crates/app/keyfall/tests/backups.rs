@@ -331,6 +331,15 @@ async fn a_restore_puts_no_key_beneath_a_volume_that_is_not_mounted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_says_when_it_makes_its_key() {
+    let (cluster, _, nodes) = with_an_object().await;
+    for (dir, is_new) in [("first", true), ("second", false)] {
+        let said = cluster.try_run(&backup("create", dir, &nodes[0])).1;
+        assert_eq!(said.contains("Made a new backup key"), is_new, "{said}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_that_is_not_mounted_is_not_called_current() {
     let (cluster, _, nodes) = with_an_object().await;
     create(&cluster, "disk", &nodes[0]);

@@ -128,7 +128,18 @@ impl Places {
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     match command {
-        Command::Create { places, offline } => create(&places, offline, session).await,
+        Command::Create { places, offline } => {
+            let had_key = places.backup_key.exists();
+            let created = create(&places, offline, session).await;
+            if !had_key && places.backup_key.exists() {
+                eprintln!(
+                    "Made a new backup key, {}. Only it opens this backup, so check that it is on \
+                     the medium that you meant.",
+                    places.backup_key.display()
+                );
+            }
+            created
+        }
         Command::Restore { places, control } => restore(&places, control, session).await,
         Command::List => list(session).await,
         Command::Forget { place } => {
