@@ -190,6 +190,10 @@ impl Service {
                 self.commit(Command::EndCount(*id)).await?;
             }
         }
+        // Each rotation keeps a file for good, and the voters' reserve is for revocations.
+        if self.lacks_room_for_keys(&state) {
+            return Ok(());
+        }
         let to_rotate = state.tenants.iter().filter(|(_, record)| {
             // A version that was made under a clock that was ahead would otherwise stay as long.
             let age_s = now.0.abs_diff(record.active().created_at.0) / 1000;
@@ -197,6 +201,15 @@ impl Service {
         });
         let to_rotate: Vec<_> = to_rotate.map(|(id, _)| *id).collect();
         self.commit_key_change(&Order::by(CLUSTER_ACTOR), &to_rotate, &KeyOrder::Rotate).await
+    }
+
+    /// Whether every majority of the voters that are up has one that is using its reserve.
+    fn lacks_room_for_keys(&self, state: &State) -> bool {
+        let (view, loads) = (&state.view, self.loads.lock());
+        let is_full =
+            |id: NodeId| loads.get(&id).is_some_and(|it| it.stored_bytes > 0 && it.free_bytes == 0);
+        let with_room = view.key_voters().filter(|id| view.is_up(*id) && !is_full(*id)).count();
+        view.key_voters().any(is_full) && with_room * 2 <= view.key_voters().count()
     }
 
     async fn mark_positions(&self) -> ControlResult<()> {
