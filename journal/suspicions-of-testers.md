@@ -32,6 +32,16 @@ This is so until it restarts, and was left. Its memory is then the only sign tha
 This is so, by reading, and was left. Storage nodes remember that a version was revoked, but not when or by whom, and the audit of it is gone. So the certificate gives the time at which the restored control revoked it,
 and names `cluster` as the one who did. The key was surely revoked by then. [The manual](../docs/backup.md#what-comes-back) now says so.
 
+## A node that runs through a restore, and that the backup has as evicted, erases later groups
+
+It erases only by a view in which it is evicted. A storage node now [gets no view](bugs/running-node-undoes-recall.md) of a restored control until it has started again, and none starts while control gathers.
+By then control has the newest view. If that still has the node as evicted and its disk has copies, `recall_from` begins its departure afresh, so they are surveyed first. This is by reading, and was not run.
+
+## `backup create` makes a new backup key when that key's medium is not mounted
+
+This is so, for a new folder and if the key's directory exists, as a bare mount point does. The manual's way to a new backup key is the same command, so nothing tells the two apart.
+The backup is sound, and opens with the file that was made. The command said nothing of it, and now names that file: `a_backup_says_when_it_makes_its_key`.
+
 ## Not tried yet
 
 Each is from reading the code, or from one run.
