@@ -202,18 +202,8 @@ impl Cluster {
         replicas.filter(Group::is_leader).max_by_key(|replica| replica.status().term)
     }
 
-    /// A leader that a quorum confirms.
     pub async fn leader(&self, group: GroupKey) -> Group {
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            if let Some(leader) = self.find_leader(group)
-                && leader.read_barrier().await.is_ok()
-            {
-                return leader;
-            }
-            assert!(Instant::now() < deadline, "group {group} has no leader");
-            sleep(Duration::from_millis(5)).await;
-        }
+        confirmed_leader(|| self.find_leader(group)).await
     }
 
     pub async fn commit(&self, command: impl Into<Bytes>) {
@@ -257,4 +247,18 @@ pub async fn eventually(what: &str, holds: impl Fn() -> bool) {
 
 pub async fn seconds(count: u64) {
     sleep(Duration::from_secs(count)).await;
+}
+
+/// A leader that a quorum confirms.
+pub async fn confirmed_leader(find: impl Fn() -> Option<Group>) -> Group {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(leader) = find()
+            && leader.read_barrier().await.is_ok()
+        {
+            return leader;
+        }
+        assert!(Instant::now() < deadline, "the group has no leader");
+        sleep(Duration::from_millis(5)).await;
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyfall_types::{NodeId, Timestamp};
 
-use crate::cluster::{Cluster, GROUP, eventually, seconds};
+use crate::cluster::{Cluster, GROUP, confirmed_leader, eventually, seconds};
 
 /// Only node 1 ever campaigns, so no election hides what its quorums are made of.
 async fn led_by_the_first(voters: u32) -> Cluster {
@@ -89,7 +89,13 @@ async fn a_key_voter_votes_again_once_its_copy_is_gone() {
         eventually("its recovery", || !cluster.group(node).status().recovering).await;
         cluster.crash(node).await;
         // Any call tells the original, and control commits renewals all the time.
-        cluster.commit("renewal").await;
+        let all = || original.group(GROUP).into_iter().chain(others.map(|it| cluster.group(it)));
+        // The original may win the election, and the cluster does not list it.
+        confirmed_leader(|| all().filter(|it| it.is_leader()).max_by_key(|it| it.status().term))
+            .await
+            .propose("a".into())
+            .await
+            .unwrap();
         eventually("the original's recovery", || {
             replaced.status().removed && original.is_complete()
         })
