@@ -21,6 +21,8 @@ use crate::member::{Member, Shared};
 pub const STAMP_FILE: &str = "stamp";
 /// As often as `member` is written. Besides, at each start, each clean stop and each disk proof.
 const STAMPS_PER_LEASE: u32 = 5;
+/// More stamps than a folder can be ahead of its note by, if that could not be written.
+const ABOVE_ANY_FOLDER: u64 = 1 << 32;
 const WENT_BACK: &str = "is older than the rest of the data directory";
 
 /// Of a fixed length, so that it is written in place, on a full disk too.
@@ -160,8 +162,27 @@ impl FolderStamp {
 
     /// Whether another folder, or an older copy, is in the place of the one that was last stamped.
     pub fn is_swapped(&self) -> bool {
+        let _not_being_written = self.0.count.lock();
+        self.is_behind()
+    }
+
+    fn is_behind(&self) -> bool {
         let StampedFolder { data_dir, note, folder, .. } = &self.0;
         has_gone_back((&**data_dir, note), (&**folder, STAMP_FILE), Incarnation::FIRST)
+    }
+
+    /// Before a swapped folder is given anything. From then on the former counts as swapped too.
+    pub fn note_stand_in(&self) -> io::Result<()> {
+        // The usual case waits for no stamp's syncs.
+        if !self.is_behind() {
+            return Ok(());
+        }
+        let StampedFolder { data_dir, note, count, .. } = &self.0;
+        let _not_being_written = count.lock();
+        let Some(noted) = data_dir.load::<Stamp>(note)?.filter(|_| self.is_behind()) else {
+            return Ok(());
+        };
+        Stamp::new(Incarnation::FIRST, noted.count() + ABOVE_ANY_FOLDER).write(&**data_dir, note)
     }
 
     /// Takes the folder that is there now for the node's own.

@@ -228,6 +228,13 @@ impl KeyFiles {
         keys: &[(KeyName, KeyMaterial)],
         root: &RootKey,
     ) -> io::Result<Failures> {
+        if !keys.is_empty() {
+            // The former folder may be back before control hears of this one. No key waits for that.
+            let stamp = self.stamp.clone();
+            if let Err(error) = self.run(move |_| stamp.note_stand_in()).await {
+                tracing::warn!(%error, "cannot note that the folder `{FOLDER}` was swapped");
+            }
+        }
         let seal = |(key, material): &(KeyName, KeyMaterial)| {
             let sealed = root.seal(key.tenant, key.version, material);
             (
@@ -322,6 +329,7 @@ impl KeyFiles {
 #[cfg(test)]
 mod tests {
     use keyfall_disk::MemoryDisk;
+    use keyfall_member::STAMP_FILE;
 
     use super::*;
     use crate::RootKeyFile;
@@ -336,5 +344,31 @@ mod tests {
         disk.at(FOLDER).create("unsynced", Access::Cached).unwrap();
         files.read_all(Arc::new(root.load().unwrap()), Reading::Synced).await.unwrap();
         assert_eq!(disk.synced_image().files(), disk.files());
+    }
+
+    #[tokio::test]
+    async fn k30_a_stand_in_that_got_a_key_is_known_once_the_former_folder_is_back() {
+        let disk = MemoryDisk::new(1 << 20);
+        let root = RootKeyFile::on(Arc::new(disk.clone()), "root.key");
+        root.create().unwrap();
+        let (roots, folder) = (root.load().unwrap(), disk.folder(FOLDER).unwrap());
+        let (tenant, version) = (TenantId(1), KeyVersion(1));
+        let material = keyfall_crypto::random_material();
+        let fingerprint = keyfall_crypto::fingerprint(&material);
+        let keys = [(KeyName { tenant, version, fingerprint }, material)];
+        let files = KeyFiles::open(Arc::new(disk.clone())).await.unwrap();
+        assert!(files.stamp(false).await);
+        files.write(&keys, roots.current()).await.unwrap().check().unwrap();
+
+        for given in [&keys[..0], &keys] {
+            folder.rename(STAMP_FILE, "aside").unwrap();
+            files.write(given, roots.current()).await.unwrap().check().unwrap();
+            folder.rename("aside", STAMP_FILE).unwrap();
+            folder.sync_dir().unwrap();
+            let restarted = KeyFiles::open(Arc::new(disk.synced_image())).await.unwrap();
+            assert_eq!(restarted.is_swapped().await, !given.is_empty());
+        }
+        assert!(!files.stamp(false).await);
+        assert!(files.stamp(true).await && !files.is_swapped().await);
     }
 }
