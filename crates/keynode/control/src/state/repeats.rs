@@ -4,11 +4,11 @@
 use imbl::Vector;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::Administration::GiveUpDisks;
-use keyfall_proto::operator::{Administer, Destruction, Order};
+use keyfall_proto::operator::{Administer, BackupStep, Destruction, Order, RecordBackup};
 use keyfall_types::{FormatVersion, TenantId, to_marked};
 use serde::{Deserialize, Serialize};
 
-use super::{CLUSTER_ACTOR, Command, Outcome, State, invalid};
+use super::{CLUSTER_ACTOR, Command, KeyCommand, Outcome, State, invalid};
 
 /// Far more than operators give while a connection can stay stuck.
 const REMEMBERED: usize = 4096;
@@ -45,6 +45,12 @@ impl OrderDigest {
                 let (order, versions) = (order.clone(), versions.clone());
                 let when = Destruction::At(wait.until);
                 to_marked(&Command::Destroy { order, tenant: *tenant, versions, when })
+            }
+            // A repeated beginning must count, since its run goes on to write keys.
+            Command::Keys(KeyCommand::Backup(RecordBackup { order, place, step }))
+                if format >= FormatVersion::V4 && *step != BackupStep::Begin =>
+            {
+                to_marked(&(2_u8, &order.actor, order.id, place, step))
             }
             // Each copy has its own salt.
             Command::AddAccessKey { access_key, .. } => to_marked(access_key),

@@ -1,9 +1,11 @@
 use std::time::Duration;
 
-use keyfall_control::state::{Command, DeletionStep, FreshKey, KeyOrder, NewTenant};
+use keyfall_control::state::{Command, DeletionStep, FreshKey, KeyCommand, KeyOrder, NewTenant};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::control::ControlError;
-use keyfall_proto::operator::{Administer, Administration, Destruction, NodeChange, Steer};
+use keyfall_proto::operator::{
+    Administer, Administration, BackupStep, Destruction, NodeChange, RecordBackup, Steer,
+};
 use keyfall_proto::settings::SettingsChange;
 use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
 use keyfall_types::{Fingerprint, KeyVersion, NodeId, TenantId};
@@ -200,6 +202,27 @@ fn d16_a_repeat_is_known_though_it_finds_other_tenants_or_other_lost_disks() {
         assert!(!world.state.has_obeyed(&first));
         world.apply(first).unwrap();
         assert!(world.state.has_obeyed(&repeat));
+    }
+}
+
+#[test]
+fn d16_a_repeated_end_of_a_backup_does_not_undo_a_later_beginning() {
+    for finishes in [false, true] {
+        let mut world = World::new(3);
+        let revision = world.state.view.revision;
+        let [begin, end] = [
+            BackupStep::Begin,
+            if finishes { BackupStep::Finish(revision) } else { BackupStep::Forget },
+        ]
+        .map(|step| RecordBackup { order: order(), place: "key-1:/backup".into(), step });
+        for (round, step) in [&begin, &end, &begin, &end].into_iter().enumerate() {
+            let mut step = step.clone();
+            step.order.token_hash = Some(round.to_string());
+            world.apply(Command::Keys(KeyCommand::Backup(step))).unwrap();
+        }
+        let mut reopened = world.state.clone();
+        reopened.reopen_backups();
+        assert!(world.state.backup_infos().len() == 1 && reopened == world.state, "{finishes}");
     }
 }
 
