@@ -60,6 +60,11 @@ pub fn was_claimed(dir: &Path) -> bool {
     [OWNER_FILE, SPARE_OWNER_FILE].iter().any(|file| dir.join(file).exists())
 }
 
+/// The cluster's format as the directory has noted it, which may be lower. `None` if that does not read.
+pub fn noted_format(disk: &dyn Disk) -> Option<FormatVersion> {
+    disk.load(OWNER_FILE).ok()?.map(|Owner(_, format)| format)
+}
+
 fn lock(dir: &Path) -> Result<File> {
     keyfall_disk::create_dir(dir)?;
     let handle = File::open(dir)?;

@@ -18,7 +18,7 @@ use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{KeyName, KeyPlace, back_up_keys, erase_from_backup, live_keys, restore_keys};
 use keyfall_member::read_disk_mark;
-use keyfall_node::{NodeConfig, claim_data_dir, was_data_dir_claimed};
+use keyfall_node::{NodeConfig, claim_data_dir, noted_format, was_data_dir_claimed};
 use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::operator::{BackupInfo, BackupStep, quoted};
 use keyfall_proto::view::NodeKind;
@@ -387,7 +387,8 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
         loaded => loaded?.with_context(unfinished)?,
     };
     let disk = RealDisk::new(&data_dir)?;
-    if let Some(mark) = read_disk_mark(&disk)? {
+    let mark = read_disk_mark(&disk)?;
+    if let Some(mark) = mark {
         ensure!(
             Some(mark.cluster) == backup.0.cluster,
             "that backup is another cluster's; check the path"
@@ -406,7 +407,11 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
             name_confirmer(&mut backup, tokens, session)?;
         }
     }
-    let (live, committed) = (Some(live_keys(&backup.0.view)), committed_keys(&backup));
+    // Before format 4 no key is in doubt, and an earlier release must still read the roster.
+    let may_go_back = mark.is_some()
+        && noted_format(&disk).is_some_and(|it| it.max(backup.0.view.format) < FormatVersion::V4);
+    let committed = if may_go_back { Vec::new() } else { committed_keys(&backup) };
+    let live = Some(live_keys(&backup.0.view));
     let keys =
         restore_keys(places.backup(), keys_of(&config), live, committed, &destroyed(&backup))
             .await?;

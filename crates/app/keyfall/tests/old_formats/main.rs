@@ -359,6 +359,19 @@ fn no_identity_asks_for_further_signatures_until_the_first_release_is_gone() {
     assert_eq!(signers(), Some(2));
 }
 
+#[test]
+fn u10_restored_keys_leave_a_node_able_to_go_back_to_its_earlier_release() {
+    let (cluster, _) = unpack(&fixtures_dir().join("format-3.tar.xz"));
+    let keys = cluster.key_nodes()[0].data_dir.join("keys");
+    fs::remove_dir_all(&keys).unwrap();
+    cluster.run("backup restore backup --node nodes/key-1/keyfall.toml --backup-key backup.key");
+    assert!(!files_under(&keys).is_empty());
+    for file in files_under(&keys) {
+        let version = u16::from_le_bytes(fs::read(&file).unwrap()[4..6].try_into().unwrap());
+        assert!(version <= 3, "{} has version {version}", file.display());
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     let (cluster, _) = unpack(&fixtures_dir().join("format-3.tar.xz"));
