@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import json
 import os
 import signal
 import subprocess
 
 from .lab import Lab
-from .verdicts import expect, require, within
+from .verdicts import expect, open_bug, require, within
 
 
 def test_a_prune_that_is_interrupted_and_repeated_leaves_no_job_open(lab: Lab) -> None:
@@ -32,3 +33,27 @@ def test_a_prune_that_is_interrupted_and_repeated_leaves_no_job_open(lab: Lab) -
     status = lab.admin("status", "acme")
     forgotten = status["phase"] == "proven" and not status["destroy_at"]
     expect(ended, "the job stays open, and no destruction is ordered", sign=forgotten)
+
+
+@open_bug("repeat-skips-later-recovery")
+def test_a_repeated_skip_recovery_does_not_skip_a_later_recovery(lab: Lab) -> None:
+    lab.found()
+    lab.kill("key-1")
+
+    def crash_and_skip() -> int:
+        lab.kill("key-2")
+        lab.dev("start", "key-2", "--no-wait")
+        waits = within(30, lambda: "skip-recovery key-2" in lab.attempt("status").stdout)
+        require(waits, "key-2 does not wait")
+        same_key = {"Idempotency-Key": "once"}
+        answer = lab.api("/nodes/key-2/skip-recovery", {}, same_key, lab.connect("key-2"))
+        require(answer.status == 200, f"the order got {answer.status}")
+        return int(json.loads(answer.body)["replicas"])
+
+    require(crash_and_skip(), "the first order skipped nothing")
+    require(within(30, lambda: lab.is_ready("key-2")), "control has no leader")
+
+    skipped = crash_and_skip()
+
+    leads = within(15, lambda: lab.is_ready("key-2"))
+    expect(not (skipped and leads), "the repeat let key-2 vote after its next crash")
