@@ -139,6 +139,33 @@ def test_no_node_ends_when_its_raft_log_is_rewritten_on_a_nearly_full_disk(lab: 
     expect(is_over, "a rewrite has begun, and does not end")
 
 
+@open_bug("deletes-fill-disks-with-raft-log")
+@pytest.mark.time_limit(240)
+def test_deletes_end_no_node_on_full_disks_while_one_is_down(lab: Lab) -> None:
+    found_on_small_disks(lab, 256)
+    bucket, running = lab.bucket("acme").through("storage-1"), STORAGE[:2]
+    keys = [f"{n:06}" + "x" * 1000 for n in range(21_000)]
+    in_parallel(partial(bucket.must, "PUT"), keys)
+    time.sleep(3)
+    for name in STORAGE:
+        take_space(lab, name, leave=16 * MIB)  # The headroom, where data stops.
+    lab.dev("stop", "storage-3")
+    time.sleep(2)
+
+    def ended() -> list[str]:
+        return [name for name in running if ran_out_of_space(lab, name)]
+
+    s3 = bucket.tenant.client()
+    for first in range(0, len(keys), 500):
+        batch = keys[first : first + 500]
+        try:
+            s3.delete_objects(Bucket="data", Delete={"Objects": [{"Key": key} for key in batch]})
+            time.sleep(0.25)
+        finally:
+            expect(not ended(), f"{ended()} ran out of space after {first} deletes")
+    require(bucket.send("HEAD", keys[-1]).status == 404, "the deletes failed")
+
+
 @open_bug("metadata-wedges-tiny-disks")
 @pytest.mark.time_limit(140)
 def test_deletes_make_room_when_the_rows_in_memory_outgrow_the_free_space(lab: Lab) -> None:
