@@ -1,12 +1,13 @@
-# Another node's `catalog/` is erased, not refused
+# Another node's `catalog/` was erased, not refused
 
-Open. A model-run test suspected it from reading. It has no script.
+A model-run test suspected it from reading. It has no script.
 
-**How it showed.** A copy of storage-2's `catalog/` was mounted as storage-3's. That node started, and erased it. Another cluster's was not tried; nothing in the code tells it apart either.
+**How it showed.** A copy of storage-2's `catalog/` was mounted as storage-3's. That node started, and erased it once every range was whole without it.
 
-**Cause.** Nothing in `catalog/` is checked for its node or cluster before the stamp is. A stamp that is behind makes the folder pass for the node's own, gone back. The node becomes a new incarnation,
-and `server/earlier.rs` removes the earlier catalog once all of its own cluster's ranges are whole.
+**Cause.** Nothing in `catalog/` named its node or cluster. A stamp that is behind made the folder pass for the node's own, gone back.
 
-**Not tried.** The folder needs a file that names its owner, which is a change of stored bytes.
+**Fix.** A node that has started writes its name and cluster to `catalog/owner`, and refuses to start on a folder that names another. Earlier releases ignore the file.
 
-**Test.** `test_another_nodes_catalog_is_not_erased` is expected to fail.
+**Cost.** One read at each start. A folder is protected once its node has started on this release, and while that file reads. A node on an empty data directory knows no cluster yet, and compares only the name.
+
+**Tests.** `test_another_nodes_catalog_is_not_erased` failed without the fix and passes with it. `only_a_file_that_names_another_node_stops_a_start` has the damaged file. No test has another cluster's folder.

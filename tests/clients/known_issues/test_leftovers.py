@@ -57,7 +57,6 @@ def test_a_refill_ends_beside_a_chunk_under_a_lost_and_revoked_key(lab: Lab) -> 
     expect(is_filled, "its groups stay short of a copy", sign="fill-failing" in said)
 
 
-@open_bug("foreign-catalog-is-erased")
 def test_another_nodes_catalog_is_not_erased(lab: Lab) -> None:
     lab.found()
     lab.bucket("acme").store(5)
@@ -72,7 +71,12 @@ def test_another_nodes_catalog_is_not_erased(lab: Lab) -> None:
 
     lab.start("storage-3")
 
-    expect(not within(30, lambda: not (volume / "1").exists()), "the node has erased it")
+    def is_refused() -> bool:
+        return "holds the catalog of storage-2" in lab.log("storage-3")
+
+    within(30, lambda: is_refused() or not (volume / "1").exists())
+    expect((volume / "1").exists(), "the node has erased it")
+    expect(is_refused(), "the node does not refuse it")
 
 
 @open_bug("evicted-node-keeps-its-catalog")

@@ -7,6 +7,8 @@ import os
 import signal
 import subprocess
 
+from raw import Answer
+
 from .lab import Lab
 from .verdicts import expect, open_bug, require, within
 
@@ -57,3 +59,19 @@ def test_a_repeated_skip_recovery_does_not_skip_a_later_recovery(lab: Lab) -> No
 
     leads = within(15, lambda: lab.is_ready("key-2"))
     expect(not (skipped and leads), "the repeat let key-2 vote after its next crash")
+
+
+@open_bug("repeated-order-meets-later-tenant")
+def test_a_repeated_creation_finds_a_tenant_whose_name_was_used_before(lab: Lab) -> None:
+    lab.found()
+    lab.order("tenant", "create", "acme")
+    lab.order("tenant", "delete", "acme", "--yes")
+    require(lab.api("/tenants", {"names": ["acme"]}).status == 200, "the name is not free")
+
+    def create() -> Answer:
+        return lab.api("/tenants", {"names": ["acme", "new"]}, {"Idempotency-Key": "once"})
+
+    require(create().status == 200, "the first order failed")
+    repeat = create()
+
+    expect(repeat.status == 200, f"the repeat got {repeat.status}", sign=repeat.status == 400)

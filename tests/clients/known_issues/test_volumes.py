@@ -78,7 +78,8 @@ def fill(folder: Path, name: str = "foreign") -> None:
 
     def allocate() -> bool:
         with (folder / name).open("wb") as file:
-            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(folder).free)
+            if free := shutil.disk_usage(folder).free:
+                os.posix_fallocate(file.fileno(), 0, free)
         return True
 
     require(folder.is_mount(), "the folder is no volume")
@@ -123,16 +124,18 @@ def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: 
 @open_bug("catalog-volume-has-no-ballast")
 def test_a_node_starts_beside_a_program_that_goes_on_filling_its_volume(lab: Lab) -> None:
     folder = found_with_catalog_volumes(lab)[0]
-    lab.bucket("acme").store(20)
+    bucket = lab.bucket("acme").through("storage-2")
     require(within(10, (folder / "ballast").exists), "there is no ballast")
     fill(folder)
     require(within(10, lambda: not (folder / "ballast").exists()), "the ballast stays")
 
-    lab.kill("storage-1")
-    fill(folder, "more")
-    lab.start("storage-1")
-
-    expect(not within(10, lambda: ran_out_of_space(lab, "storage-1")), "the node cannot start")
+    # Each start can free a little.
+    for number in range(8):
+        lab.kill("storage-1")
+        fill(folder, f"more-{number}")
+        lab.start("storage-1")
+        in_parallel(lambda n: put_metadata(bucket, str(n)), range(20))
+        expect(not ran_out_of_space(lab, "storage-1"), "the node has ended, or cannot start")
 
 
 def test_a_keys_folder_that_was_swapped_is_not_certified_as_erased(lab: Lab) -> None:

@@ -362,7 +362,11 @@ async fn root_restores_nothing_into_the_directory_of_another_user() {
     let (cluster, _, nodes) = with_an_object().await;
     create(&cluster, "disk", &nodes[0]);
     cluster.dev("down");
-    std::os::unix::fs::chown(&nodes[0].data_dir, Some(65534), None).unwrap();
+    let give_away = |path: &std::path::Path| std::os::unix::fs::chown(path, Some(65534), None);
+    give_away(&nodes[0].data_dir).unwrap();
+    // The node itself still runs as root, as in a container.
+    cluster.run(&backup("restore", "disk", &nodes[0]));
+    give_away(&nodes[0].data_dir.join("owner")).unwrap();
     let (code, said) = cluster.try_run(&backup("restore", "disk", &nodes[0]));
     assert!(code == 1 && said.contains("run this as that user"), "{code}: {said}");
 }

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::fs::{File, Permissions, TryLockError};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,8 +56,9 @@ pub fn claim(config: &NodeConfig) -> Result<File> {
     claimed.with_context(|| format!("cannot use {} as `data_dir`", dir.display()))
 }
 
-pub fn was_claimed(dir: &Path) -> bool {
-    [OWNER_FILE, SPARE_OWNER_FILE].iter().any(|file| dir.join(file).exists())
+/// A file that a node has made there, if one has run in it.
+pub fn claim_file(dir: &Path) -> Option<PathBuf> {
+    [OWNER_FILE, SPARE_OWNER_FILE].into_iter().map(|file| dir.join(file)).find(|it| it.exists())
 }
 
 /// The cluster's format as the directory has noted it, which may be lower. `None` if that does not read.

@@ -18,7 +18,7 @@ use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{KeyName, KeyPlace, back_up_keys, erase_from_backup, live_keys, restore_keys};
 use keyfall_member::read_disk_mark;
-use keyfall_node::{NodeConfig, claim_data_dir, noted_format, was_data_dir_claimed};
+use keyfall_node::{NodeConfig, claim_data_dir, claim_file, noted_format};
 use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::operator::{BackupInfo, BackupStep, quoted};
 use keyfall_proto::view::NodeKind;
@@ -177,7 +177,7 @@ fn ensure_stopped(node: &NodeConfig) -> Result<TcpListener> {
 fn claim_for_restore(node: &NodeConfig, control: bool) -> Result<(TcpListener, File)> {
     let (port, dir) = (ensure_stopped(node)?, &node.data_dir);
     ensure!(
-        control || was_data_dir_claimed(dir) || read_disk_mark(&RealDisk::new(dir)?)?.is_some(),
+        control || claim_file(dir).is_some() || read_disk_mark(&RealDisk::new(dir)?)?.is_some(),
         "no node has run in {}; mount its disk, or if that is new, start the node once",
         dir.display()
     );
@@ -366,7 +366,8 @@ fn audit_gaps(copied: &Copied, backup: &Backup) -> Option<String> {
 async fn restore(places: &Places, control: bool, session: &Session) -> Result<()> {
     let config = voter_config(&places.node)?;
     let data_dir = config.data_dir.clone();
-    check_owner(&data_dir, geteuid())?;
+    let claimed = claim_file(&data_dir);
+    check_owner(claimed.as_ref().unwrap_or(&data_dir), geteuid())?;
     let unfinished =
         || format!("{} holds no finished backup; check the path", places.dir.display());
     let mut backup = match load_control(&places.dir) {
