@@ -48,7 +48,7 @@ A model that had written none of this compared each check at 74d9e33 with the co
 |---|---|---|
 | 9de6851 | A voter is replaced beside a damaged audit | As strict. Both guards are gone. A flip still goes only where another voter has the bytes, since the rest was never committed |
 | 9de6851, 8f206cd | A key's file is lost; a doubtful fill | Stricter. No exception is left, not even that for a node that is starting |
-| 444f232 | No live chunk is called lost | **Was not back.** The old check was of *reads*: none may end in `Missing`. What had been put back judges sweeps. A gateway's 503 does not say why, so beside three requests in ten the simulation now reads a live chunk beneath the gateway, with the old excuse of failed reads. It fails with reads that give up at the first member that lacks the chunk. One seed of 1,300 runs then met a case that the old simulation could not make: one of *two* copies rots, and the group moves while the other's node is down. No member then has the chunk, as the manual's limit says, so only a chunk that a move has left so is excused |
+| 444f232 | No live chunk is called lost | **Was not back.** The old check was of *reads*: none may end in `Missing`. What had been put back judges sweeps. A gateway's 503 does not say why, so beside three requests in ten the simulation now reads a live chunk beneath the gateway, with the old excuse of failed reads. It fails with reads that give up at the first member that lacks the chunk. One seed of 1,300 runs then met a case that the old simulation could not make: one of *two* copies rots, and the group moves while the other's node is down. No member then has the chunk, as the manual's limit says, so such a chunk is excused, and only while no witness has it. A second model found the excuse sound, though it does not check that the holder was down |
 | 444f232, 710d528 | No `skip-recovery` | As strict. The simulation has no such call, and another scenario has the crash |
 | e015ab2 | A repair of the audit drops nothing | A sound replacement. It applies to every attempt, and adds only voters that answered during it to the holders |
 | e015ab2 | A start forgets a chunk | Rightly left. It still fails for the record that the index had |

@@ -8,6 +8,6 @@ Found when an unrelated fix changed the faults that seed 2 draws.
 
 **Fix.** The caches use the standard hasher, which follows from the seed.
 
-**Cost.** SipHash for each look into a cache. That was not measured.
+**Cost.** SipHash for each look into a cache. It was measured only with all other fixes: GETs were 9% slower than on 7524ba6, against 4% in the measurement before it.
 
 **Test.** That test failed three times of three without the fix, and passes with it. Twelve more runs of the seed gave one log.

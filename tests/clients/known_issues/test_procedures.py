@@ -6,6 +6,7 @@ import shutil
 from pathlib import Path
 
 from .lab import VOTERS, Lab
+from .verdicts import expect, open_bug, require
 
 
 def back_up(lab: Lab, name: str) -> Path:
@@ -21,3 +22,19 @@ def restore(lab: Lab, *backups: Path) -> None:
         shutil.rmtree(lab.data(name))
         key = ("--backup-key", folder.with_suffix(".key"))
         lab.order("backup", "restore", folder, "--control", "--node", lab.config(name), *key)
+
+
+@open_bug("drained-node-is-member-after-restore")
+def test_a_node_that_was_drained_after_the_backup_stays_out(lab: Lab) -> None:
+    lab.found(zones="abcc")
+    lab.bucket("acme").store(5)
+    backup = back_up(lab, "backup")
+    lab.order("node", "drain", "storage-4", "--wait", "--yes")
+    require(lab.member("storage-4")["state"] == "drained", "the drain did not end")
+    for name in VOTERS:
+        lab.kill(name)
+
+    restore(lab, *[backup] * 3)
+    lab.up()
+
+    expect(lab.member("storage-4")["state"] != "member", "it is a member again")

@@ -26,8 +26,6 @@ impl Excuses {
     /// A group may move on from a member that is down, though its other copy has rotted.
     pub(super) fn note_move(&self, cluster: &Cluster, copies: &Copies) {
         let rotted = cluster.rotted.lock().clone();
-        let is_left_behind = |id: &&ChunkId| holding_witnesses(cluster, copies, **id).is_empty();
-        cluster.left_behind.lock().extend(rotted.iter().filter(is_left_behind));
         let nodes = cluster.storage_nodes().into_iter();
         let claims = nodes.flat_map(|node| rotted.iter().map(move |chunk| (node.id, *chunk)));
         self.update(cluster, copies, claims.collect());
@@ -53,6 +51,12 @@ impl Excuses {
             }
         }
     }
+}
+
+/// Whether one copy of the chunk has rotted, and its group has moved on from the others.
+pub fn is_left_behind(cluster: &Cluster, id: ChunkId) -> bool {
+    let has_rotted = cluster.rotted.lock().contains(&id);
+    has_rotted && holding_witnesses(cluster, &Copies::of(cluster), id).is_empty()
 }
 
 fn holding_witnesses(cluster: &Cluster, copies: &Copies, id: ChunkId) -> Vec<NodeId> {

@@ -21,7 +21,9 @@ pub use self::claims::{check_key_node, check_start};
 pub use self::copies::{Copies, Scans, chunks_under, keys_on_disk, records_in};
 pub use self::fences::Fences;
 pub use self::keys::{Keys, check_settled_keys};
-pub use self::lost::{Excuses, check_nothing_sound_is_called_lost, sound_chunk_called_lost};
+pub use self::lost::{
+    Excuses, check_nothing_sound_is_called_lost, is_left_behind, sound_chunk_called_lost,
+};
 pub use self::rest::come_to_rest;
 use crate::clients::{Fate, Piece};
 use crate::cluster::Cluster;
