@@ -99,7 +99,10 @@ impl Certificate {
                     context.find(Problem::KeyKept, format!("{title} calls {kept:?} erased"));
                 }
             // An evicted node that has erased its disk owes no report.
-            } else if !names(&self.disks_outstanding, name) && !was_hit(Kind::may_evict) {
+            } else if !names(&self.disks_outstanding, name)
+                && !was_hit(Kind::may_evict)
+                && !(was_hit(|kind| kind == Kind::Replace) && has_erased_keys(node, fingerprints))
+            {
                 context.find(Problem::BadEvidence, format!("{title} leaves out {name}"));
             }
         }
@@ -120,4 +123,11 @@ impl Certificate {
     fn covers(&self, version: u32) -> bool {
         self.versions.iter().any(|certified| certified.version == version)
     }
+}
+
+/// A key node that is replaced while it runs erases its keys, and tells control.
+fn has_erased_keys(node: &Node, fingerprints: &[String]) -> bool {
+    let log = fs::read(&node.log).unwrap_or_default();
+    String::from_utf8_lossy(&log).contains("has left the cluster, and has erased its keys")
+        && key_files::find([node], fingerprints).is_empty()
 }
