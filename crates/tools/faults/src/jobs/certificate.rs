@@ -99,9 +99,9 @@ impl Certificate {
                     context.find(Problem::KeyKept, format!("{title} calls {kept:?} erased"));
                 }
             // An evicted node that has erased its disk owes no report.
-            } else if !names(&self.disks_outstanding, name)
-                && !was_hit(Kind::may_evict)
-                && !(was_hit(|kind| kind == Kind::Replace) && has_erased_keys(node, fingerprints))
+            } else if !(names(&self.disks_outstanding, name)
+                || was_hit(Kind::may_evict)
+                || was_hit(|kind| kind == Kind::Replace) && has_erased_keys(node, fingerprints))
             {
                 context.find(Problem::BadEvidence, format!("{title} leaves out {name}"));
             }
