@@ -125,16 +125,18 @@ def test_no_node_ends_when_another_program_fills_the_volume_of_its_catalog(lab: 
 def test_a_node_starts_beside_a_program_that_goes_on_filling_its_volume(lab: Lab) -> None:
     folder = found_with_catalog_volumes(lab)[0]
     bucket = lab.bucket("acme").through("storage-2")
+    keys = bucket.store(600, 0, "k" * 1000)
     require(within(10, (folder / "ballast").exists), "there is no ballast")
     fill(folder)
     require(within(10, lambda: not (folder / "ballast").exists()), "the ballast stays")
 
-    # Each start can free a little.
-    for number in range(8):
-        lab.kill("storage-1")
-        fill(folder, f"more-{number}")
-        lab.start("storage-1")
-        in_parallel(lambda n: put_metadata(bucket, str(n)), range(20))
+    # Its ranges now need it, so it cannot stay behind.
+    lab.kill("storage-3")
+    for number, key in enumerate(keys):
+        if number % 20 == 0:
+            fill(folder, f"more-{number}")
+        with suppress(OSError, HTTPException):
+            bucket.send("DELETE", key)
         expect(not ran_out_of_space(lab, "storage-1"), "the node has ended, or cannot start")
 
 
