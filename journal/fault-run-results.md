@@ -1,5 +1,31 @@
 # The fault run's results
 
+## On e10d110
+
+Later commits change only tests and text. An optimised build without LTO, each round with a fresh seed, at 600 requests a second beside other work. **Four of five passed.**
+
+| Run | Seed | Faults | Jobs | Checked operations |
+|---|---|---|---|---|
+| Every family | 915207 | 10 | 13 | 94,405 |
+| `--backups` | 527486 | 6 | 14 | 101,820 |
+| `--single` | 680932 | 26 | 13 | 104,986 |
+| `--upgrade` from 7524ba6: **failed** | 994219 | 37 | 36 | 217,970 |
+| `--upgrade` from 021fbf0 | 31411 | 41 | 40 | 224,141 |
+
+In the one that failed, [the check was wrong](bugs/fault-run-wants-erased-voter-listed.md). With its first replacement, that seed and seed 766294 passed. With the present one, three rounds of `--faults replace` passed.
+
+A model-run test checked `repro/history` with `--null-self-copies` against the promises. Seeds 101002, 101004 and 101005 held, with 375,746 answers, 100 jobs and 90 faults. Two more runs ended on an error of that test's own harness.
+
+Of the 145 scripts in `repro/cases`, 140 held. The other five are those [of 7285637](#on-7285637), without `known-bad_blocks_stop_job`. The four variants were written again and held. A second model-run test found them as strict, and saw each fault on 7524ba6.
+
+Of the first 10,000 seeds of the simulation from 9200000, two failed. So did one of 6,000 on 74d9e33, and none of 3,000 on 7be73cb. No check was changed for them, and they have no tests of their own.
+
+| Seed | What happened |
+|---|---|
+| 9201451 | A chunk was on no member of its group. One member had missed it, and another had lost it in a rollback too short for control to notice. The group then moved on from the third while that was down. That node still had the chunk; the run ended before it could hand it over |
+| 9208393 | A read at rest went to a node that was evicted at that moment. It seems that an order from before the faults ended took effect nine seconds late. That was not confirmed |
+| 9004265, on 74d9e33 | A node had lost `segments/` as another member of its groups came back on another disk. The first waited for the second's refill, and that for the first, for good. The README has it as a limit |
+
 ## On feb2af1
 
 An optimised build without LTO, each round run once with a fresh seed, at 600 requests a second beside other work. All five passed.

@@ -79,6 +79,25 @@ def test_another_nodes_catalog_is_not_erased(lab: Lab) -> None:
     expect(is_refused(), "the node does not refuse it")
 
 
+@open_bug("foreign-catalog-is-erased")
+def test_an_empty_disk_does_not_erase_another_clusters_catalog(lab: Lab) -> None:
+    lab.found()
+    lab.dev("down")
+    volume = lab.scratch / "volume"
+    (lab.data("storage-3") / "catalog").rename(volume)
+    shutil.rmtree(lab.directory)
+    lab.found()
+    lab.dev("stop", "storage-3")
+    shutil.rmtree(lab.data("storage-3"))
+    (lab.data("storage-3") / "catalog").mkdir(parents=True)
+    run("mount", "--bind", volume, lab.data("storage-3") / "catalog")
+    require((volume / "1").exists(), "the volume has no catalog")
+
+    lab.start("storage-3")
+
+    expect(not within(30, lambda: not (volume / "1").exists()), "the node has erased it")
+
+
 @open_bug("evicted-node-keeps-its-catalog")
 def test_a_node_that_was_evicted_while_down_erases_its_replicas(lab: Lab) -> None:
     lab.found(zones="abcd")

@@ -16,6 +16,7 @@ use crate::report::Problem;
 pub struct Certificate {
     #[serde(skip)]
     tenant_name: String,
+    issued_at: String,
     versions: Vec<Certified>,
     nodes: Vec<Disk>,
     disks_outstanding: Vec<Disk>,
@@ -101,7 +102,8 @@ impl Certificate {
             // An evicted node that has erased its disk owes no report.
             } else if !(names(&self.disks_outstanding, name)
                 || was_hit(Kind::may_evict)
-                || was_hit(|kind| kind == Kind::Replace) && has_erased_keys(node, fingerprints))
+                || was_hit(|kind| kind == Kind::Replace)
+                    && self.follows_erasure(context, name).await)
             {
                 context.find(Problem::BadEvidence, format!("{title} leaves out {name}"));
             }
@@ -120,14 +122,20 @@ impl Certificate {
         }
     }
 
+    /// A key node that is replaced while it runs erases its keys, and tells control.
+    async fn follows_erasure(&self, context: &Context<'_>, name: &str) -> bool {
+        let list = async || context.cluster.cli.run("audit list --json").await;
+        let lines = context.eventually("`audit list`", list).await.unwrap_or_default();
+        let entries = serde_json::Deserializer::from_slice(&lines).into_iter::<serde_json::Value>();
+        // Both times are RFC 3339 in UTC, which sorts as text.
+        entries.flatten().any(|entry| {
+            entry["action"] == "keys-erased"
+                && entry["detail"] == name
+                && entry["time"].as_str().is_some_and(|time| *time <= *self.issued_at)
+        })
+    }
+
     fn covers(&self, version: u32) -> bool {
         self.versions.iter().any(|certified| certified.version == version)
     }
-}
-
-/// A key node that is replaced while it runs erases its keys, and tells control.
-fn has_erased_keys(node: &Node, fingerprints: &[String]) -> bool {
-    let log = fs::read(&node.log).unwrap_or_default();
-    String::from_utf8_lossy(&log).contains("has left the cluster, and has erased its keys")
-        && key_files::find([node], fingerprints).is_empty()
 }
