@@ -56,7 +56,7 @@ A model that had written none of this compared each check at 74d9e33 with the co
 | 2eb887a | Faults during `silence` | As strict. The pause is gone |
 | e4d0b51 | `*.bak` | As strict for every file but the planted one |
 | 173185d | Settling after a restore | Stricter. Each node must settle before the further job |
-| c1648b2, 09291ea | Early destruction | Stricter than ever. The excuse for a default retention's shown date is older than these commits; `d20_clocks_that_are_behind_shorten_no_default_retention` checks how long it lasts |
+| c1648b2, 09291ea | Early destruction | Stricter than ever. The excuse for a default retention's shown date is older than these commits; `clocks_that_are_behind_shorten_no_default_retention` checks how long it lasts |
 | ff25cf2 | Revoked after a restore | Stricter. It is now asked before any wait |
 | 3525626 | Format 3's fixture | Back. The test also sees that no node was refilled in place of reading its files |
 | 607eec2, 5b20432, 2b7cec7 | Tests of three fixes | They exist. Their fixes were not taken out again |

@@ -17,7 +17,7 @@ The search had missed it because it has one replica of each range, and the test 
 | Commit an entry that renumbers the range before each merge | A new kind of entry |
 | Name the generation that a change at the leader's applied index would give, and take the offer at or below it | Done. No replica is above that, and every later change is |
 
-Tests: `d9_every_replica_takes_part_in_a_merge_after_the_voters_have_grown`, `d9_replicas_that_format_1_gave_different_generations_decide_a_merge_alike`.
+Tests: `every_replica_takes_part_in_a_merge_after_the_voters_have_grown`, `replicas_that_format_1_gave_different_generations_decide_a_merge_alike`.
 
 **An empty child replaced a split, and one lost disk then lost the child.** A node made an empty child 2 s after its groups last had undecided entries and no leader.
 
@@ -31,7 +31,7 @@ Tests: `d9_every_replica_takes_part_in_a_merge_after_the_voters_have_grown`, `d9
 Tests: the three `d5_no_empty_replica_...`, and two `d5_a_child_that_...` for the ways out. The oldest of the three fails with its guard taken out.
 
 **A survey could pass without stopping older writes.** A frozen range ignored the survey's mark. If it thawed before the survey read it, a slow PUT could commit afterwards unchecked.
-Test: `d13_a_survey_that_is_announced_just_before_a_thaw_still_stops_older_writes`. No test carried this through to a lost chunk.
+Test: `a_survey_that_is_announced_just_before_a_thaw_still_stops_older_writes`. No test carried this through to a lost chunk.
 
 Nothing was found in reads, the log's files, the rounds of recovery, condemnation, ledgers across merges, buckets across merges, or locks.
 

@@ -16,7 +16,7 @@ Each came from reading the code, or from one run.
 | Key nodes keep object names in the clear | A stated limit, not run again: where ranges begin, objects that block a job, and those in the audit |
 | Repair spreads a forged copy with the right digest | A stated limit, not run again. Repair opens no copy, and the gateway serves none that fails the catalog's digest: `a_copy_forged_with_the_leaked_key_is_never_served_and_is_replaced` |
 | After `reprotect --all`, nothing names the access keys that a leaked credential key yields | The command now says that these are all made until then, and to replace each that `access-key list` shows |
-| A voter's `/readyz` while it waits for its vote has no test | `a21_status_needs_no_leader_and_names_the_way_out` now asks a restarted voter that waits for another. `a_voter_with_a_lease_is_ready_only_once_it_can_vote` covers one that has its lease before its vote |
+| A voter's `/readyz` while it waits for its vote has no test | `status_needs_no_leader_and_names_the_way_out` now asks a restarted voter that waits for another. `a_voter_with_a_lease_is_ready_only_once_it_can_vote` covers one that has its lease before its vote |
 | An offline backup with uncommitted orders outranks one that is really newer | Real, and [fixed](bugs/cut-off-backup-outranks-newer.md) from format 4 |
 | A restore uses the credential key's number again | Real, and left so: keys are found by fingerprint, and skipping the number would have voters erase the other key as destroyed. On real processes, with both keys on one voter, old and new secrets work without any one voter, and only that voter may update the newer folder: `test_two_credential_keys_under_one_number_cost_no_secret`. One case did harm, and is [fixed](bugs/doubtful-credential-key-stays.md) |
 | Two controls are founded if a voter with an older backup has no address for the one with the newest | Real, and [fixed](bugs/two-controls-founded.md) |

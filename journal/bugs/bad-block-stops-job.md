@@ -19,4 +19,4 @@ One part of it stays, and has no test: a rewrite also takes sound copies that ne
 `an_unread_segment_outlasts_a_job_whose_other_copies_only_seemed_sound` and control's `early_surveys` guard the last copy. The first also sees `status` name the file, and fails with that report switched off. The script holds, with `many` too, and so does that of the loss.
 
 **A test that had to change.** One waited for such a segment's node to be named as a blocker and evicted, and the job now ends first. It keeps those checks with a stranger's unreadable file, which is never given up.
-`e2_a_segment_that_stays_unread_is_named_and_given_up_with_no_eviction` has the segment.
+`a_segment_that_stays_unread_is_named_and_given_up_with_no_eviction` has the segment.

@@ -10,5 +10,5 @@ Found by a model-run test of the operator's orders: `t4orders-commands_fail_on_o
 
 **Cost.** If one key node is old and the others are down, the refusal takes 15 s.
 
-**Tests.** `u10_a_command_goes_on_to_another_key_node_if_its_own_is_too_old_for_it`, and a step in `a_restore_before_format_4_revives_no_access_key_and_no_token`.
+**Tests.** `a_command_goes_on_to_another_key_node_if_its_own_is_too_old_for_it`, and a step in `a_restore_before_format_4_revives_no_access_key_and_no_token`.
 Both fail without the fix and pass with it, and the script holds.

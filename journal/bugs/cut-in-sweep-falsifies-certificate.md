@@ -10,5 +10,5 @@ Script: `repro/cases/power-cut_in_sweep_falsifies_certificate.py`. Found by a mo
 
 **Cost.** One small sync for each output of a sweep. If that fails the source still goes, since that may be what frees the space.
 
-**Test.** `a14_a_sweeps_totals_are_exact_after_a_crash_or_power_cut_at_any_step` now also starts from only what was synced. The script holds.
+**Test.** `a_sweeps_totals_are_exact_after_a_crash_or_power_cut_at_any_step` now also starts from only what was synced. The script holds.
 The test failed with the fix switched off, and passes with it.

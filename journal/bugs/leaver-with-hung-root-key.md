@@ -13,6 +13,6 @@ At first the lookup of the root key's path still came before all this, and one t
 
 **Cost.** A member whose root key's path is wrong first asks whether it has left, so its error comes some seconds later if no leader answers.
 
-**Tests.** `x13_a_voter_that_has_left_erases_its_keys_and_identity_though_its_root_key_hangs` and `x13_a_root_key_volume_that_hangs_does_not_hold_up_a_leavers_erasure`.
+**Tests.** `a_voter_that_has_left_erases_its_keys_and_identity_though_its_root_key_hangs` and `a_root_key_volume_that_hangs_does_not_hold_up_a_leavers_erasure`.
 Both fail with the fix switched off and pass with it, and the script holds.
 `test_a_leaver_erases_its_keys_though_its_root_key_cannot_be_looked_up` has a lookup that hangs, and a folder that is gone. Both fail on the build before, and pass now.

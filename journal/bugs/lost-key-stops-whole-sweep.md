@@ -12,4 +12,4 @@ Script: `t8ops-lost_key_stops_whole_sweep.py`. Found by a model-run test of the 
 
 **Left.** A copy under a revoked key that is lost cannot be given to another node, which takes nothing under a revoked key. So its group does not refill, and a drain waits, until the key is restored or the object deleted. That is [open](lost-revoked-key-stops-refills.md).
 
-**Tests.** `k13_a_lost_key_holds_up_the_sweep_of_no_other_version` and the script fail without the fix and pass with it. `a_version_that_lacked_keys_is_swept_apart_and_after_the_others` has the order.
+**Tests.** `a_lost_key_holds_up_the_sweep_of_no_other_version` and the script fail without the fix and pass with it. `a_version_that_lacked_keys_is_swept_apart_and_after_the_others` has the order.

@@ -2,7 +2,7 @@
 
 Found by the simulation, once a new timer had shifted it.
 
-**How it showed.** `d11_a_node_that_was_cut_off_is_settled_only_once_it_has_what_it_missed` failed in 7 of 30 seeds, also without that timer.
+**How it showed.** `a_node_that_was_cut_off_is_settled_only_once_it_has_what_it_missed` failed in 7 of 30 seeds, also without that timer.
 
 **Cause.** A renewal carries the node's standing from when it was begun, and was tried for a whole lease. So one from before the lease ended could arrive after the node had missed writes.
 

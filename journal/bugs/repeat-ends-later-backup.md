@@ -12,4 +12,4 @@ Suspected in a model-run reading of the admin API, and shown on control's state 
 
 **Left.** On this route, an `Idempotency-Key` with another body is carried out as a new order, and not refused.
 
-**Test.** `d16_a_repeated_end_of_a_backup_does_not_undo_a_later_beginning` was seen to fail without the fix and to pass with it.
+**Test.** `a_repeated_end_of_a_backup_does_not_undo_a_later_beginning` was seen to fail without the fix and to pass with it.

@@ -10,5 +10,5 @@ Found by a model-run test of restores: `t4restore-replaced_later_token_returns.p
 
 **Cost.** A field in the view of format 4.
 
-**Tests.** `x5_a_name_that_the_backup_lacks_takes_only_its_last_token_from_a_key_nodes_file` and `x5_after_a_restore_a_files_token_counts_only_if_it_is_the_last_of_its_name`.
+**Tests.** `a_name_that_the_backup_lacks_takes_only_its_last_token_from_a_key_nodes_file` and `after_a_restore_a_files_token_counts_only_if_it_is_the_last_of_its_name`.
 Both fail with the fix switched off and pass with it, and the script holds.

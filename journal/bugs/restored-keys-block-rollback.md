@@ -10,4 +10,4 @@ Found by a model-run test of the fixes to key nodes. Script: `t9keys-restored_ke
 
 **Cost.** If one comes into doubt later, the restore has to be run again.
 
-**Test.** `u10_restored_keys_leave_a_node_able_to_go_back_to_its_earlier_release` was seen to fail without the fix and to pass with it, and the script holds.
+**Test.** `restored_keys_leave_a_node_able_to_go_back_to_its_earlier_release` was seen to fail without the fix and to pass with it, and the script holds.

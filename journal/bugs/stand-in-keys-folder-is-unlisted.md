@@ -10,4 +10,4 @@ Found by a model-run test of [the fix for swapped folders](swapped-keys-folder-i
 
 **Cost.** Two small reads for each batch of key files. If `keys.stamp` cannot be written, the keys are stored all the same, and the log says so.
 
-**Test.** `k30_a_stand_in_that_got_a_key_is_known_once_the_former_folder_is_back` was seen to fail without the fix and to pass with it, and the script holds.
+**Test.** `a_stand_in_that_got_a_key_is_known_once_the_former_folder_is_back` was seen to fail without the fix and to pass with it, and the script holds.

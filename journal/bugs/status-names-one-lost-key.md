@@ -10,4 +10,4 @@ Found by a model-run test of restores. It has no script.
 
 **Cost.** None.
 
-**Test.** `u8_status_names_each_lost_key_of_a_tenant`. It fails with the fix switched off, and passes with it.
+**Test.** `status_names_each_lost_key_of_a_tenant`. It fails with the fix switched off, and passes with it.

@@ -18,6 +18,6 @@ A refusal to start: a voter that has lost its keys must fetch them unaided.
 **Left.** Nothing is stamped before format 4. A copy with the latest stamp passes for the folder itself, as a copy of a whole data directory does, and so does a folder whose stamp cannot be read.
 `test_a_keys_folder_that_was_swapped_before_format_4_is_listed` is expected to fail. A stand-in that was gone before the node reached control went unrecorded too, [until a later fix](stand-in-keys-folder-is-unlisted.md).
 
-**Tests.** `k30_a_certificate_lists_a_folder_of_keys_that_was_swapped`, `k30_a_voter_that_leaves_without_its_folder_of_keys_confirms_no_erasure` and
+**Tests.** `a_certificate_lists_a_folder_of_keys_that_was_swapped`, `a_voter_that_leaves_without_its_folder_of_keys_confirms_no_erasure` and
 `no_key_is_lost_when_every_voter_misses_its_folder_of_keys` fail without the fix and pass with it. `test_a_keys_folder_that_was_swapped_is_not_certified_as_erased` now passes. The later script holds with `late`; the first was not run again.
-`b2_a_key_node_that_is_drained_erases_its_keys_and_its_root_key` now lets the stamp stay beside the roster.
+`a_key_node_that_is_drained_erases_its_keys_and_its_root_key` now lets the stamp stay beside the roster.

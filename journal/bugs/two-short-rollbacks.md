@@ -25,6 +25,6 @@ installed. That snapshot is ahead of the log, so a majority without this replica
 **Tests.** `two_disks_that_pass_the_check_of_their_age_wait_for_the_third` and `the_wait_for_a_node_that_died_in_a_power_cut_ends_with_its_eviction`,
 seen to fail without the fix and pass with it. The model now also rolls two disks back with no trace, and fails on the old rule.
 Three older tests relied on that rule to reach their fault, and now give the silent node up first: `everything_comes_back_after_a_crash_of_everything`,
-`rule_11_an_unheard_leader_cannot_count_a_forgotten_acknowledgement` and `d5_a_child_that_has_had_a_leader_waits_for_no_other_group`.
+`rule_11_an_unheard_leader_cannot_count_a_forgotten_acknowledgement` and `a_child_that_has_had_a_leader_waits_for_no_other_group`.
 `the_ranges_serve_unaided_after_a_power_cut_that_one_node_does_not_survive` covers whole nodes. The script held. On real processes, five nodes
 less one served 22 s after a power cut with `evict_after=20s`, and 1 s after `node evict`.

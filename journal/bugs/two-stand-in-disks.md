@@ -12,14 +12,14 @@ Script: `repro/cases/known-two_stand_in_disks.py`.
 If the stand-in is gone, one start on an empty directory gives it up.
 
 **What failed on the way.** The first rule refused any former disk, and so also a stand-in that came back through a second missed mount. That is a fault, and is taken as before.
-It also refused the second of two disks whose absence had stopped their ranges, and `a4_everything_reads_again_once_the_disks_are_mounted` failed.
+It also refused the second of two disks whose absence had stopped their ranges, and `everything_reads_again_once_the_disks_are_mounted` failed.
 Always taking such a disk mended that, but left writes of other ranges on the two stand-ins alone. Now a stand-in that no range has taken up becomes a witness only beside
 two others, so it can give way at any time, and the refusal has no exception.
 
 **Cost.** A group with two new disks takes no writes until a range has a voter on one of them, or `keyfall node resume` gives up an earlier disk.
 
-**Tests.** `of_two_stand_ins_in_a_group_the_second_stays_until_the_first_ones_disk_is_filled` and `a4_a_stand_in_that_has_the_last_copy_of_a_write_is_not_displaced`,
+**Tests.** `of_two_stand_ins_in_a_group_the_second_stays_until_the_first_ones_disk_is_filled` and `a_stand_in_that_has_the_last_copy_of_a_write_is_not_displaced`,
 seen to fail without the fix and pass with it. The second replaces a test that put both disks back and expected `no-good-copy`. The script held.
 The last part has `stand_ins_whose_ranges_wait_for_their_own_disks_take_no_write_alone` and `a_disk_that_its_ranges_wait_for_does_not_displace_the_last_copy_of_a_write`.
-`a4_most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost` used to wait until both stand-ins were witnesses, and now waits until they have every copy.
+`most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost` used to wait until both stand-ins were witnesses, and now waits until they have every copy.
 The two new tests were seen to fail with the fix switched off. The script still holds.

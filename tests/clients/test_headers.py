@@ -30,14 +30,14 @@ PAST, FUTURE = "Sat, 3 Sep 2022 01:02:03 GMT", "Thu, 3 Sep 2099 01:02:03 +0000"
 
 
 @pytest.mark.parametrize("region", ["US", "RegionOne", "site_1", ""])
-def test_c1_any_region_and_either_date_header(tenant: Tenant, s3: S3Client, region: str) -> None:
+def test_any_region_and_either_date_header(tenant: Tenant, s3: S3Client, region: str) -> None:
     for headers in ({}, {"Date": "botocore sets it"}):
         signed = raw.sign(tenant, "PUT", KEY, headers, region)
         assert ("X-Amz-Date" in signed) != ("Date" in signed)
         assert raw.send(tenant, "PUT", KEY, signed, b"body").status == 200
 
 
-def test_c2_conditions_and_ranges(tenant: Tenant, s3: S3Client) -> None:
+def test_conditions_and_ranges(tenant: Tenant, s3: S3Client) -> None:
     etag = s3.put_object(Bucket="data", Key="key", Body=b"0123456789")["ETag"]
     first = {"Range": "bytes=0-0"}
     for headers, status in [
@@ -83,7 +83,7 @@ def test_a_412_names_the_one_condition_of_its_request(tenant: Tenant, s3: S3Clie
         assert (answer.status, re.findall(b"<Condition>(.*?)<", answer.body)) == (412, named)
 
 
-def test_c2_a_write_is_refused_rather_than_done_without_its_range_or_condition(
+def test_a_write_is_refused_rather_than_done_without_its_range_or_condition(
     tenant: Tenant, s3: S3Client
 ) -> None:
     s3.put_object(Bucket="data", Key="key", Body=b"original")
@@ -102,13 +102,13 @@ def test_c2_a_write_is_refused_rather_than_done_without_its_range_or_condition(
     assert raw.send_signed(tenant, "PUT", KEY, whole, b"new").status == 200
 
 
-def test_a12_metadata_that_is_not_ascii_comes_back(tenant: Tenant, s3: S3Client) -> None:
+def test_metadata_that_is_not_ascii_comes_back(tenant: Tenant, s3: S3Client) -> None:
     assert raw.send_signed(tenant, "PUT", KEY, {"x-amz-meta-a": "Größe"}, b"body").status == 200
     for method in ("GET", "HEAD"):
         assert raw.send_signed(tenant, method, KEY).headers.get("x-amz-meta-a") == "Größe"
 
 
-def test_a12_c2_c3_an_objects_headers_come_back_as_sent(tenant: Tenant, s3: S3Client) -> None:
+def test_an_objects_headers_come_back_as_sent(tenant: Tenant, s3: S3Client) -> None:
     for expires in (PAST, "0"):
         headers = {
             "expires": expires,
@@ -131,7 +131,7 @@ def test_metadata_may_come_in_the_query(tenant: Tenant, s3: S3Client) -> None:
     assert s3.head_object(Bucket="data", Key="key")["Metadata"] == {"checksum": "abc"}
 
 
-def test_c2_a_retention_date_with_no_zone_is_utc(tenant: Tenant, s3: S3Client) -> None:
+def test_a_retention_date_with_no_zone_is_utc(tenant: Tenant, s3: S3Client) -> None:
     lock = {
         "X-Amz-Object-Lock-Mode": "GOVERNANCE",
         "X-Amz-Object-Lock-Retain-Until-Date": "2098-01-01T00:00:00",
@@ -170,7 +170,7 @@ def signed_chunks(tenant: Tenant, headers: raw.Headers, chunks: list[bytes]) -> 
     return b"\r\n".join(framed) + trailer + b"\r\n" + signature + b"\r\n\r\n"
 
 
-def test_c3_signed_chunks_of_any_size_are_checked(tenant: Tenant, s3: S3Client) -> None:
+def test_signed_chunks_of_any_size_are_checked(tenant: Tenant, s3: S3Client) -> None:
     chunks = [os.urandom(9 * MIB), b"the end"]
     headers = {
         "X-Amz-Content-SHA256": "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER",
@@ -195,7 +195,7 @@ def test_c3_signed_chunks_of_any_size_are_checked(tenant: Tenant, s3: S3Client) 
     assert s3.get_object(Bucket="data", Key="key")["Body"].read() == b"".join(chunks)
 
 
-def test_c3_tls_1_2_is_for_clients_only(tenant: Tenant) -> None:
+def test_tls_1_2_is_for_clients_only(tenant: Tenant) -> None:
     context = ssl.create_default_context(cafile=tenant.ca)
     context.maximum_version = ssl.TLSVersion.TLSv1_2
     port = urlsplit(tenant.url).port or 0
@@ -210,7 +210,7 @@ def test_c3_tls_1_2_is_for_clients_only(tenant: Tenant) -> None:
         handshake(port + 1)
 
 
-def test_c4_every_answer_has_an_id_and_the_log_has_each_refusal(tenant: Tenant) -> None:
+def test_every_answer_has_an_id_and_the_log_has_each_refusal(tenant: Tenant) -> None:
     assert raw.send_signed(tenant, "GET", "/").headers["x-amz-request-id"]
     for answer in (raw.send(tenant, "GET", "/"), raw.send_signed(tenant, "GET", "/no/such")):
         request_id = answer.headers["x-amz-request-id"]
@@ -221,7 +221,7 @@ def test_c4_every_answer_has_an_id_and_the_log_has_each_refusal(tenant: Tenant) 
             time.sleep(0.05)
 
 
-def test_c5_blocking_customer_keys_is_accepted(s3: S3Client) -> None:
+def test_blocking_customer_keys_is_accepted(s3: S3Client) -> None:
     s3.put_bucket_encryption(
         Bucket="data",
         ServerSideEncryptionConfiguration={
@@ -244,7 +244,7 @@ def test_c5_blocking_customer_keys_is_accepted(s3: S3Client) -> None:
         ("POST", "/data?delete=", b"<Delete><Object><Key>key</Key></Object></Delete>"),
     ],
 )
-def test_d22_a_body_that_outlasts_its_access_key_has_no_effect(
+def test_a_body_that_outlasts_its_access_key_has_no_effect(
     tenant: Tenant, s3: S3Client, method: str, target: str, body: bytes
 ) -> None:
     s3.put_object(Bucket="data", Key="key", Body=b"kept")
@@ -259,7 +259,7 @@ def test_d22_a_body_that_outlasts_its_access_key_has_no_effect(
     assert s3.get_object(Bucket="data", Key="key")["Body"].read() == b"kept"
 
 
-def test_b7_releasing_a_lock_is_audited(tenant: Tenant, s3: S3Client) -> None:
+def test_releasing_a_lock_is_audited(tenant: Tenant, s3: S3Client) -> None:
     free = s3.put_object(Bucket="data", Key="key")["VersionId"]
     locked = s3.put_object(
         Bucket="data",

@@ -64,7 +64,7 @@ def eventually(holds: Callable[[], bool]) -> None:
         time.sleep(0.05)
 
 
-def test_c10_the_s3_certificate_is_reloaded_and_watched(cluster: Cluster) -> None:
+def test_the_s3_certificate_is_reloaded_and_watched(cluster: Cluster) -> None:
     def days_left() -> int:
         found = re.search(
             r"\nkeyfall_s3_certificate_seconds_left (\d+)", probe(cluster, 1, "/metrics")
@@ -80,7 +80,7 @@ def test_c10_the_s3_certificate_is_reloaded_and_watched(cluster: Cluster) -> Non
     assert days_left() == 90
 
 
-def test_c12_an_idle_connection_outlasts_the_timeout_for_slow_clients(tenant: Tenant) -> None:
+def test_an_idle_connection_outlasts_the_timeout_for_slow_clients(tenant: Tenant) -> None:
     with closing(raw.connect(tenant)) as connection:
         for pause in (3, 0):
             connection.request("GET", "/", headers=raw.sign(tenant, "GET", "/"))
@@ -88,7 +88,7 @@ def test_c12_an_idle_connection_outlasts_the_timeout_for_slow_clients(tenant: Te
             time.sleep(pause)
 
 
-def test_c12_a_stop_says_so_and_lets_a_transfer_finish(tenant: Tenant, s3: S3Client) -> None:
+def test_a_stop_says_so_and_lets_a_transfer_finish(tenant: Tenant, s3: S3Client) -> None:
     cluster, piece, pieces = tenant.cluster, os.urandom(1 << 17), 16
     headers = raw.sign(tenant, "PUT", "/data/slow", {"Content-Length": str(pieces * len(piece))})
     with closing(raw.connect(tenant)) as connection:
@@ -107,7 +107,7 @@ def test_c12_a_stop_says_so_and_lets_a_transfer_finish(tenant: Tenant, s3: S3Cli
     eventually(lambda: probe(cluster, 0, "/readyz") == "ready\n")
 
 
-def test_c12_a_node_that_restarts_itself_survives_every_reload(cluster: Cluster) -> None:
+def test_a_node_that_restarts_itself_survives_every_reload(cluster: Cluster) -> None:
     node = cluster.directory / "nodes/storage-4"
     cluster.dev("stop", "storage-4")
     shutil.rmtree(node / "data/catalog/1/raft")

@@ -67,7 +67,7 @@ def test_aws_cli(tenant: Tenant, source: Path, tmp_path: Path) -> None:
     assert aws("ls") == ""
 
 
-def test_c1_s3cmd_with_its_defaults(tenant: Tenant, source: Path, tmp_path: Path) -> None:
+def test_s3cmd_with_its_defaults(tenant: Tenant, source: Path, tmp_path: Path) -> None:
     def s3cmd(*arguments: str | Path) -> str:
         host = tenant.url.split("//")[1]
         options = ["--config", os.devnull, "--host", host, "--host-bucket", host]

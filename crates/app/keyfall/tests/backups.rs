@@ -55,7 +55,7 @@ fn restore_every_key_node(cluster: &Cluster, dir: &str, nodes: &[Node]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a2_an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup_that_is_needed() {
+async fn an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup_that_is_needed() {
     let (cluster, s3, nodes) = with_an_object().await;
     create(&cluster, "old", &nodes[0]);
     cluster.run("reprotect acme --yes");
@@ -90,7 +90,7 @@ async fn a2_an_older_backup_revives_no_key_reuses_no_number_and_names_the_backup
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a2_a_backup_from_before_a_voter_was_replaced_is_restored_as_status_advises() {
+async fn a_backup_from_before_a_voter_was_replaced_is_restored_as_status_advises() {
     for founder in ["key-2", "key-4"] {
         let (cluster, s3, nodes) = with_an_object().await;
         create(&cluster, "old", &nodes[1]);
@@ -131,7 +131,7 @@ async fn a2_a_backup_from_before_a_voter_was_replaced_is_restored_as_status_advi
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a3_a_backup_is_left_alone_without_its_key() {
+async fn a_backup_is_left_alone_without_its_key() {
     let (cluster, _, nodes) = with_an_object().await;
     create(&cluster, "backup", &nodes[0]);
     let (key, before) = (cluster.dir().join("backup.key"), contents(cluster.dir().join("backup")));
@@ -146,7 +146,7 @@ async fn a3_a_backup_is_left_alone_without_its_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn b6_a_stale_backup_is_named_until_it_is_brought_up_to_date_or_forgotten() {
+async fn a_stale_backup_is_named_until_it_is_brought_up_to_date_or_forgotten() {
     let (cluster, _, nodes) = with_an_object().await;
     for dir in ["disk", "tape"] {
         create(&cluster, dir, &nodes[0]);
@@ -179,7 +179,7 @@ async fn a_node_whose_root_key_is_lost_gets_a_new_one_and_fetches_the_keys_again
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a19_archived_entries_leave_the_key_nodes_and_can_still_be_read_and_checked() {
+async fn archived_entries_leave_the_key_nodes_and_can_still_be_read_and_checked() {
     let (cluster, _, nodes) = with_an_object().await;
     cluster.run("reprotect acme --yes");
     let before = cluster.json_lines("audit list acme");
@@ -231,7 +231,7 @@ async fn a_leaked_key_is_traced_to_its_tenant_before_and_after_its_destruction()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn b2_b3_after_an_incident_new_secrets_need_a_new_key_and_certificates_two_voters() {
+async fn after_an_incident_new_secrets_need_a_new_key_and_certificates_two_voters() {
     let (cluster, s3, nodes) = with_an_object().await;
     let roots = RootKeys::load(&root_key(&nodes[0])).unwrap();
     let keys = contents(nodes[0].data_dir.join("keys"));
@@ -263,7 +263,7 @@ async fn b2_b3_after_an_incident_new_secrets_need_a_new_key_and_certificates_two
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn b2_a_key_node_that_is_drained_erases_its_keys_and_its_root_key() {
+async fn a_key_node_that_is_drained_erases_its_keys_and_its_root_key() {
     let (cluster, s3, nodes) = with_an_object().await;
     cluster.wait_until_settled();
     cluster.run(&format!("node drain {} --yes", nodes[2].name));
@@ -279,7 +279,7 @@ async fn b2_a_key_node_that_is_drained_erases_its_keys_and_its_root_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn e11_retired_versions_are_pruned_unless_data_is_under_them() {
+async fn retired_versions_are_pruned_unless_data_is_under_them() {
     let (cluster, s3, _) = with_an_object().await;
     for _ in 0..3 {
         cluster.run("key rotate acme");
@@ -291,7 +291,7 @@ async fn e11_retired_versions_are_pruned_unless_data_is_under_them() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a2_a_restore_names_the_key_whose_file_is_damaged_and_fails() {
+async fn a_restore_names_the_key_whose_file_is_damaged_and_fails() {
     let (cluster, _, nodes) = with_an_object().await;
     create(&cluster, "backup", &nodes[0]);
     let fingerprint = cluster.json("key list acme")[0]["fingerprint"].as_str().unwrap().to_owned();

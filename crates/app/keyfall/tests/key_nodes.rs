@@ -295,7 +295,7 @@ async fn no_archive_or_backup_rests_on_files_that_the_key_nodes_erase() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a2_a_control_that_was_restored_does_not_overwrite_the_state_in_a_newer_backup() {
+async fn a_control_that_was_restored_does_not_overwrite_the_state_in_a_newer_backup() {
     let (cluster, _) = with_an_object().await;
     let (nodes, newer) = (cluster.key_nodes(), cluster.dir().join("new/control.state"));
     let create = |dir| {
@@ -325,7 +325,7 @@ async fn a2_a_control_that_was_restored_does_not_overwrite_the_state_in_a_newer_
 }
 
 #[test]
-fn x13_a_voter_that_has_left_erases_its_keys_and_identity_though_its_root_key_hangs() {
+fn a_voter_that_has_left_erases_its_keys_and_identity_though_its_root_key_hangs() {
     let cluster = Cluster::up(3);
     cluster.tenant("acme");
     cluster.wait_until_settled();
@@ -375,7 +375,7 @@ fn has_lost_a_key(cluster: &Cluster) -> bool {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn k30_a_certificate_lists_a_folder_of_keys_that_was_swapped() {
+async fn a_certificate_lists_a_folder_of_keys_that_was_swapped() {
     let (cluster, s3) = with_an_object().await;
     let (nodes, copy) = (cluster.key_nodes(), cluster.dir().join("copy"));
     cluster.dev("stop key-1");
@@ -427,7 +427,7 @@ async fn no_key_is_lost_when_every_voter_misses_its_folder_of_keys() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn k30_a_voter_that_leaves_without_its_folder_of_keys_confirms_no_erasure() {
+async fn a_voter_that_leaves_without_its_folder_of_keys_confirms_no_erasure() {
     let (cluster, _) = with_an_object().await;
     cluster.wait_until_settled();
     let leaver = cluster.key_nodes().remove(2);
@@ -475,7 +475,7 @@ async fn restored_voters_that_restart_together_vote_beside_a_lost_key_and_a_gone
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn k13_a_lost_key_holds_up_the_sweep_of_no_other_version() {
+async fn a_lost_key_holds_up_the_sweep_of_no_other_version() {
     let (cluster, s3) = with_an_object().await;
     let nodes = cluster.key_nodes();
     cluster.wait_until_settled();

@@ -184,7 +184,7 @@ async fn the_leaked_key_opens_everything_before_the_job_and_nothing_after() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn b1_no_data_directory_shows_a_name_metadata_a_tag_or_a_digest() {
+async fn no_data_directory_shows_a_name_metadata_a_tag_or_a_digest() {
     let cluster = Cluster::up(3);
     let s3 = cluster.tenant("acme").remove(0);
     s3.create_locked_bucket("telling-bucket").await.unwrap();
@@ -213,7 +213,7 @@ async fn b1_no_data_directory_shows_a_name_metadata_a_tag_or_a_digest() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn b1_a_node_waits_for_its_sealing_key_erases_nothing_and_gets_it_from_a_backup() {
+async fn a_node_waits_for_its_sealing_key_erases_nothing_and_gets_it_from_a_backup() {
     let cluster = Cluster::up(3);
     let s3 = cluster.tenant("acme").remove(0);
     s3.create_bucket("data").await.unwrap();
@@ -271,7 +271,7 @@ fn keys_in_memory(pid: i32, keys: &[Vec<u8>]) -> usize {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn b5_after_the_job_no_node_has_an_old_key_in_its_memory() {
+async fn after_the_job_no_node_has_an_old_key_in_its_memory() {
     let cluster = Cluster::up(4);
     let clients = cluster.tenant("acme");
     fill(&clients[0]).await;

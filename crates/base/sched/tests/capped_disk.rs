@@ -155,7 +155,7 @@ async fn rule_12_on_a_capped_disk_clients_stay_fast_and_the_sweep_takes_most_of_
 }
 
 #[tokio::test(start_paused = true)]
-async fn h2_a_job_past_its_deadline_keeps_clients_fast() {
+async fn a_job_past_its_deadline_keeps_clients_fast() {
     assert_clients_stay_fast(f64::INFINITY).await;
 }
 

@@ -120,7 +120,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn x5_after_a_restore_a_files_token_counts_only_if_it_is_the_last_of_its_name() {
+    fn after_a_restore_a_files_token_counts_only_if_it_is_the_last_of_its_name() {
         let (mut stale, mut current) = (Admins::default(), Admins::default());
         let (leaked, fresh) = (stale.add("dana").unwrap(), current.add("dana").unwrap());
         let mut view = ClusterView::default();

@@ -275,7 +275,7 @@ mod tests {
     }
 
     #[test]
-    fn b3_a_certificate_takes_as_many_voters_as_their_identities_say() {
+    fn a_certificate_takes_as_many_voters_as_their_identities_say() {
         let authority = Authority::generate().unwrap();
         let issue = |node, votes| {
             let terms = Terms { quorum: Some(Quorum { signers: 2, votes }), join_by: None };

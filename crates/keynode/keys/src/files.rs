@@ -347,7 +347,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn k30_a_stand_in_that_got_a_key_is_known_once_the_former_folder_is_back() {
+    async fn a_stand_in_that_got_a_key_is_known_once_the_former_folder_is_back() {
         let disk = MemoryDisk::new(1 << 20);
         let root = RootKeyFile::on(Arc::new(disk.clone()), "root.key");
         root.create().unwrap();

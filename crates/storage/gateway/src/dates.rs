@@ -33,7 +33,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn c2_a_date_is_read_in_every_form_that_clients_send() {
+    fn a_date_is_read_in_every_form_that_clients_send() {
         let time = Some(Timestamp(1_662_166_923_000));
         for text in [
             "Sat, 03 Sep 2022 01:02:03 GMT",

@@ -259,7 +259,7 @@ mod tests {
     }
 
     #[test]
-    fn e9_a_node_listens_on_the_family_that_its_name_has() {
+    fn a_node_listens_on_the_family_that_its_name_has() {
         let mut inventory = Inventory::new(Default::default(), true);
         let (kind, host, placement) = (NodeKind::Storage, "s1.test".into(), Default::default());
         let node =

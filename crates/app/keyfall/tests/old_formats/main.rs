@@ -320,7 +320,7 @@ async fn assert_its_backup_restores(archive: &Path) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn b1_every_released_format_is_read_back_and_comes_to_be_sealed() {
+async fn every_released_format_is_read_back_and_comes_to_be_sealed() {
     let mut archives = files_under(&fixtures_dir());
     archives.retain(|archive| !archive.ends_with(purged::ARCHIVE));
     assert!(!archives.is_empty());
@@ -360,7 +360,7 @@ fn no_identity_asks_for_further_signatures_until_the_first_release_is_gone() {
 }
 
 #[test]
-fn u10_restored_keys_leave_a_node_able_to_go_back_to_its_earlier_release() {
+fn restored_keys_leave_a_node_able_to_go_back_to_its_earlier_release() {
     let (cluster, _) = unpack(&fixtures_dir().join("format-3.tar.xz"));
     let keys = cluster.key_nodes()[0].data_dir.join("keys");
     fs::remove_dir_all(&keys).unwrap();

@@ -269,7 +269,7 @@ fn the_api_needs_a_token_and_a_repeated_order_applies_once() {
 }
 
 #[test]
-fn a9_an_idempotency_key_is_refused_with_another_body() {
+fn an_idempotency_key_is_refused_with_another_body() {
     let cluster = Cluster::up(3);
     cluster.tenant("acme");
     cluster.run("key rotate acme");

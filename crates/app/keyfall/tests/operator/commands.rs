@@ -20,7 +20,7 @@ fn the_demo_holds_every_check() {
 }
 
 #[test]
-fn a1_a_second_leak_is_reprotected_after_a_job_has_ended() {
+fn a_second_leak_is_reprotected_after_a_job_has_ended() {
     let cluster = Cluster::up(3);
     cluster.tenant("acme");
     for whom in ["acme", "acme", "--all"] {
@@ -31,7 +31,7 @@ fn a1_a_second_leak_is_reprotected_after_a_job_has_ended() {
 }
 
 #[tokio::test]
-async fn a1_reprotect_outlives_its_command_and_never_succeeds_without_revoking() {
+async fn reprotect_outlives_its_command_and_never_succeeds_without_revoking() {
     let cluster = Cluster::up(3);
     let clients = cluster.tenant("acme");
     fill(&clients[0]).await;
@@ -168,7 +168,7 @@ fn commands_go_on_while_any_one_key_node_is_frozen() {
 }
 
 #[test]
-fn a13_a_suggested_command_names_the_same_tenant_when_pasted() {
+fn a_suggested_command_names_the_same_tenant_when_pasted() {
     let cluster = Cluster::up(3);
     let name = "acme o'corp; $(true)";
     let said = |line: &str| {
@@ -203,7 +203,7 @@ fn a13_a_suggested_command_names_the_same_tenant_when_pasted() {
 }
 
 #[test]
-fn a15_a_closed_pipe_does_not_change_the_exit_code() {
+fn a_closed_pipe_does_not_change_the_exit_code() {
     let cluster = Cluster::up(3);
     cluster.tenant("acme");
     cluster.run("sweep pause acme");

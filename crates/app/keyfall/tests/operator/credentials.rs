@@ -82,7 +82,7 @@ async fn admin_tokens_and_access_keys_can_be_added_and_withdrawn() {
 }
 
 #[test]
-fn b7_b8_a_token_ends_on_every_key_node_at_once_and_handing_out_rights_is_audited() {
+fn a_token_ends_on_every_key_node_at_once_and_handing_out_rights_is_audited() {
     let cluster = Cluster::up(3);
     let access_key = cluster.json("tenant create acme")["access_key"].clone();
     // As on other hosts, these nodes' files are not the folder's.
@@ -117,7 +117,7 @@ fn b7_b8_a_token_ends_on_every_key_node_at_once_and_handing_out_rights_is_audite
 }
 
 #[test]
-fn e10_a_ca_that_is_about_to_expire_is_told_of() {
+fn a_ca_that_is_about_to_expire_is_told_of() {
     let cluster = Cluster::up(3);
     cluster.dev("down");
     let (key, mut ca) = (

@@ -193,7 +193,7 @@ fn inspect_refuses_a_missing_folder() {
 }
 
 #[test]
-fn b9_the_operators_folder_has_no_root_key_and_every_file_is_private() {
+fn the_operators_folder_has_no_root_key_and_every_file_is_private() {
     use std::os::unix::fs::PermissionsExt;
 
     let dir = founded(4001);

@@ -25,7 +25,7 @@ fn number(report: &Value, field: &str) -> u64 {
 }
 
 #[tokio::test]
-async fn a14_f4_a_dry_run_counts_deleted_data_and_a_silent_node_is_unknown() {
+async fn a_dry_run_counts_deleted_data_and_a_silent_node_is_unknown() {
     let (cluster, client) = with_objects(4).await;
     for key in ["0", "1", "2"] {
         client.delete("data", key, None).await.unwrap();
@@ -50,7 +50,7 @@ async fn a14_f4_a_dry_run_counts_deleted_data_and_a_silent_node_is_unknown() {
 }
 
 #[tokio::test]
-async fn c16_a_pause_takes_no_progress_back_and_the_rate_keeps_to_the_cap() {
+async fn a_pause_takes_no_progress_back_and_the_rate_keeps_to_the_cap() {
     let (cluster, _) = with_objects(40).await;
     cluster.run("sweep limit acme 1MB");
     cluster.run("reprotect acme --no-wait --yes");
@@ -70,7 +70,7 @@ async fn c16_a_pause_takes_no_progress_back_and_the_rate_keeps_to_the_cap() {
 }
 
 #[tokio::test]
-async fn c11_status_says_why_requests_fail() {
+async fn status_says_why_requests_fail() {
     let (cluster, client) = with_objects(1).await;
     assert_eq!(cluster.json("status")["problems"], serde_json::json!([]));
     cluster.dev("stop storage-2");

@@ -30,7 +30,7 @@ fn until_advised(cluster: &Cluster, is_advised: bool) {
 }
 
 #[tokio::test]
-async fn a4_everything_reads_again_once_the_disks_are_mounted() {
+async fn everything_reads_again_once_the_disks_are_mounted() {
     let cluster = Cluster::up(3);
     let client = cluster.tenant("acme").remove(2);
     fill(&client).await;
@@ -44,7 +44,7 @@ async fn a4_everything_reads_again_once_the_disks_are_mounted() {
 }
 
 #[tokio::test]
-async fn a6_a_range_is_rebuilt_from_its_last_replica_and_the_old_disks_never_vote_again() {
+async fn a_range_is_rebuilt_from_its_last_replica_and_the_old_disks_never_vote_again() {
     let cluster = Cluster::up(3);
     let client = cluster.tenant("acme").remove(2);
     fill(&client).await;

@@ -73,7 +73,7 @@ fn start_together(cluster: &Cluster, nodes: &[Node]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a4_most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost() {
+async fn most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost() {
     let cluster = Cluster::up(3);
     let client = cluster.tenant("acme").remove(0);
     fill(&client).await;
@@ -111,7 +111,7 @@ fn spare_address(cluster: &Cluster, number: u16) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn e7_key_nodes_move_to_other_addresses_all_at_once_or_one_by_one() {
+async fn key_nodes_move_to_other_addresses_all_at_once_or_one_by_one() {
     let cluster = Cluster::up(3);
     let client = cluster.tenant("acme").remove(0);
     fill(&client).await;
@@ -143,7 +143,7 @@ async fn e7_key_nodes_move_to_other_addresses_all_at_once_or_one_by_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn d18_a_drained_node_has_no_ciphertext_and_no_certificate_lists_it() {
+async fn a_drained_node_has_no_ciphertext_and_no_certificate_lists_it() {
     let cluster = Cluster::up(4);
     let client = cluster.tenant("acme").remove(0);
     fill(&client).await;
@@ -156,7 +156,7 @@ async fn d18_a_drained_node_has_no_ciphertext_and_no_certificate_lists_it() {
 }
 
 #[test]
-fn b4_control_refuses_a_token_that_was_used_or_whose_date_was_edited() {
+fn control_refuses_a_token_that_was_used_or_whose_date_was_edited() {
     use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
     let cluster = Cluster::up(3);
     cluster.run("node add late=127.0.0.1 --role key-learner --dir .");

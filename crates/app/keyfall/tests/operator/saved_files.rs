@@ -15,7 +15,7 @@ fn forms(text: &str) -> [Vec<u8>; 3] {
 }
 
 #[test]
-fn a16_c6_a_file_gives_the_same_result_in_any_form_or_the_cause_is_named() {
+fn a_file_gives_the_same_result_in_any_form_or_the_cause_is_named() {
     let cluster = Cluster::up(3);
     cluster.tenant("acme");
     let write = |name: &str, bytes: &[u8]| fs::write(cluster.dir().join(name), bytes).unwrap();

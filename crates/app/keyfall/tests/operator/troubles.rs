@@ -16,7 +16,7 @@ use crate::common::{Cluster, eventually};
 use crate::{assert_filled, assert_says, audited, fill};
 
 #[tokio::test]
-async fn a21_status_needs_no_leader_and_names_the_way_out() {
+async fn status_needs_no_leader_and_names_the_way_out() {
     let cluster = Cluster::up(3);
     let client = cluster.tenant("acme").remove(0);
     fill(&client).await;
@@ -37,7 +37,7 @@ async fn a21_status_needs_no_leader_and_names_the_way_out() {
 }
 
 #[test]
-fn c13_settings_change_on_a_running_cluster() {
+fn settings_change_on_a_running_cluster() {
     let cluster = Cluster::up_with("--nodes 4 --set lease=1s");
     cluster.tenant("acme");
     cluster.dev("stop storage-4 --kill");
@@ -101,7 +101,7 @@ fn a_strangers_file_stops_a_job_only_if_it_cannot_be_read_and_then_it_is_named()
 }
 
 #[test]
-fn e6_a_log_that_nobody_reads_stops_no_work() {
+fn a_log_that_nobody_reads_stops_no_work() {
     let cluster = Cluster::up(3);
     cluster.dev("stop key-1");
     let mut server = cluster
@@ -137,7 +137,7 @@ async fn job_beside_unreadable_file(is_segment: bool) -> (Cluster, Client, Strin
 }
 
 #[tokio::test]
-async fn e2_a_segment_that_stays_unread_is_named_and_given_up_with_no_eviction() {
+async fn a_segment_that_stays_unread_is_named_and_given_up_with_no_eviction() {
     let (cluster, client, name) = job_beside_unreadable_file(true).await;
     eventually("the job", || (cluster.json("status acme")["phase"] == "done").then_some(()));
     let log = std::fs::read_to_string(cluster.dir().join("nodes/storage-4/keyfall.log")).unwrap();
@@ -149,7 +149,7 @@ async fn e2_a_segment_that_stays_unread_is_named_and_given_up_with_no_eviction()
 }
 
 #[tokio::test]
-async fn e2_a_file_that_stays_unread_has_its_node_named_and_then_evicted_unaided() {
+async fn a_file_that_stays_unread_has_its_node_named_and_then_evicted_unaided() {
     let (cluster, client, name) = job_beside_unreadable_file(false).await;
     let names_it =
         |said: &String| said.contains("[node-trouble storage-4]") && said.contains(&name);
@@ -212,7 +212,7 @@ fn stand_in_key_node(cluster: &Cluster, change: impl FnOnce(&mut Value)) -> Rece
 }
 
 #[test]
-fn u10_a_command_goes_on_to_another_key_node_if_its_own_is_too_old_for_it() {
+fn a_command_goes_on_to_another_key_node_if_its_own_is_too_old_for_it() {
     let cluster = Cluster::up(3);
     let held = stand_in_key_node(&cluster, |health| health["format"] = 3.into());
     let (count, refusals) = channel();

@@ -46,7 +46,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn c9_a_slow_or_failing_lookup_gives_the_last_known_address() {
+    async fn a_slow_or_failing_lookup_gives_the_last_known_address() {
         let resolver = Resolver::default();
         let resolve = async |port: Option<u16>| {
             let lookup = async move {

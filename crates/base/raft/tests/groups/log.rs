@@ -38,7 +38,7 @@ async fn acknowledged_entries_outlast_a_power_cut_at_every_step() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a5_an_unknown_record_with_good_checksums_is_a_later_format() {
+async fn an_unknown_record_with_good_checksums_is_a_later_format() {
     let mut cluster = Cluster::of(1).await;
     cluster.stop(1).await;
     let (mut disk, name) = (cluster.copy_disk(1).await, log_files(&cluster).remove(0));

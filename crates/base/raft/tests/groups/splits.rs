@@ -28,7 +28,7 @@ async fn rule_11_a_split_applied_again_makes_a_replica_that_must_recover() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d3_a_clean_stop_does_not_vouch_for_a_split_that_it_had_applied() {
+async fn a_clean_stop_does_not_vouch_for_a_split_that_it_had_applied() {
     let child = GroupKey(2);
     let mut cluster = Cluster::of(3).await;
     let old = cluster.copy_disk(2).await;
@@ -50,7 +50,7 @@ async fn d3_a_clean_stop_does_not_vouch_for_a_split_that_it_had_applied() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d5_a_child_with_no_leader_makes_the_replicas_that_missed_its_split() {
+async fn a_child_with_no_leader_makes_the_replicas_that_missed_its_split() {
     let child = GroupKey(2);
     for crashed in [&[2][..], &[1, 2]] {
         let mut cluster = Cluster::of(3).await;
@@ -95,7 +95,7 @@ async fn lose_disk(cluster: &mut Cluster, node: u32) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d5_no_empty_replica_takes_the_place_of_a_split_that_is_yet_to_be_applied() {
+async fn no_empty_replica_takes_the_place_of_a_split_that_is_yet_to_be_applied() {
     let mut cluster = split_on_one_node().await;
     cluster.start(2).await;
     seconds(10).await;
@@ -105,7 +105,7 @@ async fn d5_no_empty_replica_takes_the_place_of_a_split_that_is_yet_to_be_applie
 }
 
 #[tokio::test(start_paused = true)]
-async fn d5_no_snapshot_skips_a_split_whose_child_has_too_few_copies() {
+async fn no_snapshot_skips_a_split_whose_child_has_too_few_copies() {
     let mut cluster = split_on_one_node().await;
     cluster.open(3, true).await.unwrap();
     seconds(5).await;
@@ -121,7 +121,7 @@ async fn d5_no_snapshot_skips_a_split_whose_child_has_too_few_copies() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d5_no_empty_replica_takes_the_place_of_a_split_that_waits_for_a_stalled_machine() {
+async fn no_empty_replica_takes_the_place_of_a_split_that_waits_for_a_stalled_machine() {
     let mut cluster = Cluster::of(3).await;
     cluster.stop(3).await;
     cluster.commit_many(200).await;
@@ -141,7 +141,7 @@ async fn d5_no_empty_replica_takes_the_place_of_a_split_that_waits_for_a_stalled
 
 /// A node that had an empty child would not hold back the parent's snapshots when it came to lead.
 #[tokio::test(start_paused = true)]
-async fn d5_no_empty_replica_takes_the_place_of_a_split_that_is_yet_to_arrive() {
+async fn no_empty_replica_takes_the_place_of_a_split_that_is_yet_to_arrive() {
     let mut cluster = Cluster::of(5).await;
     let has_room = Arc::new(AtomicBool::new(true));
     for node in [4, 5] {
@@ -169,7 +169,7 @@ async fn d5_no_empty_replica_takes_the_place_of_a_split_that_is_yet_to_arrive() 
 
 /// As after a leader of format 1 has sent snapshots that skipped the split.
 #[tokio::test(start_paused = true)]
-async fn d5_a_child_that_never_had_a_leader_makes_the_replicas_that_no_split_will() {
+async fn a_child_that_never_had_a_leader_makes_the_replicas_that_no_split_will() {
     let cluster = Cluster::of(3).await;
     let (group, members) = (GroupKey(2), (1..=3).map(founder).collect());
     let founding = Founding { group, members, first_leader: NodeId(1), parent: None };
@@ -179,7 +179,7 @@ async fn d5_a_child_that_never_had_a_leader_makes_the_replicas_that_no_split_wil
 
 /// The parent elects nobody, and the child cannot until the nodes that missed the split have one.
 #[tokio::test(start_paused = true)]
-async fn d5_a_child_that_has_had_a_leader_waits_for_no_other_group() {
+async fn a_child_that_has_had_a_leader_waits_for_no_other_group() {
     let child = GroupKey(2);
     let mut cluster = Cluster::of(5).await;
     cluster.stop(4).await;
@@ -212,7 +212,7 @@ async fn hold_back_the_child(cluster: &mut Cluster, nodes: &[u32]) -> Arc<Atomic
 
 /// Node 3 needs a snapshot of the parent, which waits for the child, which needs node 3.
 #[tokio::test(start_paused = true)]
-async fn d5_a_child_whose_first_leader_is_lost_is_not_held_up_by_its_parents_snapshot() {
+async fn a_child_whose_first_leader_is_lost_is_not_held_up_by_its_parents_snapshot() {
     let mut cluster = Cluster::of(3).await;
     cluster.stop(3).await;
     cluster.commit_many(200).await;
@@ -231,7 +231,7 @@ async fn d5_a_child_whose_first_leader_is_lost_is_not_held_up_by_its_parents_sna
 
 /// A voter that left would erase its log, and the split in it.
 #[tokio::test(start_paused = true)]
-async fn d5_a_parent_keeps_its_voters_until_its_child_has_committed() {
+async fn a_parent_keeps_its_voters_until_its_child_has_committed() {
     let mut cluster = Cluster::of(3).await;
     let has_room = hold_back_the_child(&mut cluster, &[2, 3]).await;
     cluster.commit(SPLIT).await;
@@ -243,7 +243,7 @@ async fn d5_a_parent_keeps_its_voters_until_its_child_has_committed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d5_a_split_fills_a_child_that_was_made_empty_before_it() {
+async fn a_split_fills_a_child_that_was_made_empty_before_it() {
     let (mut cluster, child) = (split_on_one_node().await, GroupKey(2));
     let has_room = Arc::new(AtomicBool::new(false));
     // Node 2 cannot recover, and so learns of no commit.

@@ -146,7 +146,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a2_a_backup_from_before_an_upgrade_does_not_take_the_format_back() {
+    async fn a_backup_from_before_an_upgrade_does_not_take_the_format_back() {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new(1 << 20));
         stage_restore(&*disk, &Backup(Default::default())).unwrap();
         let Staged(Backup(state)) = Staged::load(&disk).await.unwrap().unwrap();

@@ -55,7 +55,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn b4_a_token_admits_one_host_and_a_renewal_outlasts_its_deadline() {
+    fn a_token_admits_one_host_and_a_renewal_outlasts_its_deadline() {
         let mut used = UsedTokens::default();
         let mut starts = |deadline, host, now| {
             let token = TokenUse { join_by: Some(Timestamp(deadline)), host };

@@ -35,7 +35,7 @@ async fn a_voter_whose_replica_was_made_again_does_the_chores_when_it_leads() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d19_a_backup_reads_one_state_in_pieces_while_it_changes() {
+async fn a_backup_reads_one_state_in_pieces_while_it_changes() {
     let cluster = Cluster::new().await;
     let create = async |batch| {
         let names = (0..5000).map(|nth| format!("{batch}-{nth:0>120}")).collect();

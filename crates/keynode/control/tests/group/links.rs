@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::cluster::{Cluster, STORAGE, eventually, order};
 
 #[tokio::test(start_paused = true)]
-async fn e1_storage_nodes_that_cannot_reach_the_leader_start_and_report_through_other_voters() {
+async fn storage_nodes_that_cannot_reach_the_leader_start_and_report_through_other_voters() {
     let mut cluster = Cluster::new().await;
     let leader = cluster.leader().await;
     for id in STORAGE {
@@ -28,7 +28,7 @@ async fn e1_storage_nodes_that_cannot_reach_the_leader_start_and_report_through_
 }
 
 #[tokio::test(start_paused = true)]
-async fn e4_a_node_that_reaches_only_the_key_nodes_says_so_and_its_partners_do_not() {
+async fn a_node_that_reaches_only_the_key_nodes_says_so_and_its_partners_do_not() {
     let cluster = Cluster::new().await;
     for id in [12, 13] {
         cluster.network.cut(NodeId(11), NodeId(id));

@@ -10,7 +10,7 @@ use keyfall_types::{DiskCounter, GroupId, Incarnation, NodeId};
 use crate::world::{KEY_NODES, World, order};
 
 #[test]
-fn d6_the_registration_of_a_dead_process_changes_nothing() {
+fn the_registration_of_a_dead_process_changes_nothing() {
     let mut world = World::new(3);
     let late = Command::Register(NodeId(11), world.registration(11));
     let start = world.start(11).start;
@@ -21,7 +21,7 @@ fn d6_the_registration_of_a_dead_process_changes_nothing() {
 }
 
 #[test]
-fn a4_a_disk_that_comes_back_as_it_left_resumes_its_incarnation_but_is_no_witness() {
+fn a_disk_that_comes_back_as_it_left_resumes_its_incarnation_but_is_no_witness() {
     let mut world = World::new(3);
     let real = world.disks[&11];
     assert_eq!(world.wipe(11).disk.incarnation, Incarnation(2));
@@ -37,7 +37,7 @@ fn a4_a_disk_that_comes_back_as_it_left_resumes_its_incarnation_but_is_no_witnes
 }
 
 #[test]
-fn a4_no_old_copy_damaged_disk_or_disk_of_an_evicted_node_resumes() {
+fn no_old_copy_damaged_disk_or_disk_of_an_evicted_node_resumes() {
     let older = |mark: DiskMark| DiskMark { counter: DiskCounter(mark.counter.0 - 1), ..mark };
     let damaged = |mark| DiskMark { trusted: false, ..mark };
     for spoil in [older, damaged] {
@@ -84,7 +84,7 @@ fn outstanding_after_a_job(world: &mut World) -> Vec<String> {
 }
 
 #[test]
-fn a8_the_directory_that_stood_in_for_a_key_nodes_disk_is_named() {
+fn the_directory_that_stood_in_for_a_key_nodes_disk_is_named() {
     let mut world = World::new(3);
     let real = world.disks[&3];
     world.wipe(3);
@@ -95,7 +95,7 @@ fn a8_the_directory_that_stood_in_for_a_key_nodes_disk_is_named() {
 }
 
 #[test]
-fn a8_a_swapped_disk_is_named_but_a_damaged_one_that_stays_is_not() {
+fn a_swapped_disk_is_named_but_a_damaged_one_that_stays_is_not() {
     let mut world = World::new(3);
     let old_copy = world.disks[&2];
     world.start(2);
@@ -108,7 +108,7 @@ fn a8_a_swapped_disk_is_named_but_a_damaged_one_that_stays_is_not() {
 }
 
 #[test]
-fn a4_a_group_takes_no_write_on_stand_ins_alone_until_a_disk_returns_or_is_given_up() {
+fn a_group_takes_no_write_on_stand_ins_alone_until_a_disk_returns_or_is_given_up() {
     let (mut world, group) = (World::new(3), GroupId(1));
     let mut real = world.disks.clone();
     (11..14).for_each(|id| _ = world.wipe(id));

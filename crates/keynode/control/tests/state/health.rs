@@ -35,7 +35,7 @@ fn named<'a>(blockers: &'a [Blocker], kind: &str) -> Vec<&'a str> {
 }
 
 #[test]
-fn e2_a_sick_node_is_named_passed_over_and_in_time_evicted() {
+fn a_sick_node_is_named_passed_over_and_in_time_evicted() {
     let mut world = World::new(5);
     world.start(16);
     world.plan();
@@ -76,7 +76,7 @@ fn a_sick_node_that_emptied_its_disk_before_its_eviction_rejoins() {
 }
 
 #[test]
-fn c11_status_names_the_nodes_whose_disks_are_full() {
+fn status_names_the_nodes_whose_disks_are_full() {
     let mut world = World::new(3);
     world.stand(11, troubled(Work::Space));
     world.stand(12, troubled(Work::Space));
@@ -85,7 +85,7 @@ fn c11_status_names_the_nodes_whose_disks_are_full() {
 }
 
 #[test]
-fn e2_a_node_that_recovers_stays_and_so_does_a_full_one() {
+fn a_node_that_recovers_stays_and_so_does_a_full_one() {
     let mut world = World::new(6);
     world.stand(11, troubled(Work::Peers));
     world.stand(12, troubled(Work::Space));
@@ -168,7 +168,7 @@ fn with_capacity(world: &mut World, id: u32, megabytes: u64) {
 }
 
 #[test]
-fn f3_groups_follow_capacity_but_not_its_small_changes() {
+fn groups_follow_capacity_but_not_its_small_changes() {
     let mut world = World::new(3);
     (11..14).for_each(|id| with_capacity(&mut world, id, 3000));
     for id in 14..17 {

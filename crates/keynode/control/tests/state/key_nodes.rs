@@ -13,7 +13,7 @@ use keyfall_types::*;
 use crate::world::*;
 
 #[test]
-fn d15_d26_a_key_is_not_used_if_a_key_node_changed_its_disk_or_left_while_it_spread() {
+fn a_key_is_not_used_if_a_key_node_changed_its_disk_or_left_while_it_spread() {
     type Change = fn(&mut World);
     let changes: [(Change, bool); 3] = [
         (|world| _ = world.start(2), true),
@@ -40,7 +40,7 @@ fn tell(state: &mut State, node: u32, known: &KnownKeys) {
 }
 
 #[test]
-fn a2_a_restored_control_takes_over_what_nodes_know_in_any_order_and_only_then() {
+fn a_restored_control_takes_over_what_nodes_know_in_any_order_and_only_then() {
     let mut world = World::in_format(3, u32::MAX, FormatVersion::V3);
     let (backup, mut known) = (Backup(world.state.clone()).encode(), Vec::new());
     let mut unrestored = world.state.clone();
@@ -72,7 +72,7 @@ fn a2_a_restored_control_takes_over_what_nodes_know_in_any_order_and_only_then()
 }
 
 #[test]
-fn d19_certificates_that_are_issued_together_store_the_audits_heads_once() {
+fn certificates_that_are_issued_together_store_the_audits_heads_once() {
     let mut world = World::new(3);
     for _ in 0..50 {
         world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();

@@ -112,7 +112,7 @@ fn tenant_names_that_could_forge_a_log_line_or_an_option_or_a_path_are_refused()
 }
 
 #[test]
-fn d16_a_late_copy_of_a_reprotection_orders_no_destruction() {
+fn a_late_copy_of_a_reprotection_orders_no_destruction() {
     let (mut world, first) = (World::new(3), order());
     world.change_keys(first.clone(), KeyOrder::Reprotect { again: true }).unwrap();
     world.destroy(Destruction::Cancel).unwrap();
@@ -165,7 +165,7 @@ fn a_deleted_tenants_keys_go_only_on_proof_but_before_any_scheduled_time() {
 }
 
 #[test]
-fn d16_a_repeat_means_the_tenant_that_it_first_meant_though_another_has_the_name() {
+fn a_repeat_means_the_tenant_that_it_first_meant_though_another_has_the_name() {
     let mut world = World::new(3);
     let (rotate, delete) = (order(), order());
     world.change_keys(rotate.clone(), KeyOrder::Rotate).unwrap();
@@ -190,7 +190,7 @@ fn d16_a_repeat_means_the_tenant_that_it_first_meant_though_another_has_the_name
 }
 
 #[test]
-fn d16_a_repeat_is_known_though_it_finds_other_tenants_or_other_lost_disks() {
+fn a_repeat_is_known_though_it_finds_other_tenants_or_other_lost_disks() {
     let (mut world, order) = (World::new(3), order());
     let steer = |tenants| Command::Steer { order: order.clone(), tenants, steer: Steer::Pause };
     let give_up = |node| {
@@ -206,7 +206,7 @@ fn d16_a_repeat_is_known_though_it_finds_other_tenants_or_other_lost_disks() {
 }
 
 #[test]
-fn d16_a_repeated_end_of_a_backup_does_not_undo_a_later_beginning() {
+fn a_repeated_end_of_a_backup_does_not_undo_a_later_beginning() {
     for finishes in [false, true] {
         let mut world = World::new(3);
         let revision = world.state.view.revision;

@@ -16,7 +16,7 @@ use keyfall_types::{FormatVersion, NodeId};
 use crate::world::{TENANT, World, order};
 
 #[test]
-fn a2_a_restored_control_hears_a_disk_that_was_not_mounted_at_its_nodes_first_start() {
+fn a_restored_control_hears_a_disk_that_was_not_mounted_at_its_nodes_first_start() {
     let mut world = World::in_format(3, u32::MAX, FormatVersion::V3);
     let backup = world.state.clone();
     world.revoke();
@@ -33,7 +33,7 @@ fn a2_a_restored_control_hears_a_disk_that_was_not_mounted_at_its_nodes_first_st
 }
 
 #[test]
-fn d14_after_a_restore_an_eviction_surveys_the_groups_that_moved_since_the_backup() {
+fn after_a_restore_an_eviction_surveys_the_groups_that_moved_since_the_backup() {
     // The first joined after the backup.
     for leaver in [17, 11] {
         let mut world = World::new(6);
@@ -67,7 +67,7 @@ fn a_start_of_the_first_release_is_refused_if_the_format_rose_while_it_was_check
 }
 
 #[test]
-fn a2_no_number_is_given_out_on_the_word_of_two_empty_directories() {
+fn no_number_is_given_out_on_the_word_of_two_empty_directories() {
     for disk_comes_back in [true, false] {
         let mut world = World::in_format(3, u32::MAX, FormatVersion::V3);
         // A disk that was replaced before the backup is no reason to wait.

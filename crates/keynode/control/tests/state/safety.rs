@@ -15,7 +15,7 @@ fn gaps(world: &World) -> Vec<Gap> {
 }
 
 #[test]
-fn d9_a_node_is_settled_only_once_both_halves_of_a_split_have_its_new_disk() {
+fn a_node_is_settled_only_once_both_halves_of_a_split_have_its_new_disk() {
     let mut world = World::new(3);
     assert_eq!(gaps(&world), []);
     let parent = world.ranges().remove(0);
@@ -43,7 +43,7 @@ fn d9_a_node_is_settled_only_once_both_halves_of_a_split_have_its_new_disk() {
 }
 
 #[test]
-fn d9_a_leader_with_a_lower_generation_adds_what_is_unknown_and_undoes_nothing() {
+fn a_leader_with_a_lower_generation_adds_what_is_unknown_and_undoes_nothing() {
     let mut world = World::new(3);
     let range = world.ranges().remove(0);
     let unknown = vec![Gap::RangesToMove(range.voters[2])];
@@ -58,7 +58,7 @@ fn d9_a_leader_with_a_lower_generation_adds_what_is_unknown_and_undoes_nothing()
 }
 
 #[test]
-fn d10_a_voter_is_not_settled_or_relied_on_before_it_has_copied_the_audit() {
+fn a_voter_is_not_settled_or_relied_on_before_it_has_copied_the_audit() {
     let mut world = World::new(3);
     world.wipe(3);
     let (held, audit_level_with) = (world.state.view.revision, [NodeId(1)].into());
@@ -71,7 +71,7 @@ fn d10_a_voter_is_not_settled_or_relied_on_before_it_has_copied_the_audit() {
 }
 
 #[test]
-fn d24_the_keys_that_a_voter_held_lapse_with_its_start_and_with_its_own_word() {
+fn the_keys_that_a_voter_held_lapse_with_its_start_and_with_its_own_word() {
     let mut world = World::new(3);
     world.start(3);
     assert!(gaps(&world).contains(&Gap::KeyNotHeld(NodeId(3))));
@@ -83,7 +83,7 @@ fn d24_the_keys_that_a_voter_held_lapse_with_its_start_and_with_its_own_word() {
 }
 
 #[test]
-fn d11_missing_copies_are_counted_and_unsettle_their_node() {
+fn missing_copies_are_counted_and_unsettle_their_node() {
     let mut world = World::new(3);
     let copies_missing = [(GroupId(1), 300), (GroupId(2), 29)].into();
     world.stand(12, Standing { copies_missing, ..Standing::default() });
@@ -102,7 +102,7 @@ fn what_a_node_has_shown_of_its_copies_lapses_with_its_start() {
 }
 
 #[test]
-fn d12_a_drain_that_would_crowd_a_zone_is_refused_unless_the_node_is_lost() {
+fn a_drain_that_would_crowd_a_zone_is_refused_unless_the_node_is_lost() {
     // Nodes 11 and 14 share a zone.
     let mut world = World::in_zones(4, 3);
     assert!(matches!(world.change_node(13, NodeChange::Drain), Err(ControlError::Blocked(_))));
@@ -130,7 +130,7 @@ fn move_off_in_doubt(world: &mut World) -> GroupId {
 }
 
 #[test]
-fn d14_an_eviction_surveys_every_group_that_the_node_has_ever_left() {
+fn an_eviction_surveys_every_group_that_the_node_has_ever_left() {
     let at_once = |_: &mut World| {};
     let after_a_resume = |world: &mut World| {
         world.change_node(11, NodeChange::Resume).unwrap();
@@ -163,7 +163,7 @@ fn a_group_that_moved_in_doubt_is_not_settled_until_its_chunks_are_confirmed() {
 }
 
 #[test]
-fn d18_a_node_is_drained_only_once_its_disk_is_empty_and_then_is_not_outstanding() {
+fn a_node_is_drained_only_once_its_disk_is_empty_and_then_is_not_outstanding() {
     let mut world = World::new(5);
     let too_early = Some(world.state.view.revision);
     world.change_node(11, NodeChange::Drain).unwrap();
@@ -182,7 +182,7 @@ fn d18_a_node_is_drained_only_once_its_disk_is_empty_and_then_is_not_outstanding
 }
 
 #[test]
-fn b8_an_ordered_eviction_bars_the_node_at_once_and_nodes_must_acknowledge_that() {
+fn an_ordered_eviction_bars_the_node_at_once_and_nodes_must_acknowledge_that() {
     let mut world = World::new(5);
     world.change_node(11, NodeChange::Evict).unwrap();
     assert!(world.state.view.condition(NodeId(11)).barred);

@@ -68,7 +68,7 @@ fn nodes_are_ahead_only_while_the_median_has_much_longer_to_go() {
 }
 
 #[test]
-fn f4_an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_copies() {
+fn an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_copies() {
     const GB: u64 = 1_000_000_000;
     let mut world = World::new(3);
     world.pass(Duration::from_secs(1));

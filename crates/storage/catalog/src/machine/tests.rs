@@ -211,7 +211,7 @@ fn rule_9_relayed_commits_apply_in_order_and_once() {
 
 /// Format 1 numbered a change of voters by the end of whichever batch it was applied in.
 #[test]
-fn d9_replicas_that_format_1_gave_different_generations_decide_a_merge_alike() {
+fn replicas_that_format_1_gave_different_generations_decide_a_merge_alike() {
     let voters = [ReplicaId::founder(NodeId(1), Incarnation::FIRST)];
     let [(mut leader, mut right), (mut follower, _)] = [7, 9].map(|batch_end| {
         let mut left = Whole::new();
@@ -230,7 +230,7 @@ fn d9_replicas_that_format_1_gave_different_generations_decide_a_merge_alike() {
 }
 
 #[test]
-fn d13_a_survey_that_is_announced_just_before_a_thaw_still_stops_older_writes() {
+fn a_survey_that_is_announced_just_before_a_thaw_still_stops_older_writes() {
     let (mut range, left) = (Whole::new(), Target { range: RangeId(7), generation: 1 });
     for order in
         [RangeOrder::Freeze(left), RangeOrder::Surveying(Revision(5)), RangeOrder::Thaw(left)]

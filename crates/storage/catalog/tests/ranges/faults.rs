@@ -120,7 +120,7 @@ async fn a_damaged_mark_stops_one_start_and_not_the_next() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a4_an_earlier_incarnations_catalog_stays_while_a_range_has_no_majority_without_it() {
+async fn an_earlier_incarnations_catalog_stays_while_a_range_has_no_majority_without_it() {
     let mut cluster = Cluster::start(3, 3, Settings::default()).await;
     let stored = put_many(&cluster.catalog, 20).await;
     let victims = nodes(2..=3);

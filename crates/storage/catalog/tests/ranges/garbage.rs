@@ -92,7 +92,7 @@ async fn a_floor_leaves_an_evicted_nodes_later_writes_open() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn f2_an_open_write_holds_only_its_own_chunks() {
+async fn an_open_write_holds_only_its_own_chunks() {
     let cluster = Cluster::in_memory(
         3,
         3,

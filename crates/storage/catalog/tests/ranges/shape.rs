@@ -163,7 +163,7 @@ async fn emptied_ranges_merge_and_keep_what_is_left_through_crashes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d9_every_replica_takes_part_in_a_merge_after_the_voters_have_grown() {
+async fn every_replica_takes_part_in_a_merge_after_the_voters_have_grown() {
     let delete_grace = Duration::from_secs(2);
     let settings = Settings { range_split_bytes: 30_000, delete_grace, ..Settings::default() };
     let (mut cluster, away) = (Cluster::in_memory(5, 3, settings).await, NodeId(2));

@@ -36,7 +36,7 @@ async fn keep_full(cluster: &Cluster, node: NodeId, bytes: u64) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a17_full_disks_stop_new_objects_and_neither_reads_nor_deletes() {
+async fn full_disks_stop_new_objects_and_neither_reads_nor_deletes() {
     let cluster = Cluster::in_memory(3, 3, Settings::default()).await;
     let catalog = &cluster.catalog;
     let (kept, doomed) = (put(catalog, "kept").await, put(catalog, "doomed").await);
@@ -74,7 +74,7 @@ async fn a17_full_disks_stop_new_objects_and_neither_reads_nor_deletes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a17_a_voter_that_is_full_alone_falls_behind_and_later_catches_up() {
+async fn a_voter_that_is_full_alone_falls_behind_and_later_catches_up() {
     let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
     let full = cluster.a_leader().await;
     leave_free(&cluster, full, 100_000).await;

@@ -90,7 +90,7 @@ async fn thousands_of_surveys_are_answered_and_again_by_a_new_leader() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d13_a_write_that_a_survey_missed_commits_only_with_a_majority_of_copies() {
+async fn a_write_that_a_survey_missed_commits_only_with_a_majority_of_copies() {
     let settings = Settings { range_split_bytes: 20_000, ..Settings::default() };
     let mut cluster = Cluster::in_memory(3, 3, settings).await;
     let catalog = cluster.catalog.clone();

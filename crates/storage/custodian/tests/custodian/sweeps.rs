@@ -44,7 +44,7 @@ async fn a_sweep_leaves_nothing_that_the_old_keys_open_and_no_plaintext() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a14_a_sweeps_totals_are_exact_after_a_crash_or_power_cut_at_any_step() {
+async fn a_sweeps_totals_are_exact_after_a_crash_or_power_cut_at_any_step() {
     let view = |active| ClusterView { format: FormatVersion::NEWEST, ..view(active) };
     let node = Node::start(MemoryDisk::new(DISK_BYTES), view(1)).await;
     node.fill(60, 20_000).await;

@@ -107,7 +107,7 @@ fn retention_of(days: u64, clock: Clock) -> Option<Retention> {
 }
 
 #[test]
-fn a7_retention_outlasts_a_jump_of_every_clock_and_ends_on_time_after_an_outage() {
+fn retention_outlasts_a_jump_of_every_clock_and_ends_on_time_after_an_outage() {
     let mut ranges = Ranges::with_bucket(true);
     // Control was down for 30 of the first 100 days.
     ranges.clock = at(100, 70);
@@ -132,7 +132,7 @@ fn a7_retention_outlasts_a_jump_of_every_clock_and_ends_on_time_after_an_outage(
 }
 
 #[test]
-fn d20_default_retention_lasts_its_period_though_it_began_on_a_clock_that_was_behind() {
+fn default_retention_lasts_its_period_though_it_began_on_a_clock_that_was_behind() {
     let mut ranges = Ranges::with_bucket(true);
     let default = DefaultRetention { mode: Compliance, period: Period::Days(30) };
     ranges.change_bucket(HomeChange::SetObjectLock(Some(default))).unwrap();

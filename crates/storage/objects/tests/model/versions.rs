@@ -200,7 +200,7 @@ fn a_page_reads_no_more_rows_in_a_large_bucket_than_in_a_small_one() {
 }
 
 #[test]
-fn d23_a_page_that_ends_at_a_null_version_goes_on_from_there_though_that_is_overwritten() {
+fn a_page_that_ends_at_a_null_version_goes_on_from_there_though_that_is_overwritten() {
     let mut ranges = Ranges::with_bucket(false);
     for enabled in [true, false, true, true] {
         ranges.change_bucket(HomeChange::SetVersioning { enabled }).unwrap();
@@ -266,7 +266,7 @@ impl RowsMut for Tombstones {
 }
 
 #[test]
-fn c8_deleting_versions_and_markers_newest_first_takes_linear_work() {
+fn deleting_versions_and_markers_newest_first_takes_linear_work() {
     let mut ranges = Ranges::with_bucket(true);
     ranges.set_time(1);
     let mut add = |n| match n % 3 {

@@ -292,7 +292,7 @@ async fn an_old_disk_loses_its_segments_under_destroyed_keys() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a2_a_start_erases_only_what_is_under_the_very_key_that_was_destroyed() {
+async fn a_start_erases_only_what_is_under_the_very_key_that_was_destroyed() {
     let view = |active| ClusterView { format: FormatVersion::NEWEST, ..view(active) };
     let node = Node::start(MemoryDisk::new(DISK_BYTES), view(1)).await;
     let records = node.fill(3, 500).await;
@@ -334,7 +334,7 @@ async fn a_segment_of_a_later_format_stops_the_start() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d32_a_flipped_bit_in_the_last_record_does_not_pass_for_a_torn_write() {
+async fn a_flipped_bit_in_the_last_record_does_not_pass_for_a_torn_write() {
     let node = Node::new().await;
     let records = node.fill(3, 500).await;
     node.damage(&records[2], 3);
@@ -343,7 +343,7 @@ async fn d32_a_flipped_bit_in_the_last_record_does_not_pass_for_a_torn_write() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d34_a_copy_counts_again_once_the_disk_gives_it_again() {
+async fn a_copy_counts_again_once_the_disk_gives_it_again() {
     let node = Node::new().await;
     let records = node.fill(1, 500).await;
     node.disk.fail_reads(true);
@@ -356,7 +356,7 @@ async fn d34_a_copy_counts_again_once_the_disk_gives_it_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d34_a_bad_block_costs_a_start_only_the_copies_on_it() {
+async fn a_bad_block_costs_a_start_only_the_copies_on_it() {
     for is_sealed in [false, true] {
         let node = Node::new().await;
         let records = node.fill(8, 20_000).await;
@@ -371,7 +371,7 @@ async fn d34_a_bad_block_costs_a_start_only_the_copies_on_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a18_fences_are_stored_on_a_disk_that_stays_completely_full() {
+async fn fences_are_stored_on_a_disk_that_stays_completely_full() {
     let node = Node::new().await;
     let records = node.fill(1, 500).await;
     node.disk.set_capacity(0);
@@ -423,7 +423,7 @@ async fn rule_11_a_witness_that_has_lost_only_its_segments_does_not_start_as_one
 }
 
 #[tokio::test(start_paused = true)]
-async fn e2_the_store_says_what_it_cannot_do_and_finds_out_when_it_can_again() {
+async fn the_store_says_what_it_cannot_do_and_finds_out_when_it_can_again() {
     let (disk, (member, _control)) = (MemoryDisk::new(DISK_BYTES), Member::fake(ME, view(1)));
     let store = Store::open(Arc::new(disk.clone()), member.clone()).await.unwrap();
     let troubles = async || {
@@ -447,7 +447,7 @@ async fn e2_the_store_says_what_it_cannot_do_and_finds_out_when_it_can_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a17_a_start_on_a_full_disk_first_gives_up_the_ballast() {
+async fn a_start_on_a_full_disk_first_gives_up_the_ballast() {
     let disk = Node::new().await.disk.crash();
     let (shared, free_bytes) = (Arc::new(disk.clone()) as _, || disk.space().unwrap().free_bytes);
     release_ballast_if_full(&shared).await.unwrap();

@@ -98,7 +98,7 @@ fn no_flipped_bit_in_a_footer_gives_a_start_wrong_entries() {
 
 proptest! {
     #[test]
-    fn b1_without_the_key_records_are_counted_but_show_no_name_or_digest(mut parts in parts()) {
+    fn without_the_key_records_are_counted_but_show_no_name_or_digest(mut parts in parts()) {
         parts.iter_mut().for_each(|(_, key, _)| key.push_str("a telling name"));
         for is_hidden in [false, true] {
             let (bytes, listed) = file_of(&parts, hiding(is_hidden));

@@ -30,7 +30,7 @@ fn by_turns(number: u32) -> Record {
 }
 
 #[tokio::test(start_paused = true)]
-async fn f1_segments_stay_large_and_the_unlisted_records_few_when_tenants_write_by_turns() {
+async fn segments_stay_large_and_the_unlisted_records_few_when_tenants_write_by_turns() {
     let node = Node::start(MemoryDisk::new(DISK_BYTES), many_tenants()).await;
     let records: Vec<_> = (0..5000).map(by_turns).collect();
     for record in &records {

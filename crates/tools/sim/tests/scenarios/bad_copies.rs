@@ -255,7 +255,7 @@ fn rule_10_forged_copies_do_not_let_a_former_member_drop_the_good_one() {
 }
 
 #[test]
-fn e1_a_node_gets_judgements_whichever_one_link_is_cut() {
+fn a_node_gets_judgements_whichever_one_link_is_cut() {
     simulate(async {
         let (scene, chunk, [node, others @ ..]) = one_chunk().await;
         scene.put_off_evictions().await;

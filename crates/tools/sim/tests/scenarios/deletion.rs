@@ -87,7 +87,7 @@ fn cut_off_a_gateway(scene: &Scene) -> &Node {
 }
 
 #[test]
-fn d22_a_commit_that_is_held_up_does_not_outlast_its_access_key() {
+fn a_commit_that_is_held_up_does_not_outlast_its_access_key() {
     simulate(async {
         let (scene, object) = (Scene::of(6).await, name(PLAIN_BUCKET, "0"));
         let (cluster, chunk) = (&scene.cluster, scene.put(&object).await);

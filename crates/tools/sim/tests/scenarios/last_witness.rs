@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use crate::scene::{LONG, Scene, eventually, has, lose, name};
 
 #[test]
-fn a4_a_write_that_only_two_replaced_disks_have_is_missed_and_comes_back_with_one() {
+fn a_write_that_only_two_replaced_disks_have_is_missed_and_comes_back_with_one() {
     simulate(async {
         let scene = Scene::of(5).await;
         let (cluster, pair) = (&scene.cluster, &scene.nodes[3..]);

@@ -38,7 +38,7 @@ pub async fn retain(scene: &Scene, key: &str, period: Duration) -> Request {
 }
 
 #[test]
-fn a7_a_jump_of_every_clock_ends_no_retention() {
+fn a_jump_of_every_clock_ends_no_retention() {
     simulate(async {
         let scene = Scene::of(3).await;
         let for_a_year = retain(&scene, "year", Duration::from_hours(365 * 24)).await;
@@ -59,7 +59,7 @@ fn a7_a_jump_of_every_clock_ends_no_retention() {
 }
 
 #[test]
-fn a7_a_gateway_whose_clock_is_a_little_ahead_shortens_no_retention() {
+fn a_gateway_whose_clock_is_a_little_ahead_shortens_no_retention() {
     simulate(async {
         let scene = Scene::of(3).await;
         let (object, node) = (name(LOCKED_BUCKET, "0"), scene.gateway());
@@ -85,7 +85,7 @@ fn a7_a_gateway_whose_clock_is_a_little_ahead_shortens_no_retention() {
 }
 
 #[test]
-fn d20_clocks_that_are_behind_shorten_no_default_retention() {
+fn clocks_that_are_behind_shorten_no_default_retention() {
     simulate(async {
         let scene = Scene::of(3).await;
         let rule = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
@@ -107,7 +107,7 @@ fn d20_clocks_that_are_behind_shorten_no_default_retention() {
 }
 
 #[test]
-fn d21_a_copy_onto_itself_never_brings_back_what_was_overwritten_or_deleted() {
+fn a_copy_onto_itself_never_brings_back_what_was_overwritten_or_deleted() {
     simulate(async {
         let scene = Scene::of(3).await;
         let object = name(PLAIN_BUCKET, "0");
@@ -133,7 +133,7 @@ fn d21_a_copy_onto_itself_never_brings_back_what_was_overwritten_or_deleted() {
 }
 
 #[test]
-fn d21_a_copy_onto_itself_undoes_no_change_of_tags_that_leaves_the_etag_alone() {
+fn a_copy_onto_itself_undoes_no_change_of_tags_that_leaves_the_etag_alone() {
     simulate(async {
         let scene = Scene::of(3).await;
         let object = name(PLAIN_BUCKET, "0");
@@ -245,7 +245,7 @@ fn an_upload_completes_though_a_part_is_sent_again_without_pause() {
 }
 
 #[test]
-fn d23_an_upload_completes_though_a_part_is_sent_again_meanwhile() {
+fn an_upload_completes_though_a_part_is_sent_again_meanwhile() {
     simulate(async {
         let scene = Scene::of(3).await;
         let object = name(PLAIN_BUCKET, "0");
@@ -278,7 +278,7 @@ fn d23_an_upload_completes_though_a_part_is_sent_again_meanwhile() {
 }
 
 #[test]
-fn c7_the_chunks_of_a_client_that_hangs_up_go_after_their_grace() {
+fn the_chunks_of_a_client_that_hangs_up_go_after_their_grace() {
     simulate(async {
         let mut shape = Shape::of(3);
         shape.settings.scrub_every = Duration::from_hours(7 * 24);

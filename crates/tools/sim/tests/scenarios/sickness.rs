@@ -33,7 +33,7 @@ async fn listed(scene: &Scene, node: &Node, what: &str, shows: impl Fn(&NodeInfo
 }
 
 #[test]
-fn d11_copies_that_a_full_disk_missed_are_counted_until_it_has_them() {
+fn copies_that_a_full_disk_missed_are_counted_until_it_has_them() {
     simulate(async {
         let scene = Scene::of(3).await;
         let full = &scene.nodes[2];
@@ -54,7 +54,7 @@ fn d11_copies_that_a_full_disk_missed_are_counted_until_it_has_them() {
 }
 
 #[test]
-fn d11_a_node_that_was_cut_off_is_settled_only_once_it_has_what_it_missed() {
+fn a_node_that_was_cut_off_is_settled_only_once_it_has_what_it_missed() {
     simulate(async {
         let scene = Scene::of(3).await;
         let away = &scene.nodes[2];
@@ -150,7 +150,7 @@ fn renewals_that_the_network_delivers_after_their_lease_do_not_make_a_node_settl
 }
 
 #[test]
-fn e2_a_job_names_a_node_whose_syncs_fail_and_then_finishes_without_it() {
+fn a_job_names_a_node_whose_syncs_fail_and_then_finishes_without_it() {
     simulate(async {
         let scene = Scene::of(4).await;
         let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
@@ -168,7 +168,7 @@ fn e2_a_job_names_a_node_whose_syncs_fail_and_then_finishes_without_it() {
 }
 
 #[test]
-fn e2_a_job_finishes_unaided_beside_a_node_whose_reads_fail_for_good() {
+fn a_job_finishes_unaided_beside_a_node_whose_reads_fail_for_good() {
     simulate(async {
         let scene = Scene::of(4).await;
         let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
@@ -180,7 +180,7 @@ fn e2_a_job_finishes_unaided_beside_a_node_whose_reads_fail_for_good() {
 }
 
 #[test]
-fn e3_a_job_is_certified_beside_any_one_sick_key_node_which_stays_a_member() {
+fn a_job_is_certified_beside_any_one_sick_key_node_which_stays_a_member() {
     for (which, folder) in
         (0..3).flat_map(|which| ["keys", "audit", ""].map(|folder| (which, folder)))
     {
@@ -208,7 +208,7 @@ fn e3_a_job_is_certified_beside_any_one_sick_key_node_which_stays_a_member() {
 }
 
 #[test]
-fn e4_a_job_finishes_without_a_node_that_reaches_only_the_key_nodes() {
+fn a_job_finishes_without_a_node_that_reaches_only_the_key_nodes() {
     simulate(async {
         let scene = Scene::of(4).await;
         scene.put(&name(PLAIN_BUCKET, "0")).await;
@@ -222,7 +222,7 @@ fn e4_a_job_finishes_without_a_node_that_reaches_only_the_key_nodes() {
 }
 
 #[test]
-fn b8_a_node_gets_no_key_once_the_order_to_evict_it_has_returned() {
+fn a_node_gets_no_key_once_the_order_to_evict_it_has_returned() {
     simulate(async {
         let scene = Scene::of(4).await;
         let (cluster, node) = (&scene.cluster, scene.nodes[3].started().unwrap());

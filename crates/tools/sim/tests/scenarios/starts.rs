@@ -33,7 +33,7 @@ fn a_voter_whose_log_fails_while_it_waits_for_the_others_starts_again() {
 }
 
 #[test]
-fn d6_a_power_cut_before_the_first_answer_is_no_lost_disk() {
+fn a_power_cut_before_the_first_answer_is_no_lost_disk() {
     simulate(async {
         let cluster = &Scene::of(3).await.cluster;
         cluster.join(NodeKind::Storage);
@@ -55,7 +55,7 @@ fn d6_a_power_cut_before_the_first_answer_is_no_lost_disk() {
 }
 
 #[test]
-fn a4_a_stand_in_that_has_the_last_copy_of_a_write_is_not_displaced() {
+fn a_stand_in_that_has_the_last_copy_of_a_write_is_not_displaced() {
     simulate(async {
         let scene = Scene::of(5).await;
         let (cluster, pair) = (&scene.cluster, &scene.nodes[3..]);

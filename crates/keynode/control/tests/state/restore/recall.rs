@@ -593,7 +593,7 @@ fn a_tenant_that_a_cut_off_leader_made_in_vain_gives_way_to_the_one_that_disks_k
 }
 
 #[test]
-fn x5_a_name_that_the_backup_lacks_takes_only_its_last_token_from_a_key_nodes_file() {
+fn a_name_that_the_backup_lacks_takes_only_its_last_token_from_a_key_nodes_file() {
     let administer = |world: &mut World, change| {
         world.apply(Command::Administer(Administer { order: order(), change }))
     };
@@ -615,7 +615,7 @@ fn x5_a_name_that_the_backup_lacks_takes_only_its_last_token_from_a_key_nodes_fi
 }
 
 #[test]
-fn u8_status_names_each_lost_key_of_a_tenant() {
+fn status_names_each_lost_key_of_a_tenant() {
     let mut world = World::new(3);
     let backup = world.state.clone();
     rotate_to(&mut world, Fingerprint([0xa; 16]));

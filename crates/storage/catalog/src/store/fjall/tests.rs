@@ -110,7 +110,7 @@ fn a_hole_in_what_was_never_synced_is_not_damage() {
 }
 
 #[test]
-fn a5_a_later_format_of_fjall_is_refused_and_no_file_is_touched() {
+fn a_later_format_of_fjall_is_refused_and_no_file_is_touched() {
     let dir = tempfile::tempdir().unwrap();
     fill(dir.path());
     fs::write(dir.path().join("rows/version"), b"FJL\x04").unwrap();
@@ -122,7 +122,7 @@ fn a5_a_later_format_of_fjall_is_refused_and_no_file_is_touched() {
 }
 
 #[test]
-fn e9_a_missing_version_file_is_damage() {
+fn a_missing_version_file_is_damage() {
     let dir = tempfile::tempdir().unwrap();
     fill(dir.path());
     fs::remove_file(dir.path().join("rows/version")).unwrap();

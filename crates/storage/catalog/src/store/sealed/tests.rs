@@ -90,7 +90,7 @@ fn work(disk: &MemoryDisk, rng: &mut StdRng, allowed: &mut Vec<Model>) -> io::Re
 }
 
 #[test]
-fn b1_rows_move_to_a_sealed_store_through_crashes_and_power_cuts_at_any_step() {
+fn rows_move_to_a_sealed_store_through_crashes_and_power_cuts_at_any_step() {
     for seed in 0..150 {
         let (mut disk, mut rng) = (MemoryDisk::new(1 << 30), StdRng::seed_from_u64(seed));
         let mut allowed = vec![filled(&disk, None).1];
@@ -120,7 +120,7 @@ fn the_clear_store_stays_while_a_view_reads_it() {
 }
 
 #[test]
-fn b1_without_its_key_the_store_is_refused_and_not_taken_for_damaged() {
+fn without_its_key_the_store_is_refused_and_not_taken_for_damaged() {
     let disk = MemoryDisk::new(1 << 30);
     let (model, before) = (filled(&disk, Some(1)).1, disk.files());
     for key in [None, Some(2)] {

@@ -1,4 +1,4 @@
-//! Faults that meet a key file on its way. A test that ends in `_control` lacks the one fault.
+//! Faults that meet a key file on its way. A test that ends in `_without_the_fault` lacks the one fault.
 
 use super::*;
 
@@ -25,12 +25,12 @@ async fn rotate_roots_and_restart(failed_syncs: u32) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d25_a_failed_sync_in_a_root_rotation_loses_no_key() {
+async fn a_failed_sync_in_a_root_rotation_loses_no_key() {
     rotate_roots_and_restart(1).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn d25_a_failed_sync_in_a_root_rotation_loses_no_key_control() {
+async fn a_failed_sync_in_a_root_rotation_loses_no_key_without_the_fault() {
     rotate_roots_and_restart(0).await;
 }
 
@@ -63,12 +63,12 @@ async fn start_unable_to_read(rotates: bool) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d25_a_root_rotation_keeps_a_sound_file_that_the_start_could_not_read() {
+async fn a_root_rotation_keeps_a_sound_file_that_the_start_could_not_read() {
     start_unable_to_read(true).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn d25_a_root_rotation_keeps_a_sound_file_that_the_start_could_not_read_control() {
+async fn a_root_rotation_keeps_a_sound_file_that_the_start_could_not_read_without_the_fault() {
     start_unable_to_read(false).await;
 }
 
@@ -97,17 +97,17 @@ async fn erase_and_restart_on_an_old_view(is_full: bool) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d28_a_key_that_was_erased_from_a_full_disk_is_not_fetched_again() {
+async fn a_key_that_was_erased_from_a_full_disk_is_not_fetched_again() {
     erase_and_restart_on_an_old_view(true).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn d28_a_key_that_was_erased_from_a_full_disk_is_not_fetched_again_control() {
+async fn a_key_that_was_erased_from_a_full_disk_is_not_fetched_again_without_the_fault() {
     erase_and_restart_on_an_old_view(false).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn d25_the_old_root_key_stays_while_a_file_under_it_cannot_be_read() {
+async fn the_old_root_key_stays_while_a_file_under_it_cannot_be_read() {
     let mut rig = Rig::new().await;
     let key = rig.mint(0, 1).await.unwrap().remove(0);
     rig.network.isolate(IDS[0]);
@@ -161,7 +161,7 @@ async fn an_erased_key_is_in_no_file_and_in_no_freed_block_after_a_power_cut() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d24_a_node_whose_file_rots_on_a_full_disk_takes_its_report_back() {
+async fn a_node_whose_file_rots_on_a_full_disk_takes_its_report_back() {
     let rig = Rig::new().await;
     rig.key_disks[0].remove(&first_key_file(&rig.key_disks[0])).unwrap();
     rig.key_disks[0].set_capacity(0);
@@ -173,7 +173,7 @@ async fn d24_a_node_whose_file_rots_on_a_full_disk_takes_its_report_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a2_a_key_is_kept_though_control_gives_its_number_to_another() {
+async fn a_key_is_kept_though_control_gives_its_number_to_another() {
     let mut rig = Rig::new().await;
     rig.prepare((TENANT, V1.next())).await.unwrap();
     rig.add_version(true).await;
@@ -181,7 +181,7 @@ async fn a2_a_key_is_kept_though_control_gives_its_number_to_another() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn e5_a_new_key_and_an_erasure_wait_for_no_rotation_of_the_root_key() {
+async fn a_new_key_and_an_erasure_wait_for_no_rotation_of_the_root_key() {
     let mut rig = Rig::new().await;
     let versions = (100..2100).map(|tenant| (TenantId(tenant), V1)).collect();
     let many = PrepareKeys { versions, holders: rig.view.key_holders() };
@@ -211,7 +211,7 @@ async fn e5_a_new_key_and_an_erasure_wait_for_no_rotation_of_the_root_key() {
 }
 
 #[tokio::test]
-async fn e3_a_file_that_cannot_be_erased_holds_up_no_other_tenant() {
+async fn a_file_that_cannot_be_erased_holds_up_no_other_tenant() {
     let (dir, other) = (tempfile::tempdir().unwrap(), TenantId(6));
     let data = Arc::new(keyfall_disk::RealDisk::new(dir.path()).unwrap());
     let root = RootKeyFile::on(Arc::new(empty_disk()), "root.key");
@@ -280,7 +280,7 @@ async fn an_unlink_whose_sync_failed_is_not_reported_until_it_is_synced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn x13_a_root_key_volume_that_hangs_does_not_hold_up_a_leavers_erasure() {
+async fn a_root_key_volume_that_hangs_does_not_hold_up_a_leavers_erasure() {
     let rig = Rig::new().await;
     let leader = rig.network.join(NodeId(4), Role::Key);
     leader.handle(move |_, _: MustEraseKeys| std::future::ready(Ok(true)));
@@ -293,7 +293,7 @@ async fn x13_a_root_key_volume_that_hangs_does_not_hold_up_a_leavers_erasure() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn b2_a_node_erases_itself_for_good_and_only_on_the_leaders_word() {
+async fn a_node_erases_itself_for_good_and_only_on_the_leaders_word() {
     use keyfall_proto::control::ControlError;
     let refusals = [Ok(false), Err(ControlError::NotLeader(None))];
     let cases = refusals.map(|answer| (answer, u64::MAX));
@@ -335,7 +335,7 @@ async fn each_storage_node_gets_its_own_sealing_key_from_any_key_node_with_no_le
 }
 
 #[tokio::test(start_paused = true)]
-async fn e11_a_start_serves_keys_without_a_sync_for_each_and_reports_them_only_after_one() {
+async fn a_start_serves_keys_without_a_sync_for_each_and_reports_them_only_after_one() {
     let mut rig = Rig::new().await;
     let key = rig.mint(0, 1).await.unwrap().remove(0);
     rig.restart(0, unsynced).await;
@@ -368,7 +368,7 @@ async fn more_lost_keys_than_one_call_names_take_no_vote_and_hide_no_other_key()
 }
 
 #[tokio::test(start_paused = true)]
-async fn d25_a_start_that_cannot_read_its_roster_fails_and_changes_nothing() {
+async fn a_start_that_cannot_read_its_roster_fails_and_changes_nothing() {
     let rig = Rig::new().await;
     let disk = rig.key_disks[0].image();
     disk.fail_reads(true);
@@ -378,7 +378,7 @@ async fn d25_a_start_that_cannot_read_its_roster_fails_and_changes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d26_a_disk_that_has_not_registered_does_not_count_toward_a_new_key() {
+async fn a_disk_that_has_not_registered_does_not_count_toward_a_new_key() {
     let rig = Rig::new().await;
     IDS[1..].iter().for_each(|id| rig.network.crash(*id));
     let net = rig.network.join(IDS[1], Role::Key);
@@ -387,7 +387,7 @@ async fn d26_a_disk_that_has_not_registered_does_not_count_toward_a_new_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn e11_a_start_does_not_wait_for_more_key_files_than_its_disk_reads_in_seconds() {
+async fn a_start_does_not_wait_for_more_key_files_than_its_disk_reads_in_seconds() {
     let mut rig = Rig::new().await;
     let key = rig.mint(0, 1).await.unwrap().remove(0);
     let versions = (100..10_100).map(|tenant| (TenantId(tenant), V1)).collect();
@@ -418,7 +418,7 @@ async fn e11_a_start_does_not_wait_for_more_key_files_than_its_disk_reads_in_sec
 }
 
 #[tokio::test(start_paused = true)]
-async fn e3_a_node_whose_key_files_hang_says_so_until_they_go_on() {
+async fn a_node_whose_key_files_hang_says_so_until_they_go_on() {
     let mut rig = Rig::new().await;
     rig.key_disks[2].hold_jobs();
     rig.add_version(true).await;
@@ -430,7 +430,7 @@ async fn e3_a_node_whose_key_files_hang_says_so_until_they_go_on() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d25_a_rotation_erases_no_file_whose_successor_failed_to_sync() {
+async fn a_rotation_erases_no_file_whose_successor_failed_to_sync() {
     let mut rig = Rig::new().await;
     let before = rig.versions_on(0);
     rig.key_disks[0].fail_syncs(1);

@@ -1,4 +1,4 @@
-//! Entries that only two voters have. A test that ends in `_control` lacks the one fault.
+//! Entries that only two voters have. A test that ends in `_without_the_fault` lacks the one fault.
 
 use super::*;
 
@@ -28,12 +28,12 @@ async fn repair_while_a_voter_is_down(third_is_behind: bool) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d29_a_repair_does_not_replace_a_damaged_chain_with_a_shorter_one() {
+async fn a_repair_does_not_replace_a_damaged_chain_with_a_shorter_one() {
     repair_while_a_voter_is_down(true).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn d29_a_repair_does_not_replace_a_damaged_chain_with_a_shorter_one_control() {
+async fn a_repair_does_not_replace_a_damaged_chain_with_a_shorter_one_without_the_fault() {
     repair_while_a_voter_is_down(false).await;
 }
 
@@ -63,13 +63,13 @@ async fn lose_two_of_five(pause: Duration) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d30_a_release_outlasts_the_loss_of_a_minority_of_five_voters() {
+async fn a_release_outlasts_the_loss_of_a_minority_of_five_voters() {
     lose_two_of_five(Duration::ZERO).await;
     lose_two_of_five(Duration::from_millis(150)).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn d30_a_release_outlasts_the_loss_of_a_minority_of_five_voters_control() {
+async fn a_release_outlasts_the_loss_of_a_minority_of_five_voters_without_the_fault() {
     lose_two_of_five(SETTLE).await;
 }
 
@@ -88,17 +88,17 @@ async fn heads_after_an_entry(second_holder_crashes: bool) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d30_the_heads_cover_every_committed_entry() {
+async fn the_heads_cover_every_committed_entry() {
     heads_after_an_entry(true).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn d30_the_heads_cover_every_committed_entry_control() {
+async fn the_heads_cover_every_committed_entry_without_the_fault() {
     heads_after_an_entry(false).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn d30_two_of_five_voters_do_not_commit() {
+async fn two_of_five_voters_do_not_commit() {
     let (ids, network) = ([1, 2, 3, 4, 5].map(NodeId), Network::new(1));
     let start = async |id| {
         let (member, _) = Member::fake(id, FakeKeyService::view(&ids, TENANT, 2));
@@ -111,7 +111,7 @@ async fn d30_two_of_five_voters_do_not_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a20_reads_go_on_past_a_damaged_copy_which_stays_as_evidence() {
+async fn reads_go_on_past_a_damaged_copy_which_stays_as_evidence() {
     for damaged in 0..2 {
         let rig = Rig::new().await;
         let (name, frames) = rig.ten_entries().await;
@@ -131,7 +131,7 @@ async fn a20_reads_go_on_past_a_damaged_copy_which_stays_as_evidence() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a20_a_copy_that_a_start_finds_damaged_is_fetched_again_and_still_named() {
+async fn a_copy_that_a_start_finds_damaged_is_fetched_again_and_still_named() {
     let mut rig = Rig::new().await;
     let (name, frames) = rig.ten_entries().await;
     let mut damaged = frames.clone();
@@ -150,7 +150,7 @@ async fn a20_a_copy_that_a_start_finds_damaged_is_fetched_again_and_still_named(
 }
 
 #[tokio::test(start_paused = true)]
-async fn d10_a_new_disk_is_level_with_a_voter_only_once_it_has_its_entries() {
+async fn a_new_disk_is_level_with_a_voter_only_once_it_has_its_entries() {
     let mut rig = Rig::new().await;
     let (name, frames) = rig.ten_entries().await;
     rig.network.cut(IDS[2], IDS[0]);
@@ -166,7 +166,7 @@ async fn d10_a_new_disk_is_level_with_a_voter_only_once_it_has_its_entries() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn d10_a_new_disk_is_not_level_with_a_voter_that_could_not_read_its_entries() {
+async fn a_new_disk_is_not_level_with_a_voter_that_could_not_read_its_entries() {
     let mut rig = Rig::new().await;
     let (name, frames) = rig.ten_entries().await;
     rig.network.cut(IDS[2], IDS[0]);
@@ -183,7 +183,7 @@ async fn d10_a_new_disk_is_not_level_with_a_voter_that_could_not_read_its_entrie
 }
 
 #[tokio::test(start_paused = true)]
-async fn a19_a_full_disk_gives_the_audit_a_reserve_and_the_audit_leaves_room_for_the_rest() {
+async fn a_full_disk_gives_the_audit_a_reserve_and_the_audit_leaves_room_for_the_rest() {
     const CAPACITY: u64 = 8 << 20;
     let rig = Rig::new().await;
     let mut reserves = Vec::new();
