@@ -41,7 +41,7 @@ def test_an_upload_that_ends_after_its_job_and_before_format_4_is_late(lab: Lab)
     require(lab.admin("status")["format"] == 3, "the format has risen")
 
     lab.dev("start", leader, "--no-wait")
-    require(within(45, lambda: lab.admin("status")["format"] == 4), "the format did not rise")
+    require(within(45, lambda: lab.admin("status")["format"] == 5), "the format did not rise")
 
     lines = [json.loads(line) for line in lab.order("exposure", "leaked", "--json").splitlines()]
     require(len(lines) == 1, f"the list is {lines}")

@@ -15,7 +15,8 @@ use crate::shed::Deadline;
 use crate::{Request, RpcError};
 
 /// The better first.
-pub(crate) const ALPN: [(&[u8], FormatVersion); 4] = [
+pub(crate) const ALPN: [(&[u8], FormatVersion); 5] = [
+    (b"keyfall/5", FormatVersion::V5),
     (b"keyfall/4", FormatVersion::V4),
     (b"keyfall/3", FormatVersion::V3),
     (b"keyfall/2", FormatVersion::V2),

@@ -1,7 +1,7 @@
 //! How stored values and messages gain fields, though postcard has no field names.
 //!
-//! A new field takes `#[serde(default, with = "keyfall_types::since_v4")]`, and has no bytes in
-//! earlier versions. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v4")]`.
+//! A new field takes `#[serde(default, with = "keyfall_types::since_v5")]`, and has no bytes in
+//! earlier versions. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v5")]`.
 //! Postcard that is called outside this module reads and writes version 1, and fails on anything newer.
 
 use std::cell::Cell;
@@ -56,8 +56,9 @@ impl FormatVersion {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
     /// The latest that this release reads.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 
     /// Runs postcard calls in this version. Writing leaves newer fields out, and fails on a newer variant.
     pub fn coding<T>(self, code: impl FnOnce() -> T) -> T {
@@ -161,9 +162,11 @@ pub mod with {
     pub type since_v2 = super::Since<2>;
     pub type since_v3 = super::Since<3>;
     pub type since_v4 = super::Since<4>;
+    pub type since_v5 = super::Since<5>;
     pub type only_v2 = super::Only<2>;
     pub type only_v3 = super::Only<3>;
     pub type only_v4 = super::Only<4>;
+    pub type only_v5 = super::Only<5>;
 }
 
 #[cfg(test)]

@@ -45,10 +45,12 @@ impl State {
 
     pub(super) fn raise_format(&mut self, raise: &RaiseFormat) {
         if self.may_raise_format(raise) {
-            self.view.format = raise.to;
+            let before = std::mem::replace(&mut self.view.format, raise.to);
             self.audit(CLUSTER_ACTOR, "format-raise", About::Cluster, format!("to {}", raise.to));
             if raise.to >= FormatVersion::V4 {
                 self.close_starts_except(&raise.readers);
+            }
+            if before < FormatVersion::V4 && raise.to >= FormatVersion::V4 {
                 self.time_open_destructions();
                 self.begin_marking_late_uploads();
             }
