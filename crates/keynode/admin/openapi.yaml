@@ -545,6 +545,7 @@ components:
         compare_every: { type: string }
         scrub_every: { type: string }
         range_split_bytes: { type: integer }
+        trust_syncs: { type: boolean }
     Health:
       type: object
       properties:

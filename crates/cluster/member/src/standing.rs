@@ -41,6 +41,7 @@ pub(crate) struct Reports {
     /// The sweeps' bytes done and left, and since when.
     sweeps_stand: Option<((u64, u64), Instant)>,
     replicas_waiting: bool,
+    awaited: BTreeSet<NodeId>,
     empty_at: Option<Revision>,
     cut_off_since: Option<Instant>,
     clock_checked: Option<Instant>,
@@ -112,6 +113,11 @@ impl Member {
     /// Whether any of the node's Raft replicas cannot vote yet (rule 11).
     pub fn report_replicas_waiting(&self, waiting: bool) {
         self.shared.reports.lock().replicas_waiting = waiting;
+    }
+
+    /// The nodes whose silence keeps one of this node's Raft replicas from voting.
+    pub fn report_awaited(&self, awaited: BTreeSet<NodeId>) {
+        self.shared.reports.lock().awaited = awaited;
     }
 
     /// The node was leaving at `revision`, and has since found no segment file on its disk.
@@ -192,6 +198,7 @@ impl Shared {
         let mut standing = Standing {
             troubles: reports.troubles.clone(),
             replicas_waiting: reports.replicas_waiting,
+            awaited: reports.awaited.clone(),
             empty_at: reports.empty_at,
             capacity_bytes: load.stored_bytes + load.free_bytes,
             fill_failure: failure.or_else(|| is_nearly_full.then(|| NEARLY_FULL.into())),

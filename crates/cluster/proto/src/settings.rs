@@ -56,6 +56,15 @@ pub struct Settings {
     pub scrub_every: Duration,
     /// A range splits when it holds more bytes of metadata than this.
     pub range_split_bytes: u64,
+    /// Restarted voters believe their own logs once an absent voter has been silent for a lease.
+    ///
+    /// With it, a power cut that a minority of voters does not survive ends in seconds, with no
+    /// `keyfall node abandon`. It is off because a disk that forgot synced writes looks just like
+    /// one that did not, so a timer could then undo an acknowledged write or order. Turn it on if
+    /// every disk keeps what it has synced through a power cut, and none is ever put back from a
+    /// snapshot. See `journal/abandoning-nodes.md`.
+    #[serde(with = "keyfall_types::since_v5")]
+    pub trust_syncs: bool,
 }
 
 impl Default for Settings {
@@ -68,6 +77,7 @@ impl Default for Settings {
             compare_every: Duration::from_secs(30),
             scrub_every: Duration::from_hours(7 * 24),
             range_split_bytes: 1 << 30,
+            trust_syncs: false,
         }
     }
 }
@@ -113,6 +123,7 @@ impl Settings {
             compare_every: change.compare_every.unwrap_or(self.compare_every),
             scrub_every: change.scrub_every.unwrap_or(self.scrub_every),
             range_split_bytes: change.range_split_bytes.unwrap_or(self.range_split_bytes),
+            trust_syncs: change.trust_syncs.unwrap_or(self.trust_syncs),
             ..self.clone()
         }
     }
@@ -141,6 +152,8 @@ pub struct SettingsChange {
     #[serde(with = "duration::optional")]
     pub scrub_every: Option<Duration>,
     pub range_split_bytes: Option<u64>,
+    #[serde(with = "keyfall_types::since_v5")]
+    pub trust_syncs: Option<bool>,
 }
 
 impl fmt::Display for SettingsChange {
@@ -154,6 +167,7 @@ impl fmt::Display for SettingsChange {
         ];
         let times = times.iter().filter_map(|(name, time)| Some(format!("{name}={:?}", (*time)?)));
         let size = self.range_split_bytes.map(|bytes| format!("range_split_bytes={bytes}"));
-        f.write_str(&times.chain(size).collect::<Vec<_>>().join(" "))
+        let trust = self.trust_syncs.map(|trusts| format!("trust_syncs={trusts}"));
+        f.write_str(&times.chain(size).chain(trust).collect::<Vec<_>>().join(" "))
     }
 }

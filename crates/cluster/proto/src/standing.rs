@@ -1,8 +1,8 @@
 //! What a node says of itself with each renewal: what it cannot do, and what it may lack.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use keyfall_types::{GroupId, Revision};
+use keyfall_types::{GroupId, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 /// Something that a running node may be unable to do.
@@ -80,6 +80,9 @@ pub struct Standing {
     pub empty_at: Option<Revision>,
     /// What it stores and what is free. Zero if that is not known.
     pub capacity_bytes: u64,
+    /// The nodes whose silence keeps one of its Raft replicas from voting.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub awaited: BTreeSet<NodeId>,
 }
 
 impl Standing {

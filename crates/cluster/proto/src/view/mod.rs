@@ -95,6 +95,7 @@ impl ClusterView {
             || self.settings != old.settings
             || self.pairing.since != old.pairing.since
             || !self.barred().eq(old.barred())
+            || !self.abandoned().eq(old.abandoned())
             || self.format >= FormatVersion::V4
                 && !self.nodes.ptr_eq(&old.nodes)
                 && !self.former_key_nodes().eq(old.former_key_nodes())
@@ -138,6 +139,15 @@ impl ClusterView {
 
     fn barred(&self) -> impl Iterator<Item = &NodeId> {
         self.conditions.iter().filter(|(_, condition)| condition.barred).map(|(id, _)| id)
+    }
+
+    /// Whether an operator has given it up for good, and it has not started again since.
+    pub fn is_abandoned(&self, node: NodeId) -> bool {
+        self.condition(node).abandoned
+    }
+
+    pub fn abandoned(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.conditions.iter().filter(|(_, condition)| condition.abandoned).map(|(id, _)| *id)
     }
 
     pub fn witnesses_up(&self, group: &Group) -> impl Iterator<Item = NodeId> {
@@ -226,6 +236,10 @@ pub struct Condition {
     /// It would finish its sweeps well before the others, so it leaves its clients more room.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub ahead: bool,
+    /// An operator has given it up for good, so nobody waits for it and its Raft replicas never vote
+    /// again. A storage node that returns after all loses this mark, and gets a new incarnation.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub abandoned: bool,
 }
 
 /// The nodes that hold the copies of some chunks.

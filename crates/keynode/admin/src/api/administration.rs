@@ -46,6 +46,9 @@ pub async fn change_settings(
     Json(change): Json<SettingsChange>,
 ) -> Answer<Settings> {
     Settings::default().with(&change).check().map_err(ControlError::Invalid)?;
+    if change.trust_syncs.is_some() {
+        caller.refuse_before(FormatVersion::V5)?;
+    }
     let _done = caller.administer(Administration::Settings(change.clone())).await?;
     let mut views = caller.member()?.watch();
     let changed = views.wait_for(|view| view.settings == view.settings.with(&change));
