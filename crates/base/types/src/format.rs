@@ -57,6 +57,8 @@ impl FormatVersion {
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
+    /// The earliest that this release runs. Data from before needs `keyfall migrate`.
+    pub const OLDEST: Self = Self::V4;
     /// The latest that this release reads.
     pub const NEWEST: Self = Self::V5;
 

@@ -114,7 +114,6 @@ impl Service {
             repeat("placement", || self.once_current(self.plan(&planning))),
             repeat("forgotten groups", || self.once_current(self.remake_groups())),
             repeat("finish line", || self.mark_positions()),
-            repeat("pairs", || self.keep_pairs()),
             repeat("quotas", || self.once_current(self.enforce_quotas(&counts))),
             repeat("voters", || self.adjust_voters()),
             repeat("voter list", || self.keep_voter_list()),

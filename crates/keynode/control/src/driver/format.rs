@@ -1,6 +1,7 @@
 //! Learning which release each node runs, and raising the cluster's format when all can read it.
 
 use keyfall_proto::control::ControlResult;
+use keyfall_proto::view::Membership;
 use keyfall_types::{FormatVersion, NodeId, Start};
 
 use super::service::Service;
@@ -14,6 +15,18 @@ impl Service {
                 is_news && upgraded.insert(node, start) != Some(start)
             });
         }
+    }
+
+    /// A migrated cluster's log ends in a format that no node runs, so there is nobody to wait for.
+    pub async fn leave_migrated_format(&self) -> ControlResult<()> {
+        let state = self.read().await?;
+        if state.format() >= FormatVersion::OLDEST {
+            return Ok(());
+        }
+        let nodes = state.view.nodes.iter();
+        let members = nodes.filter(|(_, node)| node.membership != Membership::Evicted);
+        let readers = members.map(|(id, node)| (*id, node.start)).collect();
+        self.commit(Command::RaiseFormat(RaiseFormat { to: FormatVersion::OLDEST, readers })).await
     }
 
     pub async fn raise_format(&self) -> ControlResult<()> {

@@ -4,7 +4,7 @@ use keyfall_net::Peer;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::{REGISTERS, Register};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{FormatVersion, Start, Timestamp};
+use keyfall_types::{Start, Timestamp};
 
 use super::service::Service;
 use crate::state::refuse_token;
@@ -26,12 +26,10 @@ impl Service {
         let may_have = request.disk.is_some() || state.view.nodes.contains_key(&peer.node);
         let is_new = !(has_started || state.was_restored() && may_have);
         let proof = proof.filter(|proof| own.trust().verify(REGISTERS, proof).ok() == Some(peer));
-        let needs_proof =
-            state.format() >= if is_new { FormatVersion::V2 } else { FormatVersion::V3 };
-        if proof.is_none() && needs_proof {
+        let Some(proof) = proof else {
             return Err(ControlError::Invalid("the node did not show its identity".into()));
-        }
-        let terms = proof.map(|proof| proof.terms()).unwrap_or_default();
+        };
+        let terms = proof.terms();
         // A node that has joined cannot change its kind.
         if !state.view.nodes.contains_key(&peer.node)
             && terms.quorum.is_some_and(|it| it.votes != (request.kind == NodeKind::KeyVoter))

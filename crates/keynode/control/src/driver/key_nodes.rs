@@ -14,7 +14,7 @@ use keyfall_proto::operator::{
     ArchiveAudit, CheckCurrent, FindKey, ListArchived, ListBackups, ReadControlState, RecordBackup,
     SignCertificate, StatePiece,
 };
-use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, Revision, TenantId};
+use keyfall_types::{Fingerprint, KeyVersion, Revision, TenantId};
 use tokio::time::{sleep, timeout};
 
 use super::service::Service;
@@ -74,17 +74,7 @@ impl Service {
         });
     }
 
-    fn has_format_2(&self) -> bool {
-        self.replica.with(|state| state.format() >= FormatVersion::V2)
-    }
-
     async fn commit_keys(&self, command: KeyCommand) -> ControlResult<()> {
-        if !self.has_format_2() {
-            self.read().await?;
-        }
-        if !self.has_format_2() {
-            return Err(ControlError::Invalid("first upgrade every node to this release".into()));
-        }
         self.commit(Command::Keys(command)).await
     }
 
@@ -101,7 +91,7 @@ impl Service {
         state.check_current()?;
         let unheard = state.nodes_with_unheard_keys();
         let follows_others = |(tenant, _): &(TenantId, _)| state.tenants.contains_key(tenant);
-        if self.has_format_2() && !unheard.is_empty() && versions.iter().any(follows_others) {
+        if !unheard.is_empty() && versions.iter().any(follows_others) {
             return Err(ControlError::Blocked(self.reporter().unheard_keys(&unheard)));
         }
         let asked = PrepareKeys { versions, holders: holders.clone() };
@@ -115,24 +105,19 @@ impl Service {
 
     /// Commits a command that brings prepared keys into use.
     pub(super) async fn commit_with(&self, keys: &Prepared, command: Command) -> ControlResult<()> {
-        if !self.has_format_2() {
-            return self.commit(command).await;
-        }
         self.commit_keys(KeyCommand::WithNewKeys(keys.holders.clone(), Box::new(command))).await
     }
 
     /// A chore.
     pub async fn make_cluster_keys(&self) -> ControlResult<()> {
-        let due =
-            |state: &State| state.due_cluster_key().filter(|_| state.format() >= FormatVersion::V2);
-        self.replica.wait_until(|state| due(state).is_some()).await;
-        self.make_cluster_key(self.replica.with(due)).await
+        self.replica.wait_until(|state| state.due_cluster_key().is_some()).await;
+        self.make_cluster_key(self.replica.with(State::due_cluster_key)).await
     }
 
     /// When every tenant's key is revoked, a key node may have been read.
     pub(super) async fn replace_credential_key(&self) -> ControlResult<()> {
         let next = self.replica.with(|state| state.next_credential_key());
-        self.make_cluster_key(next.filter(|_| self.has_format_2())).await
+        self.make_cluster_key(next).await
     }
 
     async fn make_cluster_key(&self, name: Option<(TenantId, KeyVersion)>) -> ControlResult<()> {
@@ -170,10 +155,8 @@ impl Service {
             let entry =
                 super::orders::audit_entry(format!("key:{name}"), "keys-erased", None, name);
             self.commit(entry).await?;
-            if state.format() >= FormatVersion::V4 {
-                let incarnation = state.view.nodes[&peer.node].incarnation;
-                self.commit(Command::DiskErased(peer.node, incarnation)).await?;
-            }
+            let incarnation = state.view.nodes[&peer.node].incarnation;
+            self.commit(Command::DiskErased(peer.node, incarnation)).await?;
         } else if !state.may_erase_keys(peer.node) {
             return Err(ControlError::Blocked(Vec::new()));
         }

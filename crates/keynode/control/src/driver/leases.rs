@@ -11,7 +11,7 @@ use keyfall_proto::lease::{
     StopCleanly, WatchView, WhichProcess,
 };
 use keyfall_proto::view::{NodeKind, ViewUpdate};
-use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp, encoded_bytes};
+use keyfall_types::{NodeId, Revision, Start, Timestamp, encoded_bytes};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -20,7 +20,7 @@ use super::large_updates::LargeUpdates;
 use super::relay::RELAY_TIMEOUT;
 use super::replica::Renewals;
 use super::service::Service;
-use crate::state::{Command, Outcome, RaiseFormat, State};
+use crate::state::{Command, Outcome, State};
 
 pub(super) const QUEUED_RENEWALS: usize = 8192;
 /// With the largest renewal on top, a batch stays under Raft's limit for a command.
@@ -114,11 +114,7 @@ impl Service {
         }
         let reads = request.reads;
         self.replica.with(|state| state.check_release(reads))?;
-        // So a new cluster has the newest format, and a steady clock, before its first lease.
-        let raise = RaiseFormat { to: FormatVersion::NEWEST, readers: Default::default() };
-        if self.read().await?.may_raise_format(&raise) {
-            self.commit(Command::RaiseFormat(raise)).await?;
-        }
+        self.leave_migrated_format().await?;
         let request = self.check_join_token(peer, request).await?;
         self.refuse_twin(peer.node, &request).await?;
         self.hear(peer.node, &request).await?;

@@ -20,7 +20,6 @@ mod large_updates;
 mod leases;
 mod node_calls;
 mod orders;
-mod pairings;
 mod placements;
 mod questions;
 mod quotas;

@@ -16,7 +16,6 @@ const MAX_RANGES_PER_REPLY: usize = 4096;
 
 impl Service {
     pub fn serve_nodes(self: &Arc<Self>) {
-        self.handle_relayed(Self::end_pairing);
         self.handle_relayed(Self::is_all_rewritten);
         self.handle_relayed(|service, peer, filled: GroupFilled| async move {
             service.commit(Command::GroupFilled(peer.node, filled)).await

@@ -10,7 +10,7 @@ use keyfall_proto::audit::{AuditProblem, CheckRemaining, OperatorAction};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::operator::*;
-use keyfall_types::{FormatVersion, KeyVersion, NodeId, TenantId, Timestamp};
+use keyfall_types::{KeyVersion, NodeId, TenantId, Timestamp};
 use tokio::time::timeout;
 
 use super::service::Service;
@@ -382,10 +382,6 @@ impl Service {
         if state.view.key_holders() != before.view.key_holders() {
             // The check may have counted a disk that has gone since. The caller starts again.
             return Err(ControlError::NotLeader(None));
-        }
-        // From format 4 on, the state machine asks this itself.
-        if state.format() < FormatVersion::V4 {
-            state.check_change(node, change)?;
         }
         let outcome = if !leaves || audit.is_empty() && self.take_vote(node).await? {
             self.commit(Command::ChangeNode { order, node, change }).await

@@ -9,7 +9,7 @@ use keyfall_net::Peer;
 use keyfall_proto::certificate::Certificate;
 use keyfall_proto::control::{ControlError, ControlResult, SurveyCounts};
 use keyfall_proto::operator::*;
-use keyfall_types::{FormatVersion, TenantId};
+use keyfall_types::TenantId;
 use tokio::time::timeout;
 
 use super::orders::tenant_ids;
@@ -99,9 +99,7 @@ impl Service {
     async fn dry_run(self: Arc<Self>, _: Peer, request: DryRun) -> ControlResult<DryRunReport> {
         let state = self.read().await?;
         let (tenant, net) = (state.tenant_named(&request.tenant)?, &self.net);
-        let asked = state
-            .storage_members()
-            .filter(|(_, node)| node.up && state.format() >= FormatVersion::V2);
+        let asked = state.storage_members().filter(|(_, node)| node.up);
         let ask = |node| async move {
             Some((node, net.call(node, GetHoldings(tenant), HOLDINGS_WAIT).await.ok()?))
         };

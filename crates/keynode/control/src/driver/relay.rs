@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use keyfall_net::{Peer, Request, requests};
 use keyfall_proto::control::{
-    ControlError, ControlResult, DiskErased, EndPairing, GroupFilled, IsAllRewritten, PlaceRange,
-    ReportRanges, ReportSurveys,
+    ControlError, ControlResult, DiskErased, GroupFilled, IsAllRewritten, PlaceRange, ReportRanges,
+    ReportSurveys,
 };
 use keyfall_proto::keys::{FindFingerprints, OtherKeysFolder};
 use keyfall_proto::lease::{Register, Registered, StopCleanly};
@@ -24,7 +24,6 @@ pub(super) struct Relayed<R>(Peer, R);
 requests! {
     Relayed<Register> => ControlResult<Registered>, "control.relayed-register", Consensus, [Key];
     Relayed<StopCleanly> => ControlResult<()>, "control.relayed-stop", Consensus, [Key];
-    Relayed<EndPairing> => ControlResult<()>, "control.relayed-end-pairing", Consensus, [Key];
     Relayed<GroupFilled> => ControlResult<()>, "control.relayed-group-filled", Foreground, [Key];
     Relayed<DiskErased> => ControlResult<()>, "control.relayed-disk-erased", Foreground, [Key];
     Relayed<OtherKeysFolder> => ControlResult<()>, "control.relayed-other-keys-folder", Foreground, [Key];

@@ -119,6 +119,9 @@ impl Inner {
         if format < self.checkpoint.state.format() {
             return Err(ControlError::NotLeader(None));
         }
+        if matches!(command, Command::Found { .. }) && self.checkpoint.state.cluster.is_none() {
+            self.checkpoint.state.view.format = format;
+        }
         if format >= FormatVersion::V2 {
             // The wall clock is read once in the cluster's life.
             let state = &mut self.checkpoint.state;
@@ -230,7 +233,7 @@ impl Replica {
         read(&self.inner.lock().checkpoint.state)
     }
 
-    /// Counts the time for which control has run, on no wall clock. `None` before format 2.
+    /// Counts the time for which control has run, on no wall clock. `None` until it is founded.
     pub fn steady_clock(&self) -> Option<Timestamp> {
         let inner = self.inner.lock();
         inner.steady.now().map(|logged| inner.checkpoint.state.steady_at(logged))

@@ -13,7 +13,7 @@ use keyfall_net::{Lane, Net, Peer, Request, Role};
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::keys::KeyError;
 use keyfall_raft::{Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError};
-use keyfall_types::{Incarnation, NodeId, Revision, Start, Timestamp};
+use keyfall_types::{FormatVersion, Incarnation, NodeId, Revision, Start, Timestamp};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -93,14 +93,24 @@ fn unstarted_since_restore(state: &State) -> Vec<NodeId> {
     if state.was_restored() { unstarted.collect() } else { Vec::new() }
 }
 
+/// What a checkpoint must have without delay.
+///
 /// A voter that lacks a key votes only once it knows which silent voters cannot have it (rule 5).
-/// Until there is a leader, only the checkpoint tells it.
-async fn checkpoint_first_starts(replica: Arc<Replica>, mut checkpointed: Vec<NodeId>) {
+/// Until there is a leader, only the checkpoint tells it. And once the format has risen, a later
+/// release should find no entry of the earlier one to replay.
+fn milestone(state: &State) -> (Vec<NodeId>, FormatVersion) {
+    (unstarted_since_restore(state), state.format())
+}
+
+async fn checkpoint_milestones(
+    replica: Arc<Replica>,
+    mut checkpointed: (Vec<NodeId>, FormatVersion),
+) {
     loop {
-        replica.wait_until(|state| unstarted_since_restore(state) != checkpointed).await;
-        let unstarted = replica.with(unstarted_since_restore);
+        replica.wait_until(|state| milestone(state) != checkpointed).await;
+        let reached = replica.with(milestone);
         match replica.make_durable().await {
-            Ok(()) => checkpointed = unstarted,
+            Ok(()) => checkpointed = reached,
             Err(error) => {
                 tracing::warn!(%error, "cannot write control's checkpoint");
                 tokio::time::sleep(RETRY_CHECKPOINT_AFTER).await;
@@ -120,7 +130,7 @@ impl Service {
             }
             opened => Arc::new(opened.map_err(OpenError::Io)?),
         };
-        let checkpointed = replica.with(unstarted_since_restore);
+        let checkpointed = replica.with(milestone);
         let factory = Arc::new(OneReplica { replica: replica.clone(), confirmed: false.into() });
         let may_vote = config.may_vote.clone();
         // Control's record of a clean stop cannot be read before control runs, so none is assumed.
@@ -161,7 +171,7 @@ impl Service {
         service.serve_questions();
         service.serve_peers();
         service.spawn(service.replica.clone().mend_checkpoint());
-        service.spawn(checkpoint_first_starts(service.replica.clone(), checkpointed));
+        service.spawn(checkpoint_milestones(service.replica.clone(), checkpointed));
         service.spawn(service.clone().commit_renewals(queue));
         service.spawn(service.clone().do_chores(config.genesis.clone(), shared.staged.clone()));
         Ok(service)
@@ -214,6 +224,13 @@ impl Service {
 
     pub async fn propose(&self, command: Command) -> ControlResult<Outcome> {
         let (group, format) = (self.group()?, self.replica.with(State::format));
+        let format = match command {
+            Command::Found { .. } => FormatVersion::NEWEST,
+            Command::Restore(_) | Command::RaiseFormat(_) | Command::Nothing => format,
+            // The first registration raises it. Until then the log is only replayed.
+            _ if format < FormatVersion::OLDEST => return Err(ControlError::NotLeader(None)),
+            _ => format,
+        };
         let steady = self.replica.steady_clock_in(group.status().term);
         let logged = Logged(Timestamp::now(), command, format, steady)
             .encode_as(format)

@@ -9,7 +9,6 @@ use futures::stream::FuturesUnordered;
 use keyfall_audit::certificate::{CertificateError, sign_voters, verify_voters};
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::{GetVoterList, SignVoters, VoterList};
-use keyfall_types::FormatVersion;
 use tokio::time::{sleep, timeout};
 
 use super::service::Service;
@@ -44,7 +43,7 @@ impl Service {
         let is_current = |list: &VoterList| {
             list.voters == voters && verify_voters(list, identity.trust()).is_ok()
         };
-        if state.format() < FormatVersion::V4 || state.voter_list().is_some_and(is_current) {
+        if state.voter_list().is_some_and(is_current) {
             return Ok(());
         }
         let ask = |voter| self.net.call(voter, SignVoters(voters.clone()), SIGN_TIMEOUT);

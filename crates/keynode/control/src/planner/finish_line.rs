@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use keyfall_proto::control::NodeLoad;
 use keyfall_proto::view::Condition;
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::NodeId;
 
 use crate::state::{State, Step};
 
@@ -54,10 +54,8 @@ pub fn finish_line_steps(state: &State, loads: &Loads) -> Vec<Step> {
     let differs = |nodes: &BTreeSet<NodeId>, is_marked: fn(&Condition) -> bool| {
         !state.view.conditions.iter().filter(|(_, it)| is_marked(it)).map(|(id, _)| id).eq(nodes)
     };
-    let behind = Some(nodes_behind(state, loads))
-        .filter(|nodes| state.format() >= FormatVersion::V2 && differs(nodes, |it| it.behind));
-    let ahead = Some(nodes_ahead(state, loads))
-        .filter(|nodes| state.format() >= FormatVersion::V3 && differs(nodes, |it| it.ahead));
+    let behind = Some(nodes_behind(state, loads)).filter(|nodes| differs(nodes, |it| it.behind));
+    let ahead = Some(nodes_ahead(state, loads)).filter(|nodes| differs(nodes, |it| it.ahead));
     behind.map(Step::SetBehind).into_iter().chain(ahead.map(Step::SetAhead)).collect()
 }
 

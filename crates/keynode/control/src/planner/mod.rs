@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keyfall_proto::view::MAJORITY;
-use keyfall_types::{FormatVersion, GroupId, NodeId};
+use keyfall_types::{GroupId, NodeId};
 
 pub use balance::shares;
 pub use finish_line::{finish_line_steps, nodes_ahead, nodes_behind};
@@ -77,8 +77,7 @@ fn awaited_by_jobs(state: &State, ages: &impl Ages) -> BTreeSet<NodeId> {
     let is_awaited = |id: &NodeId| {
         state.jobs.values().any(|job| !job.has_report(*id, state.view.nodes[id].incarnation))
     };
-    // Version 1 would not survey the groups that moved before the eviction began.
-    unfit.filter(|id| state.format() >= FormatVersion::V2 && is_awaited(id)).collect()
+    unfit.filter(is_awaited).collect()
 }
 
 /// The staying nodes that have been down or sick for at least `time`.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyfall_proto::view::{COPIES, Group, GroupMember, MAJORITY, Membership, Move};
-use keyfall_types::{FormatVersion, GroupId, NodeId};
+use keyfall_types::{GroupId, NodeId};
 
 use super::balance::{Balance, cohort_of};
 use super::zones::{Zones, shuffle, without};
@@ -97,9 +97,7 @@ impl<'a> Mover<'a> {
         let (state, view) = (self.state, &self.state.view);
         let has_many_takers = self.ready.len() >= FEWEST_NODES_TO_SPREAD_OVER;
         // A disk that is too small would never end its refill.
-        let spreads_refill = |node: NodeId| {
-            state.format() >= FormatVersion::V2 && (has_many_takers || view.condition(node).full)
-        };
+        let spreads_refill = |node: NodeId| has_many_takers || view.condition(node).full;
         let must_go = |GroupMember { node, filled }: &GroupMember| {
             let refills_slowly =
                 || state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE;

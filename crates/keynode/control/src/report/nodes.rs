@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::operator::{Blocker, ClusterStatus, NodeInfo, NodeState};
 use keyfall_proto::view::{Membership, NodeKind};
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::NodeId;
 
 use super::{Reporter, count};
 use crate::state::{Gap, Reason, Without};
@@ -83,11 +83,8 @@ impl Reporter {
     }
 
     fn node_state(&self, id: NodeId) -> NodeState {
-        let is_drained = || {
-            // A node of version 1 cannot say that its disk is empty.
-            self.state.is_safe(Without::Disk(id))
-                && (self.state.has_emptied_disk(id) || self.state.format() < FormatVersion::V2)
-        };
+        let is_drained =
+            || self.state.is_safe(Without::Disk(id)) && self.state.has_emptied_disk(id);
         match self.state.nodes[&id].departure.as_ref().map(|leaving| leaving.reason) {
             Some(Reason::Drain) if is_drained() => NodeState::Drained,
             Some(Reason::Drain) => NodeState::Draining,

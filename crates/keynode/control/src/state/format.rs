@@ -1,4 +1,7 @@
 //! The cluster's format version, which rises once every member can read it.
+//!
+//! A running cluster's format is at least [`FormatVersion::OLDEST`]. But a log may still hold entries
+//! from before, and each must do what it did then. Only that is why the state machine asks for earlier formats.
 
 use std::collections::BTreeMap;
 

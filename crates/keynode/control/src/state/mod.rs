@@ -56,7 +56,7 @@ pub use genesis::check_genesis;
 pub use jobs::{DiskReport, JobRecord, Proof, Stage};
 pub use key_nodes::KeyCommand;
 pub use nodes::NodeRecord;
-pub use pairings::{EndedPairing, NextPairing};
+pub use pairings::NextPairing;
 pub use recall::{Era, MemoryPiece};
 pub use restore::{Backup, BackupPiece};
 pub use safety::{Gap, Without};
@@ -125,7 +125,7 @@ pub struct State {
     #[serde(default, with = "keyfall_types::since_v2")]
     doubt: Option<SurveyId>,
     #[serde(default, with = "keyfall_types::since_v3")]
-    pub ended_pairings: Vector<EndedPairing>,
+    ended_pairings: Vector<pairings::EndedPairing>,
     /// Present once control has been restored in format 4.
     #[serde(default, with = "keyfall_types::since_v4")]
     recall: Option<recall::Recall>,

@@ -38,7 +38,6 @@ async fn a_job_runs_to_its_certificate_without_waiting_for_any_timer() {
     assert_eq!(
         actions,
         [
-            "format-raise",
             "create-tenant",
             "add-access-key",
             "revoke",

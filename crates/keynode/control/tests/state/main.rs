@@ -9,7 +9,6 @@ mod heirs;
 mod key_nodes;
 mod keys;
 mod nodes;
-mod pairs;
 mod placement;
 mod restore;
 mod safety;
