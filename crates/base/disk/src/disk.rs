@@ -94,6 +94,15 @@ pub trait Disk: Send + Sync + 'static {
     fn share_a_volume(&self, _one: &str, _other: &str) -> bool {
         true
     }
+    /// Whether a subfolder is known to be a mount, or a link to another device.
+    fn is_mount(&self, _name: &str) -> bool {
+        false
+    }
+    /// A number that a file keeps for life, and that a copy of it lacks unless the whole device was
+    /// copied. `None` if that is not known.
+    fn file_id(&self, _name: &str) -> Option<u64> {
+        None
+    }
 }
 
 pub trait File: Send + Sync {

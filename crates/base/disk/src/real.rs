@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxAttributes, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
@@ -39,17 +40,10 @@ impl Pin {
 
     /// One for each folder in `dir` that is a mount, or a link to another device.
     pub fn of_mounts_in(dir: &Path) -> io::Result<Vec<Self>> {
-        let device = fs::metadata(dir)?.dev();
-        let is_mount = |path: &Path| {
-            let stat = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
-            stat.is_ok_and(|stat| stat.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-        };
         let mut pins = Vec::new();
         for entry in fs::read_dir(dir)? {
             let path = entry?.path();
-            if fs::metadata(&path)
-                .is_ok_and(|it| it.is_dir() && (it.dev() != device || is_mount(&path)))
-            {
+            if is_mount_in(dir, &path) {
                 // One that the node may not open is none of its own.
                 pins.extend(Self::new(&path).ok());
             }
@@ -70,6 +64,13 @@ impl Pin {
             self.path.display()
         )))
     }
+}
+
+fn is_mount_in(dir: &Path, path: &Path) -> bool {
+    let (Ok(outer), Ok(inner)) = (fs::metadata(dir), fs::metadata(path)) else { return false };
+    let stat = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
+    let is_root = stat.is_ok_and(|stat| stat.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+    inner.is_dir() && (inner.dev() != outer.dev() || is_root)
 }
 
 struct Pools {
@@ -253,6 +254,17 @@ impl Disk for RealDisk {
     fn share_a_volume(&self, one: &str, other: &str) -> bool {
         let device = |name| fs::metadata(self.dir.join(name)).map(|stat| stat.dev()).ok();
         device(one).zip(device(other)).is_none_or(|(one, other)| one == other)
+    }
+
+    fn is_mount(&self, name: &str) -> bool {
+        is_mount_in(&self.dir, &self.dir.join(name))
+    }
+
+    /// Its time of birth where there is one, since a copy on another volume may get the same inode.
+    fn file_id(&self, name: &str) -> Option<u64> {
+        let stat = fs::metadata(self.dir.join(name)).ok()?;
+        let born = stat.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        Some(born.filter(|at| !at.is_zero()).map_or(stat.ino(), |at| at.as_nanos() as u64))
     }
 }
 

@@ -320,8 +320,12 @@ impl Host {
     async fn reopen(&self, log: Log, past: Past) -> Result<(), OpenError> {
         let context = &self.0.context;
         let id = log.read().id;
-        if !self.is_mine(id) {
-            return Err(OpenError::Corrupt("it belongs to another node or incarnation".into()));
+        if id.node != self.0.node {
+            // That is no damage, and its owner needs the log as it is.
+            let whose = format!("it belongs to node {}; mount this node's own volume", id.node);
+            return Err(io::Error::other(whose).into());
+        } else if !self.is_mine(id) {
+            return Err(OpenError::Corrupt("it belongs to another incarnation".into()));
         }
         let machine = self.0.factory.open(log.group).await?;
         if log.read().is_erasing {

@@ -35,6 +35,8 @@ numbers! {
     Start(u64);
     /// The number that a node syncs to its disk before each lease renewal (rule 11).
     DiskCounter(u64);
+    /// A volume. Drawn at random, and kept by copies of it. A disk goes by that of its data directory.
+    VolumeId(u64);
     /// A position in the history of the cluster view.
     Revision(u64);
     /// A tenant. Drawn at random, so that tenants spread over the catalog's ranges.

@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::boot::BootTime;
+use crate::boot::{BootTime, Clocks};
 use crate::known_keys::KeyMemory;
 use crate::leader::LeaderFinder;
-use crate::mark_file::{Clocks, FirstNonce, MarkFile, read_clocks, read_disk_mark};
+use crate::mark_file::{FirstNonce, MarkFile, read_clocks, read_disk_mark};
 use crate::member::{CALL_PATIENCE, Member, Shared};
 use crate::memory::{FindTraces, ViewKeeper, serve_memory};
 use crate::stamps::may_have_gone_back;

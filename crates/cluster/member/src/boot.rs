@@ -8,7 +8,6 @@ use keyfall_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::lease::since_boot;
-use crate::mark_file::Clocks;
 
 /// `None` where readings of the boot clock cannot be compared between processes.
 static THIS_BOOT: LazyLock<Option<u128>> = LazyLock::new(|| {
@@ -19,6 +18,16 @@ static THIS_BOOT: LazyLock<Option<u128>> = LazyLock::new(|| {
     let id = u128::from_str_radix(&id.trim().replace('-', ""), 16).ok();
     id.filter(|_| offsets.all(|offset| offset == "0"))
 });
+
+/// As of the last renewal.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Clocks {
+    /// Zero until the node has had a lease in its mark's era, whose clock may be behind the last one.
+    pub steady: Timestamp,
+    pub boot: Option<BootTime>,
+    /// What `boot` gave as this was written. Unlike that, it holds after a reboot.
+    pub least_time: Option<Timestamp>,
+}
 
 /// A time that had surely come when this machine's boot clock read zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

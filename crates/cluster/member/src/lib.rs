@@ -22,6 +22,7 @@ mod sealing;
 mod stamps;
 mod standing;
 mod steady;
+mod volumes;
 mod voters;
 
 pub use applicant::{Applicant, JoinError, MemberConfig};
@@ -34,3 +35,4 @@ pub use member::Member;
 pub use memory::{FindTraces, KeyTraces, Memory, ReadMemory, Traces};
 pub use stamps::{FolderStamp, STAMP_FILE};
 pub use steady::SteadyClock;
+pub use volumes::{Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind};

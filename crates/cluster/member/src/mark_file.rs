@@ -13,7 +13,7 @@ use keyfall_types::{DiskCounter, Start, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::boot::BootTime;
+use crate::boot::Clocks;
 
 const FILE_NAME: &str = "member";
 const SLOT_BYTES: usize = 4096;
@@ -21,16 +21,6 @@ const PAIR_BYTES: u64 = 2 * SLOT_BYTES as u64;
 
 #[derive(Serialize, Deserialize)]
 struct Slot(DiskMark, #[serde(default, with = "keyfall_types::since_v4")] Option<Clocks>);
-
-/// As of the last renewal.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Clocks {
-    /// Zero until the node has had a lease in its mark's era, whose clock may be behind the last one.
-    pub steady: Timestamp,
-    pub boot: Option<BootTime>,
-    /// What `boot` gave as this was written. Unlike that, it holds after a reboot.
-    pub least_time: Option<Timestamp>,
-}
 
 impl Format for Slot {
     const MAGIC: [u8; 4] = *b"KFMB";

@@ -12,9 +12,8 @@ use keyfall_types::{
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::boot::BootTime;
+use crate::boot::{BootTime, Clocks};
 use crate::lease;
-use crate::mark_file::Clocks;
 use crate::member::Shared;
 
 const RENEWALS_PER_LEASE: u32 = 5;
