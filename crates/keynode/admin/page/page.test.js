@@ -144,7 +144,7 @@ test("names stay text", async () => {
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
-test("c14: on a phone, who revoked a key and when is found behind any number of newer entries", async () => {
+test("on a phone, who revoked a key and when is found behind any number of newer entries", async () => {
   for (let order = 0; order < 20; order++) keyfall("sweep resume acme");
   const page = await signIn();
   await page.locator("#tenants").getByRole("link", { name: "acme" }).click();
@@ -184,7 +184,7 @@ test("a key's fingerprint leads to its tenant, its usage and what was exposed", 
   assert.deepEqual(saved, keys(keyfall("exposure acme --json")));
 });
 
-test("c17, a13, a14: on a phone a blocked job comes first, and a name finds its own tenant", async () => {
+test("on a phone a blocked job comes first, and a name finds its own tenant", async () => {
   keyfall(`tenant create x ${Array.from({ length: 16 }, (_, index) => `a${index}x`).join(" ")}`);
   const name = "it's `x` corp";
   execFileSync(binary, ["tenant", "create", name], { env });
@@ -214,7 +214,18 @@ test("c17, a13, a14: on a phone a blocked job comes first, and a name finds its 
   await page.getByText("This tenant is deleted").waitFor();
 });
 
-test("c15: the figures of a frozen key node are marked as old, wherever the page is scrolled", async (t) => {
+test("a deleted tenant keeps its own audit when its name is used again", async () => {
+  const { fingerprint } = JSON.parse(keyfall("key list globex --json"))[0];
+  keyfall("tenant create globex");
+  const page = await signIn();
+  await page.getByLabel("Find a tenant").fill(fingerprint);
+  await page.locator("#found-key").getByRole("link").click();
+  await page.getByText("This tenant is deleted").waitFor();
+  await page.locator("#audit code").getByText("keyfall audit list 'globex (deleted").waitFor();
+  assert.match(await page.locator("#audit").innerText(), /delete-tenant/);
+});
+
+test("the figures of a frozen key node are marked as old, wherever the page is scrolled", async (t) => {
   const page = await signIn();
   await page.setViewportSize({ width: 390, height: 740 });
   await page.locator("#nodes .node").last().scrollIntoViewIfNeeded();
@@ -229,7 +240,7 @@ test("c15: the figures of a frozen key node are marked as old, wherever the page
   await warning.waitFor({ state: "hidden" });
 });
 
-test("c15: so are those of a key node that has no leader, or is dead", async () => {
+test("so are those of a key node that has no leader, or is dead", async () => {
   const page = await signIn();
   await page.locator("#nodes .node").last().waitFor();
   keyfall("dev stop key-2 --kill --dir .");

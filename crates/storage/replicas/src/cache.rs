@@ -1,4 +1,5 @@
-//! Hot chunks, in plaintext. A chunk never changes, so nothing here goes stale.
+//! Hot chunks, in plaintext. A chunk never changes, but a revocation outdates the tenant's entries,
+//! so that the audit learns of each chunk that is read under the revoked key.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::io;
@@ -33,17 +34,21 @@ pub enum Demand {
     Repeated,
 }
 
+/// A chunk, and how many of its tenant's key versions were fenced when its read began. A read that
+/// is under way at a revocation thus leaves nothing that a later one finds.
+type Key = (ChunkId, usize);
+
 #[derive(Clone)]
 struct ByLength;
 
-impl Weighter<ChunkId, Bytes> for ByLength {
-    fn weight(&self, _: &ChunkId, content: &Bytes) -> u64 {
+impl Weighter<Key, Bytes> for ByLength {
+    fn weight(&self, _: &Key, content: &Bytes) -> u64 {
         content.len() as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
 
 pub struct ChunkCache {
-    content: Arc<Cache<ChunkId, Bytes, ByLength>>,
+    content: Arc<Cache<Key, Bytes, ByLength>>,
     /// By a hash of what was asked for.
     last_download: Cache<u64, Instant>,
 }
@@ -81,22 +86,24 @@ impl ChunkCache {
     pub async fn get_or_fetch<E>(
         &self,
         chunk: &ChunkRef,
+        fenced_versions: usize,
         demand: Demand,
         fetch: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
+        let key = (chunk.id, fenced_versions);
         // Most large chunks are read once. Their memory is then used again while the processor has it.
         if chunk.len >= LARGE_CHUNK_BYTES
             && demand == Demand::Once
-            && !self.content.contains_key(&chunk.id)
+            && !self.content.contains_key(&key)
         {
             return fetch.await;
         }
-        self.content.get_or_insert_async(&chunk.id, async { fetch.await.map(detach) }).await
+        self.content.get_or_insert_async(&key, async { fetch.await.map(detach) }).await
     }
 }
 
 /// Empties the cache of a node that is being evicted.
-struct Keeper(NodeId, Weak<Cache<ChunkId, Bytes, ByLength>>);
+struct Keeper(NodeId, Weak<Cache<Key, Bytes, ByLength>>);
 
 #[async_trait]
 impl FenceKeeper for Keeper {
@@ -126,7 +133,7 @@ mod tests {
         let data_key_bytes = watch::Sender::new(0);
         let (cache, content) =
             (ChunkCache::new(data_key_bytes.subscribe()), Bytes::from(vec![0; 1 << 17]));
-        (0..4096).for_each(|_| cache.content.insert(ChunkId::random(), content.clone()));
+        (0..4096).for_each(|_| cache.content.insert((ChunkId::random(), 0), content.clone()));
         assert!(cache.content.weight() > 200 << 20);
         data_key_bytes.send_replace(200 << 20);
         tokio::task::yield_now().await;

@@ -15,7 +15,7 @@ use keyfall_member::Member;
 use keyfall_net::{Lane, Net, Score};
 use keyfall_proto::chunk::{ChunkRef, Owner, RecordHeader};
 use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -85,6 +85,14 @@ impl Replicas {
 }
 
 impl Inner {
+    /// Grows with each revocation, whether or not the version has been destroyed since.
+    fn fenced_versions(&self, tenant: TenantId) -> usize {
+        self.member.view().tenants.get(&tenant).map_or(0, |tenant| {
+            let usable = tenant.live_keys.values().filter(|key| !key.revoked).count();
+            (tenant.active.0 as usize).saturating_sub(usable)
+        })
+    }
+
     fn score(&self, view: &ClusterView, node: NodeId) -> Score {
         let serves = view.is_up(node) && !view.is_denied_keys(node);
         if serves { self.net.score(node) } else { Score::Silent }

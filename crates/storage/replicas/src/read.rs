@@ -46,7 +46,7 @@ impl Replicas {
                 None => self.0.fetch(tenant, chunk).await,
             }
         };
-        self.0.cache.get_or_fetch(chunk, demand, fetch).await
+        self.0.cache.get_or_fetch(chunk, self.0.fenced_versions(tenant), demand, fetch).await
     }
 }
 

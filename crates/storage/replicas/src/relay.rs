@@ -35,7 +35,8 @@ pub fn serve(inner: &Arc<Inner>) {
         async move {
             let inner = inner.filter(|inner| !inner.member.view().is_denied_keys(caller.node))?;
             let fetch = inner.fetch(tenant, &chunk);
-            inner.cache.get_or_fetch(&chunk, Demand::Repeated, fetch).await.ok()
+            let fenced_versions = inner.fenced_versions(tenant);
+            inner.cache.get_or_fetch(&chunk, fenced_versions, Demand::Repeated, fetch).await.ok()
         }
     });
 }

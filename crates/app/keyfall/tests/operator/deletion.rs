@@ -90,6 +90,9 @@ async fn a_tenant_is_deleted_on_proof_and_only_when_nothing_is_held() {
         let said = cluster.command(line).arg(&former).output().unwrap().stdout;
         assert!(String::from_utf8(said).unwrap().contains("delete"), "{line} {former}");
     }
+    // The status page asks its further questions under the name that it is given.
+    let status = cluster.command("status --json").arg(&former).output().unwrap().stdout;
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&status).unwrap()["tenant"], former);
     assert_filled(&other).await;
     cluster.run("reprotect --all --yes");
     cluster.wait_until_settled();

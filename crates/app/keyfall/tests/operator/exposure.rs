@@ -129,3 +129,23 @@ async fn a_deletion_that_ends_a_leaks_job_keeps_its_list_and_any_other_leaves_no
         assert_eq!(cluster.json_lines("exposure acme").len(), listed);
     }
 }
+
+#[tokio::test]
+async fn an_object_that_was_cached_before_its_key_was_revoked_is_listed_as_read() {
+    let cluster = Cluster::up(3);
+    let client = &cluster.tenant("acme").remove(0);
+    client.create_bucket("plain").await.unwrap();
+    put(client, "plain", "first", 9, false).await;
+    cluster.run("key rotate acme");
+    put(client, "plain", "second", 9, false).await;
+    cluster.run("key rotate acme");
+    cluster.run("sweep pause acme");
+    for (version, read) in [(1, &[true][..]), (2, &[true, true])] {
+        client.get("plain", "first", None).await.unwrap();
+        client.get("plain", "second", None).await.unwrap();
+        cluster.run(&format!("key revoke acme --version {version} --yes"));
+        client.get("plain", ["first", "second"][version - 1], None).await.unwrap();
+        let lines = cluster.json_lines("exposure acme");
+        assert_eq!(Vec::from_iter(lines.iter().map(|line| line["read"] == true)), read);
+    }
+}

@@ -10,7 +10,7 @@ use keyfall_proto::operator::{
 use keyfall_proto::view::{KeyState, Steering};
 use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
 
-use super::certificate::sum_totals;
+use super::certificate::{name_to_ask_by, sum_totals};
 use super::{Reporter, count};
 use crate::state::{Destroyed, DiskReport, Stage, State, Without};
 
@@ -146,7 +146,7 @@ impl Reporter {
         let phase = phase(state, id);
         let never_ends = phase == Phase::Sweeping && tenant.steering.paused;
         TenantStatus {
-            tenant: tenant.name.clone(),
+            tenant: name_to_ask_by(state, id),
             phase,
             job,
             active_version: tenant.shown_active(),

@@ -2,7 +2,7 @@
 
 use keyfall_objects::{HomeChange, Refusal, Versioning};
 use s3s::dto::*;
-use s3s::{S3Request, S3Response, s3_error};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::list::{parse_token, token_after};
 use super::{Caller, Reply, convert};
@@ -12,6 +12,8 @@ use crate::error::{lacking, refused};
 /// Where S3 reports no location, and lets an owner create a bucket again.
 const CLASSIC_REGION: &str = "us-east-1";
 const MAX_BUCKETS_PER_PAGE: i32 = 10_000;
+const MAX_UNPAGED_BUCKETS: usize = 100_000;
+const UNPAGED_LIST_BYTES: u64 = 200 * MAX_UNPAGED_BUCKETS as u64;
 
 impl Caller {
     pub(super) async fn list_buckets(
@@ -19,37 +21,58 @@ impl Caller {
         request: S3Request<ListBucketsInput>,
     ) -> Reply<ListBucketsOutput> {
         let input = request.input;
-        let page_size = input.max_buckets.unwrap_or(MAX_BUCKETS_PER_PAGE);
-        if !(1..=MAX_BUCKETS_PER_PAGE).contains(&page_size) {
+        if input.max_buckets.is_some_and(|asked| !(1..=MAX_BUCKETS_PER_PAGE).contains(&asked)) {
             return Err(s3_error!(
                 InvalidArgument,
                 "max-buckets runs from 1 to {MAX_BUCKETS_PER_PAGE}."
             ));
         }
-        let prefix = input.prefix.as_deref().unwrap_or_default();
-        let after = parse_token(input.continuation_token.as_deref())?.map(|name| name + "\0");
-        let from = self.bucket(prefix.max(after.as_deref().unwrap_or_default())).home();
-        let mut homes = self.backend.homes(self.tenant, from, page_size as u32 + 1).await?;
-        let in_region = input.bucket_region.is_none_or(|region| region == self.backend.region);
-        homes.retain(|(name, _)| in_region && name.starts_with(prefix));
-        let truncated = homes.len() > page_size as usize;
-        homes.truncate(page_size as usize);
-        let continuation_token =
-            homes.last().filter(|_| truncated).map(|(name, _)| token_after(name));
-        let buckets = homes.into_iter().filter_map(|(name, home)| {
-            let bucket_region = Some(self.backend.region.clone());
-            Some(Bucket {
-                creation_date: convert::date(home?.created),
-                name: Some(name),
-                bucket_region,
-            })
-        });
+        let page_size = input.max_buckets.unwrap_or(MAX_BUCKETS_PER_PAGE) as usize;
+        let mut after = parse_token(input.continuation_token.as_deref())?;
+        // Many clients never look for a token unless they have asked for pages.
+        let wants_all = input.max_buckets.is_none() && after.is_none();
+        let (mut buckets, mut memory) = (Vec::new(), None);
+        loop {
+            after = self.add_page(&input, after, page_size, &mut buckets).await?;
+            if after.is_none() || !wants_all {
+                break;
+            } else if buckets.len() >= MAX_UNPAGED_BUCKETS {
+                return Err(s3_error!(
+                    InvalidRequest,
+                    "There are over {MAX_UNPAGED_BUCKETS} buckets. Ask for pages, with max-buckets."
+                ));
+            } else if memory.is_none() {
+                memory = Some(self.buffers(UNPAGED_LIST_BYTES).await?);
+            }
+        }
         Ok(S3Response::new(ListBucketsOutput {
-            buckets: Some(buckets.collect()),
-            continuation_token,
+            buckets: Some(buckets),
+            continuation_token: after.map(|name| token_after(&name)),
             owner: self.owner(),
             prefix: input.prefix,
         }))
+    }
+
+    /// Returns the page's last name, if more follow it.
+    async fn add_page(
+        &self,
+        input: &ListBucketsInput,
+        after: Option<String>,
+        page_size: usize,
+        buckets: &mut Vec<Bucket>,
+    ) -> S3Result<Option<String>> {
+        let (prefix, region) = (input.prefix.as_deref().unwrap_or_default(), &self.backend.region);
+        let after = after.map(|name| name + "\0").unwrap_or_default();
+        let from = self.bucket(prefix.max(&after)).home();
+        let mut homes = self.backend.homes(self.tenant, from, page_size as u32 + 1).await?;
+        let in_region = input.bucket_region.as_ref().is_none_or(|asked| asked == region);
+        homes.retain(|(name, _)| in_region && name.starts_with(prefix));
+        let last = (homes.len() > page_size).then(|| homes[page_size - 1].0.clone());
+        buckets.extend(homes.into_iter().take(page_size).filter_map(|(name, home)| {
+            let (creation_date, bucket_region) = (convert::date(home?.created), region.clone());
+            Some(Bucket { creation_date, name: Some(name), bucket_region: Some(bucket_region) })
+        }));
+        Ok(last)
     }
 
     pub(super) async fn create_bucket(

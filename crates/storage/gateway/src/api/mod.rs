@@ -15,6 +15,7 @@ mod private;
 mod put;
 mod release;
 mod tags;
+mod unset;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -256,4 +257,56 @@ operations! {
         -> PutBucketEncryptionOutput, "encryption";
     DeleteBucketEncryption delete_bucket_encryption(DeleteBucketEncryptionInput)
         -> DeleteBucketEncryptionOutput, "encryption";
+
+    GetBucketPolicy get_bucket_policy(GetBucketPolicyInput) -> GetBucketPolicyOutput, "policy";
+    GetBucketPolicyStatus get_bucket_policy_status(GetBucketPolicyStatusInput)
+        -> GetBucketPolicyStatusOutput, "policyStatus";
+    GetPublicAccessBlock get_public_access_block(GetPublicAccessBlockInput)
+        -> GetPublicAccessBlockOutput, "publicAccessBlock";
+    GetBucketOwnershipControls get_bucket_ownership_controls(GetBucketOwnershipControlsInput)
+        -> GetBucketOwnershipControlsOutput, "ownershipControls";
+    GetBucketLifecycleConfiguration
+        get_bucket_lifecycle_configuration(GetBucketLifecycleConfigurationInput)
+        -> GetBucketLifecycleConfigurationOutput, "lifecycle";
+    GetBucketCors get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput, "cors";
+    GetBucketReplication get_bucket_replication(GetBucketReplicationInput)
+        -> GetBucketReplicationOutput, "replication";
+    GetBucketWebsite get_bucket_website(GetBucketWebsiteInput) -> GetBucketWebsiteOutput, "website";
+    GetBucketMetadataTableConfiguration
+        get_bucket_metadata_table_configuration(GetBucketMetadataTableConfigurationInput)
+        -> GetBucketMetadataTableConfigurationOutput, "metadataTable";
+    GetBucketAccelerateConfiguration
+        get_bucket_accelerate_configuration(GetBucketAccelerateConfigurationInput)
+        -> GetBucketAccelerateConfigurationOutput, "accelerate";
+    GetBucketLogging get_bucket_logging(GetBucketLoggingInput) -> GetBucketLoggingOutput, "logging";
+    GetBucketNotificationConfiguration
+        get_bucket_notification_configuration(GetBucketNotificationConfigurationInput)
+        -> GetBucketNotificationConfigurationOutput, "notification";
+    GetBucketRequestPayment get_bucket_request_payment(GetBucketRequestPaymentInput)
+        -> GetBucketRequestPaymentOutput, "requestPayment";
+    GetBucketAnalyticsConfiguration
+        get_bucket_analytics_configuration(GetBucketAnalyticsConfigurationInput)
+        -> GetBucketAnalyticsConfigurationOutput, "analytics id";
+    ListBucketAnalyticsConfigurations
+        list_bucket_analytics_configurations(ListBucketAnalyticsConfigurationsInput)
+        -> ListBucketAnalyticsConfigurationsOutput, "analytics continuation-token";
+    GetBucketIntelligentTieringConfiguration
+        get_bucket_intelligent_tiering_configuration(GetBucketIntelligentTieringConfigurationInput)
+        -> GetBucketIntelligentTieringConfigurationOutput, "intelligent-tiering id";
+    ListBucketIntelligentTieringConfigurations
+        list_bucket_intelligent_tiering_configurations(ListBucketIntelligentTieringConfigurationsInput)
+        -> ListBucketIntelligentTieringConfigurationsOutput,
+        "intelligent-tiering continuation-token";
+    GetBucketInventoryConfiguration
+        get_bucket_inventory_configuration(GetBucketInventoryConfigurationInput)
+        -> GetBucketInventoryConfigurationOutput, "inventory id";
+    ListBucketInventoryConfigurations
+        list_bucket_inventory_configurations(ListBucketInventoryConfigurationsInput)
+        -> ListBucketInventoryConfigurationsOutput, "inventory continuation-token";
+    GetBucketMetricsConfiguration
+        get_bucket_metrics_configuration(GetBucketMetricsConfigurationInput)
+        -> GetBucketMetricsConfigurationOutput, "metrics id";
+    ListBucketMetricsConfigurations
+        list_bucket_metrics_configurations(ListBucketMetricsConfigurationsInput)
+        -> ListBucketMetricsConfigurationsOutput, "metrics continuation-token";
 }

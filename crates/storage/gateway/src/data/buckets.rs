@@ -28,7 +28,7 @@ fn unfinished(_: Failure) -> Failure {
 impl Backend {
     /// The home of a bucket that exists, with no change half made.
     pub async fn home(&self, bucket: &BucketName) -> Result<Home, Failure> {
-        let home = self.read(Query::Home(bucket.clone())).await?;
+        let home = self.read_range(Query::Home(bucket.clone())).await?;
         self.settle(bucket, home).await?.ok_or(Failure::Refused(Refusal::NoSuchBucket))
     }
 
@@ -67,7 +67,7 @@ impl Backend {
             // Every range has some deletion's last state. If it is this one's, they take it again,
             // and otherwise they have a later epoch.
             None if self.install(bucket, gone).await?.is_some() => return Ok(true),
-            None => found(self.read(Query::Home(bucket.clone())).await)?,
+            None => found(self.read_range(Query::Home(bucket.clone())).await)?,
         };
         match later {
             Some(same) if same.created == created => Ok(false),
@@ -115,7 +115,7 @@ impl Backend {
             }
             let next = match self.install(bucket, state).await? {
                 Some(report) => self.write(Command::Home(bucket.clone(), report)).await,
-                None => self.read(Query::Home(bucket.clone())).await,
+                None => self.read_range(Query::Home(bucket.clone())).await,
             };
             let Some(next) = found(next)? else { return Ok(None) };
             home = next;

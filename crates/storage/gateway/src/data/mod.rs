@@ -94,7 +94,20 @@ fn activity_of(change: &ObjectChange) -> Activity {
 }
 
 impl Backend {
+    /// A range may lack a bucket that other ranges have, so only the home can say that there is none.
     pub async fn read<T: TryFrom<Answer>>(&self, query: Query) -> Result<T, Failure> {
+        for _ in 0..BUCKET_RETRIES {
+            match self.read_range(query.clone()).await {
+                Err(Failure::Refused(Refusal::NoSuchBucket)) => {}
+                outcome => return outcome,
+            }
+            let bucket = query.needed_bucket().ok_or(Failure::Refused(Refusal::NoSuchBucket))?;
+            Box::pin(self.home(&bucket)).await?;
+        }
+        Err(Failure::Refused(Refusal::BucketChanging))
+    }
+
+    async fn read_range<T: TryFrom<Answer>>(&self, query: Query) -> Result<T, Failure> {
         answer_of(uncontained(pin!(self.catalog.read(query))).await)
     }
 
@@ -116,6 +129,11 @@ impl Backend {
                     Ok(_) | Err(Failure::Refused(_)) => {}
                     Err(unknown) => return Err(unknown),
                 },
+                Err(Failure::Refused(Refusal::NoSuchBucket))
+                    if matches!(command, Command::Object(..)) =>
+                {
+                    self.home(bucket).await?;
+                }
                 outcome => return outcome,
             }
         }

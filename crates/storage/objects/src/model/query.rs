@@ -89,6 +89,15 @@ impl Query {
         )
     }
 
+    /// The bucket whose state the range must have a copy of, to answer.
+    pub fn needed_bucket(&self) -> Option<BucketName> {
+        match self {
+            Self::List(listing) => Some(listing.bucket.clone()),
+            Self::Version { name, .. } | Self::Upload { name, .. } => Some(BucketName::of(name)),
+            Self::Home(_) | Self::Buckets { .. } | Self::Chunks(..) | Self::Exposed(_) => None,
+        }
+    }
+
     pub fn position(&self) -> Position {
         match self {
             Self::Home(bucket) => bucket.home(),

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use keyfall_objects::{BucketName, Command, DefaultRetention, HomeChange, Period, RetentionMode};
+use keyfall_objects::{
+    BucketName, Command, DefaultRetention, Home, HomeChange, Installed, Period, RetentionMode,
+};
+use keyfall_proto::catalog::Position;
 use keyfall_s3_client::{Method, Request};
 use keyfall_sim::clients::{Answer, Failure, elements, request};
-use keyfall_sim::cluster::{LOCKED_BUCKET, PLAIN_BUCKET};
+use keyfall_sim::cluster::{LOCKED_BUCKET, PLAIN_BUCKET, Shape};
 use keyfall_sim::simulate;
 use keyfall_sim::world::{State, TICK};
 use tokio::time::{sleep, timeout};
@@ -130,11 +133,72 @@ fn a_change_that_took_effect_is_not_refused_because_others_follow() {
 }
 
 /// As a request leaves it whose client hangs up, or whose node dies, after its first commit.
-async fn begin_change(scene: &Scene, bucket: &str, change: HomeChange) {
-    let command = Command::Home(BucketName { tenant: tenant(), name: bucket.into() }, change);
+async fn begin_change(scene: &Scene, bucket: &str, change: HomeChange) -> Home {
+    commit(scene, Command::Home(BucketName { tenant: tenant(), name: bucket.into() }, change)).await
+}
+
+async fn commit<T: TryFrom<keyfall_objects::Answer>>(scene: &Scene, command: Command) -> T {
     let node = scene.nodes[0].storage().unwrap();
-    let begun = node.process.run(async move { node.catalog.write(command).await }).await;
-    begun.unwrap().unwrap().unwrap();
+    let reply = node.process.run(async move { node.catalog.write(command).await }).await;
+    T::try_from(reply.unwrap().unwrap().unwrap()).ok().unwrap()
+}
+
+/// Installs the state on one range of the plain bucket, and returns where the next one begins.
+async fn install_at(scene: &Scene, at: Option<Position>, home: &Home) -> Option<Position> {
+    let bucket = BucketName { tenant: tenant(), name: PLAIN_BUCKET.into() };
+    let at = at.unwrap_or_else(|| bucket.span("").start);
+    match commit(scene, Command::Install { bucket, at, state: home.state }).await {
+        Installed::ContinueAt(next) => Some(next),
+        Installed::Everywhere => None,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The error's code, or nothing if the request succeeds.
+async fn code_of(scene: &Scene, method: Method, key: &str) -> String {
+    match send(scene, 1, request(method, &name(PLAIN_BUCKET, key))).await {
+        Ok(_) => String::new(),
+        Err(Failure::Status(_, code, _)) => code,
+        Err(other) => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_bucket_that_spans_ranges_comes_and_goes_for_all_its_keys_at_once() {
+    simulate(async {
+        let mut shape = Shape::of(3);
+        shape.settings.range_split_bytes = 16 << 10;
+        let scene = Scene::shaped(shape).await;
+        let keys = Vec::from_iter((0..60).map(|number| format!("m{number:0>900}")));
+        for key in &keys {
+            let put = request(Method::PUT, &name(PLAIN_BUCKET, key)).digested_body("");
+            send(&scene, 0, put).await.unwrap();
+        }
+        sleep(Duration::from_secs(5)).await;
+        for key in &keys {
+            assert_eq!(code_of(&scene, Method::DELETE, key).await, "");
+        }
+
+        let closed = begin_change(&scene, PLAIN_BUCKET, HomeChange::Delete).await;
+        let mut next = install_at(&scene, None, &closed).await;
+        while next.is_some() {
+            next = install_at(&scene, next, &closed).await;
+        }
+        let is_empty = HomeChange::Installed { epoch: closed.state.epoch };
+        let gone = begin_change(&scene, PLAIN_BUCKET, is_empty).await;
+        assert!(install_at(&scene, None, &gone).await.is_some(), "the bucket has one range");
+        assert_eq!(code_of(&scene, Method::GET, "a").await, "NoSuchBucket");
+        assert_eq!(code_of(&scene, Method::GET, "z").await, "NoSuchBucket");
+
+        for (method, expected) in [(Method::GET, "NoSuchKey"), (Method::DELETE, "")] {
+            let create = HomeChange::Create { object_lock: false };
+            let open = begin_change(&scene, PLAIN_BUCKET, create).await;
+            assert!(install_at(&scene, None, &open).await.is_some(), "the bucket has one range");
+            assert_eq!(code_of(&scene, Method::DELETE, "a").await, "");
+            assert_eq!(code_of(&scene, method, "z").await, expected);
+            assert!(to_bucket(&scene, 0, Method::DELETE, PLAIN_BUCKET).await);
+        }
+    });
 }
 
 #[test]
