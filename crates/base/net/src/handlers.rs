@@ -11,6 +11,8 @@ use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::RwLock;
 
 use crate::frame::{self, Frame};
+use crate::pins::Pins;
+use crate::pki::Shown;
 use crate::{Peer, Request, Role, RpcError};
 
 type Typed<R> = Box<dyn Fn(Peer, R) -> BoxFuture<'static, <R as Request>::Reply> + Send + Sync>;
@@ -22,6 +24,7 @@ struct Handler {
     method: &'static str,
     callers: &'static [Role],
     open_to_evicted: bool,
+    open_to_any_host: bool,
     /// A `Typed<R>`.
     typed: Box<dyn Any + Send + Sync>,
     encoded: Encoded,
@@ -43,6 +46,7 @@ pub(crate) struct Handlers {
     by_method: RwLock<BTreeMap<&'static str, Arc<Handler>>>,
     observers: RwLock<Vec<Observer>>,
     roll: RwLock<Roll>,
+    pub pins: Pins,
 }
 
 #[derive(Default)]
@@ -71,6 +75,7 @@ impl Handlers {
             method: R::METHOD,
             callers: R::CALLERS,
             open_to_evicted: R::OPEN_TO_EVICTED,
+            open_to_any_host: R::OPEN_TO_ANY_HOST,
             typed: Box::new(typed),
             encoded,
         };
@@ -106,27 +111,30 @@ impl Handlers {
         peer: Peer,
         request: R,
     ) -> Result<BoxFuture<'static, R::Reply>, RpcError> {
-        self.admit(peer, R::METHOD)?.run(peer, request)
+        self.admit(peer, Shown::default(), R::METHOD)?.run(peer, request)
     }
 
     pub fn serve_encoded(
         &self,
         peer: Peer,
+        shown: Shown,
         version: FormatVersion,
         payload: &Bytes,
     ) -> BoxFuture<'static, Frame> {
         let split = version.coding(|| frame::split_request(payload));
         let started = split.and_then(|(head, body)| {
-            let handler = self.admit(peer, head.method)?;
+            let handler = self.admit(peer, shown, head.method)?;
             (handler.encoded)(&handler, peer, version, &body)
         });
         started.unwrap_or_else(|error| std::future::ready(Frame::refusal(error)).boxed())
     }
 
-    fn admit(&self, peer: Peer, method: &str) -> Result<Arc<Handler>, RpcError> {
+    fn admit(&self, peer: Peer, shown: Shown, method: &str) -> Result<Arc<Handler>, RpcError> {
         let handler = self.by_method.read().get(method).cloned().ok_or(RpcError::NotServed)?;
         let refusal = if !handler.callers.contains(&peer.role) {
             RpcError::Forbidden
+        } else if !handler.open_to_any_host && !self.pins.admit(peer.node, shown) {
+            RpcError::OtherHost
         } else if !handler.open_to_evicted
             && let Some(objection) = self.roll.read().objection_to(peer.node)
         {

@@ -13,6 +13,7 @@ mod links;
 pub mod memory;
 mod net;
 mod peers;
+mod pins;
 pub mod pki;
 mod queue;
 mod request;

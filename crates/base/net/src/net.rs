@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -20,7 +20,7 @@ use crate::ask::Asking;
 use crate::frame::{self, Frame};
 use crate::handlers::Handlers;
 use crate::peers::{Peers, Score};
-use crate::pki::{Identity, PkiError};
+use crate::pki::{Identity, Pin, PkiError};
 use crate::shed::{Deadline, Shedder};
 use crate::{Lane, Peer, Request, Role, RpcError, tls};
 
@@ -35,7 +35,7 @@ const TIME_NOISE: Duration = Duration::from_millis(2);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ping;
 
-crate::requests! { Ping => (), "net.ping", Foreground, [Storage, Custodian, Key], OPEN_TO_EVICTED; }
+crate::requests! { Ping => (), "net.ping", Foreground, [Storage, Custodian, Key], OPEN_TO_ANY_HOST; }
 
 /// What the identities of one node have in common.
 pub(crate) struct Host {
@@ -216,6 +216,16 @@ impl Net {
         self.host.handlers.add_joined(nodes);
     }
 
+    /// Takes the pins of a view, unless it has those of a later one. A node without a pin may be on any host.
+    pub fn set_pins(&self, revision: Revision, pins: impl IntoIterator<Item = (NodeId, Pin)>) {
+        self.host.handlers.pins.set(revision, pins.into_iter().collect());
+    }
+
+    /// This node has heard from control at `time`, by control's clock. See [`Pin::admits`].
+    pub fn confirm_pins(&self, time: Timestamp) {
+        self.host.handlers.pins.confirm(time);
+    }
+
     /// Tells `observer` of each call that is refused for who made it: the caller, method and error.
     pub fn on_forbidden(
         &self,
@@ -282,7 +292,7 @@ impl Net {
         self.host.peers.asked(to);
         let mut reply = std::pin::pin!(async {
             match &self.transport {
-                Transport::Tls(client) => client.exchange(to, R::LANE, encode).await,
+                Transport::Tls(client) => client.exchange::<R>(to, encode).await,
                 #[cfg(feature = "memory")]
                 Transport::Memory(network) => {
                     let version = FormatVersion::NEWEST;

@@ -37,7 +37,10 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     const CALLERS: &'static [Role];
     /// Otherwise a node that was evicted gets [`RpcError::Evicted`], whatever its role, and one
     /// that has never joined gets [`RpcError::NotJoined`].
-    const OPEN_TO_EVICTED: bool = false;
+    const OPEN_TO_EVICTED: bool = Self::OPEN_TO_ANY_HOST;
+    /// For the calls that a node makes before control has pinned its host. Otherwise a host with a used
+    /// or expired join token gets [`RpcError::OtherHost`], and is not called either.
+    const OPEN_TO_ANY_HOST: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     /// A large field that travels behind the rest, so that neither end copies it.
@@ -71,11 +74,13 @@ pub enum RpcError {
     Evicted,
     #[error("the calling node has not joined the cluster, as far as the one that it called knows")]
     NotJoined,
+    #[error("the caller's join token was used or has expired, and its node runs on another host")]
+    OtherHost,
 }
 
 /// Implements [`Request`]: `Type => Reply, "method", Lane, [Role, ...];`
 ///
-/// `, OPEN_TO_EVICTED` may follow the roles, and then methods in braces.
+/// `, OPEN_TO_EVICTED` or `, OPEN_TO_ANY_HOST` may follow the roles, and then methods in braces.
 #[macro_export]
 macro_rules! requests {
     ($(

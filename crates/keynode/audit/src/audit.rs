@@ -258,6 +258,7 @@ impl Audit {
             let who = match refusal {
                 RpcError::Evicted => "an evicted node",
                 RpcError::NotJoined => "a node that has not joined",
+                RpcError::OtherHost => "another host with a used or expired join token",
                 _ => "this role",
             };
             let reason = format!("{who} may not call {method}");

@@ -21,7 +21,7 @@ pub(super) fn load<T>(
     parse(&pem).map_err(|cause| in_file(path, cause))
 }
 
-fn in_file(path: &Path, cause: impl ToString) -> PkiError {
+pub(super) fn in_file(path: &Path, cause: impl ToString) -> PkiError {
     PkiError::File { path: path.to_owned(), cause: cause.to_string() }
 }
 
@@ -65,6 +65,10 @@ pub(super) fn private_key(text: &str) -> Result<PrivatePkcs8KeyDer<'static>, Pki
 }
 
 pub(super) fn certificate_pem(certificate: &CertificateDer<'_>) -> String {
+    to_pem("CERTIFICATE", certificate)
+}
+
+pub(super) fn to_pem(tag: &str, der: &[u8]) -> String {
     let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-    pem::encode_config(&pem::Pem::new("CERTIFICATE", certificate.to_vec()), config)
+    pem::encode_config(&pem::Pem::new(tag, der), config)
 }

@@ -14,7 +14,7 @@ use rustls::{ClientConfig, ServerConfig};
 use zeroize::Zeroizing;
 
 use super::trust::{SIGNING_CONTEXT, validity};
-use super::{PkiError, Signature, Trust, files, holder, invalid};
+use super::{HostKey, HostProof, PkiError, Shown, Signature, Terms, Trust, files, holder, invalid};
 use crate::Peer;
 use crate::frame::ALPN;
 
@@ -23,7 +23,7 @@ const HOST_LINE: &str = "keyfall-host ";
 
 /// Cheap to clone. Its file holds the certificate and the key, so one rename replaces both.
 #[derive(Clone)]
-pub struct Identity(Arc<Inner>);
+pub struct Identity(Arc<Inner>, Option<HostKey>);
 
 struct Inner {
     peer: Peer,
@@ -71,7 +71,7 @@ impl Identity {
 
         let https = https_config(chain(), key.clone_key().into())?;
 
-        Ok(Self(Arc::new(Inner {
+        let inner = Inner {
             peer: holder(&certificate)?,
             expires: SystemTime::UNIX_EPOCH + *validity(&certificate)?.end(),
             key: EcdsaKeyPair::from_pkcs8(&ECDSA_P256_SHA256_ASN1_SIGNING, key.secret_pkcs8_der())
@@ -82,7 +82,25 @@ impl Identity {
             client: Arc::new(client),
             server: Arc::new(server),
             https,
-        })))
+        };
+        Ok(Self(Arc::new(inner), None))
+    }
+
+    /// The same identity, on the host that has this key.
+    #[must_use]
+    pub fn with_host_key(self, key: Option<HostKey>) -> Self {
+        Self(self.0, key)
+    }
+
+    /// The proof is empty if the host has no key.
+    pub fn prove_host(&self, message: &[u8]) -> HostProof {
+        self.1.as_ref().map(|key| key.prove(message)).unwrap_or_default()
+    }
+
+    /// What other nodes see of it.
+    pub fn shown(&self) -> Shown {
+        let join_by = Terms::in_certificate(&self.0.certificate).and_then(|terms| terms.join_by);
+        Shown { join_by, host_key: self.1.as_ref().map(HostKey::id) }
     }
 
     /// The certificate and the private key.

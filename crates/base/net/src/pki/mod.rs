@@ -6,6 +6,7 @@
 
 mod authority;
 mod files;
+mod host_key;
 mod identity;
 mod trust;
 
@@ -15,6 +16,7 @@ use keyfall_types::{NodeId, Timestamp};
 use rustls::pki_types::{CertificateDer, ServerName};
 
 pub use authority::{Authority, IDENTITY_LIFE};
+pub use host_key::{HostKey, HostKeyId, HostProof, Pin, Shown};
 pub use identity::Identity;
 pub use trust::{Signature, Trust};
 
@@ -73,8 +75,11 @@ impl Terms {
 
     /// Of the first certificate in `pem`. This does not check who signed it.
     pub fn of(pem: &str) -> Option<Self> {
-        let certificate = files::certificate(pem).ok()?;
-        let certificate = webpki::EndEntityCert::try_from(&certificate).ok()?;
+        Self::in_certificate(&files::certificate(pem).ok()?)
+    }
+
+    pub(crate) fn in_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
         let names = || certificate.valid_dns_names().filter_map(|name| name.strip_suffix(DOMAIN));
         let quorum = names().find_map(|name| {
             let (kind, signers) = name.split_once(".quorum-")?;

@@ -13,7 +13,7 @@ use super::resolve::Resolver;
 use crate::frame::Frame;
 use crate::net::Host;
 use crate::pki::Identity;
-use crate::{Lane, RpcError};
+use crate::{Lane, Request, RpcError};
 
 pub(crate) struct Client {
     host: Arc<Host>,
@@ -43,18 +43,20 @@ impl Client {
     }
 
     pub async fn open_link(&self, node: NodeId, lane: Lane) -> Result<(), RpcError> {
-        self.begin(node, lane)?.version().await.map(drop)
+        self.begin(node, lane)?.greeted().await.map(drop)
     }
 
-    pub async fn exchange(
+    pub async fn exchange<R: Request>(
         &self,
         to: NodeId,
-        lane: Lane,
         encode: impl FnOnce(FormatVersion) -> Result<Frame, RpcError>,
     ) -> Result<(FormatVersion, Bytes), RpcError> {
-        match self.begin(to, lane) {
+        match self.begin(to, R::LANE) {
             Ok(mut call) => {
-                let version = call.version().await?;
+                let (version, shown) = call.greeted().await?;
+                if !R::OPEN_TO_ANY_HOST && !self.host.handlers.pins.admit(to, shown) {
+                    return Err(call.disown_server());
+                }
                 Ok((version, call.finish(encode(version)?).await?))
             }
             Err(error) => {

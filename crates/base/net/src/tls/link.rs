@@ -8,19 +8,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncRead;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use super::greeting::Greeting;
 use super::resolve::Resolver;
 use super::socket::{Pulse, Socket};
 use super::stream::{SendQueue, Writer, read_frame};
 use super::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WRITE_BATCH_BYTES};
-use crate::frame::{self, Frame};
+use crate::frame::Frame;
 use crate::net::{Host, Ping};
-use crate::pki::{self, Identity};
+use crate::pki::{self, Identity, Shown};
 use crate::{Lane, RpcError};
 
 /// Long enough for one repeated SYN. After that, starting again beats the kernel's back-off.
@@ -50,12 +51,13 @@ pub(super) struct Link {
     pub route: Route,
     state: Mutex<State>,
     /// Known once the link has connected.
-    version: SetOnce<FormatVersion>,
+    greeted: SetOnce<(FormatVersion, Shown)>,
     send_queue: SendQueue,
     pulse: Pulse,
     /// The pulse when the latest call began.
     asked_at_pulse: Mutex<u64>,
     used: Notify,
+    disowned: Notify,
 }
 
 /// A call's place on a link, given up when dropped.
@@ -66,12 +68,21 @@ pub(super) struct Call {
 }
 
 impl Call {
-    pub async fn version(&mut self) -> Result<FormatVersion, RpcError> {
+    pub async fn greeted(&mut self) -> Result<(FormatVersion, Shown), RpcError> {
         tokio::select! {
             biased;
-            version = self.link.version.wait() => Ok(*version),
+            greeted = self.link.greeted.wait() => Ok(*greeted),
             closed = &mut self.reply => Err(closed.ok().and_then(Result::err).unwrap_or(RpcError::Broken)),
         }
+    }
+
+    /// Closes the link, since a new one may reach the node's own host, or be shown more.
+    pub fn disown_server(self) -> RpcError {
+        let Route { node, address, .. } = &self.link.route;
+        let error = RpcError::Unreachable(format!("{address} lacks the host key of node {node}"));
+        self.link.close(error.clone(), RECONNECT_DELAY);
+        self.link.disowned.notify_one();
+        error
     }
 
     pub async fn finish(mut self, request: Frame) -> Reply {
@@ -107,11 +118,12 @@ impl Link {
         let link = Arc::new(Self {
             route,
             state: Mutex::new(State::Open { last_id: PING_ID, waiting: HashMap::new() }),
-            version: SetOnce::new(),
+            greeted: SetOnce::new(),
             send_queue,
             pulse: Pulse::default(),
             asked_at_pulse: Mutex::new(0),
             used: Notify::new(),
+            disowned: Notify::new(),
         });
         let call = link.begin().and_then(Result::ok).expect("a new link is open and empty");
         let guard = CloseOnDrop(link.clone());
@@ -140,7 +152,7 @@ impl Link {
     }
 
     pub fn is_connected(&self) -> bool {
-        self.version.initialized() && matches!(&*self.state.lock(), State::Open { .. })
+        self.greeted.initialized() && matches!(&*self.state.lock(), State::Open { .. })
     }
 
     fn take_waiter(&self, id: u64) -> Option<oneshot::Sender<Reply>> {
@@ -186,6 +198,7 @@ impl Link {
             ended = writer.run(&mut outgoing, wanted) => ended,
             ended = self.deliver_replies(&mut incoming) => ended,
             ended = self.watch() => ended,
+            () = self.disowned.notified() => Ok(()),
         };
         if let Err(cause) = ended {
             tracing::debug!(%node, %address, %cause, "a connection ended");
@@ -204,10 +217,10 @@ impl Link {
             let connector = TlsConnector::from(identity.client_config());
             let mut stream = connector.connect(pki::server_name(self.route.node), socket).await?;
             stream.get_mut().1.set_buffer_limit(Some(WRITE_BATCH_BYTES));
-            stream.read_u8().await?;
-            stream.write_u8(self.route.lane as u8).await?;
-            stream.flush().await?;
-            _ = self.version.set(frame::agreed_version(stream.get_ref().1)?);
+            let greeting = Greeting::of_client(stream.get_ref().1)?;
+            let (_welcome, shown) = greeting.receive(&mut stream).await?;
+            greeting.send(&mut stream, self.route.lane as u8, &identity).await?;
+            _ = self.greeted.set((greeting.version, shown));
             Ok(stream)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
@@ -238,7 +251,7 @@ impl Link {
     }
 
     async fn expect_pulse_after(&self, before: u64) -> io::Result<()> {
-        let ping = self.version.wait().await.coding(|| Frame::request(Ping, None));
+        let ping = self.greeted.wait().await.0.coding(|| Frame::request(Ping, None));
         let ping = ping.map_err(io::Error::other)?.with_id(PING_ID);
         let _ = timeout(WATCH_INTERVAL, self.send_queue.send(ping)).await;
         // Counted in intervals, not by a deadline, so that a pause of this process is not blamed.

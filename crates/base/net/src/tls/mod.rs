@@ -1,9 +1,10 @@
 //! The real transport: one mutually authenticated connection for each peer and lane.
 //!
 //! After the handshake the server sends the byte [`WELCOME`], the client sends its lane as one byte,
-//! and frames follow. Only the client makes calls on a connection.
+//! each in a [`greeting`], and frames follow. Only the client makes calls on a connection.
 
 mod client;
+mod greeting;
 mod link;
 mod resolve;
 mod server;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyfall_types::FormatVersion;
 use rustls::pki_types::CertificateDer;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -15,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::greeting::Greeting;
 use super::socket::{Pulse, Socket};
 use super::stream::{SendQueue, read_frame};
 use super::{
@@ -22,7 +23,7 @@ use super::{
 };
 use crate::frame::{self, Frame, MAX_FRAME_BYTES};
 use crate::net::Host;
-use crate::pki::{self, Identity};
+use crate::pki::{self, Identity, Shown};
 use crate::shed::Transit;
 use crate::{Lane, Peer, Role, RpcError};
 
@@ -75,6 +76,7 @@ struct Connection {
     host: Arc<Host>,
     certificate: CertificateDer<'static>,
     peer: Peer,
+    shown: Shown,
     lane: Lane,
     version: FormatVersion,
     pulse: Pulse,
@@ -93,16 +95,16 @@ impl Connection {
         let mut stream = TlsAcceptor::from(identity.server_config()).accept(socket).await?;
         let session = stream.get_mut().1;
         session.set_buffer_limit(Some(WRITE_BATCH_BYTES));
-        let version = frame::agreed_version(session)?;
+        let greeting = Greeting::of_server(session)?;
         let certificate = session.peer_certificates().and_then(<[_]>::first).cloned();
         let certificate = certificate.ok_or_else(|| io::Error::other("no certificate"))?;
         let peer = pki::holder(&certificate).map_err(io::Error::other)?;
-        stream.write_u8(WELCOME).await?;
-        stream.flush().await?;
-        let lane = Lane::ALL.get(usize::from(stream.read_u8().await?));
+        greeting.send(&mut stream, WELCOME, &identity).await?;
+        let (lane, shown) = greeting.receive(&mut stream).await?;
+        let (lane, version) = (Lane::ALL.get(usize::from(lane)), greeting.version);
         let lane = *lane.ok_or_else(|| io::Error::other("unknown lane"))?;
         let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_BYTES));
-        Ok((Self { host, certificate, peer, lane, version, pulse, in_flight }, stream))
+        Ok((Self { host, certificate, peer, shown, lane, version, pulse, in_flight }, stream))
     }
 
     fn carries_load(&self) -> bool {
@@ -163,11 +165,13 @@ impl Connection {
             let timing = deadline.map(|deadline| (transit.due(deadline), deadline));
             // A key node's call is part of work that was admitted already.
             let lane = if self.carries_load() { self.lane } else { Lane::Consensus };
-            let (host, peer, send_queue) = (self.host.clone(), self.peer, send_queue.clone());
+            let (host, send_queue) = (self.host.clone(), send_queue.clone());
+            let (peer, shown) = (self.peer, self.shown);
             self.host.spawn(async move {
                 let admit = |(due, deadline)| host.shedder.admit(peer.node, lane, due, deadline);
                 let reply = timing.map_or(Ok(()), admit);
-                let reply = reply.map(|()| host.handlers.serve_encoded(peer, version, &payload));
+                let reply =
+                    reply.map(|()| host.handlers.serve_encoded(peer, shown, version, &payload));
                 frame::discard(payload);
                 let reply = match reply {
                     Ok(reply) => reply.await,

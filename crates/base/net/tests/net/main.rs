@@ -1,6 +1,7 @@
 //! The network's behaviour as its users see it, over TLS on loopback and in memory.
 
 mod ask;
+mod hosts;
 mod memory;
 mod pki;
 mod tls;

@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::*;
 
-async fn start(identity: Identity) -> (Net, String) {
+pub async fn start(identity: Identity) -> (Net, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let net = Net::listen(listener, identity);
