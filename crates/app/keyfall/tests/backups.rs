@@ -370,3 +370,23 @@ async fn root_restores_nothing_into_the_directory_of_another_user() {
     let (code, said) = cluster.try_run(&backup("restore", "disk", &nodes[0]));
     assert!(code == 1 && said.contains("run this as that user"), "{code}: {said}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offline_backup_refuses_a_running_voter_and_changes_nothing_of_a_stopped_one() {
+    let (cluster, _, nodes) = with_an_object().await;
+    let node = &nodes[0];
+    // In another container the node's port would be free, as this one is.
+    let elsewhere = node.config_path().with_file_name("elsewhere.toml");
+    let mut config: toml::Table = fs::read_to_string(node.config_path()).unwrap().parse().unwrap();
+    config.insert("listen".into(), "127.0.0.1:0".into());
+    fs::write(&elsewhere, config.to_string()).unwrap();
+    let line =
+        format!("backup create copy --offline --node {} --backup-key key", elsewhere.display());
+    let (code, said) = cluster.try_run(&line);
+    assert!(code == 1 && said.contains("stop the node first"), "{code}: {said}");
+
+    cluster.dev("down");
+    let before = contents(node.data_dir.clone());
+    cluster.run(&line);
+    assert!(contents(node.data_dir.clone()) == before, "the voter's files have changed");
+}

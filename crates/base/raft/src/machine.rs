@@ -9,8 +9,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{self, LogId, StoredMembership};
-use crate::error::Failure;
-use crate::wal::Wal;
+use crate::wal::read_log;
 use crate::{GroupKey, HostConfig, OpenError, ReplicaId};
 
 /// A committed command.
@@ -146,10 +145,8 @@ impl Applied {
         config: &HostConfig,
         group: GroupKey,
     ) -> Result<Vec<Entry>, OpenError> {
-        let (wal, _) = Wal::open(config, Failure::default()).await?;
         let mut commands = Vec::new();
-        for log in wal.logs().iter().filter(|log| log.group == group) {
-            let log = log.read();
+        if let Some(log) = read_log(config, group).await? {
             // Otherwise the machine has had a snapshot since, and is ahead of the log.
             let entries =
                 log.range(self.index() + 1, u64::MAX).filter(|_| log.contains(self.log_id()));
@@ -161,7 +158,6 @@ impl Applied {
                 _ => None,
             }));
         }
-        wal.close();
         Ok(commands)
     }
 

@@ -173,6 +173,17 @@ fn ensure_stopped(node: &NodeConfig) -> Result<TcpListener> {
     })
 }
 
+/// A node in another container has ports of its own, so only the lock on its directory shows it.
+fn lock_stopped(node: &NodeConfig) -> Result<(TcpListener, File)> {
+    let (port, dir) = (ensure_stopped(node)?, node.data_dir.display());
+    let handle = File::open(&node.data_dir).with_context(|| format!("cannot read {dir}"))?;
+    match handle.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("{dir} is in use; stop the node first"),
+        locked => locked.with_context(|| format!("cannot lock {dir}"))?,
+    }
+    Ok((port, handle))
+}
+
 /// Checks the directory as a start does. No node would ever erase keys that lie beneath a mount.
 fn claim_for_restore(node: &NodeConfig, control: bool) -> Result<(TcpListener, File)> {
     let (port, dir) = (ensure_stopped(node)?, &node.data_dir);
@@ -209,12 +220,13 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     if resolved(&places.backup_key)?.starts_with(resolved(&dir)?) {
         return Err(exit::usage("keep the backup key and the backup apart"));
     }
+    // The node must not start before its keys and audit are copied too.
+    let _stopped = offline.then(|| lock_stopped(&config)).transpose()?;
     let _only_run = lock_folder(&dir)?;
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);
     let (mut backup, is_registered) = if offline {
-        let _port = ensure_stopped(&config)?;
-        (keyfall_control::salvage(Arc::new(RealDisk::new(&data_dir)?)).await?, false)
+        (keyfall_control::salvage(Arc::new(RealDisk::read_only(&data_dir)?)).await?, false)
     } else {
         let begin = BeginBackup { place: place.clone() };
         let answer: ControlBackup = session.api()?.post("/backup", &begin).await?;

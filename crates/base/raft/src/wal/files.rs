@@ -90,13 +90,9 @@ impl Files {
         key: Option<Key>,
     ) -> Result<(Self, Replayed), OpenError> {
         let (mut replayed, mut last_clear) = (Replayed::default(), 0);
-        let (oldest, newest, tail) = match numbers(&*disk)?[..] {
-            [] if must_exist => return Err(OpenError::Corrupt("it is missing".into())),
+        let (oldest, newest, tail) = match checked_numbers(&*disk, must_exist)?[..] {
             [] => (1, 1, create(&*disk, 1, key.clone())?),
             ref numbers @ [.., newest] => {
-                if newest - numbers[0] + 1 != numbers.len() as u64 {
-                    return Err(OpenError::Corrupt("a file is missing".into()));
-                }
                 for number in numbers[0]..newest {
                     let file = replay(&*disk, &name(number), false, &key, &mut replayed)?;
                     last_clear = file.key.map_or(number, |_| last_clear);
@@ -201,6 +197,27 @@ fn numbers(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     Ok(disk.list()?.iter().filter_map(|name| name.strip_suffix(".log")?.parse().ok()).collect())
 }
 
+fn checked_numbers(disk: &dyn Disk, must_exist: bool) -> Result<Vec<u64>, OpenError> {
+    let numbers = numbers(disk)?;
+    if must_exist && numbers.is_empty() {
+        return Err(OpenError::Corrupt("it is missing".into()));
+    }
+    if numbers.windows(2).any(|pair| pair[0] + 1 != pair[1]) {
+        return Err(OpenError::Corrupt("a file is missing".into()));
+    }
+    Ok(numbers)
+}
+
+/// Replays a stopped host's log, and changes nothing.
+pub fn read(disk: &dyn Disk, must_exist: bool, key: &Option<Key>) -> Result<Replayed, OpenError> {
+    let (numbers, mut replayed) = (checked_numbers(disk, must_exist)?, Replayed::default());
+    for number in &numbers {
+        let (name, is_newest) = (name(*number), Some(number) == numbers.last());
+        read_frames(&*disk.open(&name, Access::Cached)?, &name, is_newest, key, &mut replayed)?;
+    }
+    Ok(replayed)
+}
+
 /// The file gets its name only once its header is synced, so a bad header is never a torn one.
 fn create(disk: &dyn Disk, number: u64, key: Option<Key>) -> io::Result<Tail> {
     let salt: u64 = rand::random();
@@ -215,14 +232,21 @@ fn create(disk: &dyn Disk, number: u64, key: Option<Key>) -> io::Result<Tail> {
     Ok(Tail::holding(&header, key, file, salt))
 }
 
-fn replay(
-    disk: &dyn Disk,
+struct Frames {
+    bytes: Vec<u8>,
+    /// Where the last good frame ends.
+    end: usize,
+    salt: u64,
+    key: Option<Key>,
+}
+
+fn read_frames(
+    file: &dyn File,
     name: &str,
     is_newest: bool,
     key: &Option<Key>,
     replayed: &mut Replayed,
-) -> Result<Tail, OpenError> {
-    let file = disk.open(name, Access::Cached)?;
+) -> Result<Frames, OpenError> {
     // The last process may have ended because it could not sync its last frame.
     file.drop_cache()?;
     let mut bytes = vec![0; file.size()? as usize];
@@ -246,6 +270,23 @@ fn replay(
         if !is_newest || (offset..bytes.len()).any(|at| header_at(&bytes, salt, at + 1).is_some()) {
             return Err(OpenError::Corrupt(format!("{name}: bad checksum at byte {offset}")));
         }
+        replayed.complete.clear();
+    }
+    Ok(Frames { bytes, end: offset, salt, key })
+}
+
+/// Also cuts off a bad last frame, so that the file can be appended to.
+fn replay(
+    disk: &dyn Disk,
+    name: &str,
+    is_newest: bool,
+    key: &Option<Key>,
+    replayed: &mut Replayed,
+) -> Result<Tail, OpenError> {
+    let file = disk.open(name, Access::Cached)?;
+    let Frames { bytes, end: offset, salt, key } =
+        read_frames(&*file, name, is_newest, key, replayed)?;
+    if offset < bytes.len() {
         if !is_torn(&bytes, salt, offset) {
             tracing::warn!(
                 name,
@@ -254,7 +295,6 @@ fn replay(
             );
             disk.replace_file(DAMAGED_FRAME, &bytes[offset..])?;
         }
-        replayed.complete.clear();
         file.truncate(offset as u64)?;
     }
     // A killed process may have left its last frame in the page cache only.

@@ -82,6 +82,13 @@ struct Writer {
     count_at_bytes: u64,
 }
 
+/// One group's log as a stopped host left it. Nothing is written.
+pub async fn read_log(config: &HostConfig, group: GroupKey) -> Result<Option<GroupLog>, OpenError> {
+    let HostConfig { disk, log_must_exist, log_key, .. } = config.clone();
+    let read = move || files::read(&*disk, log_must_exist, &log_key);
+    Ok(config.disk.run(keyfall_disk::Queue::Reads, read).await?.groups.remove(&group))
+}
+
 impl Wal {
     pub async fn open(
         config: &HostConfig,
