@@ -8,7 +8,7 @@ use keyfall_disk::Disk;
 use keyfall_net::Role;
 use keyfall_types::{FormatVersion, Incarnation, NodeId, Start};
 
-use crate::GroupKey;
+use crate::{Absence, GroupKey};
 
 /// While it returns false, the group's replica neither votes nor campaigns. It must not block.
 pub type VoteGate = Arc<dyn Fn(GroupKey) -> bool + Send + Sync>;
@@ -33,11 +33,8 @@ pub struct HostConfig {
     pub role: Role,
     /// Control recorded a clean stop, so this start is no rollback (rule 11).
     pub clean_stop: bool,
-    /// Control has compared the disk with its counter, so it is not an old one. Storage nodes register
-    /// before they open their log. Key nodes cannot, since their log is control's.
-    pub age_is_checked: bool,
-    /// Whether the cluster has stopped waiting for a node that is away. It must not block.
-    pub is_given_up: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
+    /// Whether recoveries wait for a node that does not answer. Every call asks, so it must be cheap.
+    pub absence: Arc<dyn Fn(NodeId) -> Absence + Send + Sync>,
     /// Whether a node must get no entries and no snapshot while its groups can commit without it.
     /// It must not block.
     pub is_barred: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
@@ -80,8 +77,7 @@ impl HostConfig {
             starts: BTreeMap::new(),
             role,
             clean_stop: false,
-            age_is_checked: role == Role::Storage,
-            is_given_up: Arc::new(|_| false),
+            absence: Arc::new(|_| Absence::Awaited),
             is_barred: Arc::new(|_| false),
             format: FormatVersion::V1,
             log_must_exist: false,

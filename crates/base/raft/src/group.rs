@@ -25,8 +25,7 @@ pub struct Status {
     pub learners: BTreeSet<ReplicaId>,
     /// It has started, and not yet heard from enough voters (rule 11).
     pub recovering: bool,
-    /// The voters whose silence keeps it from voting. If they are gone for good, only
-    /// [`crate::Host::skip_recovery`] helps.
+    /// The voters whose silence keeps it from voting. See [`crate::Absence`].
     pub waiting_for: BTreeSet<ReplicaId>,
     /// It has left the group for good, and the owner should destroy it.
     pub removed: bool,

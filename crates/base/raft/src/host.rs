@@ -97,7 +97,8 @@ impl Host {
         if !config.clean_stop {
             stop.complete.clear();
         }
-        let (queues, stopped) = (PeerQueues::new(net.clone(), starts), CancellationToken::new());
+        let queues = PeerQueues::new(net.clone(), starts, config.absence.clone());
+        let stopped = CancellationToken::new();
         let replicas = Arc::<Replicas>::default();
         let host = Self(Arc::new(Inner {
             node: net.me(),

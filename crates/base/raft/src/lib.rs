@@ -24,6 +24,7 @@ mod wal;
 mod wire;
 
 pub use config::{HostConfig, LogKey, Timing, VoteGate};
+pub use core::recovery::Absence;
 pub use core::spacing::Spacing;
 pub use error::{NoRoom, OpenError, RaftError, Stalled};
 pub use group::{Group, MAX_COMMAND_BYTES, Status};

@@ -29,13 +29,31 @@ pub enum LogCondition {
     Unknown,
     /// The node has lost this replica, with its disk.
     Lost,
-    /// It may lack anything: its disk has shown damage, or could be an old one.
+    /// It may lack anything: its disk has shown damage, or is known to be an old one.
     Doubtful,
     /// It has restarted and not yet caught up, but nothing suggests a loss.
     Undamaged,
     /// It holds all that it has ever acknowledged, unless a later leader replaced that.
     Complete,
 }
+
+/// What a recovering replica makes of a node that does not answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Absence {
+    /// It may hold the only copy of something that the others forgot.
+    #[default]
+    Awaited,
+    /// The operator trusts the disks' syncs, so a majority of undamaged logs stands in for it. It
+    /// may return as a voter.
+    Excused,
+    /// An order has given it up, so any majority stands in for it. It may have applied entries
+    /// that the others forgot, so the host neither calls nor answers it.
+    Abandoned,
+}
+
+/// A voter that is given up may have won terms, with forgotten votes, that nobody else knows of. Each
+/// took an election and its syncs, so there are far fewer than this.
+const TERMS_LEFT_TO_THE_ABSENT: u64 = 1 << 20;
 
 /// What a replica tells one that is recovering.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,12 +81,12 @@ pub struct Round {
     kept: Option<BTreeSet<ReplicaId>>,
     /// This replica's own state included.
     answers: BTreeMap<ReplicaId, PeerState>,
-    given_up: BTreeSet<ReplicaId>,
+    absences: BTreeMap<ReplicaId, Absence>,
 }
 
 impl Round {
     pub fn new(me: ReplicaId, own: PeerState, kept: Option<BTreeSet<ReplicaId>>) -> Self {
-        Self { me, kept, answers: [(me, own)].into(), given_up: BTreeSet::new() }
+        Self { me, kept, answers: [(me, own)].into(), absences: BTreeMap::new() }
     }
 
     pub fn handle_answer(&mut self, peer: ReplicaId, state: PeerState) {
@@ -76,9 +94,9 @@ impl Round {
         self.answers.insert(peer, state);
     }
 
-    /// The cluster waits for this peer's node no longer.
-    pub fn give_up(&mut self, peer: ReplicaId) {
-        self.given_up.insert(peer);
+    /// It counts only if the peer does not answer.
+    pub fn note_absence(&mut self, peer: ReplicaId, absence: Absence) {
+        self.absences.insert(peer, absence);
     }
 
     /// Whether the group was split off so lately that this node has not crashed since. The replica
@@ -104,24 +122,33 @@ impl Round {
         voters
     }
 
-    /// Whether, in every quorum, somebody has answered who has forgotten nothing.
     pub fn has_enough_answers(&self) -> bool {
-        use LogCondition::{Complete, Lost, Undamaged, Unknown};
-        // Two disks may both have lost synced writes with no trace. So restarted voters vouch for each
-        // other only once no other disk is expected back.
-        let is_last_resort = self.answers[&self.me].condition == Undamaged
-            && self.silent_voters().is_subset(&self.given_up);
-        let believed = self.peers(|_, state| match state.condition {
-            // The release that does not say believes every answer, and an upgrade must not stop it.
-            Complete | Unknown => true,
-            Undamaged => is_last_resort,
-            _ => false,
-        });
+        self.knows_all_that_was_decided() || self.may_do_without_the_silent()
+    }
+
+    /// Whether, in every quorum, somebody has answered who has forgotten nothing.
+    fn knows_all_that_was_decided(&self) -> bool {
+        use LogCondition::{Complete, Lost, Unknown};
+        // The release that does not say believes every answer, and an upgrade must not stop it.
+        let believed = self.peers(|_, state| matches!(state.condition, Complete | Unknown));
         // Only a minority can have forgotten, so all the voters together know everything.
         let (members, present) = (self.members(), self.peers(|_, state| state.condition != Lost));
         let has_everybody = self.silent_voters().is_empty() && members.is_quorum(&present);
         !members.configs.is_empty()
             && (has_everybody || members.overlaps_every_quorum(self.me, &believed))
+    }
+
+    /// Two disks may both have lost synced writes with no trace, so this takes an operator's word.
+    /// It still takes a majority, whose withdrawals leave the silent voters no quorum.
+    fn may_do_without_the_silent(&self) -> bool {
+        use LogCondition::{Doubtful, Lost};
+        let absence_of = |voter| self.absences.get(&voter).copied().unwrap_or_default();
+        let counted = match self.silent_voters().into_iter().map(absence_of).min() {
+            None | Some(Absence::Awaited) => return false,
+            Some(Absence::Excused) => self.peers(|_, it| !matches!(it.condition, Lost | Doubtful)),
+            Some(Absence::Abandoned) => self.peers(|_, it| it.condition != Lost),
+        };
+        self.members().is_quorum(&counted)
     }
 
     /// Those whose logs set the floor. Any other's log may be one that no candidate will ever have.
@@ -135,7 +162,8 @@ impl Round {
     }
 
     pub fn term(&self) -> u64 {
-        self.answers.values().map(|state| state.term).max().unwrap_or(0)
+        let heard = self.answers.values().map(|state| state.term).max().unwrap_or(0);
+        if self.knows_all_that_was_decided() { heard } else { heard + TERMS_LEFT_TO_THE_ABSENT }
     }
 
     pub fn floor(&self) -> Option<Position> {

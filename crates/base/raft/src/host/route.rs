@@ -120,6 +120,7 @@ async fn route(inner: Weak<Inner>, peer: Peer, ends: Ends, envelope: Envelope) -
     let running = inner.upgrade().filter(|inner| !inner.context.stopped.is_cancelled());
     let host = Host(running.ok_or(Refusal::UnknownReplica)?);
     let Context { queues, config, net, .. } = &*host.0.context;
+    queues.refuse_if_abandoned(peer.node)?;
     if peer.role == config.role && !net.is_evicted(peer.node) {
         queues.starts.learn_own(ends);
     }

@@ -98,8 +98,7 @@ impl Replica {
             let log = log.read();
             (log.vote.leader_id.term, log.last())
         };
-        let is_doubtful =
-            last < last_before || context.wal.has_shown_damage() || !context.config.age_is_checked;
+        let is_doubtful = last < last_before || context.wal.has_shown_damage();
         let link = Link { queues: context.queues.clone(), group: key, me: id };
         let announce_commits = context.config.announce_commits;
         let members = engine::members(&applied.membership());

@@ -132,9 +132,7 @@ impl Replica {
         while !round.is_complete() {
             for peer in round.silent_voters().into_iter().chain(std::mem::take(&mut contacts)) {
                 if asked.insert(peer) {
-                    if (self.context.config.is_given_up)(peer.node) {
-                        round.give_up(peer);
-                    }
+                    round.note_absence(peer, (self.context.config.absence)(peer.node));
                     let keep = heard.clone().map_or(Keep::Everybody, Keep::Only);
                     let silent = silent.clone().unwrap_or_default();
                     let message = Message::Recover { silent, keep, shows_election };

@@ -9,10 +9,10 @@ use keyfall_types::NodeId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Answer, Batch, Bulk, Envelope, Message};
+use super::{Answer, Batch, Bulk, Envelope, Message, Refusal};
 use crate::core::spacing::Spacing;
 use crate::core::starts::Starts;
-use crate::{GroupKey, ReplicaId};
+use crate::{Absence, GroupKey, ReplicaId};
 
 /// With how long its sender will wait.
 type Waiting = (Envelope, Duration);
@@ -94,12 +94,24 @@ fn answer_at(answers: &Result<Vec<Answer>, RpcError>, at: usize) -> Answer {
 pub struct PeerQueues {
     net: Net,
     pub starts: Starts,
+    absence: Arc<dyn Fn(NodeId) -> Absence + Send + Sync>,
     queues: Mutex<BTreeMap<(NodeId, Kind), Arc<PeerQueue>>>,
 }
 
 impl PeerQueues {
-    pub fn new(net: Net, starts: Starts) -> Arc<Self> {
-        Arc::new(Self { net, starts, queues: Mutex::default() })
+    pub fn new(
+        net: Net,
+        starts: Starts,
+        absence: Arc<dyn Fn(NodeId) -> Absence + Send + Sync>,
+    ) -> Arc<Self> {
+        Arc::new(Self { net, starts, absence, queues: Mutex::default() })
+    }
+
+    pub fn refuse_if_abandoned(&self, node: NodeId) -> Result<(), Refusal> {
+        match (self.absence)(node) {
+            Absence::Abandoned => Err(Refusal::failed("an order has abandoned that node")),
+            Absence::Awaited | Absence::Excused => Ok(()),
+        }
     }
 
     async fn call(
@@ -147,6 +159,7 @@ pub struct Link {
 impl Link {
     pub async fn send(&self, to: ReplicaId, message: Message, timeout: Duration) -> Answer {
         let (queues, net) = (&self.queues, &self.queues.net);
+        queues.refuse_if_abandoned(to.node)?;
         let envelope = Envelope { group: self.group, from: self.me, to, message };
         let kind = match &envelope.message {
             Message::Append { request, pipelined, .. }

@@ -1,6 +1,6 @@
 //! Nodes 1, 2, ... that can be crashed, stopped, rolled back and wiped.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,9 @@ use bytes::Bytes;
 use keyfall_disk::MemoryDisk;
 use keyfall_net::Role;
 use keyfall_net::memory::Network;
-use keyfall_raft::{Founding, Group, GroupKey, Host, HostConfig, OpenError, ReplicaId, VoteGate};
+use keyfall_raft::{
+    Absence, Founding, Group, GroupKey, Host, HostConfig, OpenError, ReplicaId, VoteGate,
+};
 use keyfall_types::{FormatVersion, Incarnation, NodeId, Start, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -27,12 +29,11 @@ pub struct Cluster {
     pub checkpoint_entries: u64,
     /// Beside the machines' files, unless this names a folder.
     pub log_folder: Option<&'static str>,
-    pub ages_are_checked: bool,
     /// As on storage nodes, and not on key nodes.
     pub starts_are_known: bool,
     /// What a key node's clock says as it starts.
     pub date: Timestamp,
-    pub given_up: Arc<Mutex<BTreeSet<u32>>>,
+    absences: Arc<Mutex<BTreeMap<u32, Absence>>>,
     pub vote_gates: BTreeMap<u32, VoteGate>,
     pub entry_gates: BTreeMap<u32, VoteGate>,
     pub incarnations: BTreeMap<u32, Incarnation>,
@@ -53,10 +54,9 @@ impl Cluster {
             network,
             checkpoint_entries: 40,
             log_folder: None,
-            ages_are_checked: true,
             starts_are_known: true,
             date: Timestamp(0),
-            given_up: Arc::default(),
+            absences: Arc::default(),
             vote_gates: BTreeMap::new(),
             entry_gates: BTreeMap::new(),
             incarnations: BTreeMap::new(),
@@ -71,7 +71,7 @@ impl Cluster {
     /// Their clocks stand still, so no date tells which start is later.
     pub fn of_key_nodes(seed: u64) -> Self {
         let mut cluster = Self::new(seed);
-        (cluster.starts_are_known, cluster.ages_are_checked) = (false, false);
+        cluster.starts_are_known = false;
         cluster
     }
 
@@ -107,14 +107,15 @@ impl Cluster {
         let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(DISK_BYTES));
         let disk: Arc<dyn keyfall_disk::Disk> = Arc::new(disk.clone());
         let log = self.log_folder.map_or(Ok(disk.clone()), |name| disk.folder(name))?;
-        let given_up = self.given_up.clone();
+        let absences = self.absences.clone();
         self.starts.entry(NodeId(node)).or_default().0 += 1;
         let config = HostConfig {
             starts: self.starts.clone(),
-            is_given_up: Arc::new(move |node| given_up.lock().contains(&node.0)),
+            absence: Arc::new(move |node| {
+                absences.lock().get(&node.0).copied().unwrap_or_default()
+            }),
             format: FormatVersion::NEWEST,
             clean_stop: clean_stop && self.starts_are_known,
-            age_is_checked: self.ages_are_checked,
             log_must_exist: self.disks[&node].files().contains_key("journal-1"),
             checkpoint_entries: self.checkpoint_entries,
             vote_gate: self.vote_gates.get(&node).cloned(),
@@ -166,6 +167,10 @@ impl Cluster {
         let disk: &dyn keyfall_disk::Disk = &memory;
         files.iter().for_each(|(name, bytes)| disk.replace_file(name, bytes).unwrap());
         self.disks.insert(node, memory);
+    }
+
+    pub fn give_up(&self, nodes: impl IntoIterator<Item = u32>, absence: Absence) {
+        self.absences.lock().extend(nodes.into_iter().map(|node| (node, absence)));
     }
 
     pub fn cut(&self, node: u32, others: &[u32]) {

@@ -1,5 +1,6 @@
 //! Whole hosts, with real files, over the in-memory network and a paused clock.
 
+mod absences;
 mod calls;
 mod chaos;
 mod cluster;

@@ -189,7 +189,7 @@ async fn a_child_that_has_had_a_leader_waits_for_no_other_group() {
     for node in 1..=3 {
         cluster.crash(node).await;
     }
-    cluster.given_up.lock().insert(1);
+    cluster.give_up([1], keyfall_raft::Absence::Excused);
     for node in 2..=5 {
         cluster.vote_gates.insert(node, Arc::new(|group| group != GROUP));
         cluster.open(node, true).await.unwrap();

@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use super::tests::id;
-use super::{Cleared, LogCondition, PeerState, Round, Standing, Ticket};
+use super::{Absence, Cleared, LogCondition, PeerState, Round, Standing, Ticket};
 use crate::machine::{Members, Position};
 use crate::{GroupKey, ReplicaId};
 

@@ -69,8 +69,8 @@ impl World {
             return self.end_round(node, group, &round);
         };
         asked.insert(peer);
-        if self.evicts_at_once || self.has(Flaw::NobodyIsAwaited) {
-            round.give_up(id(peer));
+        if self.evicts_at_once && self.voters == 5 || self.has(Flaw::NobodyIsAwaited) {
+            round.note_absence(id(peer), Absence::Excused);
         }
         if self.reaches(node, peer) {
             if self.deliver(node, peer, group, false) {
