@@ -16,11 +16,15 @@ pub struct Rebuild {
     pub survivor: Option<(NodeId, RebuildReplica)>,
 }
 
+fn is_gone(state: &State, node: NodeId) -> bool {
+    state.view.is_evicted(node) || state.view.is_abandoned(node)
+}
+
 /// The nodes on which a voter's disk is gone, if the rest are no majority.
 fn lost_majority(state: &State, voters: &[(NodeId, Incarnation)]) -> Option<BTreeSet<NodeId>> {
     let is_lost = |(id, disk): &&(NodeId, Incarnation)| {
         let is_replaced = state.view.nodes.get(id).is_some_and(|node| node.incarnation != *disk);
-        state.view.is_evicted(*id) || is_replaced && *disk != NO_REPLICA
+        is_gone(state, *id) || is_replaced && *disk != NO_REPLICA
     };
     let lost: Vec<_> = voters.iter().filter(is_lost).map(|(id, _)| *id).collect();
     (lost.len() * 2 >= voters.len().max(1)).then(|| lost.into_iter().collect())
@@ -44,7 +48,7 @@ fn remnants<'a>(
     replicas: &BTreeMap<NodeId, Vec<ReplicaReport>>,
     living: &[&RangeDescriptor],
 ) -> impl Iterator<Item = (&'a RangeDescriptor, BTreeSet<NodeId>)> {
-    let is_gone = |node: &NodeId| state.view.is_evicted(*node);
+    let is_gone = |node: &NodeId| is_gone(state, *node);
     let has_changed = move |node: &NodeId| {
         is_gone(node)
             || state.view.nodes.get(node).is_some_and(|it| it.incarnation > Incarnation::FIRST)

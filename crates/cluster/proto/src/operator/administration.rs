@@ -50,6 +50,11 @@ pub enum Administration {
     /// No access key of a restored backup that is left has been revoked since.
     #[serde(with = "keyfall_types::only_v4")]
     ConfirmAccessKeys(()),
+    #[serde(with = "keyfall_types::only_v5")]
+    Abandon(super::AbandonedNodes),
+    /// The node of this name votes without its recovery. This only audits that, and remembers the order.
+    #[serde(with = "keyfall_types::only_v5")]
+    SkipRecovery(String),
 }
 
 /// A gateway is about to lift a hold or bypass a retention, and may once this is answered. Needs format 2.

@@ -2,6 +2,7 @@
 //!
 //! Every call that changes something carries an [`Order`], is audited, and is safe to retry.
 
+mod abandon;
 mod administration;
 mod evidence;
 mod key_nodes;
@@ -11,6 +12,7 @@ mod rebuild;
 mod status;
 mod tenants;
 
+pub use abandon::*;
 pub use administration::*;
 pub use evidence::*;
 pub use key_nodes::*;

@@ -75,6 +75,8 @@ impl State {
                 self.confirm();
                 ("confirm-access-keys".into(), "and the nodes and admin tokens".into())
             }
+            Administration::Abandon(nodes) => return self.abandon(&order.actor, &nodes),
+            Administration::SkipRecovery(name) => ("skip-recovery".into(), name),
             Administration::Note { action, detail } => (action, detail),
         };
         self.audit(&order.actor, &action, About::Cluster, detail);

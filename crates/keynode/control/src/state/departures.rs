@@ -141,7 +141,8 @@ impl State {
 
     pub(super) fn resume(&mut self, actor: &str, id: NodeId) -> ControlResult<()> {
         let node = &self.view.nodes[&id];
-        if node.kind != NodeKind::Storage && node.membership == Membership::Evicted {
+        let is_out = node.membership == Membership::Evicted || self.view.is_abandoned(id);
+        if node.kind != NodeKind::Storage && is_out {
             return invalid("an evicted key node cannot come back; add a new one");
         }
         self.audit(actor, "node-resume", About::Cluster, node.name.clone());

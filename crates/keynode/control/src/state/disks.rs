@@ -119,6 +119,10 @@ impl State {
 
     pub(super) fn is_same_disk(&self, id: NodeId, disk: Option<DiskMark>) -> bool {
         let (node, record) = (&self.view.nodes[&id], &self.nodes[&id]);
+        // The ranges have gone on without an abandoned disk, and may have lost what it applied.
+        if self.view.is_abandoned(id) {
+            return false;
+        }
         disk.map_or(node.start == Start(0), |mark| {
             mark.trusted
                 && mark.incarnation == node.incarnation
@@ -192,12 +196,14 @@ impl State {
     /// nothing. Its copies count again only once they are level, as another disk took writes meanwhile.
     pub(super) fn change_disk(&mut self, id: NodeId, disk: Option<DiskMark>) {
         let (revision, remembers) = (self.next_revision(), self.format() >= FormatVersion::V2);
+        let was_abandoned = self.view.is_abandoned(id);
+        self.change_condition(id, |condition| condition.abandoned = false);
         let (node, record) = (&mut self.view.nodes[&id], &mut self.nodes[&id]);
         let is_member = node.membership != Membership::Evicted;
         let mut resumed = None;
         if remembers {
-            let present =
-                FormerDisk { counter: record.counter, left: revision, may_resume: is_member };
+            let may_resume = is_member && !was_abandoned;
+            let present = FormerDisk { counter: record.counter, left: revision, may_resume };
             let present = (node.start > Start(0)).then_some((node.incarnation, present));
             resumed = record.former_disks.swap(present, disk);
             record.refilling_since = self.uptime;

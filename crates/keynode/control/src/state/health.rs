@@ -123,7 +123,7 @@ impl State {
         }
     }
 
-    fn change_condition(&mut self, id: NodeId, change: impl FnOnce(&mut Condition)) {
+    pub(super) fn change_condition(&mut self, id: NodeId, change: impl FnOnce(&mut Condition)) {
         let mut condition = self.view.condition(id).clone();
         change(&mut condition);
         if condition == *self.view.condition(id) || self.format() < FormatVersion::V2 {

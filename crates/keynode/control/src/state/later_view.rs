@@ -98,6 +98,7 @@ impl State {
         }
         self.view.groups = later.groups.clone();
         for (&id, node) in &later.nodes {
+            self.change_condition(id, |condition| condition.abandoned = later.is_abandoned(id));
             match node.kind {
                 NodeKind::Storage => self.take_storage_node(id, later),
                 _ if later.is_evicted(id) => self.take_former_key_node(id),

@@ -3,6 +3,7 @@
 //! The same commands give the same state on every replica. A command's time is recorded for people
 //! and says when a schedule is due, but never makes anything safe.
 
+mod abandonment;
 mod administration;
 mod backups;
 mod command;
@@ -45,6 +46,7 @@ use keyfall_types::{GroupId, KeyVersion, NodeId, Revision, Start, SurveyId, Tena
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::tokens::refuse_token;
+pub use abandonment::node_is_up;
 pub use backups::Progress;
 pub use command::{Command, FreshKey, KeyOrder, NewTenant, Outcome, Step};
 pub use deletion::DeletionStep;

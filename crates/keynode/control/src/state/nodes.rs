@@ -199,6 +199,9 @@ impl State {
             {
                 invalid("this key node was evicted; erase its disk, and add it as a new node")
             }
+            Some(node) if node.kind != NodeKind::Storage && self.view.is_abandoned(id) => {
+                invalid("this key node was abandoned; erase its disk, and add it as a new node")
+            }
             _ if request.follows.is_some_and(|start| start != latest) => {
                 Err(ControlError::StartedSince(latest))
             }

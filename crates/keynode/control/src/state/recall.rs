@@ -321,8 +321,16 @@ impl State {
                 self.give_up_on(&order.actor, &[*node]);
             }
             Command::Administer(Administer {
-                change: Administration::AdoptAdmin { .. }, ..
+                change: Administration::AdoptAdmin { .. } | Administration::SkipRecovery(_),
+                ..
             }) => {}
+            Command::Administer(Administer { order, change: Administration::Abandon(it) })
+                if it.nodes.iter().all(is_key_node) || !self.is_gathering() =>
+            {
+                self.abandon(&order.actor, it)?;
+                self.give_up_on(&order.actor, &it.nodes);
+                return Ok(true);
+            }
             Command::Administer(Administer {
                 order,
                 change: Administration::GiveUpDisks { nodes, .. },

@@ -3,7 +3,7 @@
 
 use imbl::Vector;
 use keyfall_proto::control::ControlResult;
-use keyfall_proto::operator::Administration::GiveUpDisks;
+use keyfall_proto::operator::Administration::{Abandon, GiveUpDisks};
 use keyfall_proto::operator::{Administer, BackupStep, Destruction, Order, RecordBackup};
 use keyfall_types::{FormatVersion, TenantId, to_marked};
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,10 @@ impl OrderDigest {
             // Each copy finds its own lost ranges, or its own tenants for "all".
             Command::Administer(Administer { order, change: GiveUpDisks { .. } }) if is_v3 => {
                 to_marked(order)
+            }
+            // Each copy finds its own members of a zone.
+            Command::Administer(Administer { order, change: Abandon(_) }) => {
+                to_marked(&(3_u8, order))
             }
             Command::ScheduleRotation { order, every_s, .. } if is_v3 => {
                 to_marked(&(0_u8, order, every_s))
