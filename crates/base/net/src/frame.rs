@@ -15,13 +15,8 @@ use crate::shed::Deadline;
 use crate::{Request, RpcError};
 
 /// The better first.
-pub(crate) const ALPN: [(&[u8], FormatVersion); 5] = [
-    (b"keyfall/5", FormatVersion::V5),
-    (b"keyfall/4", FormatVersion::V4),
-    (b"keyfall/3", FormatVersion::V3),
-    (b"keyfall/2", FormatVersion::V2),
-    (b"keyfall/1", FormatVersion::V1),
-];
+pub(crate) const ALPN: [(&[u8], FormatVersion); 2] =
+    [(b"keyfall/5", FormatVersion::V5), (b"keyfall/4", FormatVersion::V4)];
 pub(crate) const HEADER_BYTES: usize = 12;
 
 /// The largest encoded request or reply.
@@ -30,7 +25,6 @@ pub const MAX_FRAME_BYTES: usize = 32 << 20;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Head<'a> {
     pub method: &'a str,
-    #[serde(with = "keyfall_types::since_v2")]
     pub deadline: Option<Deadline>,
 }
 

@@ -11,7 +11,7 @@ use keyfall_disk::{Access, Disk, Format, FormatError, Queue, frame, unframe};
 use keyfall_net::{Net, requests};
 use keyfall_proto::keys::{CREDENTIAL_KEY, KnownKeys};
 use keyfall_proto::view::{AccessKey, ClusterView, Group, Node, changes};
-use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, NodeId, Revision, Start, TenantId};
+use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::known_keys;
@@ -145,7 +145,7 @@ impl ViewKeeper {
 
     pub async fn store(&mut self, view: &Arc<ClusterView>) -> io::Result<()> {
         let is_news = self.saved.as_ref().is_none_or(|(_, old)| is_news_to(self.me, old, view));
-        if view.format < FormatVersion::V4 || !is_news {
+        if !is_news {
             return Ok(());
         }
         let (disk, to_save) = (self.disk.clone(), view.clone());

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use keyfall_disk::{Access, Disk, Format, Queue};
-use keyfall_types::{FormatVersion, Incarnation};
+use keyfall_types::Incarnation;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -259,9 +259,6 @@ impl Member {
 
 impl Shared {
     async fn try_stamp(&self, stamped: &Arc<StampedFolder>) -> io::Result<()> {
-        if self.view.load().format < FormatVersion::V4 {
-            return Ok(());
-        }
         let begun_before = stamped.begun.load(Ordering::SeqCst);
         let mut synced = stamped.synced.lock().await;
         if *synced <= begun_before {

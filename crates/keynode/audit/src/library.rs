@@ -8,10 +8,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_disk::{Disk, Queue};
 use keyfall_member::Member;
-use keyfall_net::{Net, RpcError};
+use keyfall_net::Net;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{Backoff, FormatVersion, NodeId};
+use keyfall_types::{Backoff, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
@@ -234,19 +234,12 @@ impl Library {
         }
         let (own, mut level) = (self.tips(), 0);
         for (voter, reply) in all_tips {
-            let tips = match reply {
-                // An earlier release cannot say what it leaves out.
-                Err(RpcError::NotServed) if view.format < FormatVersion::V3 => {
-                    answers.remove(&voter)
-                }
-                reply => reply.ok().flatten(),
-            };
             let has = |(chain, tip): (&String, &Tip)| {
                 view.has_archived(chain, tip.entries)
                     || own.get(chain).is_some_and(|own| own.bytes >= tip.bytes)
             };
             let both_vote = is_voter && view.key_voters().any(|id| id == voter);
-            let Some(tips) = tips.filter(|_| both_vote) else { continue };
+            let Some(tips) = reply.ok().flatten().filter(|_| both_vote) else { continue };
             if tips.iter().all(has) && !self.has_cut_copy() {
                 level += 1;
                 self.level_with.send_if_modified(|voters| voters.insert(voter));

@@ -23,7 +23,7 @@ use keyfall_proto::keys::{
 };
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, KeyState};
-use keyfall_types::{FormatVersion, KeyVersion, TenantId};
+use keyfall_types::{KeyVersion, TenantId};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
@@ -334,21 +334,17 @@ struct Checked {
 /// A key whose file is not in the folder counts as erased. So a report is passed on only once
 /// control knows of every other folder that the node has had.
 async fn check_folder(ring: KeyRing, member: Member, checked: watch::Sender<Checked>) {
-    let (mut reports, mut views) = (ring.0.report.subscribe(), member.watch());
+    let mut reports = ring.0.report.subscribe();
     loop {
-        let (format, report) = (member.view().format, reports.borrow_and_update().clone());
+        let report = reports.borrow_and_update().clone();
         let mut stamped = pin!(stamp_folder(&ring, &member));
-        if format >= FormatVersion::V4 && timeout(STALL, &mut stamped).await.is_err() {
+        if timeout(STALL, &mut stamped).await.is_err() {
             let why = format!("checking the folder of keys has taken over {STALL:?}");
             checked.send_modify(|it| it.trouble = Some(why));
             stamped.await;
         }
         checked.send_replace(Checked { report, trouble: None });
-        tokio::select! {
-            biased;
-            _ = reports.changed() => {}
-            _ = views.wait_for(|view| view.format != format) => {}
-        }
+        _ = reports.changed().await;
     }
 }
 

@@ -11,7 +11,7 @@ use keyfall_types::Timestamp;
 use super::blockers::not_safe_yet;
 use super::progress::{self, ProgressDisplay};
 use super::{Session, TenantsArg, certificate, dry_run, key, patiently, status, versions};
-use crate::client::{Api, Refused};
+use crate::client::Api;
 use crate::exit;
 use crate::output::{self, Output, bytes};
 
@@ -40,11 +40,7 @@ pub struct Args {
 }
 
 pub async fn start(api: &Api, tenants: Which, again: bool) -> Result<Vec<KeyChange>> {
-    let changes: Vec<_> =
-        api.post("/reprotect", &Reprotect { tenants, again, attach: false }).await?;
-    // A key node of release 0.1.0 calls it a success to have revoked nothing.
-    ApiError::unless_all_revoked(&changes).map_err(Refused)?;
-    Ok(changes)
+    api.post("/reprotect", &Reprotect { tenants, again, attach: false }).await
 }
 
 async fn attach(api: &Api, tenants: Which) -> Result<Vec<KeyChange>> {

@@ -51,8 +51,6 @@ pub struct ClusterDir {
     pub inventory: Inventory,
     /// Held by commands that change the folder.
     lock: Option<File>,
-    /// Whether a node has said that the cluster can no longer go back to release 0.1.0.
-    pub is_upgraded: bool,
 }
 
 impl ClusterDir {
@@ -70,7 +68,7 @@ impl ClusterDir {
         ensure!(inventory.format == FORMAT, "a newer release wrote {INVENTORY_FILE}; upgrade");
         let mut names = inventory.nodes.iter().map(|node| &*node.name);
         names.try_for_each(check_name).with_context(|| format!("a node in {INVENTORY_FILE}"))?;
-        Ok(Self { path: path.canonicalize()?, inventory, lock: None, is_upgraded: false })
+        Ok(Self { path: path.canonicalize()?, inventory, lock: None })
     }
 
     pub fn open_to_change(path: &Path) -> Result<Self> {
@@ -89,8 +87,7 @@ impl ClusterDir {
             path.display()
         );
         let token = inventory.admins.add(FIRST_ADMIN).context("a new cluster has no admins")?;
-        let cluster =
-            Self { path: path.canonicalize()?, inventory, lock: Some(lock), is_upgraded: true };
+        let cluster = Self { path: path.canonicalize()?, inventory, lock: Some(lock) };
         let authority = Authority::generate()?;
         authority.save(&cluster.authority_path())?;
         authority.trust().save(&cluster.trust_path())?;
@@ -244,14 +241,6 @@ impl ClusterDir {
         keyfall_disk::read_text(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// A key node of release 0.1.0 gathers no further signatures, so no identity may ask for them
-    /// while one can still run. Nothing is lost by that: its own identity signs alone as well.
-    pub fn key_nodes_sign_alone(&self) -> bool {
-        let terms = |node| Terms::of(&self.identity(node, Role::Key).ok()?);
-        !self.is_upgraded
-            && self.inventory.key_nodes().filter_map(terms).any(|it| it.quorum.is_none())
-    }
-
     /// For a join token: the same, with identities of its own that name their deadline.
     pub fn bundle_to_join_by(&self, node: &NodeEntry, deadline: Timestamp) -> Result<Bundle> {
         let (mut bundle, authority) =
@@ -291,7 +280,7 @@ impl ClusterDir {
             hosts.push("localhost".into());
         }
         let quorum = Quorum { signers: self.signers()?, votes: node.kind == NodeKind::KeyVoter };
-        let cosigns = !node.is_storage() && !self.key_nodes_sign_alone();
+        let cosigns = !node.is_storage();
         let terms = Terms { quorum: cosigns.then_some(quorum), join_by };
         let issue =
             |role| Ok(authority.issue_with(node.id, role, &hosts, terms)?.secret_pem().into());

@@ -10,7 +10,7 @@ use keyfall_admin::trust_fingerprint;
 use keyfall_net::pki::{Authority, IDENTITY_LIFE, Trust};
 use keyfall_proto::operator::{NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::Timestamp;
 use serde::Serialize;
 
 use super::{ClusterDir, DirArg, NodeEntry};
@@ -48,8 +48,6 @@ struct Standing {
     trust_is_current: bool,
     issued_by_newest_ca: bool,
     certificate_expires: Option<Timestamp>,
-    #[serde(skip)]
-    format: FormatVersion,
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
@@ -113,7 +111,7 @@ fn new_ca(at: &DirArg) -> Result<ClusterDir> {
 }
 
 async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
-    let mut cluster = ClusterDir::open_to_change(&step.at.dir)?;
+    let cluster = ClusterDir::open_to_change(&step.at.dir)?;
     let authority = cluster.newest_authority()?;
     let replacing = Trust::load(&cluster.trust_path())?.to_pem() != authority.trust().to_pem();
     if replacing {
@@ -125,16 +123,6 @@ async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
             "do not trust the new CA yet",
         )
         .await?;
-    }
-    if cluster.key_nodes_sign_alone() {
-        cluster.is_upgraded =
-            survey(&cluster).await?.iter().any(|node| node.format > FormatVersion::V1);
-    }
-    if cluster.key_nodes_sign_alone() {
-        eprintln!(
-            "No node has said that the upgrade from 0.1.0 is finished, so each key node can still \
-             sign a certificate of destruction alone. Replace the CA after the upgrade."
-        );
     }
     match count_voters(&cluster, session).await {
         // A lone voter may be about to get company.
@@ -231,7 +219,6 @@ async fn survey(cluster: &ClusterDir) -> Result<Vec<Standing>> {
             up: health.is_some(),
             trust_is_current: health.as_ref().is_some_and(|h| h.trust == trust_fingerprint(&trust)),
             issued_by_newest_ca: renewed.is_some(),
-            format: health.as_ref().map(|health| health.format).unwrap_or_default(),
             certificate_expires: health.map(|health| health.certificate_expires),
         }
     };

@@ -17,10 +17,7 @@ use super::error::Answer;
 const VIEW_WAIT: Duration = Duration::from_secs(2);
 
 impl Caller {
-    pub(super) fn refuse_while_upgrading(&self) -> Result<(), ApiError> {
-        self.refuse_before(FormatVersion::V2)
-    }
-
+    /// For what needs a format that the cluster has not reached yet.
     pub(super) fn refuse_before(&self, format: FormatVersion) -> Result<(), ApiError> {
         if self.member()?.view().format < format {
             let advice =
@@ -32,7 +29,6 @@ impl Caller {
     }
 
     pub(super) async fn administer(&self, change: Administration) -> Answer<Done> {
-        self.refuse_while_upgrading()?;
         self.control(Administer { order: self.order(), change }).await.map(|_| Json(Done {}))
     }
 }

@@ -94,8 +94,7 @@ pub struct Reprotect {
     pub tenants: Which,
     #[serde(default)]
     pub again: bool,
-    /// Release 0.1.0 refuses the field.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub attach: bool,
 }
 
@@ -265,15 +264,4 @@ pub struct ExposedVersions {
     pub predates_restore: bool,
     /// The next page's cursor. A page may be empty, and not the last.
     pub next: Option<String>,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_order_to_reprotect_has_only_the_fields_of_the_first_release() {
-        let order = Reprotect { tenants: Which::All, again: true, attach: false };
-        assert_eq!(serde_json::to_string(&order).unwrap(), r#"{"tenants":"all","again":true}"#);
-    }
 }

@@ -15,7 +15,6 @@ use keyfall_net::Request;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::keys::KeyError;
 use keyfall_proto::operator::{Administer, Administration, CheckCurrent, Order};
-use keyfall_types::FormatVersion;
 use tokio::time::timeout;
 
 use super::bodies::{ApiError, ErrorCode, IDEMPOTENCY_HEADER};
@@ -80,8 +79,7 @@ pub(super) async fn authenticate(
         caller.have_token_adopted().await?;
     }
     if let Some(key) = head.headers.get(IDEMPOTENCY_HEADER) {
-        let format = caller.node.member.get().map(|member| member.view().format);
-        name_order(&mut caller.order, path, key.as_bytes(), &body, format);
+        name_order(&mut caller.order, path, key.as_bytes(), &body);
     }
     head.extensions.insert(caller);
     Ok(next.run(extract::Request::from_parts(head, body.into())).await)
@@ -207,19 +205,8 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 }
 
 /// Gives the order the id that every key node gives to a repeat of it.
-fn name_order(
-    order: &mut Order,
-    path: &str,
-    key: &[u8],
-    body: &[u8],
-    format: Option<FormatVersion>,
-) {
+fn name_order(order: &mut Order, path: &str, key: &[u8], body: &[u8]) {
     let key = digest(&[order.actor.as_bytes(), path.as_bytes(), key]);
-    if format == Some(FormatVersion::V1) {
-        // The repeat may reach a key node of 0.1.0, which leaves the body out.
-        order.id = key;
-        return;
-    }
     // The same JSON may be spaced and ordered in another way.
     let mut json = serde_json::from_slice::<serde_json::Value>(body).unwrap_or_default();
     json.sort_all_objects();
@@ -244,7 +231,7 @@ impl Caller {
     /// So that a token that was put into a key node's file is on the audit's record before it is used.
     async fn have_token_adopted(&self) -> Result<(), ApiError> {
         let (view, name) = (self.member()?.view(), self.order.actor.clone());
-        if view.format < FormatVersion::V2 || view.admins.contains_key(&name) {
+        if view.admins.contains_key(&name) {
             return Ok(());
         }
         let token_hash = self.admins.hash_of(&name).unwrap_or_default().to_owned();
@@ -286,15 +273,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_order_gets_the_id_that_the_oldest_release_in_the_cluster_gives_it() {
-        let id_in = |format| {
-            let mut order = Order::by("admin");
-            name_order(&mut order, "/reprotect", b"once", br#"{"again": true}"#, Some(format));
-            order.id
-        };
-        assert_eq!(id_in(FormatVersion::V1), 0xcb73_f56e_6672_3163);
-        for format in [FormatVersion::V2, FormatVersion::V3, FormatVersion::V4] {
-            assert_eq!(id_in(format), 0xc5b0_2f3b_48f6_63d1);
-        }
+    fn an_order_gets_the_id_that_the_previous_release_gives_it() {
+        let mut order = Order::by("admin");
+        name_order(&mut order, "/reprotect", b"once", br#"{"again": true}"#);
+        assert_eq!(order.id, 0xc5b0_2f3b_48f6_63d1);
     }
 }

@@ -17,7 +17,7 @@ use keyfall_proto::operator::{
     Names, SignCertificate, Tenants,
 };
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{FormatVersion, TenantId};
+use keyfall_types::TenantId;
 use serde::Deserialize;
 
 use super::bodies::{self, ApiError, AuditEntries, ErrorCode, ExposedVersions};
@@ -73,14 +73,12 @@ pub async fn certificate(
 ) -> Answer<serde_json::Value> {
     let Json(contents) = caller.control(GetCertificate { tenant, serial }).await?;
     let (identity, view, net) = (caller.node.identity(), caller.member()?.view(), &caller.node.net);
-    // Release 0.1.0 neither gives nor reads further signatures.
-    let majority =
-        if view.format >= FormatVersion::V2 { view.key_voters().count() / 2 + 1 } else { 1 };
+    let majority = view.key_voters().count() / 2 + 1;
     let ask = |voter| net.call(voter, SignCertificate { serial: contents.serial }, SIGN_TIMEOUT);
     let others = view.key_voters().filter(|voter| *voter != net.me());
     let mut answers: FuturesUnordered<_> = others.map(ask).collect();
     let (mut cosignatures, mut voter_list) = (Vec::new(), None);
-    let mut may_have_list = view.format >= FormatVersion::V4;
+    let mut may_have_list = true;
     loop {
         let signed = sign(&contents, &identity, cosignatures.clone(), voter_list.clone());
         let found = match verify(&signed.to_string(), identity.trust()) {
@@ -185,7 +183,7 @@ pub async fn exposure(
         view.tenants.get(&tenant).and_then(|it| it.exposure.clone()).ok_or_else(|| {
             ApiError::new(
                 ErrorCode::NotFound,
-                "no key of this tenant has been revoked since the cluster came to format 2",
+                "no revocation of this tenant has a list of exposed versions",
             )
         })?;
     let job = exposure.job;

@@ -11,7 +11,7 @@ use keyfall_proto::keys::{KeyError, RotateRootKey};
 use keyfall_proto::operator::*;
 use keyfall_proto::store::VersionsInUse;
 use keyfall_proto::view::{Node, NodeKind};
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::Timestamp;
 
 use super::bodies::{
     self, ApiError, BeginBackup, ClosedAudit, ControlBackup, Done, EndBackup, ErrorCode,
@@ -61,23 +61,18 @@ async fn rotate_and_record(caller: Caller) -> Answer<Vec<RootKeyRotation>> {
 
 /// A caller that sends no body, or `null`, is not registered.
 pub async fn back_up_control(caller: Caller, body: axum::body::Bytes) -> Answer<ControlBackup> {
-    let is_upgraded = caller.member()?.view().format >= FormatVersion::V2;
     let body = if body.is_empty() {
         Ok(None)
     } else {
         serde_json::from_slice::<Option<BeginBackup>>(&body)
     };
     let body = body.map_err(|cause| ApiError::new(ErrorCode::Invalid, cause))?;
-    let place = body.map(|body| body.place).filter(|_| is_upgraded);
+    let place = body.map(|body| body.place);
     if let Some(place) = place.clone() {
         let begin = RecordBackup { order: caller.order(), place, step: BackupStep::Begin };
         let Json(()) = caller.control(begin).await?;
     }
-    let state = if is_upgraded {
-        read_state(&caller).await?
-    } else {
-        caller.control(BackUpControl).await?.0.into()
-    };
+    let state = read_state(&caller).await?;
     let registered = place.is_some();
     note(&caller, "backup", place.unwrap_or_default()).await?;
     Ok(Json(ControlBackup { control: BASE64_STANDARD.encode(state), registered }))
@@ -140,7 +135,6 @@ pub async fn unused_keys(caller: Caller) -> Answer<Vec<bodies::UnusedKeys>> {
 }
 
 pub async fn close_audit(caller: Caller) -> Answer<ClosedAudit> {
-    caller.refuse_while_upgrading()?;
     let view = caller.member()?.view();
     let up = view.key_nodes().filter(|(_, node)| node.up);
     let calls: Vec<_> =
@@ -164,11 +158,8 @@ pub async fn archive_audit(caller: Caller, Json(body): Json<bodies::ArchiveAudit
     Ok(Json(Done {}))
 }
 
-/// Through control where it can, so that a full audit disk does not stand in the way.
+/// Through control, so that a full audit disk does not stand in the way.
 async fn note(caller: &Caller, action: &str, detail: String) -> Result<(), ApiError> {
-    if caller.member()?.view().format < FormatVersion::V2 {
-        return record(caller, action, vec![detail]).await;
-    }
     let change = Administration::Note { action: action.into(), detail };
     caller.control(Administer { order: caller.order(), change }).await.map(drop)
 }

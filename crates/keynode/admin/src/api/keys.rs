@@ -6,7 +6,7 @@ use axum::http::{HeaderMap, header};
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::operator::*;
 use keyfall_proto::view::KeyState;
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::Timestamp;
 
 use super::bodies::{self, ApiError, Done, ErrorCode, SweepAction, When, Which};
 use super::caller::Caller;
@@ -42,7 +42,6 @@ pub async fn prune(
     Path(tenant): Path<String>,
     Json(bodies::Prune { versions }): Json<bodies::Prune>,
 ) -> Answer<Vec<KeyChange>> {
-    caller.refuse_before(FormatVersion::V4)?;
     caller.control(PruneKeys { order: caller.order(), tenant, versions }).await
 }
 
@@ -57,27 +56,10 @@ pub async fn reprotect(
         (_, true) => newest_jobs(&caller, tenants).await.map(Json),
         (_, false) => {
             let order = Reprotect { order: caller.order(), tenants: tenants.into(), again };
-            let Json(mut changes) = caller.control(order).await?;
-            if caller.member()?.view().format < FormatVersion::V2 {
-                revoke_after_ended_jobs(&caller, &mut changes).await?;
-            }
+            let Json(changes) = caller.control(order).await?;
             ApiError::unless_all_revoked(&changes).map(|()| Json(changes))
         }
     }
-}
-
-/// A leader of 0.1.0 also leaves a tenant as it is if its last job has ended.
-async fn revoke_after_ended_jobs(
-    caller: &Caller,
-    changes: &mut [KeyChange],
-) -> Result<(), ApiError> {
-    for change in changes.iter_mut().filter(|it| it.attached && it.revoked_versions.is_empty()) {
-        let tenants = Which::Named(vec![change.tenant.clone()]).into();
-        let Json(made) =
-            caller.control(Reprotect { order: caller.order(), tenants, again: true }).await?;
-        made.into_iter().for_each(|made| *change = made);
-    }
-    Ok(())
 }
 
 /// Of all tenants, those that never had a job are left out.
@@ -133,11 +115,10 @@ pub async fn destroy(
     let date = headers.get(header::DATE).and_then(|date| date.to_str().ok());
     let date = date.and_then(|date| httpdate::parse_http_date(date).ok());
     let member = caller.member()?;
-    let takes_waits = member.view().format >= FormatVersion::V4;
     // That may be ahead too, so a date is taken as a wait only if this makes it no earlier.
     let least_time = member.steady_clock().map(|steady| steady.plus(member.known_downtime()));
     let from = date.map(Timestamp::from);
-    let from = from.filter(|from| takes_waits && (delay || Some(*from) <= least_time));
+    let from = from.filter(|from| delay || Some(*from) <= least_time);
     let when = match body.when {
         When::Now => Destruction::Now,
         When::Never => Destruction::Cancel,
@@ -158,44 +139,4 @@ pub async fn steer(caller: Caller, Json(body): Json<bodies::Sweep>) -> Answer<Do
     };
     let steer = SteerSweep { order: caller.order(), tenants: body.tenants.into(), steer };
     caller.control(steer).await.map(|_| Json(Done {}))
-}
-
-#[cfg(test)]
-mod tests {
-    use keyfall_member::Member;
-    use keyfall_net::Role;
-    use keyfall_net::memory::Network;
-    use keyfall_types::{KeyVersion, NodeId};
-
-    use super::*;
-    use crate::Node;
-
-    /// Answers as 0.1.0 does for a tenant that has had a job.
-    async fn reprotect_under_the_first_release(is_open: bool) -> Answer<Vec<KeyChange>> {
-        let network = Network::new(0);
-        let [net, leader] = [1, 2].map(|id| network.join(NodeId(id), Role::Key));
-        leader.handle(move |_, Reprotect { again, .. }| async move {
-            Ok(vec![KeyChange {
-                tenant: "acme".into(),
-                active_version: KeyVersion(2 + u32::from(again)),
-                revoked_versions: Vec::from_iter((is_open || again).then_some(KeyVersion(1))),
-                kept_versions: Vec::new(),
-                job: None,
-                attached: !again,
-            }])
-        });
-        let member = Member::fake_calling(net.clone(), leader.me(), Default::default()).0.into();
-        let (name, tokens, is_stopping, s3_certificate_expires, admins) = Default::default();
-        let node = Node { name, net, tokens, member, is_stopping, s3_certificate_expires }.into();
-        let body = bodies::Reprotect { tenants: Which::All, again: false, attach: false };
-        reprotect(Caller { node, order: Order::by("olga"), admins }, Json(body)).await
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_an_open_job_stops_a_reprotection_while_the_first_release_leads() {
-        let changes = reprotect_under_the_first_release(false).await.unwrap();
-        assert_eq!(changes[0].active_version, KeyVersion(3));
-        let refusal = reprotect_under_the_first_release(true).await.unwrap_err();
-        assert_eq!(refusal.blockers[0].kind, "job-open");
-    }
 }

@@ -13,7 +13,6 @@ use keyfall_proto::operator::{
 };
 use keyfall_proto::quota::{GetUsage, Quota, TenantUsage};
 use keyfall_proto::view::Rights;
-use keyfall_types::FormatVersion;
 
 use super::bodies::{ApiError, Done, NewAccessKey, NewTenants, TenantCredentials};
 use super::caller::Caller;
@@ -78,17 +77,12 @@ pub async fn revoke_access_key(
 }
 
 pub async fn confirm_access_keys(caller: Caller) -> Answer<Done> {
-    caller.refuse_before(FormatVersion::V4)?;
     caller.administer(Administration::ConfirmAccessKeys(())).await
 }
 
 pub async fn delete(caller: Caller, Path(tenant): Path<String>) -> Answer<TenantStatus> {
-    caller.refuse_while_upgrading()?;
     let _begun =
         caller.control(DeleteTenant { order: caller.order(), tenant: tenant.clone() }).await?;
-    if caller.member()?.view().format < FormatVersion::V4 {
-        return caller.control(GetTenantStatus { tenant }).await;
-    }
     caller.control(GetMeantStatus { order: caller.order(), tenant }).await
 }
 

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_member::Applicant;
-use keyfall_net::{Net, RpcError, requests};
-use keyfall_proto::lease::{ClusterId, ListVoters};
-use keyfall_types::NodeId;
+use keyfall_net::{Net, requests};
+use keyfall_proto::lease::ClusterId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -30,21 +29,6 @@ pub(super) fn tell_cluster(net: &Net, cluster: Option<ClusterId>) {
     net.handle(move |_, WhichCluster| async move { cluster });
 }
 
-/// `None` if the voter gives no answer.
-async fn ask(net: &Net, voter: NodeId, mine: ClusterId) -> Option<Option<ClusterId>> {
-    let which = || net.call(voter, WhichCluster, ASK_TIMEOUT);
-    match which().await {
-        Err(RpcError::NotServed) => {}
-        reply => return reply.ok(),
-    }
-    // Release 0.1.0 runs control and cannot say. A later one says so before it runs control.
-    net.call(voter, ListVoters, ASK_TIMEOUT).await.ok()?;
-    match which().await {
-        Err(RpcError::NotServed) => Some(Some(mine)),
-        reply => reply.ok(),
-    }
-}
-
 /// Returns once no voter that answers disagrees, and one agrees or all have answered.
 pub(super) async fn check_cluster(net: &Net, applicant: &Applicant) -> Result<(), StartError> {
     let mine = applicant.mark().map(|mark| mark.cluster);
@@ -53,7 +37,12 @@ pub(super) async fn check_cluster(net: &Net, applicant: &Applicant) -> Result<()
     let others: Vec<_> = applicant.voters().into_iter().filter(|id| *id != net.me()).collect();
     let mut warned = Instant::now();
     loop {
-        let answers = join_all(others.iter().map(|voter| ask(net, *voter, mine))).await;
+        let answers = join_all(
+            others
+                .iter()
+                .map(|voter| async { net.call(*voter, WhichCluster, ASK_TIMEOUT).await.ok() }),
+        )
+        .await;
         let agree = answers.iter().flatten().flatten().filter(|theirs| **theirs == mine).count();
         let disagree = answers.iter().flatten().flatten().count() - agree;
         if disagree > agree + 1 {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keyfall_net::{RpcError, requests};
+use keyfall_net::requests;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{NoVote, NodeChange, Order, SkipRecovery, WhyNoVote};
 use keyfall_proto::settings::Genesis;
@@ -188,11 +188,7 @@ impl Service {
         if self.ask_if_founded(node, restored).await? {
             return Some(Candidate { is_founded: true, ..Candidate::default() });
         }
-        let offer = match self.net.call(node, WhichBackup, ASK_TIMEOUT).await {
-            // It runs an earlier release, which takes no part in a restore.
-            Err(RpcError::NotServed) => return Some(Candidate::default()),
-            answer => answer.ok()?,
-        };
+        let offer = self.net.call(node, WhichBackup, ASK_TIMEOUT).await.ok()?;
         let is_told_to_found = self.net.call(node, FoundsAlone, ASK_TIMEOUT).await.ok()?;
         Some(Candidate { is_founded: false, offer, is_told_to_found })
     }
@@ -220,11 +216,7 @@ impl Service {
         founders: impl Iterator<Item = &NodeId>,
     ) -> Option<Vec<ReplicaId>> {
         let replicas = founders.map(|&id| async move {
-            let incarnation = match self.net.call(id, FoundsAs, ASK_TIMEOUT).await {
-                // It has just served `IsFounded`, so it runs an earlier release.
-                Err(RpcError::NotServed) => Incarnation::FIRST,
-                answer => answer.ok()?,
-            };
+            let incarnation = self.net.call(id, FoundsAs, ASK_TIMEOUT).await.ok()?;
             Some(ReplicaId::founder(id, incarnation))
         });
         join_all(replicas).await.into_iter().collect()
