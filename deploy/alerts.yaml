@@ -45,6 +45,34 @@ groups:
         annotations:
           summary: "{{ $value }} placement groups lack a copy"
           advice: "`keyfall node list` says what holds up the rebuild."
+      - alert: KeyfallRepairWaits
+        expr: max(keyfall_cluster_problems{kind="repair-waits"}) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Copies are missing, and the cluster cannot make them again by itself
+          advice: "`keyfall status` says what repair waits for, and the next step."
+      - alert: KeyfallEvictionWaits
+        expr: max(keyfall_cluster_problems{kind="eviction-waits"}) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: A node cannot finish leaving
+          advice: "`keyfall status` says what it waits for, and the next step."
+      - alert: KeyfallJobWaits
+        expr: max(keyfall_cluster_problems{kind="job-waits"}) > 0
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: A revoked key cannot be destroyed yet
+          advice: "`keyfall status` says what the job waits for, and the next step."
+      - alert: KeyfallZonesShared
+        expr: max(keyfall_cluster_problems{kind="zones-shared"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The loss of one zone would stop some requests, or leave one copy
+          advice: Bring the missing zone back, or add nodes in a third. `keyfall status` says how much is at risk.
       - alert: KeyfallJobOverdue
         expr: max(keyfall_cluster_jobs_overdue) > 0
         labels: { severity: critical }

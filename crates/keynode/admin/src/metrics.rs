@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::OnceLock;
+use std::time::Duration;
 
+use keyfall_member::Member;
 use keyfall_net::Lane;
 use keyfall_proto::control::NodeLoad;
+use keyfall_proto::operator::GetClusterStatus;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::{ClusterView, Membership};
 use keyfall_types::Timestamp;
@@ -14,19 +17,25 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
+use tokio::time::timeout;
 
 use crate::Node;
 
 /// Set by whoever starts the log, of which a process has only one.
 pub static LOG_LINES_DROPPED: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>> = OnceLock::new();
 
-pub(crate) fn encode(node: &Node) -> Result<String, fmt::Error> {
+/// Alerts use these, so they have a series even while the status has none of them.
+const ALERTED_PROBLEMS: [&str; 4] = ["repair-waits", "eviction-waits", "job-waits", "zones-shared"];
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) async fn encode(node: &Node) -> Result<String, fmt::Error> {
     let mut now = Registry::with_prefix("keyfall");
     describe_node(&mut now, node);
     let mut text = String::new();
     if let Some(member) = node.member.get() {
         if node.net.role() == keyfall_net::Role::Key {
             describe_cluster(&mut now, &member.view());
+            describe_problems(&mut now, member).await;
         } else {
             let p99 = ConstGauge::new(member.foreground().p99().as_secs_f64());
             now.register("foreground_p99_seconds", "Of recent requests", p99);
@@ -113,6 +122,25 @@ fn describe_load(registry: &mut Registry, load: &NodeLoad) {
         "Held up by a disk error or a chunk with no good copy",
         stuck.count(),
     );
+}
+
+/// Only control's leader knows them. The metric is left out while it gives no answer.
+async fn describe_problems(registry: &mut Registry, member: &Member) {
+    if !member.has_lease() || member.view().key_voters().all(|id| id != member.me()) {
+        return;
+    }
+    let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, member.call_control(GetClusterStatus)).await
+    else {
+        return;
+    };
+    let family = Family::<[(&str, String); 1], Gauge>::default();
+    for kind in ALERTED_PROBLEMS {
+        family.get_or_create(&[("kind", kind.into())]).set(0);
+    }
+    for problem in status.problems {
+        family.get_or_create(&[("kind", problem.kind)]).inc();
+    }
+    registry.register("cluster_problems", "As `keyfall status` lists them", family);
 }
 
 fn describe_cluster(registry: &mut Registry, view: &ClusterView) {

@@ -147,7 +147,7 @@ async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) {
 }
 
 async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
-    let text = crate::metrics::encode(&node).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR);
+    let text = crate::metrics::encode(&node).await.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR);
     ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
 }
 

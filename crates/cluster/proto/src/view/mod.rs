@@ -2,6 +2,7 @@
 
 mod delta;
 mod pairing;
+mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};

@@ -1,14 +1,14 @@
-//! Choosing moves: off leaving, awaited and emptied nodes first, then toward each node's share.
+//! Choosing moves: off leaving, lost and emptied nodes first, then toward each node's share.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::view::{COPIES, Group, GroupMember, MAJORITY, Membership, Move};
+use keyfall_proto::view::{COPIES, Group, GroupMember, Membership, Move};
 use keyfall_types::{GroupId, NodeId};
 
 use super::balance::{Balance, cohort_of};
 use super::zones::{Zones, shuffle, without};
-use super::{can_fill, can_wait};
+use super::{Outages, can_fill, can_wait};
 use crate::state::{State, Step};
 
 /// Moves that one node may receive at once, when they restore copies and when they only even out.
@@ -35,9 +35,9 @@ struct Mover<'a> {
     planned: BTreeMap<GroupId, Move>,
 }
 
-pub(super) fn plan_moves(state: &State, awaited: &BTreeSet<NodeId>) -> Vec<Step> {
+pub(super) fn plan_moves(state: &State, outages: &Outages) -> Vec<Step> {
     let mut mover = Mover::new(state);
-    mover.rebuild(awaited);
+    mover.rebuild(outages);
     for cohort in 1..=state.cohorts.len() {
         mover.even_out(cohort);
     }
@@ -93,8 +93,14 @@ impl<'a> Mover<'a> {
             && sources.count() >= sources_needed
     }
 
-    fn rebuild(&mut self, awaited: &BTreeSet<NodeId>) {
+    /// Each group is judged by itself, whether or not its member may be evicted yet.
+    fn rebuild(&mut self, outages: &Outages) {
         let (state, view) = (self.state, &self.state.view);
+        let mut lost = BTreeSet::new();
+        if !outages.is_widespread() {
+            // A job's rebuild starts early, so that the eviction need not wait for it.
+            lost.extend(outages.overdue().into_iter().chain(outages.awaited_by_jobs()));
+        }
         let has_many_takers = self.ready.len() >= FEWEST_NODES_TO_SPREAD_OVER;
         // A disk that is too small would never end its refill.
         let spreads_refill = |node: NodeId| has_many_takers || view.condition(node).full;
@@ -102,19 +108,20 @@ impl<'a> Mover<'a> {
             let refills_slowly =
                 || state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE;
             view.nodes[node].membership != Membership::Member
-                || awaited.contains(node)
+                || lost.contains(node)
                 || (!filled && spreads_refill(*node) && refills_slowly())
         };
         let serves = |member: &GroupMember| member.filled && view.is_fit(member.node);
         let going = view.groups.iter().filter_map(|(id, group)| {
             // Of two that go, the one that can still be copied from goes last.
-            let from = group.members.into_iter().filter(must_go).min_by_key(serves)?;
+            let members = group.members.into_iter().filter(must_go);
+            let from = members.min_by_key(|member| (serves(member), view.is_up(member.node)))?;
             Some((id, group, from))
         });
         let mut going: Vec<_> = going.collect();
         going.sort_by_key(|(_, group, _)| group.members.into_iter().filter(serves).count());
         for (id, group, member) in going {
-            if !self.is_idle(*id, group, MAJORITY) {
+            if group.moving.is_some() || !outages.has_sources(group, member.node) {
                 continue;
             }
             let (cohort, from) = (cohort_of(self.state, *id), member.node);

@@ -32,6 +32,12 @@ pub fn crowds_zones_without(state: &State, node: NodeId) -> bool {
         || (outlasts_a_zone(None) && !outlasts_a_zone(Some(node)))
 }
 
+/// How many of `nodes` the zone with most of them has.
+pub fn most_in_a_zone(state: &State, nodes: impl Iterator<Item = NodeId>) -> usize {
+    let zones = Vec::from_iter(nodes.filter_map(|id| Some(&state.view.nodes.get(&id)?.zone)));
+    zones.iter().map(|zone| zones.iter().filter(|it| *it == zone).count()).max().unwrap_or(0)
+}
+
 /// For each range, in a cluster with this many staying storage nodes.
 pub fn voters_wanted(staying: usize) -> usize {
     if staying >= 5 { 5 } else { 3 }

@@ -43,11 +43,23 @@ fn on_object_of(chunk: &LackingChunk, blocker: Blocker) -> Blocker {
     Blocker { object: Some(format!("{}/{}", chunk.object.bucket, chunk.object.key)), ..blocker }
 }
 
+/// Whether it only says that work is under way.
+pub(super) fn passes_unaided(blocker: &Blocker) -> bool {
+    matches!(
+        &*blocker.kind,
+        "key-not-spread"
+            | "sweeping"
+            | "surveying"
+            | "copying"
+            | "comparing"
+            | "ranges-moving"
+            | "erasing"
+    )
+}
+
 /// Those that need the operator come before those that pass by themselves.
 fn sorted(mut blockers: Vec<Blocker>) -> Vec<Blocker> {
-    let passes =
-        |b: &Blocker| matches!(&*b.kind, "key-not-spread" | "sweeping" | "copying" | "comparing");
-    let order = |b: &Blocker| (passes(b), b.kind.clone(), b.node.clone(), b.object.clone());
+    let order = |b: &Blocker| (passes_unaided(b), b.kind.clone(), b.node.clone(), b.object.clone());
     blockers.sort_by_cached_key(order);
     blockers.dedup();
     blockers.truncate(MAX_BLOCKERS);
@@ -164,9 +176,8 @@ impl Reporter {
             Gap::NeededAsSource(node) => {
                 let advice = "Some chunks may be only on this node and the one that is leaving. \
                               Start either, and let any refill finish (see `keyfall node list`). \
-                              To give up what only the leaving node has, run `keyfall server` with \
-                              its config on an empty disk; `keyfall node token` makes that config \
-                              again.";
+                              After `evict_after` the cluster rebuilds from the last copy. To begin \
+                              now, name the nodes that are gone for good to `keyfall node abandon`.";
                 (node, "data-at-risk", advice)
             }
         };
@@ -182,7 +193,10 @@ impl Reporter {
             "The node has missed its last renewals. If it has stopped, start it.".into()
         } else {
             let name = quoted(self.name(node));
-            format!("Start the node. If it is gone for good, run `keyfall node evict {name}`.")
+            let gaps = self.state.departure_gaps(node);
+            let is_refused = gaps.iter().any(|gap| matches!(gap, Gap::NeededAsSource(_)));
+            let order = if is_refused { "abandon" } else { "evict" };
+            format!("Start the node. If it is gone for good, run `keyfall node {order} {name}`.")
         };
         self.on_node(node, "node-down", advice)
     }

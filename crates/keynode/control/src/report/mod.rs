@@ -6,6 +6,7 @@ mod dry_run;
 mod lost_keys;
 mod nodes;
 mod problems;
+mod repairs;
 mod tenants;
 mod waits;
 

@@ -125,6 +125,7 @@ impl Reporter {
             problems: [
                 Vec::from_iter(self.lost_ranges()),
                 self.service_problems(),
+                self.repair_problems(),
                 self.key_problems(),
             ]
             .concat(),

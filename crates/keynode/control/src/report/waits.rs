@@ -10,6 +10,7 @@ use keyfall_types::{NodeId, SurveyId, TenantId};
 
 use super::Reporter;
 use crate::planner;
+use crate::state::SurveyRecord;
 
 /// A step that gets nowhere for this long has its nodes named.
 const STALL: Duration = Duration::from_secs(30);
@@ -132,6 +133,10 @@ impl Reporter {
         blockers
     }
 
+    pub(super) fn has_stalled(&self, survey: &SurveyRecord) -> bool {
+        self.state.uptime - survey.advanced_at >= STALL
+    }
+
     /// Empty while the survey gets on.
     pub(super) fn survey_waits(&self, survey: SurveyId) -> Vec<Blocker> {
         let survey = &self.state.surveys[&survey];
@@ -139,7 +144,7 @@ impl Reporter {
         let ranges = ranges.map_while(|range| Some((range, range.span.intersect(survey.span())?)));
         let silent = ranges.filter(|(_, span)| !survey.has_heard_of(&span.start));
         let nodes: BTreeSet<_> = silent.flat_map(|(range, _)| voters(range)).collect();
-        if self.state.uptime - survey.advanced_at < STALL || nodes.is_empty() {
+        if !self.has_stalled(survey) || nodes.is_empty() {
             return Vec::new();
         }
         let unfit = self.unfit(self.state.storage_members().map(|(id, _)| id));

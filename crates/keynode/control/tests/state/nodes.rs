@@ -123,9 +123,9 @@ fn a_silent_node_is_evicted_unless_it_returns_or_many_are_silent() {
     world.kill(11);
     assert_eq!(world.plan(), 0);
     world.waited = Duration::from_mins(10);
-    world.kill(12);
+    [12, 13].into_iter().for_each(|id| world.kill(id));
     assert_eq!(world.plan(), 0);
-    world.start(12);
+    [12, 13].into_iter().for_each(|id| _ = world.start(id));
     world.plan();
     assert_eq!(world.membership(11), Leaving);
     world.start(11);

@@ -1,0 +1,79 @@
+//! Which storage nodes have been down or sick for long enough that the cluster does without them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keyfall_proto::view::{COPIES, Group, MAJORITY};
+use keyfall_types::NodeId;
+
+use super::Ages;
+use crate::state::State;
+
+/// An outage that has lasted this part of `evict_after` is more than a restart.
+const RESTART_DIVISOR: u32 = 10;
+
+pub struct Outages<'a> {
+    state: &'a State,
+    /// For how long each storage member that is down or sick has been so.
+    lasted: BTreeMap<NodeId, Duration>,
+}
+
+impl<'a> Outages<'a> {
+    pub fn of(state: &'a State, ages: &impl Ages) -> Self {
+        let unfit = state.storage_members().filter(|(id, _)| !state.view.is_fit(*id));
+        let lasted = unfit.map(|(id, node)| match node.up {
+            true => (id, state.unfit_for(id)),
+            false => (id, state.unfit_for(id).max(ages.silence(id))),
+        });
+        Self { state, lasted: lasted.collect() }
+    }
+
+    /// Whether so many nodes fail that the fault is more likely the network's or a key node's.
+    ///
+    /// One zone may fail as a whole, so the worst is left out. So are the nodes that an operator
+    /// has sent away. Of the rest, a third may fail.
+    pub fn is_widespread(&self) -> bool {
+        let mut zones = BTreeMap::<&str, (usize, usize)>::new();
+        for (id, node) in self.state.storage_members() {
+            let is_unfit = self.lasted.contains_key(&id);
+            if !(is_unfit && self.state.nodes[&id].stays_out) {
+                let (unfit, all) = zones.entry(&node.zone).or_default();
+                (*unfit, *all) = (*unfit + usize::from(is_unfit), *all + 1);
+            }
+        }
+        let unfit: usize = zones.values().map(|zone| zone.0).sum();
+        let all: usize = zones.values().map(|zone| zone.1).sum();
+        let explains_it = |(unfit_there, there): &(usize, usize)| {
+            all - there >= COPIES && (unfit - unfit_there) * 3 <= all - there
+        };
+        unfit * 3 > all && !zones.values().any(explains_it)
+    }
+
+    /// The staying nodes that have been down or sick for `evict_after`.
+    pub fn overdue(&self) -> BTreeSet<NodeId> {
+        self.staying_after(self.state.view.settings.evict_after).collect()
+    }
+
+    /// The staying nodes that a job waits for, and that are not just restarting.
+    pub(super) fn awaited_by_jobs(&self) -> BTreeSet<NodeId> {
+        let is_awaited = |id: &NodeId| {
+            let incarnation = self.state.view.nodes[id].incarnation;
+            self.state.jobs.values().any(|job| !job.has_report(*id, incarnation))
+        };
+        self.staying_after(self.restart_time()).filter(is_awaited).collect()
+    }
+
+    /// Whether enough members are up for a move that replaces `from`.
+    pub fn has_sources(&self, group: &Group, _from: NodeId) -> bool {
+        self.state.view.witnesses_up(group).count() >= MAJORITY
+    }
+
+    fn restart_time(&self) -> Duration {
+        self.state.view.settings.evict_after / RESTART_DIVISOR
+    }
+
+    fn staying_after(&self, time: Duration) -> impl Iterator<Item = NodeId> {
+        let staying = self.state.staying_storage().map(|(id, _)| id);
+        staying.filter(move |id| self.lasted.get(id) >= Some(&time))
+    }
+}

@@ -1,0 +1,212 @@
+//! What keeps repair, an eviction or a job from ending, for the cluster's status.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keyfall_proto::catalog::Position;
+use keyfall_proto::operator::{Blocker, quoted};
+use keyfall_proto::view::{COPIES, Group, Membership};
+use keyfall_types::{GroupId, NodeId, TenantId};
+
+use super::Reporter;
+use super::blockers::passes_unaided;
+use crate::planner::{self, Ages, Outages};
+use crate::state::{Gap, Stage, SurveyPurpose};
+
+/// Of each kind. `node list` and a tenant's status have the rest.
+const MOST_LISTED: usize = 10;
+
+impl Ages for Reporter {
+    fn silence(&self, node: NodeId) -> Duration {
+        Reporter::silence(self, node)
+    }
+
+    fn move_age(&self, _: GroupId) -> Duration {
+        Duration::ZERO
+    }
+}
+
+/// The cause, under the kind of what waits for it.
+fn waiting(kind: &str, what: &str, cause: Blocker) -> Blocker {
+    let advice = format!("{what} ({}). {}", cause.kind, cause.advice);
+    Blocker { kind: kind.into(), advice, ..cause }
+}
+
+impl Reporter {
+    pub(super) fn repair_problems(&self) -> Vec<Blocker> {
+        let outages = Outages::of(&self.state, self);
+        let mut problems = Vec::from_iter(self.widespread_outage(&outages));
+        problems.extend(self.groups_without_source());
+        problems.extend(self.groups_without_target(&outages));
+        problems.extend(self.chunks_left_behind());
+        problems.extend(self.waiting_evictions(&outages));
+        problems.extend(self.waiting_jobs());
+        problems.extend(self.shared_zones());
+        problems
+    }
+
+    fn words_for(&self, nodes: impl IntoIterator<Item = NodeId>) -> String {
+        Vec::from_iter(nodes.into_iter().map(|node| quoted(self.name(node)))).join(" ")
+    }
+
+    fn widespread_outage(&self, outages: &Outages) -> Option<Blocker> {
+        let overdue = outages.overdue();
+        (outages.is_widespread() && !overdue.is_empty()).then_some(())?;
+        let (sick, down): (Vec<_>, Vec<_>) =
+            overdue.into_iter().partition(|node| self.state.is_up(*node));
+        let mut advice = "Nothing is rebuilt unasked, since more storage nodes are down or sick \
+                          than one zone and a third of the rest. Check the network, and start or \
+                          mend them."
+            .to_owned();
+        if !down.is_empty() {
+            let names = self.words_for(down);
+            advice += &format!(" If they are gone for good, run `keyfall node abandon {names}`.");
+        }
+        if let Some(node) = sick.first() {
+            let name = quoted(self.name(*node));
+            advice += &format!(" Evict each that stays sick: `keyfall node evict {name}`.");
+        }
+        Some(Blocker::new("repair-waits", advice))
+    }
+
+    fn groups_without_source(&self) -> Option<Blocker> {
+        let view = &self.state.view;
+        let awaited = |group: &Group| {
+            let is_out = view.witnesses_up(group).next().is_none();
+            Vec::from_iter(group.witnesses().filter(|node| is_out && !view.is_abandoned(*node)))
+        };
+        let lists: Vec<_> = view.groups.values().map(awaited).filter(|it| !it.is_empty()).collect();
+        let (count, names) = (lists.len(), self.words_for(BTreeSet::from_iter(lists.concat())));
+        let advice = format!(
+            "{count} group(s) have no copy on a node that is up, so their objects cannot be read or \
+             rebuilt. Start their nodes. If those are gone for good, give up that data with \
+             `keyfall node abandon {names}`."
+        );
+        (count > 0).then(|| Blocker::new("repair-waits", advice))
+    }
+
+    /// Of the groups that lack a member for good.
+    fn groups_without_target(&self, outages: &Outages) -> Option<Blocker> {
+        let (state, overdue) = (&self.state, outages.overdue());
+        let staying = state.staying_storage().map(|(id, _)| id);
+        let takers: Vec<_> = staying.filter(|id| planner::can_fill(state, *id)).collect();
+        let is_lost = |node: NodeId| {
+            let leaves = state.view.nodes[&node].membership != Membership::Member;
+            overdue.contains(&node) || leaves && !state.view.is_fit(node)
+        };
+        let stuck = state.view.groups.values().filter(|group| {
+            group.nodes().any(is_lost) && takers.iter().all(|node| group.has_member(*node))
+        });
+        let count = Some(stuck.count()).filter(|count| *count > 0)?;
+        let advice = format!(
+            "{count} group(s) lack a copy, and no other node is up and has space for it. Start or \
+             mend the nodes that `keyfall node list` names, delete objects, or add a node: \
+             `keyfall node add`."
+        );
+        Some(Blocker::new("repair-waits", advice))
+    }
+
+    fn chunks_left_behind(&self) -> Vec<Blocker> {
+        let mut surveys = self.state.surveys.iter();
+        let doubt = surveys.find(|(_, survey)| matches!(survey.purpose, SurveyPurpose::Doubt(())));
+        let causes = self.explain_gaps(doubt.map(|(id, _)| Gap::Unverified(*id)).as_slice());
+        let causes = causes.into_iter().filter(|cause| !passes_unaided(cause)).take(MOST_LISTED);
+        causes.map(|cause| waiting("repair-waits", "A rebuilt group is in doubt", cause)).collect()
+    }
+
+    /// Each cause is given once, though a whole zone's nodes may wait for it.
+    fn waiting_evictions(&self, outages: &Outages) -> Vec<Blocker> {
+        let mut nodes = if outages.is_widespread() { BTreeSet::new() } else { outages.overdue() };
+        let leaving = self.state.nodes.iter().filter(|(_, record)| record.departure.is_some());
+        nodes.extend(leaving.map(|(id, _)| *id));
+        let names: BTreeSet<_> = nodes.iter().map(|node| self.name(*node)).collect();
+        // Nodes that leave together name each other, though repair is about to part them.
+        let is_fellow = |cause: &Blocker| {
+            matches!(&*cause.kind, "node-down" | "data-at-risk")
+                && cause.node.as_deref().is_some_and(|name| names.contains(name))
+        };
+        let mut waits: Vec<(Blocker, Vec<&str>)> = Vec::new();
+        for node in nodes {
+            let causes = self.departure_blockers(node).into_iter();
+            for cause in causes.filter(|cause| !passes_unaided(cause) && !is_fellow(cause)) {
+                match waits.iter_mut().find(|(known, _)| *known == cause) {
+                    Some((_, names)) => names.push(self.name(node)),
+                    None => waits.push((cause, vec![self.name(node)])),
+                }
+            }
+        }
+        let describe = |(cause, names): (Blocker, Vec<&str>)| {
+            waiting("eviction-waits", &format!("{} cannot leave yet", names.join(", ")), cause)
+        };
+        waits.into_iter().take(MOST_LISTED).map(describe).collect()
+    }
+
+    /// A node holds up all jobs alike, so it is named once. Other causes are a tenant's own.
+    fn waiting_jobs(&self) -> Vec<Blocker> {
+        let (state, view) = (&self.state, &self.state.view);
+        let down = state.storage_members().filter(|(_, node)| !node.up);
+        let for_nodes = down.filter_map(|(id, node)| {
+            let jobs = state.jobs.values().filter(|job| !job.has_report(id, node.incarnation));
+            let count = Some(jobs.count()).filter(|count| *count > 0)?;
+            let what = format!("{count} job(s) wait for this node");
+            Some(waiting("job-waits", &what, self.node_down(id)))
+        });
+        let mut problems: Vec<_> = for_nodes.take(MOST_LISTED).collect();
+        for tenant in self.jobs_in_trouble().into_iter().take(MOST_LISTED) {
+            let mut causes = self.destruction_blockers(tenant).into_iter();
+            let cause = causes.find(|cause| !passes_unaided(cause) && cause.kind != "node-down");
+            let what = format!("The job of {} waits", quoted(&view.tenants[&tenant].name));
+            problems.extend(cause.map(|cause| waiting("job-waits", &what, cause)));
+        }
+        problems
+    }
+
+    /// A cheap first look, since there may be thousands of jobs.
+    fn jobs_in_trouble(&self) -> BTreeSet<TenantId> {
+        let (state, view) = (&self.state, &self.state.view);
+        let sweeps = self.live_loads().flat_map(|load| &load.sweeps);
+        let stuck = sweeps.filter(|(_, sweep)| sweep.trouble.is_some() || !sweep.stuck.is_empty());
+        let stuck: BTreeSet<_> = stuck.map(|(tenant, _)| *tenant).collect();
+        let sick = state.storage_members().filter(|(id, _)| view.condition(*id).sick);
+        let sick: BTreeMap<_, _> = sick.map(|(id, node)| (id, node.incarnation)).collect();
+        let troubled = state.jobs.iter().filter(|(tenant, job)| match job.stage {
+            Stage::Sweeping => {
+                stuck.contains(tenant)
+                    || view.tenants[*tenant].steering.paused
+                    || sick.iter().any(|(id, incarnation)| !job.has_report(*id, *incarnation))
+            }
+            Stage::Verifying(id) => {
+                let survey = &state.surveys[&id];
+                survey.lacking().next().is_some() || self.has_stalled(survey)
+            }
+            Stage::Proven(_) => false,
+        });
+        let uncertified = state.uncertified.iter().map(|serial| state.destructions[serial].tenant);
+        troubled.map(|(tenant, _)| *tenant).chain(uncertified).collect()
+    }
+
+    fn shared_zones(&self) -> Option<Blocker> {
+        let (state, view) = (&self.state, &self.state.view);
+        let groups = view.groups.values();
+        let groups = groups.filter(|group| planner::most_in_a_zone(state, group.nodes()) > 1);
+        let ranges = state.directory.onward_from(&Position::default()).filter(|range| {
+            planner::most_in_a_zone(state, range.voters.iter().copied()) * 2 >= range.voters.len()
+        });
+        let (groups, ranges) = (groups.count(), ranges.count());
+        (groups + ranges > 0).then_some(())?;
+        let takers = state.staying_storage().filter(|(id, _)| planner::can_fill(state, *id));
+        let zones: BTreeSet<_> = takers.map(|(_, node)| &node.zone).collect();
+        let next = match zones.len() {
+            ..COPIES => "Start the nodes of the missing zone, or add nodes in a third zone",
+            _ => {
+                "The cluster moves them apart by itself. If this lasts, the smallest zones have too \
+                 few nodes with free space, so add some there"
+            }
+        };
+        let advice = format!(
+            "{groups} group(s) have two or more copies in one zone, and {ranges} catalog range(s) \
+             would lose their majority with one zone. {next}: `keyfall node add`."
+        );
+        Some(Blocker::new("zones-shared", advice))
+    }
+}
