@@ -166,7 +166,7 @@ struct World {
     leaders_leave: bool,
     founds_promptly: bool,
     purges_logs: bool,
-    /// Every node that is silent is being evicted. Then at most one disk goes back with no trace.
+    /// Every node that is silent is excused. Then no disk goes back without a trace.
     evicts_at_once: bool,
     disks: Vec<Disk>,
     images: Vec<Disk>,
@@ -193,7 +193,7 @@ impl World {
         let (nodes, unchecked) = (voters + 2, random.random_ratio(1, 4));
         let forgetful = (0..nodes - 1).choose_multiple(&mut random, voters as usize / 2);
         let evicts_at_once = seed.is_multiple_of(2);
-        let traces = [random.random(), evicts_at_once].map(|leaves: bool| leaves && !unchecked);
+        let traces = [random.random(), false].map(|leaves: bool| leaves || evicts_at_once);
         let mut disks = vec![Disk { is_doubtful: unchecked, ..Disk::default() }; nodes as usize];
         for disk in &mut disks[..voters as usize] {
             disk.replicas[PARENT] = Some(founded((0..voters).map(id).collect()));

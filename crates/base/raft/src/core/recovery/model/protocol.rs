@@ -69,7 +69,7 @@ impl World {
             return self.end_round(node, group, &round);
         };
         asked.insert(peer);
-        if self.evicts_at_once && self.voters == 5 || self.has(Flaw::NobodyIsAwaited) {
+        if self.evicts_at_once || self.has(Flaw::NobodyIsAwaited) {
             round.note_absence(id(peer), Absence::Excused);
         }
         if self.reaches(node, peer) {
