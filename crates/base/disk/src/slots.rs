@@ -152,8 +152,8 @@ mod tests {
             disk.spoil_block(NAME, block * BLOCK_BYTES);
             assert_eq!(read(&disk.power_loss(0)), (Some(3), false));
         }
-        let disk = counted_to(3);
-        [1, 3].into_iter().for_each(|slot| disk.spoil_block(NAME, slot * BLOCK_BYTES));
-        assert_eq!(read(&disk.power_loss(0)), (Some(2), true));
+        let disk = counted_to(2);
+        disk.fail_next_reads(3);
+        assert_eq!(read(&disk), (Some(1), true));
     }
 }
