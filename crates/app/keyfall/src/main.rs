@@ -17,6 +17,7 @@ mod demo;
 mod dev;
 mod exit;
 mod inspect;
+mod migrate;
 mod operate;
 mod output;
 mod pid_file;
@@ -98,6 +99,8 @@ enum Command {
     Join(setup::hosts::Join),
     /// Run one node. Logs are JSON on standard error; SIGTERM stops it cleanly
     Server(server::Args),
+    /// Bring stopped nodes' data from an old release to a format that this one runs
+    Migrate(migrate::Args),
     /// Renew node certificates, or replace the CA
     #[command(subcommand)]
     Pki(setup::pki::Command),
@@ -148,6 +151,7 @@ fn run(command: Command, session: &Session) -> Result<()> {
         Command::Init(args) => setup::hosts::init(args, out),
         Command::Join(args) => setup::hosts::join(args, out),
         Command::Server(args) => server::run(session.config.clone(), &args),
+        Command::Migrate(args) => migrate::run(args, out),
         Command::Pki(command) => wait(setup::pki::run(command, session)),
         Command::RootKey(command) => wait(operate::root_key::run(command, session)),
         Command::Backup(command) => wait(operate::backup::run(command, session)),

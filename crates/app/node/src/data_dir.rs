@@ -45,6 +45,7 @@ impl Format for Mounts {
 pub fn claim(config: &NodeConfig) -> Result<File> {
     let dir = &config.data_dir;
     let claimed = lock(dir).and_then(|lock| {
+        keyfall_migrate::refuse_if_needed(&RealDisk::read_only(dir)?)?;
         check_owner(&RealDisk::new(dir)?, &config.name)?;
         if config.kind == NodeKind::Storage {
             check_direct_io(dir)?;
@@ -59,11 +60,6 @@ pub fn claim(config: &NodeConfig) -> Result<File> {
 /// A file that a node has made there, if one has run in it.
 pub fn claim_file(dir: &Path) -> Option<PathBuf> {
     [OWNER_FILE, SPARE_OWNER_FILE].into_iter().map(|file| dir.join(file)).find(|it| it.exists())
-}
-
-/// The cluster's format as the directory has noted it, which may be lower. `None` if that does not read.
-pub fn noted_format(disk: &dyn Disk) -> Option<FormatVersion> {
-    disk.load(OWNER_FILE).ok()?.map(|Owner(_, format)| format)
 }
 
 fn lock(dir: &Path) -> Result<File> {
@@ -107,7 +103,7 @@ fn check_owner(disk: &dyn Disk, name: &str) -> Result<()> {
         bail!("{error}; if that lasts and this is the disk of {name}, remove the file");
     }
     for file in to_write {
-        match disk.save(file, &Owner(name.into(), FormatVersion::V1)) {
+        match disk.save(file, &Owner(name.into(), FormatVersion::OLDEST)) {
             Err(error) if file == OWNER_FILE => return Err(error.into()),
             Err(error) => tracing::warn!(file, %error, "doing without"),
             Ok(()) => {}

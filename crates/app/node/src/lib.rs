@@ -10,7 +10,7 @@ mod run;
 mod storage;
 
 pub use config::{KeyNode, NodeConfig, S3Config, read_toml};
-pub use data_dir::{claim as claim_data_dir, claim_file, noted_format};
+pub use data_dir::{claim as claim_data_dir, claim_file};
 use identities::Identities;
 pub use identities::{LEFT_FILE, TRUST_FILE, identity_file};
 pub use keyfall_gateway::abort_on_panics_outside_requests;

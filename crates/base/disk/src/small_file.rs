@@ -34,11 +34,6 @@ pub trait Format: Serialize + DeserializeOwned {
     /// The version in which this layout first appeared. Later ones only add fields and variants.
     const VERSION: u16;
 
-    /// Reads the bytes of a version before [`Self::VERSION`], as `Previous::decode(bytes).map(Self::from)`.
-    fn migrate(_bytes: &[u8]) -> Result<Self, FormatError> {
-        Err(FormatError::Damaged)
-    }
-
     /// In the lowest version that loses nothing, so that an upgrade can be undone until news is stored.
     fn encode(&self) -> Vec<u8> {
         with_checksum(FormatVersion(Self::VERSION).encode_whole(self, head::<Self>))
@@ -56,7 +51,7 @@ pub trait Format: Serialize + DeserializeOwned {
             .ok_or(FormatError::Damaged)?;
         let found = u16::from_le_bytes(*version);
         if found < Self::VERSION {
-            return Self::migrate(bytes);
+            return Err(FormatError::Damaged);
         }
         let known = Some(FormatVersion(found)).filter(|found| *found <= FormatVersion::NEWEST);
         let value = known.and_then(|version| version.coding(|| postcard::from_bytes(body)).ok());
@@ -153,10 +148,6 @@ mod tests {
     impl<const VERSION: u16> Format for Note<VERSION> {
         const MAGIC: [u8; 4] = *b"NOTE";
         const VERSION: u16 = VERSION;
-
-        fn migrate(bytes: &[u8]) -> Result<Self, FormatError> {
-            Note::<1>::decode(bytes).map(|old| Self(old.0.to_uppercase()))
-        }
     }
 
     #[test]
@@ -187,11 +178,5 @@ mod tests {
         assert!(matches!(Note::<1>::decode(&later), Err(FormatError::Version { found: 9 })));
         let unknown = with_checksum([head::<Note<1>>(FormatVersion::V1), vec![0xff]].concat());
         assert!(matches!(Note::<1>::decode(&unknown), Err(FormatError::Version { found: 1 })));
-    }
-
-    #[test]
-    fn a_new_layout_reads_its_predecessor() {
-        assert_eq!(Note::<2>::decode(&Note::<1>("old".into()).encode()).unwrap().0, "OLD");
-        assert_eq!(Note::<2>::decode(&Note::<2>("new".into()).encode()).unwrap().0, "new");
     }
 }

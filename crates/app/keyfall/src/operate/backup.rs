@@ -18,7 +18,7 @@ use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{KeyName, KeyPlace, back_up_keys, erase_from_backup, live_keys, restore_keys};
 use keyfall_member::read_disk_mark;
-use keyfall_node::{NodeConfig, claim_data_dir, claim_file, noted_format};
+use keyfall_node::{NodeConfig, claim_data_dir, claim_file};
 use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::operator::{BackupInfo, BackupStep, quoted};
 use keyfall_proto::view::NodeKind;
@@ -420,10 +420,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
             name_confirmer(&mut backup, tokens, session)?;
         }
     }
-    // Before format 4 no key is in doubt, and an earlier release must still read the roster.
-    let may_go_back = mark.is_some()
-        && noted_format(&disk).is_some_and(|it| it.max(backup.0.view.format) < FormatVersion::V4);
-    let committed = if may_go_back { Vec::new() } else { committed_keys(&backup) };
+    let committed = committed_keys(&backup);
     let live = Some(live_keys(&backup.0.view));
     let keys =
         restore_keys(places.backup(), keys_of(&config), live, committed, &destroyed(&backup))

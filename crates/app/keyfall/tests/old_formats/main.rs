@@ -10,6 +10,7 @@
 mod aging;
 #[path = "../common/mod.rs"]
 mod common;
+mod migration;
 mod purged;
 mod records;
 
@@ -22,8 +23,11 @@ use std::time::{Duration, Instant};
 use aging::{BUSY_ADMIN, RANGE_SPLIT_BYTES};
 use bytes::Bytes;
 use common::{Cluster, eventually};
+use keyfall_control::state::Backup;
+use keyfall_disk::Format;
 use keyfall_s3_client::{Client, Upload};
 use keyfall_testing::files_under;
+use keyfall_types::FormatVersion;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -199,11 +203,17 @@ fn pack(cluster: &Cluster, archive: &Path) {
     tar(cluster, "-cJf", archive, &[&leave_out[..], &anonymous].concat());
 }
 
-fn unpack(archive: &Path) -> (Cluster, Seen) {
+fn unpack_as_is(archive: &Path) -> Cluster {
     let cluster = empty_cluster();
     tar(&cluster, "-xf", archive, &["--no-same-owner"]);
     // The nodes' certificates may have expired since.
     cluster.run("pki renew --dir .");
+    cluster
+}
+
+fn unpack(archive: &Path) -> (Cluster, Seen) {
+    let cluster = unpack_as_is(archive);
+    migration::migrate_with_kills(&cluster);
     let mut seen: Seen =
         serde_json::from_slice(&fs::read(cluster.dir().join(SEEN_FILE)).unwrap()).unwrap();
     for version in seen.objects.as_array_mut().unwrap() {
@@ -343,41 +353,18 @@ async fn this_release_makes_a_fixture_that_it_reads_back() {
 }
 
 #[test]
-fn no_identity_asks_for_further_signatures_until_the_first_release_is_gone() {
-    let (cluster, _) = unpack(&fixtures_dir().join("format-1.tar.gz"));
-    let signers = || {
-        let pem = fs::read_to_string(cluster.dir().join("nodes/key-1/identity/node.pem")).unwrap();
-        keyfall_net::pki::Terms::of(&pem).unwrap().quorum.map(|quorum| quorum.signers)
-    };
-    assert_eq!(signers(), None);
-    cluster.dev("up");
-    eventually("the format", || (cluster.json("status")["format"] != 1).then_some(()));
-    cluster.run("pki renew --dir .");
-    assert_eq!(signers(), Some(2));
-    cluster.dev("down");
-    cluster.run("pki renew --dir .");
-    assert_eq!(signers(), Some(2));
-}
-
-#[test]
-fn restored_keys_leave_a_node_able_to_go_back_to_its_earlier_release() {
-    let (cluster, _) = unpack(&fixtures_dir().join("format-3.tar.xz"));
-    let keys = cluster.key_nodes()[0].data_dir.join("keys");
-    fs::remove_dir_all(&keys).unwrap();
-    cluster.run("backup restore backup --node nodes/key-1/keyfall.toml --backup-key backup.key");
-    assert!(!files_under(&keys).is_empty());
-    for file in files_under(&keys) {
-        let version = u16::from_le_bytes(fs::read(&file).unwrap()[4..6].try_into().unwrap());
-        assert!(version <= 3, "{} has version {version}", file.display());
-    }
+fn renewed_identities_of_the_first_release_ask_for_further_signatures() {
+    let cluster = unpack_as_is(&fixtures_dir().join("format-1.tar.gz"));
+    let pem = fs::read_to_string(cluster.dir().join("nodes/key-1/identity/node.pem")).unwrap();
+    assert_eq!(keyfall_net::pki::Terms::of(&pem).unwrap().quorum.unwrap().signers, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     let (cluster, _) = unpack(&fixtures_dir().join("format-3.tar.xz"));
     let insist = |line: &str| eventually(line, || (cluster.try_run(line).0 == 0).then_some(()));
-    // The third node holds the format back.
-    for node in cluster.nodes().iter().filter(|node| node.name != "storage-3") {
+    // No storage node runs, so none stores a view, as none did before format 4.
+    for node in cluster.key_nodes() {
         cluster.dev(&format!("start {} --no-wait", node.name));
     }
     insist("tenant create acme");
@@ -396,6 +383,10 @@ async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     let backup =
         |name: &str| format!("later --node nodes/{name}/keyfall.toml --backup-key later.key");
     insist(&format!("backup create {}", backup("key-1")));
+    let state = cluster.dir().join("later/control.state");
+    let mut old = Backup::load(&state).unwrap().unwrap();
+    old.0.view.format = FormatVersion::V3;
+    old.save(&state).unwrap();
     cluster.run(&revoke);
     cluster.run("admin-token add fay --dir .");
     fs::copy(cluster.dir().join("admin-fay.toml"), cluster.dir().join("kept-fay.toml")).unwrap();
@@ -405,8 +396,6 @@ async fn a_restore_before_format_4_revives_no_access_key_token_or_voter() {
     cluster.run("admin-token remove eve --dir .");
     cluster.dev("stop key-4 --kill");
     insist("node evict key-4 --yes");
-    assert_eq!(cluster.json("status")["format"], 3);
-    assert_eq!(cluster.try_run("access-key confirm --yes").0, 3, "it must wait for format 4");
     cluster.dev("down");
     for node in cluster.key_nodes() {
         fs::remove_dir_all(&node.data_dir).unwrap();

@@ -12,10 +12,13 @@ use std::process::Command;
 use futures::{StreamExt, stream};
 use keyfall_s3_client::{Client, Method, Request};
 use keyfall_testing::files_under;
+use keyfall_types::FormatVersion;
 use serde_json::{Value, json};
 
 use crate::common::{Cluster, eventually};
-use crate::{BUCKET, FIRST_PORT, HOST, SEEN_FILE, empty_cluster, fixtures_dir, pack, tar};
+use crate::{
+    BUCKET, FIRST_PORT, HOST, SEEN_FILE, empty_cluster, fixtures_dir, migration, pack, unpack_as_is,
+};
 
 pub const ARCHIVE: &str = "format-3-purged.tar.xz";
 /// A little more than makes a range purge its log.
@@ -90,16 +93,17 @@ async fn purged_logs_and_runs_of_several_blocks_of_format_3_are_read_back() {
     if let Some(binary) = std::env::var_os("KEYFALL_SAVE_PURGED_WITH") {
         write_with(&fs::canonicalize(binary).unwrap(), &archive).await;
     }
-    let cluster = empty_cluster();
-    tar(&cluster, "-xf", &archive, &["--no-same-owner"]);
-    cluster.run("pki renew --dir .");
+    let cluster = unpack_as_is(&archive);
+    migration::migrate_with_kills(&cluster);
     let seen: Value =
         serde_json::from_slice(&fs::read(cluster.dir().join(SEEN_FILE)).unwrap()).unwrap();
     // The second start reads what the first has added to those files.
     for _ in 0..2 {
         cluster.dev("up");
         assert_has_every_object(&cluster).await;
-        eventually("the format", || (cluster.json("status")["format"] != 3).then_some(()));
+        eventually("the format", || {
+            (cluster.json("status")["format"] == FormatVersion::NEWEST.0).then_some(())
+        });
         cluster.wait_until_settled();
         // A node that took its old files for damaged ones would be refilled by the others, unnoticed.
         assert_eq!(incarnations(&cluster), seen);

@@ -1,0 +1,69 @@
+//! What `keyfall migrate` does for a fixture, and what a node does without it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use keyfall_testing::files_under;
+
+use crate::common::{Cluster, Node};
+use crate::{fixtures_dir, unpack_as_is};
+
+fn contents(node: &Node) -> BTreeMap<PathBuf, Vec<u8>> {
+    let files = files_under(&node.data_dir).into_iter();
+    files.map(|file| (file.clone(), fs::read(file).unwrap())).collect()
+}
+
+/// Kills the command ever later, until one run ends by itself.
+pub fn migrate_with_kills(cluster: &Cluster) {
+    let mut delay = Duration::from_millis(1);
+    loop {
+        let mut run = cluster.command("migrate --dir .").stdout(Stdio::null()).spawn().unwrap();
+        std::thread::sleep(delay);
+        run.kill().unwrap();
+        match run.wait().unwrap().code() {
+            None => delay = delay.mul_f64(1.1),
+            Some(code) => return assert_eq!(code, 0),
+        }
+    }
+}
+
+#[test]
+fn a_node_of_an_old_format_asks_for_migration_and_changes_nothing() {
+    for archive in ["format-1.tar.gz", "format-2.tar.xz", "format-3.tar.xz"] {
+        let cluster = unpack_as_is(&fixtures_dir().join(archive));
+        for node in [&cluster.key_nodes()[0], &cluster.storage_nodes()[0]] {
+            let (before, config) = (contents(node), node.config_path());
+            let (code, said) = cluster.try_run(&format!("server --config {}", config.display()));
+            assert!(code == 1 && said.contains("keyfall migrate"), "{archive}, {code}: {said}");
+            assert!(contents(node) == before, "{archive}: {} changed its files", node.name);
+        }
+    }
+}
+
+#[test]
+fn hosts_migrate_one_at_a_time_and_a_running_node_is_refused() {
+    let cluster = unpack_as_is(&fixtures_dir().join("format-1.tar.gz"));
+    let migrates = |name: &str| {
+        cluster.json(&format!("migrate --node nodes/{name}/keyfall.toml"))[0]["migrated"] == true
+    };
+    for node in cluster.nodes() {
+        assert!(migrates(&node.name) && !migrates(&node.name));
+        cluster.dev(&format!("start {} --no-wait", node.name));
+        let (code, said) = cluster.try_run("migrate --dir .");
+        assert!(code == 3 && said.contains("is running"), "{code}: {said}");
+    }
+    cluster.dev("up");
+    assert_eq!(cluster.key_states("paused"), ["revoked", "active"]);
+}
+
+#[test]
+fn the_previous_format_needs_no_migration() {
+    let cluster = unpack_as_is(&fixtures_dir().join("format-4.tar.xz"));
+    let before: Vec<_> = cluster.nodes().iter().map(contents).collect();
+    let reports = cluster.json("migrate --dir .");
+    assert!(reports.as_array().unwrap().iter().all(|it| it["migrated"] == false), "{reports}");
+    assert!(cluster.nodes().iter().map(contents).eq(before));
+}
