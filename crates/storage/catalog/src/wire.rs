@@ -15,7 +15,6 @@ use keyfall_raft::{RaftError, ReplicaId};
 use keyfall_types::{NodeId, RangeId, Revision, Start, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::machine::Permit;
 use crate::machine::merge::Offer;
 
 /// For values that begin with a varint, as all that the catalog encodes do.
@@ -39,16 +38,9 @@ pub struct Read {
     pub queries: Vec<Bytes>,
     /// The caller is spreading its reads over all voters, so each sees only a share.
     pub spread: bool,
-    /// Ignored. With it, a gateway of format 3 asks for the leader's word alone.
+    /// The call has a place for this, which nobody fills.
     #[serde(default, with = "keyfall_types::since_v3")]
-    pub pairing: Option<Revision>,
-}
-
-/// From a new leader to the holder of the range's permit. True once that no longer leads in its term.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AwaitDeposed {
-    pub range: RangeId,
-    pub permit: Permit,
+    pub unused: Option<Revision>,
 }
 
 /// Answered with an outcome for each commit of each submission.
@@ -307,7 +299,6 @@ impl LeaderLoad {
 
 requests! {
     Read => RangeReply<Vec<Outcome>>, "catalog.read", Foreground, [Storage];
-    AwaitDeposed => bool, "catalog.deposed", Consensus, [Storage];
     Write => RangeReply<Vec<Outcome>>, "catalog.write", Foreground, [Storage];
     Judge => RangeReply<Vec<Option<bool>>>, "catalog.judge", Background, [Storage];
     AskProgress => Progress, "catalog.progress", Foreground, [Storage];

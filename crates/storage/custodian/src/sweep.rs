@@ -15,7 +15,7 @@ use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{Job, Steering};
 use keyfall_sched::{Class, Next, Task};
 use keyfall_store::{Amount, Claim, Phase, SegmentId, SegmentInfo, SegmentKey, SegmentName, Store};
-use keyfall_types::{Backoff, ChunkId, FormatVersion, GroupId, KeyVersion, Revision, TenantId};
+use keyfall_types::{Backoff, ChunkId, GroupId, KeyVersion, Revision, TenantId};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep};
@@ -369,7 +369,7 @@ impl Sweep {
     /// takes the same survey as a destruction, after which they could not be opened anyway.
     async fn give_up_if_all_is_rewritten(&self, unread: &[SegmentName]) {
         let member = &self.opener().member;
-        if unread.is_empty() || member.view().format < FormatVersion::V4 {
+        if unread.is_empty() {
             return;
         }
         let versions = unread.iter().map(|name| name.key.version).collect();

@@ -8,7 +8,7 @@ use keyfall_proto::control::{DiskErased, GroupFilled};
 use keyfall_proto::view::{ClusterView, Group, Membership};
 use keyfall_sched::{Class, Next, Task};
 use keyfall_store::format::footer::Entry;
-use keyfall_types::{Backoff, ChunkId, FormatVersion, GroupEpoch, GroupId, NodeId};
+use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
@@ -175,16 +175,11 @@ impl Repair {
         let mut failure = RepairError::TooFewWitnesses;
         for peer in peers {
             let pulled = async {
-                // Release 0.1.0 does not name its start, so the view has to.
-                let listed_start = || self.member.view().nodes.get(&peer).map(|node| node.start);
-                let start = listed_start();
                 let comparison = self.compare_with(peer, id, group.epoch).await?;
                 let chunks = self.pull(peer, id, &comparison.slices, Take::Everything).await?;
                 // A source that has restarted may not have found all that it had before.
                 let after = self.compare_with(peer, id, group.epoch).await?;
-                if after.start != comparison.start
-                    || after.start.is_none() && listed_start() != start
-                {
+                if after.start != comparison.start {
                     return Err(RepairError::Restarted(peer));
                 } else if !comparison.has_unread_segments && !after.has_unread_segments {
                     withheld.insert(peer, chunks);
@@ -313,11 +308,7 @@ impl Repair {
         let (sound, damaged): (Vec<_>, Vec<_>) = (unlisted.into_iter())
             .filter(|chunk| self.store.entry(id, *chunk).is_some())
             .partition(|chunk| self.store.has(id, *chunk));
-        // A witness of release 0.1.0 answers from its index, without reading.
-        let mut kept = match self.member.view().format < FormatVersion::V2 {
-            true => damaged.into_iter().collect(),
-            false => self.held_by_no_witness(id, group, damaged).await,
-        };
+        let mut kept = self.held_by_no_witness(id, group, damaged).await;
         kept.extend(sound);
         Ok(kept)
     }

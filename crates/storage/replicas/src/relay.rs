@@ -11,7 +11,7 @@ use keyfall_net::{Ask, Lane, Miss, Score};
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{FormatVersion, NodeId, TenantId};
+use keyfall_types::{NodeId, TenantId};
 
 use crate::{CALL_TIMEOUT, Demand, GIVE_UP_AFTER, Inner, ReplicaError, too_late};
 
@@ -45,10 +45,7 @@ impl Inner {
     /// `None` if this node had better ask a holder, or is one.
     pub fn relay_for(&self, chunk: &ChunkRef) -> Option<NodeId> {
         let (view, me) = (self.member.view(), self.net.me());
-        if chunk.len < COSTLY_BYTES
-            || view.format < FormatVersion::V3
-            || view.groups.get(&chunk.group)?.has_member(me)
-        {
+        if chunk.len < COSTLY_BYTES || view.groups.get(&chunk.group)?.has_member(me) {
             return None;
         }
         let gateways =

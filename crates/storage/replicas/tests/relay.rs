@@ -14,7 +14,7 @@ use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
 use keyfall_proto::view::{Group, GroupMember, Node, NodeKind};
 use keyfall_replicas::{Demand, Replicas};
-use keyfall_types::{ChunkId, FormatVersion, GroupEpoch, GroupId, NodeId, TenantId};
+use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId, TenantId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -29,7 +29,7 @@ enum Relays {
 }
 
 /// Checks that each gateway gets the content. Returns how often each holder sent it.
-async fn sent_by_holders(demand: Demand, relays: Relays, format: FormatVersion) -> [u32; 3] {
+async fn sent_by_holders(demand: Demand, relays: Relays) -> [u32; 3] {
     let (network, content) = (Network::new(1), Bytes::from(vec![7; 256 << 10]));
     network.set_delay(Duration::from_millis(1), Duration::from_millis(1));
     let mut view = FakeKeyService::view(&[NodeId(200)], TENANT, 1);
@@ -37,7 +37,6 @@ async fn sent_by_holders(demand: Demand, relays: Relays, format: FormatVersion) 
     view.nodes.extend((1..=100).chain(HOLDERS).map(|id| (NodeId(id), storage.clone())));
     let members = HOLDERS.map(|id| GroupMember { node: NodeId(id), filled: true });
     view.groups.insert(GroupId(1), Group { epoch: GroupEpoch(1), members, moving: None });
-    view.format = format;
     let holders = HOLDERS.map(|id| {
         let (net, sent) = (network.join(NodeId(id), Role::Storage), Arc::new(AtomicU32::new(0)));
         let (content, counted) = (content.clone(), sent.clone());
@@ -72,19 +71,18 @@ async fn sent_by_holders(demand: Demand, relays: Relays, format: FormatVersion) 
 
 #[tokio::test(start_paused = true)]
 async fn a_popular_chunk_leaves_its_holders_once_for_each_team() {
-    let sent = sent_by_holders(Demand::Repeated, Relays::Sound, FormatVersion::V3).await;
+    let sent = sent_by_holders(Demand::Repeated, Relays::Sound).await;
     assert_eq!(sent.iter().sum::<u32>(), 10);
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_holders_share_the_readers_that_have_no_relay_or_a_bad_one() {
-    for (demand, relays, format) in [
-        (Demand::Once, Relays::Sound, FormatVersion::V3),
-        (Demand::Repeated, Relays::Sound, FormatVersion::V2),
-        (Demand::Repeated, Relays::Wrong, FormatVersion::V3),
-        (Demand::Repeated, Relays::Frozen, FormatVersion::V3),
+    for (demand, relays) in [
+        (Demand::Once, Relays::Sound),
+        (Demand::Repeated, Relays::Wrong),
+        (Demand::Repeated, Relays::Frozen),
     ] {
-        let sent = sent_by_holders(demand, relays, format).await;
+        let sent = sent_by_holders(demand, relays).await;
         assert!(sent.iter().all(|sent| (33..=34).contains(sent)), "{sent:?}");
     }
 }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use keyfall_disk::{Access, Disk, File, Format};
 use keyfall_proto::view::{ClusterView, KeyState};
-use keyfall_types::FormatVersion;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +99,7 @@ impl DropLog {
         let limit = 2 * inventory.dropped_count() + STALE_DROPS_TOLERATED;
         log.is_behind = true;
         let tail = log.tail.take().filter(|tail| tail.drops < limit);
-        let (places, mut rewritten) = if tail.is_some() {
+        let (places, rewritten) = if tail.is_some() {
             let keys = unsaved.chunk_by(|a, b| a.segment == b.segment);
             let keys = keys.filter_map(|run| Some(inventory.segment(run[0].segment)?.name.key));
             let rewritten =
@@ -112,7 +111,6 @@ impl DropLog {
             (inventory.all_drops(), inventory.rewritten.clone())
         };
         drop(inventory);
-        rewritten.retain(|_, _| view.format >= FormatVersion::V2);
         let (drops, bytes) = (places.len(), frame(&Batch { places, rewritten }));
         let len = bytes.len() as u64;
         log.tail = Some(if let Some(tail) = tail {

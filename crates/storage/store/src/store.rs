@@ -9,7 +9,7 @@ use keyfall_member::Member;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{ClusterView, Group};
 use keyfall_sched::Scheduler;
-use keyfall_types::{FormatVersion, Start};
+use keyfall_types::Start;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rustix::process::{Resource, getrlimit};
@@ -185,7 +185,7 @@ impl Shared {
         let view = self.member.view();
         let live = view.tenants.get(&key.tenant).and_then(|t| t.live_keys.get(&key.version));
         let live = live.filter(|_| !view.restoration.doubts_key(key.tenant, key.version));
-        let fingerprint = live.filter(|_| view.format >= FormatVersion::V2).map(|k| k.fingerprint);
+        let fingerprint = live.map(|key| key.fingerprint);
         let fingerprint = fingerprint.filter(|it| *it != keyfall_types::Fingerprint::UNKNOWN);
         let hidden_by = self.member.sealing_key().map(|key| key.id());
         let mut inventory = self.inventory.lock();

@@ -95,7 +95,7 @@ impl Client {
 
     async fn read(self: &Arc<Self>, route: &Route, queries: Vec<Bytes>, ask: &Ask) -> Vec<Outcome> {
         let request =
-            Read { target: route.target(), queries, spread: route.spread().reads, pairing: None };
+            Read { target: route.target(), queries, spread: route.spread().reads, unused: None };
         self.reach(route, request, ask).await.unwrap_or_default()
     }
 

@@ -19,7 +19,7 @@ use keyfall_objects::{Clock, Command, Query, Reply};
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::exposure::{ExposedPage, ListExposed};
-use keyfall_types::{FormatVersion, Revision, Timestamp};
+use keyfall_types::{Revision, Timestamp};
 use tokio::time::{sleep, timeout};
 
 use self::batches::Item;
@@ -69,10 +69,9 @@ struct Client {
 impl Catalog {
     pub fn new(net: Net, member: Member) -> Self {
         let sequences = Arc::new(Sequences::new(member.me(), member.start()));
-        let (asked, views) = (sequences.clone(), member.watch());
+        let asked = sequences.clone();
         net.handle(move |_, AskProgress| {
-            let above_floor =
-                (views.borrow().format >= FormatVersion::V2).then(|| asked.open_writes());
+            let above_floor = Some(asked.open_writes());
             std::future::ready(Progress { above_floor, ..asked.progress() })
         });
         let directory = Directory::new(&member.view().first_ranges);
@@ -121,7 +120,7 @@ impl Catalog {
         if warrant.as_ref().is_some_and(|warrant| !warrant.holds_in(&view)) {
             return Err(CatalogError::WriteClosed);
         }
-        let (warrant, format) = (warrant.map(|warrant| (warrant, view.revision)), view.format);
+        let warrant = warrant.map(|warrant| (warrant, view.revision));
         drop(view);
         let encoded = encode(&command);
         if encoded.len() > MAX_COMMAND_BYTES {
@@ -130,7 +129,7 @@ impl Catalog {
         let open = self.0.sequences.begin_commit();
         let (position, written) = (command.position(), command.written());
         let began = written.map(|written| self.0.sequences.began_in(written.write));
-        let stored_as_of = began.filter(|_| format >= FormatVersion::V2).unwrap_or(Revision(0));
+        let stored_as_of = began.unwrap_or(Revision(0));
         let mut commit =
             Commit { sequence: open.sequence(), command: encoded, stored_as_of, warrant };
         loop {

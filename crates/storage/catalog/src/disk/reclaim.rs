@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_disk::Space;
-use keyfall_types::FormatVersion;
 
 use super::{LocalReplicas, Replica};
 
@@ -42,11 +41,7 @@ impl LocalReplicas {
 
     /// Returns whether it freed anything. Deletes free nothing while `replicas` or the store hold them
     /// in memory, so those are synced first.
-    pub async fn reclaim(
-        self: &Arc<Self>,
-        replicas: Vec<Replica>,
-        format: FormatVersion,
-    ) -> io::Result<bool> {
+    pub async fn reclaim(self: &Arc<Self>, replicas: Vec<Replica>) -> io::Result<bool> {
         let Some(store) = self.database.sealed() else { return Ok(false) };
         let (home, sealed) = (self.clone(), store.clone());
         let is_due = move || {
@@ -61,7 +56,7 @@ impl LocalReplicas {
         if !self.blocking(is_due).await? {
             return Ok(false);
         }
-        store.begin_reclaiming(format >= FormatVersion::V4);
+        store.begin_reclaiming();
         loop {
             self.database.write_back_soon();
             tokio::time::sleep(CHECK_EVERY).await;

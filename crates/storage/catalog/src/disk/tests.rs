@@ -244,7 +244,7 @@ fn a_damaged_mark_that_was_forgotten_stays_gone_after_a_power_cut() {
 }
 
 #[tokio::test]
-async fn rule_13_a_log_with_permits_replays_as_it_was_first_applied() {
+async fn a_log_with_permits_replays_as_it_was_first_applied() {
     let (home, replica) = found(&Arc::default());
     let (incarnation, pairing) = (Incarnation::FIRST, Default::default());
     let permit = crate::machine::Permit { leader: ME, incarnation, term: 2, pairing };
@@ -368,7 +368,7 @@ async fn deletes_that_are_still_in_memory_free_a_cramped_disk() {
         }
     };
     tokio::select! {
-        has_freed = home.reclaim(Vec::new(), keyfall_types::FormatVersion::NEWEST) => assert!(has_freed.unwrap()),
+        has_freed = home.reclaim(Vec::new()) => assert!(has_freed.unwrap()),
         () = write_back => {}
     }
     assert!(disk.space().unwrap().free_bytes > 400_000);

@@ -18,7 +18,7 @@ use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::store::DropCopies;
 use keyfall_proto::view::Membership;
 use keyfall_raft::Machine;
-use keyfall_types::{FormatVersion, NodeId, Timestamp};
+use keyfall_types::{NodeId, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -67,9 +67,7 @@ async fn collect_range(
     condemned: &Condemned,
 ) -> Result<bool, Declined> {
     // The clock by which the rows were released.
-    let is_v1 = server.member.view().format < FormatVersion::V2;
-    let now = server.member.steady_clock().or(is_v1.then(|| server.member.retention_clock()));
-    let Some(now) = now else { return Ok(true) };
+    let Some(now) = server.member.steady_clock() else { return Ok(true) };
     let before = Timestamp(now.0.saturating_sub(grace.as_millis() as u64));
     let (mut from, mut found) = (Some(Position::default()), false);
     while let Some(start) = from {

@@ -10,7 +10,7 @@ use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
 use keyfall_proto::control::FindRanges;
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::RaftError;
-use keyfall_types::{Backoff, FormatVersion, NodeId};
+use keyfall_types::{Backoff, NodeId};
 use tokio::time::sleep;
 
 use crate::jittered;
@@ -40,13 +40,12 @@ pub async fn merge_when_small(server: &Server, hosted: &Hosted) -> Infallible {
     see_offer_through(server, hosted).await;
     loop {
         sleep(jittered(period)).await;
-        let may_merge = server.member.view().format >= FormatVersion::V2 && is_idle(hosted);
-        if !may_merge || !is_small(server, hosted, &mut weighed_at).await.unwrap_or(false) {
+        if !is_idle(hosted) || !is_small(server, hosted, &mut weighed_at).await.unwrap_or(false) {
             period = PERIOD;
             continue;
         }
         // A voter that has no replica yet could be given an empty one later, which nobody would erase.
-        let right = super::shaping::describe(server, hosted).filter(|range| {
+        let right = super::shaping::describe(hosted).filter(|range| {
             !range.incarnations.contains(&NO_REPLICA) && hosted.group.status().learners.is_empty()
         });
         let Some(right) = right else { continue };
@@ -188,9 +187,7 @@ pub async fn absorb(
     }
     let outcomes = hosted.commit(&RangeOrder::Absorb(offer)).await?;
     // Clients of the frozen range wait until control knows.
-    if let (Some(range), [Outcome::Done(_)]) =
-        (super::shaping::describe(server, hosted), &outcomes[..])
-    {
+    if let (Some(range), [Outcome::Done(_)]) = (super::shaping::describe(hosted), &outcomes[..]) {
         tracing::info!(range = %range.id, "merged the next range into this one");
         server.leaders.descriptors.post(range.id, range);
     }

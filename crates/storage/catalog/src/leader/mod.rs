@@ -7,7 +7,6 @@ mod exposed;
 mod garbage;
 mod merging;
 mod metrics;
-mod permit;
 mod reports;
 mod shaping;
 mod survey;
@@ -29,7 +28,6 @@ use tokio::sync::Semaphore;
 pub use self::balance::{hand_over, leader_load};
 pub use self::garbage::{higher_floors, judge};
 pub use self::merging::{absorb, may_merge};
-pub use self::permit::DEPOSAL_TIMEOUT;
 use self::reports::Reports;
 pub use self::voters::can_spare;
 pub use self::witnesses::find_lacking;
@@ -106,7 +104,6 @@ async fn report_waiting_replicas(server: &Server) {
 pub async fn lead(server: &Server, hosted: &Hosted) -> Infallible {
     hosted.meter.reset();
     let duties = [
-        permit::end_any(server, hosted).boxed(),
         shaping::keep_in_shape(server, hosted).boxed(),
         voters::drop_barred(server, hosted).boxed(),
         merging::merge_when_small(server, hosted).boxed(),

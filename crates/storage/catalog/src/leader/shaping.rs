@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor};
 use keyfall_raft::{Machine, ReplicaId};
-use keyfall_types::{FormatVersion, NodeId, RangeId};
+use keyfall_types::{NodeId, RangeId};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -160,7 +160,7 @@ impl Shaper<'_> {
     }
 
     fn report(&mut self) {
-        let now = describe(self.server, self.hosted);
+        let now = describe(self.hosted);
         if let Some(range) = now.as_ref().filter(|_| now != self.reported) {
             self.server.leaders.descriptors.post(range.id, range.clone());
         }
@@ -169,23 +169,21 @@ impl Shaper<'_> {
 }
 
 /// The range as control should know it.
-pub fn describe(server: &Server, hosted: &Hosted) -> Option<RangeDescriptor> {
+pub fn describe(hosted: &Hosted) -> Option<RangeDescriptor> {
     let header = hosted.replica.header().filter(|at| !at.shape.is_frozen())?;
     let mut range = header.shape.descriptor.clone();
-    if server.member.view().format >= FormatVersion::V2 {
-        let (voters, lag) = (header.applied.voters(), hosted.group.lag());
-        // The log begins after a founder's state, so a replica with none lacks more than all of it.
-        let has_state = |voter: &ReplicaId| {
-            *voter == hosted.group.id()
-                || lag.get(voter).is_some_and(|lag| *lag < header.applied.index())
-        };
-        let disk_of = |node: &NodeId| {
-            let mut here = voters.iter().filter(|voter| voter.node == *node);
-            let only = here.next().filter(|voter| here.next().is_none() && has_state(voter));
-            only.map_or(NO_REPLICA, |voter| voter.incarnation)
-        };
-        range.incarnations = range.voters.iter().map(disk_of).collect();
-    }
+    let (voters, lag) = (header.applied.voters(), hosted.group.lag());
+    // The log begins after a founder's state, so a replica with none lacks more than all of it.
+    let has_state = |voter: &ReplicaId| {
+        *voter == hosted.group.id()
+            || lag.get(voter).is_some_and(|lag| *lag < header.applied.index())
+    };
+    let disk_of = |node: &NodeId| {
+        let mut here = voters.iter().filter(|voter| voter.node == *node);
+        let only = here.next().filter(|voter| here.next().is_none() && has_state(voter));
+        only.map_or(NO_REPLICA, |voter| voter.incarnation)
+    };
+    range.incarnations = range.voters.iter().map(disk_of).collect();
     Some(range)
 }
 

@@ -20,7 +20,7 @@ use keyfall_proto::catalog::Span;
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::view::{Survey, changes};
-use keyfall_types::{Backoff, FormatVersion, Revision, SurveyId, TenantId, Timestamp};
+use keyfall_types::{Backoff, Revision, SurveyId, TenantId, Timestamp};
 use tokio::time::sleep;
 
 use super::witnesses::find_lacking;
@@ -157,8 +157,7 @@ impl Surveyor<'_> {
         let _turn = self.announcing.lock().await;
         let is_known =
             self.hosted.replica.header().is_some_and(|at| at.shape.surveyed >= self.revision);
-        let can_tell = self.server.member.view().format >= FormatVersion::V2;
-        if self.survey.copies_needed > 0 && can_tell && !is_known {
+        if self.survey.copies_needed > 0 && !is_known {
             self.hosted.commit(&RangeOrder::Surveying(self.revision)).await?;
         }
         Ok(())

@@ -215,7 +215,7 @@ pub async fn report_leaving_voters(server: &Server, hosted: &Hosted) -> Result<(
     // An entry behind any change that is still on its way.
     hosted.commit(&RangeOrder::Weighed { excess_bytes: 0 }).await?;
     // In the middle of some changes, the descriptor still has the old voters.
-    let range = super::shaping::describe(server, hosted).filter(|range| {
+    let range = super::shaping::describe(hosted).filter(|range| {
         let mut leaving = hosted.group.status().voters.into_iter().filter(is_leaving);
         leaving.all(|voter| range.voters.contains(&voter.node))
     });

@@ -62,7 +62,7 @@ pub enum RangeOrder {
     /// Forgets these removed versions, if jobs before this one exposed them.
     #[serde(with = "keyfall_types::only_v2")]
     ForgetExposed((JobId, Vec<bytes::Bytes>)),
-    /// From the leader of this term, once no gateway can take an earlier leader's lone answers.
+    /// From the leader of this term. Only old logs have one that is not `None`.
     #[serde(with = "keyfall_types::only_v3")]
     Permit((u64, Option<Permit>)),
 }

@@ -1,8 +1,7 @@
-//! A leader's permit to answer reads without asking its followers (rule 13). This release takes none,
-//! but logs of format 3 have them, and so do the leaders that an upgrade has not reached.
+//! A range's log or rows may still hold a permit, with which a leader of format 3 answered reads alone.
 //!
-//! Its holder may go on answering after it has been replaced. So the range stands still in every later
-//! term, until that term's leader has made sure that nobody listens, and replaces the permit.
+//! Nobody takes such answers now, so any leader may end a permit at once. But replicas have skipped the
+//! entries of later terms while one stood, and every replica must skip the same ones.
 
 use keyfall_types::{Incarnation, NodeId, Revision};
 use serde::{Deserialize, Serialize};
@@ -14,22 +13,16 @@ pub struct Permit {
     pub leader: NodeId,
     pub incarnation: Incarnation,
     pub term: u64,
-    /// It is good only for gateways in this pairing.
     pub pairing: Revision,
 }
 
 impl Shape {
-    /// A permit that keeps the range from changing, and from being read, in `term`.
-    pub fn foreign_permit(&self, term: u64) -> Option<Permit> {
-        self.permit.filter(|permit| permit.term != term)
-    }
-
     /// Whether an entry of `term` is applied. A leader may lose its term and win another while its
     /// order is on the way to the log, so only the entry can tell.
     pub fn admits(&self, term: u64, order: &RangeOrder) -> bool {
         match order {
             RangeOrder::Permit((ordered_in, _)) => *ordered_in == term,
-            _ => self.foreign_permit(term).is_none(),
+            _ => self.permit.is_none_or(|permit| permit.term == term),
         }
     }
 }

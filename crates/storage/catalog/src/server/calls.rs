@@ -10,17 +10,15 @@ use keyfall_proto::catalog::Span;
 use keyfall_proto::operator::{ListReplicas, RebuildReplica, ReplicaReport, SkipRecovery};
 use keyfall_proto::view::ClusterView;
 use keyfall_raft::RaftError;
-use keyfall_types::{FormatVersion, Timestamp};
-use tokio::time::timeout;
+use keyfall_types::Timestamp;
 
 use super::relay::{relay, relay_judgement};
 use super::{Hosted, Server, exposure, mending, space};
 use crate::leader;
 use crate::machine::{RangeOrder, Stamp};
 use crate::wire::{
-    Absorb, AskLeaderLoad, AskMembership, AskToMerge, AwaitDeposed, Declined, Hint, Judge, Outcome,
-    RangeReply, Read, RemoveDamaged, ShortOfSpace, Spread, Submission, Target, Write, decode,
-    encode,
+    Absorb, AskLeaderLoad, AskMembership, AskToMerge, Declined, Hint, Judge, Outcome, RangeReply,
+    Read, RemoveDamaged, ShortOfSpace, Spread, Submission, Target, Write, decode, encode,
 };
 
 /// Once a reply has grown to this, its other queries are asked again.
@@ -29,7 +27,7 @@ const FULL_REPLY_BYTES: usize = 1 << 20;
 pub fn serve(server: &Arc<Server>) {
     handle(server, |server, call: Read| async move {
         let moved = |outcomes: &Vec<_>| outcomes.contains(&Outcome::Elsewhere);
-        server.in_range(call.target, moved, async |hosted| read(&server, hosted, call).await).await
+        server.in_range(call.target, moved, async |hosted| read(hosted, call).await).await
     });
     handle(server, |server, call: Write| async move {
         let moved = |outcomes: &Vec<_>| outcomes.contains(&Outcome::Elsewhere);
@@ -60,16 +58,6 @@ pub fn serve(server: &Arc<Server>) {
         let applied = hosted.replica.header()?.applied.clone();
         let mut committed = applied.voters().into_iter().chain(applied.learners());
         Some(includes() || committed.any(|replica| replica == call.replica))
-    });
-    handle(server, |server, AwaitDeposed { range, permit }| async move {
-        // The holder may run on, cut off, while its identity is used with another disk.
-        if permit.incarnation != server.member.incarnation() {
-            return false;
-        }
-        // A replica that starts later can commit no permit in that term.
-        let Some(mut status) = server.hosted(range).map(|it| it.group.watch()) else { return true };
-        let deposed = status.wait_for(|now| !now.is_leader || now.term != permit.term);
-        timeout(leader::DEPOSAL_TIMEOUT, deposed).await.is_ok_and(|seen| seen.is_ok())
     });
     handle(server, |server, RemoveDamaged { range, replica }| async move {
         let Some(hosted) = server.hosted(range) else { return false };
@@ -173,7 +161,7 @@ async fn rebuild(server: &Server, order: RebuildReplica) -> Result<(), Declined>
     Ok(server.host.rebuild_alone(hosted.group.key()).await.map(drop)?)
 }
 
-async fn read(server: &Server, hosted: &Hosted, call: Read) -> Result<Vec<Outcome>, Declined> {
+async fn read(hosted: &Hosted, call: Read) -> Result<Vec<Outcome>, Declined> {
     let queries: Vec<Option<Query>> = call.queries.iter().map(|query| decode(query).ok()).collect();
     let reader = hosted.current().await?;
     if let Some(Some(first)) = queries.first() {
@@ -181,28 +169,19 @@ async fn read(server: &Server, hosted: &Hosted, call: Read) -> Result<Vec<Outcom
         hosted.meter.note_reads(queries.len() * share, || Some(first.position()));
     }
     let lists = queries.iter().flatten().any(Query::is_listing);
-    let (bounds, format) = (reader.span().clone(), server.member.view().format);
-    let answer = move |rows: &dyn Rows| answer_all(rows, &bounds, format, queries);
+    let bounds = reader.span().clone();
+    let answer = move |rows: &dyn Rows| answer_all(rows, &bounds, queries);
     Ok(if lists { reader.scan(answer).await? } else { reader.look_up(answer).await? })
 }
 
-fn answer_all(
-    rows: &dyn Rows,
-    bounds: &Span,
-    format: FormatVersion,
-    queries: Vec<Option<Query>>,
-) -> Vec<Outcome> {
+fn answer_all(rows: &dyn Rows, bounds: &Span, queries: Vec<Option<Query>>) -> Vec<Outcome> {
     let mut bytes = 0;
     let answer = |query: Option<Query>| match query {
         None => Outcome::Malformed,
         Some(query) if !bounds.contains(&query.position()) => Outcome::Elsewhere,
         Some(_) if bytes >= FULL_REPLY_BYTES => Outcome::Again,
         Some(query) => {
-            let reply = keyfall_objects::query(rows, bounds, query);
-            // A gateway of format 1 can do without what later formats add to an answer.
-            let plain = (format == FormatVersion::V1)
-                .then(|| format.coding(|| postcard::to_stdvec(&reply)));
-            let reply = plain.and_then(Result::ok).map_or_else(|| encode(&reply), Into::into);
+            let reply = encode(&keyfall_objects::query(rows, bounds, query));
             bytes += reply.len();
             Outcome::Done(reply)
         }
@@ -225,10 +204,7 @@ async fn write(
     };
     let outcomes =
         if kept.contains(&true) { commit(server, hosted, call).await? } else { Vec::new() };
-    // A gateway of format 1 asks again until its time is up.
-    let is_v1 = server.member.view().format < FormatVersion::V2;
-    let full = if is_v1 { Outcome::Again } else { Outcome::Full(()) };
-    Ok(with_refusals(&kept, outcomes, &full))
+    Ok(with_refusals(&kept, outcomes, &Outcome::Full(())))
 }
 
 /// Puts `refusal` among the outcomes, for each commit that was not kept.
@@ -263,8 +239,7 @@ async fn commit(
     let (retention_now, steady) = (member.retention_clock(), member.steady_clock());
     let stamp = Stamp { now: Timestamp::now(), retention_now, steady };
     // With no reading on either side, wall clocks alone would begin and end a retention.
-    let lacks_clock = steady.is_none() && call.submissions.iter().any(|one| one.steady.is_none());
-    if lacks_clock && member.view().format >= FormatVersion::V2 {
+    if steady.is_none() && call.submissions.iter().any(|one| one.steady.is_none()) {
         return Err(RaftError::Busy.into());
     }
     let kept = keep_warranted(&member.view(), &mut call.submissions);

@@ -60,7 +60,7 @@ pub async fn confirmed_range(server: &Server, position: &Position) -> Option<Ran
     let listed = server.member.call_control(find).await.ok()?.into_iter().next()?;
     let target = Target { range: listed.id, generation: 0 };
     for node in listed.voters {
-        let read = Read { target, queries: Vec::new(), spread: false, pairing: None };
+        let read = Read { target, queries: Vec::new(), spread: false, unused: None };
         if let Ok(RangeReply { result: Ok(_), hint }) =
             server.net.call(node, read, ASK_TIMEOUT).await
         {

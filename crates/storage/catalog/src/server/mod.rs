@@ -19,7 +19,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use keyfall_disk::{Disk, Format, Queue as DiskQueue};
@@ -32,8 +31,7 @@ use keyfall_raft::{
 use keyfall_types::{Incarnation, RangeId};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
+use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
@@ -47,8 +45,6 @@ use crate::wire::{Declined, Outcome, Submission, decode};
 
 /// In the data directory. It has a folder for each incarnation.
 const LOG_FOLDER: &str = "raft";
-/// How long a call waits for a new leader to end its predecessor's permit.
-const SUCCESSION_WAIT: Duration = Duration::from_secs(1);
 
 /// The server side of the catalog on one storage node.
 pub struct Ranges {
@@ -77,7 +73,6 @@ pub struct Hosted {
     pub meter: Meter,
     /// Held from the choice of new voters until they have been proposed.
     pub changing_voters: tokio::sync::Mutex<()>,
-    pub permit_ended: watch::Sender<()>,
     /// It is empty, and the last search of control's directory did not find its range.
     is_unlisted: AtomicBool,
     relayed: Queue<Submission, Vec<Outcome>>,
@@ -358,27 +353,10 @@ impl Hosted {
     /// The range's state, with everything that was committed before this call.
     pub async fn current(&self) -> Result<Reader, Declined> {
         self.group.read_barrier().await?;
-        self.await_succession().await;
-        let reader = self.replica.reader().filter(|reader| !reader.shape().is_frozen());
-        let reader = reader.ok_or(Declined::NoReplica)?;
-        // A later term may have committed entries that the permit's holder does not show.
-        match reader.shape().foreign_permit(self.group.term()) {
-            Some(_) => Err(RaftError::Busy.into()),
-            None => Ok(reader),
-        }
-    }
-
-    /// Only spares the caller a retry.
-    async fn await_succession(&self) {
-        let is_due = || {
-            let foreign =
-                self.replica.header().and_then(|at| at.shape.foreign_permit(self.group.term()));
-            foreign.is_none() || !self.group.is_leader()
-        };
-        if !is_due() {
-            _ = timeout(SUCCESSION_WAIT, self.permit_ended.subscribe().wait_for(|()| is_due()))
-                .await;
-        }
+        self.replica
+            .reader()
+            .filter(|reader| !reader.shape().is_frozen())
+            .ok_or(Declined::NoReplica)
     }
 
     pub fn ensure_leader(&self) -> Result<(), RaftError> {
@@ -386,14 +364,12 @@ impl Hosted {
     }
 
     pub async fn commit(&self, order: &RangeOrder) -> Result<Vec<Outcome>, Declined> {
-        self.await_succession().await;
-        self.propose(order).await
-    }
-
-    /// Only a permit's end goes to the log this way, and not through [`Self::commit`].
-    pub async fn propose(&self, order: &RangeOrder) -> Result<Vec<Outcome>, Declined> {
         let reply = self.group.propose(order.encode().into()).await?;
-        let outcomes: Option<_> = decode(&reply).map_err(io::Error::other)?;
-        Ok(outcomes.ok_or(RaftError::Busy)?)
+        if let Some(outcomes) = decode(&reply).map_err(io::Error::other)? {
+            return Ok(outcomes);
+        }
+        // An old permit had every replica skip the entry. The caller tries again once that is gone.
+        self.group.propose(RangeOrder::Permit((self.group.term(), None)).encode().into()).await?;
+        Err(RaftError::Busy.into())
     }
 }

@@ -23,8 +23,7 @@ async fn reclaim(server: &Server, replicas: &Arc<LocalReplicas>) {
         sleep(rest).await;
         let began = Instant::now();
         let hosted = server.all_hosted().into_iter().map(|hosted| hosted.replica.clone()).collect();
-        let has_freed =
-            replicas.reclaim(hosted, server.member.view().format).await.unwrap_or(false);
+        let has_freed = replicas.reclaim(hosted).await.unwrap_or(false);
         rest = if has_freed { PERIOD } else { PERIOD.max(began.elapsed() * REST_PER_TRY) };
     }
 }

@@ -55,14 +55,12 @@ fn tend_group(server: Arc<Server>, replica: Replica, group: Group) -> BoxFuture<
 }
 
 async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group) {
-    let (meter, changing_voters, permit_ended, is_unlisted, relayed, proposing) =
-        Default::default();
+    let (meter, changing_voters, is_unlisted, relayed, proposing) = Default::default();
     let hosted = Arc::new(Hosted {
         replica,
         group,
         meter,
         changing_voters,
-        permit_ended,
         is_unlisted,
         relayed,
         proposing,

@@ -41,7 +41,7 @@ async fn begin_merge(cluster: &Cluster, (left, its_leader): &Led, (right, leader
     cluster.lead_at(left.id, *its_leader).await;
     cluster.lead_at(right.id, NodeId(1)).await;
     let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
-    cluster.ranges(NodeId(1)).replica(right.id).propose(&freeze).await.unwrap();
+    cluster.ranges(NodeId(1)).replica(right.id).commit(&freeze).await.unwrap();
     cluster.network.cut(*its_leader, *leader);
 }
 
@@ -86,7 +86,7 @@ async fn a_merge_offers_no_rows_to_a_barred_voter() {
     let (_, leader) = cluster.leaders().into_iter().find(|(it, _)| it.id == right.id).unwrap();
     let replica = cluster.ranges(leader).replica(right.id);
     let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
-    replica.propose(&freeze).await.unwrap();
+    replica.commit(&freeze).await.unwrap();
     // The next leader finds the merge begun.
     _ = replica.group.transfer_leadership(NodeId(5 - leader.0)).await;
     eventually("the merge", || cluster.ranges_on(leader).iter().all(|it| it.id != right.id)).await;
@@ -107,7 +107,7 @@ async fn a_large_range_whose_estimate_is_too_low_is_not_frozen() {
         put_padded(&cluster.catalog, &format!("z{number}"), 50_000).await.unwrap();
     }
     let correction = RangeOrder::Weighed { excess_bytes: u64::MAX };
-    cluster.ranges(leader).replica(last.id).propose(&correction).await.unwrap();
+    cluster.ranges(leader).replica(last.id).commit(&correction).await.unwrap();
     sleep(Duration::from_mins(5)).await;
     assert_eq!(all_versions(&cluster.catalog).await.len(), 300);
     assert_eq!(cluster.leaders().len(), 2);
@@ -138,7 +138,7 @@ async fn a_merging_range_serves_while_its_neighbour_has_no_majority() {
     // The left range had agreed just before.
     let (_, leader) = cluster.leaders().into_iter().find(has_moved).unwrap();
     let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
-    cluster.ranges(leader).replica(right.id).propose(&freeze).await.unwrap();
+    cluster.ranges(leader).replica(right.id).commit(&freeze).await.unwrap();
     cluster.lead_at(right.id, NodeId(if leader == NodeId(4) { 5 } else { 4 })).await;
     assert!(
         cluster.catalog.read(query).await.is_ok(),

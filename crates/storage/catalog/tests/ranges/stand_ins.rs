@@ -7,11 +7,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use keyfall_net::Net;
 use keyfall_proto::catalog::RangeDescriptor;
-use keyfall_proto::control::{
-    EndPairing, FindRanges, PlaceRange, ReportRanges, ReportSurveys, SurveyFinding,
-};
+use keyfall_proto::control::{FindRanges, PlaceRange, ReportRanges, ReportSurveys, SurveyFinding};
 use keyfall_proto::store::{ConfirmCopies, DropCopies, MendCopies};
-use keyfall_types::{ChunkId, NodeId, RangeId, Revision, SurveyId};
+use keyfall_types::{ChunkId, NodeId, RangeId, SurveyId};
 use parking_lot::Mutex;
 
 #[derive(Default)]
@@ -28,8 +26,6 @@ pub struct World {
     pub absent: BTreeSet<(NodeId, ChunkId)>,
     pub dropped: BTreeSet<(NodeId, ChunkId)>,
     pub unmendable: BTreeSet<ChunkId>,
-    /// The pairing that every gateway is in.
-    pub pairing: Revision,
 }
 
 pub fn serve_control(net: &Net, world: &Arc<Mutex<World>>) {
@@ -52,12 +48,6 @@ pub fn serve_control(net: &Net, world: &Arc<Mutex<World>>) {
         let world = shared.lock();
         let holders = world.ranges.values().filter(|range| range.span.contains(&from));
         ready(Ok(Vec::from_iter(holders.max_by_key(|range| range.generation).cloned())))
-    });
-    let shared = world.clone();
-    net.handle(move |_, EndPairing { since, .. }| {
-        let pairing = &mut shared.lock().pairing;
-        *pairing = since.next().max(*pairing);
-        ready(Ok(()))
     });
     let shared = world.clone();
     net.handle(move |_, PlaceRange { range }| {

@@ -8,7 +8,7 @@ use keyfall_key_client::FakeKeyService;
 use keyfall_proto::keys::{Bulk, Keys, Mint, Purpose};
 use keyfall_proto::view::ClusterView;
 use keyfall_store::{Admission, all_records};
-use keyfall_types::{FormatVersion, KeyVersion, TenantId};
+use keyfall_types::{KeyVersion, TenantId};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -45,7 +45,6 @@ async fn a_sweep_leaves_nothing_that_the_old_keys_open_and_no_plaintext() {
 
 #[tokio::test(start_paused = true)]
 async fn a_sweeps_totals_are_exact_after_a_crash_or_power_cut_at_any_step() {
-    let view = |active| ClusterView { format: FormatVersion::NEWEST, ..view(active) };
     let node = Node::start(MemoryDisk::new(DISK_BYTES), view(1)).await;
     node.fill(60, 20_000).await;
     let bytes = node.store.segment_infos().iter().map(|segment| segment.live_bytes).sum();
@@ -64,21 +63,6 @@ async fn a_sweeps_totals_are_exact_after_a_crash_or_power_cut_at_any_step() {
             return assert!(steps > 15);
         }
     }
-}
-
-/// An open bug: see the README's known issues.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "too few are counted")]
-async fn a_sweeps_totals_outlast_a_restart_in_format_1() {
-    let view = |active| ClusterView { format: FormatVersion::V1, ..view(active) };
-    let node = Node::start(MemoryDisk::new(DISK_BYTES), view(1)).await;
-    node.fill(60, 20_000).await;
-    node.set_view(view(2)).await;
-    node.swept(2).await;
-    assert_eq!(node.control.clean_reports()[0].totals.copies, 60);
-    let next = Node::start(node.disk.crash(), view(2)).await;
-    next.swept(2).await;
-    assert_eq!(next.control.clean_reports()[0].totals.copies, 60, "too few are counted");
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,10 +2,10 @@
 
 use http::HeaderMap;
 use keyfall_objects::{
-    Algorithm, Condition, Found, Object, ObjectChange, Query, Refusal, Selected, Selection, Wanted,
+    Algorithm, Condition, Object, ObjectChange, Refusal, Selected, Selection, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
-use keyfall_types::{FormatVersion, Timestamp, VersionId};
+use keyfall_types::VersionId;
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
     UploadPartCopyInput, UploadPartCopyOutput,
@@ -25,8 +25,20 @@ struct Source {
     named_version: Option<VersionId>,
     shown_version: Option<String>,
     object: Object,
-    modified: Timestamp,
     selected: Selected,
+}
+
+impl Source {
+    /// What keeps a copy onto itself from undoing a write that comes while it runs.
+    fn guard(&self, to: &ObjectName) -> Vec<Condition> {
+        let object = || self.object.clone().into();
+        match self.named_version {
+            _ if self.name != *to => Vec::new(),
+            // A named version can change too: its tags, and for `null` all of it.
+            Some(id) => vec![Condition::VersionUnchanged((id, object()))],
+            None => vec![Condition::Unchanged(object())],
+        }
+    }
 }
 
 impl Caller {
@@ -83,7 +95,7 @@ impl Caller {
         let copy_source_version_id = source.shown_version.clone();
         let mut commit = self.conditional_commit(headers)?;
         let has_own_conditions = !commit.conditions.is_empty();
-        let guard = self.guard(&source, &name).await?;
+        let guard = source.guard(&name);
         commit.conditions.extend(guard.iter().cloned());
         let staged = self.copy(source, name.clone(), algorithm).await?;
 
@@ -99,7 +111,7 @@ impl Caller {
             .await
         {
             Err(error) if !guard.is_empty() && *error.code() == S3ErrorCode::PreconditionFailed => {
-                let is_unchanged = self.guard(&read_source().await?, &name).await? == guard;
+                let is_unchanged = read_source().await?.guard(&name) == guard;
                 return if is_unchanged && has_own_conditions { Err(error) } else { Ok(None) };
             }
             changed => changed?,
@@ -112,35 +124,6 @@ impl Caller {
             ..Default::default()
         };
         Ok(Some(S3Response::with_headers(output, answer)))
-    }
-
-    /// What keeps a copy onto itself from undoing a write that comes while it runs.
-    async fn guard(&self, source: &Source, to: &ObjectName) -> S3Result<Vec<Condition>> {
-        if source.name != *to {
-            return Ok(Vec::new());
-        }
-        let format = self.backend.member.view().format;
-        let (mut object, mut modified) = (source.object.clone(), source.modified);
-        // A named version can change too: its tags, and for `null` all of it.
-        if let Some(id) = source.named_version {
-            if format >= FormatVersion::V4 {
-                return Ok(vec![Condition::VersionUnchanged((id, object.into()))]);
-            }
-            // Earlier formats can guard only the latest version, which an overwrite changes too.
-            let query = Query::Version { name: to.clone(), version: None, bytes: Wanted::Nothing };
-            let latest = self.backend.read::<Found>(query).await?.version;
-            if latest.id != id {
-                if id != VersionId::NULL {
-                    return Ok(Vec::new());
-                }
-                let Some(newer) = latest.object else { return Ok(vec![Condition::Absent]) };
-                (object, modified) = (newer, latest.modified);
-            }
-        }
-        Ok(match format >= FormatVersion::V3 {
-            true => vec![Condition::Unchanged(object.into())],
-            false => vec![Condition::Etag(object.etag.to_string()), Condition::Modified(modified)],
-        })
     }
 
     pub(super) async fn upload_part_copy(
@@ -219,7 +202,7 @@ impl Caller {
         if conditions.judge(object.etag, found.version.modified) != Verdict::Proceed {
             return Err(refused(Refusal::PreconditionFailed));
         }
-        let (shown_version, modified) = (convert::shown_version(&found), found.version.modified);
+        let shown_version = convert::shown_version(&found);
         let selected =
             (found.selected.filter(|_| range.is_none_or(|(_, last)| last < object.size)))
                 .ok_or_else(|| s3_error!(InvalidRange, "The range lies outside the source."))?;
@@ -228,7 +211,6 @@ impl Caller {
             named_version: convert::parse_version(version)?,
             shown_version,
             object,
-            modified,
             selected,
         })
     }

@@ -6,7 +6,7 @@ use keyfall_objects::{
     Refusal, UploadPage, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
-use keyfall_types::{FormatVersion, Timestamp, UploadId};
+use keyfall_types::{Timestamp, UploadId};
 use md5::{Digest, Md5};
 use s3s::dto::{
     self, AbortMultipartUploadInput, AbortMultipartUploadOutput, CompleteMultipartUploadInput,
@@ -111,9 +111,7 @@ impl Caller {
             let etag = etag_of_parts(chosen.iter().map(|part| part.md5).collect());
             let checksum = object_checksum(upload.checksum, &chosen, headers)?;
             let parts = chosen.iter().map(|part| (part.number, part.write)).collect();
-            let can_tell = self.backend.member.view().format >= FormatVersion::V4;
-            let contents = chosen.iter().filter(|_| can_tell).map(|part| PartContent::of(part));
-            let contents = contents.collect();
+            let contents = chosen.iter().map(|part| PartContent::of(part)).collect();
             let assembly = Assembly { parts, md5: etag.md5, checksum: checksum.clone(), contents };
             let commit = self.conditional_commit(headers)?;
             let change = ObjectChange::CompleteUpload { upload: id, assembly, commit };

@@ -5,7 +5,7 @@ use std::pin::pin;
 use keyfall_objects::{Changed, ObjectChange, Refusal, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::operator::RecordLockRelease;
-use keyfall_types::{FormatVersion, VersionId};
+use keyfall_types::VersionId;
 use s3s::S3Result;
 
 use super::{Caller, convert, is_no_object};
@@ -23,13 +23,11 @@ impl Caller {
     ) -> S3Result<VersionId> {
         let id = self.find(name.clone(), version, Wanted::Nothing).await?.1.version.id;
         let member = &self.backend.member;
-        if member.view().format >= FormatVersion::V2 {
-            let (tenant, access_key) = (self.tenant, self.access_key.0.clone());
-            let version = convert::version_text(id);
-            let release = RecordLockRelease { tenant, access_key, bypasses_retention, version };
-            let recorded = uncontained(pin!(member.call_control(release))).await;
-            recorded.map_err(|error| unavailable("audit", error))?;
-        }
+        let (tenant, access_key) = (self.tenant, self.access_key.0.clone());
+        let version = convert::version_text(id);
+        let release = RecordLockRelease { tenant, access_key, bypasses_retention, version };
+        let recorded = uncontained(pin!(member.call_control(release))).await;
+        recorded.map_err(|error| unavailable("audit", error))?;
         Ok(id)
     }
 

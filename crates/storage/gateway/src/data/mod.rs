@@ -146,7 +146,7 @@ impl Backend {
         name: ObjectName,
         mut change: ObjectChange,
     ) -> Result<Changed, Failure> {
-        // The range's leader does this too, unless it is of an earlier release.
+        // The range's leader looks again, but its view may be older than this one.
         change.note_exposure(self.member.view().exposure_to_note(name.tenant));
         let (tenant, activity) = (name.tenant, activity_of(&change));
         let changed =

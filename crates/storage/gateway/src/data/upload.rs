@@ -11,7 +11,7 @@ use keyfall_catalog::{Warrant, WriteTicket};
 use keyfall_objects::{Algorithm, Body, Changed, Checksum, Command, ObjectChange, Written};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, Owner};
-use keyfall_types::{FormatVersion, KeyVersion};
+use keyfall_types::KeyVersion;
 use s3s::{S3Result, s3_error};
 use tokio::task::JoinHandle;
 
@@ -77,8 +77,7 @@ impl Staged {
     ) -> S3Result<Changed> {
         let Chunks { backend, owner, stored, key_versions, .. } = &mut self.chunks;
         let written = Written { write: owner.write, chunks: stored.clone() };
-        let can_tell = backend.member.view().format >= FormatVersion::V2;
-        let key_versions = if can_tell { std::mem::take(key_versions) } else { BTreeSet::new() };
+        let key_versions = std::mem::take(key_versions);
         let body = Body { written, md5: self.md5, checksum: Some(self.checksum), key_versions };
         let changed = backend.change(warrant, owner.object.clone(), change(body)).await?;
         stored.clear();

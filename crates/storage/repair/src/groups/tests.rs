@@ -1,4 +1,4 @@
-//! Beside peers that answer as release 0.1.0 does, which the simulation cannot run.
+//! Beside peers whose answers are scripted.
 
 use std::sync::Arc;
 
@@ -34,7 +34,6 @@ async fn start() -> (Repair, FakeHandle, Network) {
     let node = Node { kind: NodeKind::Storage, ..view.nodes[&KEY_NODE].clone() };
     view.nodes.extend((1..=4).map(|id| (NodeId(id), node.clone())));
     view.groups.insert(GROUP, group(1, [1, 2, 3]));
-    view.format = FormatVersion::V1;
     let (network, (member, control)) = (Network::new(0), Member::fake(ME, view));
     let net = network.join(ME, Role::Storage);
     let store = Store::open(Arc::new(MemoryDisk::new(16 << 20)), member.clone()).await.unwrap();
@@ -46,11 +45,9 @@ async fn start() -> (Repair, FakeHandle, Network) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_copy_is_not_dropped_on_the_word_of_a_witness_that_may_not_have_read_its_own() {
+async fn a_damaged_copy_is_dropped_only_once_a_witness_has_read_its_own() {
     let (repair, control, network) = start().await;
-    network
-        .join(NodeId(2), Role::Storage)
-        .handle(|_, call: InspectCopies| async move { vec![Condition::Sound; call.chunks.len()] });
+    let witness = network.join(NodeId(2), Role::Storage);
     let chunk = ChunkId([1; 16]);
     let key = FakeKeyService::tenant_key(TENANT, KeyVersion(1)).mint(&[chunk], KEY_NODE).remove(0);
     let object = ObjectName { tenant: TENANT, bucket: "b".into(), key: "k".into() };
@@ -59,25 +56,31 @@ async fn a_damaged_copy_is_not_dropped_on_the_word_of_a_witness_that_may_not_hav
     repair.store.admit(record, Admission::Write { epoch: GroupEpoch(1) }).await.unwrap();
     repair.store.mark_unopenable(GROUP, chunk, repair.store.entry(GROUP, chunk).unwrap().place());
 
-    for (format, is_kept) in [(FormatVersion::V1, true), (FormatVersion::V2, false)] {
-        let (mut view, moved) = (ClusterView::clone(&repair.member.view()), group(2, [2, 3, 4]));
-        (view.groups[&GROUP], view.format) = (moved.clone(), format);
-        control.set_view(view).await.unwrap();
+    let (mut view, moved) = (ClusterView::clone(&repair.member.view()), group(2, [2, 3, 4]));
+    view.groups[&GROUP] = moved.clone();
+    control.set_view(view).await.unwrap();
+    for is_kept in [true, false] {
+        if !is_kept {
+            witness.handle(|_, call: InspectCopies| async move {
+                vec![Condition::Sound; call.chunks.len()]
+            });
+        }
         assert_eq!(repair.hand_over(GROUP, &moved).await.is_err(), is_kept);
         assert_eq!(repair.store.entry(GROUP, chunk).is_some(), is_kept);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fill_notices_the_restart_of_a_source_that_does_not_name_its_start() {
+async fn a_fill_notices_the_restart_of_its_source() {
     let (repair, control, network) = start().await;
     for peer in [2, 3].map(NodeId) {
         let (member, control) = (repair.member.clone(), control.clone());
         network.join(peer, Role::Storage).handle(move |_, _: CompareCopies| {
             let mut view = ClusterView::clone(&member.view());
             view.nodes[&peer].start.0 += 1;
+            let start = Some(view.nodes[&peer].start);
             control.publish(view);
-            async { Ok(Comparison { slices: Vec::new(), has_unread_segments: false, start: None }) }
+            async move { Ok(Comparison { slices: Vec::new(), has_unread_segments: false, start }) }
         });
     }
     let filled = repair.fill(GROUP, &group(1, [1, 2, 3])).await;

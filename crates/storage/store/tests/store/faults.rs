@@ -12,9 +12,8 @@ use keyfall_net::memory::Network;
 use keyfall_proto::keys::FindFingerprints;
 use keyfall_proto::standing::Work;
 use keyfall_proto::store::StoreError;
-use keyfall_proto::view::ClusterView;
 use keyfall_store::{Admission, Phase, SegmentKey, Store, release_ballast_if_full};
-use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, NodeId, Start};
+use keyfall_types::{Fingerprint, KeyVersion, NodeId, Start};
 
 use crate::fixture::*;
 
@@ -274,26 +273,32 @@ async fn a_start_that_stores_no_fence_still_erases_for_good() {
     let node = Node::new().await;
     node.fill(3, 500).await;
     let fenced = Node::start(node.disk.crash(), view(2)).await;
-    let mut destroyed = view(2);
-    Arc::make_mut(&mut destroyed.tenants[&TENANT]).live_keys.remove(&KeyVersion(1));
-    let node = Node::start(fenced.disk.crash(), destroyed).await;
+    let node = start_after_destruction(fenced.disk.crash()).await;
     assert!(!node.disk.synced_image().files().keys().any(|name| name.ends_with(".seg")));
+}
+
+/// Control has destroyed the first version.
+async fn start_after_destruction(disk: MemoryDisk) -> Node {
+    let (network, leader, mut view) = (Network::new(0), NodeId(9), view(2));
+    let key = Arc::make_mut(&mut view.tenants[&TENANT]).live_keys.remove(&KeyVersion(1));
+    let (net, recorded) = (network.join(leader, Role::Key), key.map(|key| key.fingerprint));
+    net.handle(move |_, _: FindFingerprints| std::future::ready(Ok(vec![recorded])));
+    let (member, control) = Member::fake_calling(network.join(ME, Role::Storage), leader, view);
+    let store = Store::open(Arc::new(disk.clone()), member).await.unwrap();
+    Node { disk, store, control }
 }
 
 #[tokio::test]
 async fn an_old_disk_loses_its_segments_under_destroyed_keys() {
     let node = Node::new().await;
     node.fill(3, 500).await;
-    let mut destroyed = view(2);
-    Arc::make_mut(&mut destroyed.tenants[&TENANT]).live_keys.remove(&KeyVersion(1));
-    let node = Node::start(node.disk.image(), destroyed).await;
+    let node = start_after_destruction(node.disk.image()).await;
     assert!(node.store.groups().is_empty());
     assert!(!node.disk.power_loss(0).files().keys().any(|name| name.ends_with(".seg")));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_start_erases_only_what_is_under_the_very_key_that_was_destroyed() {
-    let view = |active| ClusterView { format: FormatVersion::NEWEST, ..view(active) };
     let node = Node::start(MemoryDisk::new(DISK_BYTES), view(1)).await;
     let records = node.fill(3, 500).await;
     let own = node.store.segment_infos()[0].name.fingerprint;

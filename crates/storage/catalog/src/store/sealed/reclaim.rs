@@ -38,14 +38,13 @@ pub(super) struct Reclaiming {
     deletes: u64,
     /// The runs that this round has yet to look at, the oldest last. `None` between rounds.
     runs: Option<Vec<u64>>,
-    may_cut: bool,
     has_freed: bool,
 }
 
 impl Default for Reclaiming {
     /// A start does not know what was deleted before it.
     fn default() -> Self {
-        Self { deletes: u64::MAX, runs: None, may_cut: false, has_freed: false }
+        Self { deletes: u64::MAX, runs: None, has_freed: false }
     }
 }
 
@@ -108,10 +107,10 @@ impl Sealed {
         sizes.sum::<usize>() as u64
     }
 
-    /// Write-backs do the work. A release before format 4 cannot open a store with a cut run.
-    pub fn begin_reclaiming(&self, may_cut: bool) {
+    /// Write-backs do the work.
+    pub fn begin_reclaiming(&self) {
         let runs = Some(self.layers().runs.iter().map(|run| run.name.id).collect());
-        *self.reclaiming.lock() = Reclaiming { deletes: 0, runs, may_cut, has_freed: false };
+        *self.reclaiming.lock() = Reclaiming { deletes: 0, runs, has_freed: false };
     }
 
     /// Once the round is over, whether it has freed anything.
@@ -162,9 +161,7 @@ impl Sealed {
     /// The largest that fits even if none of its rows is dead.
     fn piece_of(&self, run: &Run) -> io::Result<Option<Purge>> {
         // While a reader holds on to the last piece's blocks, another would only take more room.
-        let may_cut = self.reclaiming.lock().may_cut;
-        if !may_cut
-            || self.has_holes_to_punch()
+        if self.has_holes_to_punch()
             || self.layers().runs.len() >= MOST_RUNS
             || run.is_flawed()
             || !can_punch(run)

@@ -210,7 +210,7 @@ fn purges_free_a_full_disk_whose_rows_are_mostly_deleted_and_revive_no_row() {
     let before = free();
 
     while store.is_cramped().unwrap() && store.is_worth_reclaiming().unwrap() {
-        store.begin_reclaiming(false);
+        store.begin_reclaiming();
         while store.reclaimed().is_none() {
             store.write_back().unwrap();
             let after_cut: Arc<dyn Disk> = Arc::new(memory.image().power_loss(rng.random()));
@@ -240,8 +240,8 @@ fn with_a_third_deleted() -> (MemoryDisk, Sealed, Model) {
     (memory, store, model)
 }
 
-fn reclaim(store: &Sealed, may_cut: bool) -> io::Result<()> {
-    store.begin_reclaiming(may_cut);
+fn reclaim(store: &Sealed) -> io::Result<()> {
+    store.begin_reclaiming();
     while store.reclaimed().is_none() {
         store.write_back()?;
     }
@@ -262,12 +262,10 @@ fn assert_holds(store: &Sealed, model: &Model) {
 }
 
 #[test]
-fn a_run_whose_live_rows_do_not_fit_is_purged_in_pieces_from_format_4() {
+fn a_run_whose_live_rows_do_not_fit_is_purged_in_pieces() {
     let (disk, store, model) = with_a_third_deleted();
     let before = free_bytes(&disk);
-    reclaim(&store, false).unwrap();
-    assert_eq!(free_bytes(&disk), before);
-    reclaim(&store, true).unwrap();
+    reclaim(&store).unwrap();
     assert!(free_bytes(&disk) > before + (1 << 20), "from {before} to {}", free_bytes(&disk));
     assert_holds(&store, &model);
 }
@@ -279,7 +277,7 @@ fn a_purge_goes_on_beside_rows_that_do_not_fit_and_makes_room_for_them() {
     model.insert("late".into(), value.clone());
     store.commit([("late".into(), Some(value))].into()).unwrap();
     assert_eq!(store.sync().unwrap_err().kind(), io::ErrorKind::StorageFull);
-    reclaim(&store, true).unwrap();
+    reclaim(&store).unwrap();
     store.sync().unwrap();
     let disk: Arc<dyn Disk> = Arc::new(disk.power_loss(0));
     assert_holds(&Sealed::open(&disk, Some(&sealing_key(1))).unwrap().unwrap(), &model);
@@ -290,14 +288,14 @@ fn the_blocks_of_a_piece_stay_while_an_older_view_may_read_them() {
     let (disk, store, model) = with_a_third_deleted();
     let (before, view) = (free_bytes(&disk), store.view());
     for _ in 0..5 {
-        reclaim(&store, true).unwrap();
+        reclaim(&store).unwrap();
     }
     assert!((before / 2..before).contains(&free_bytes(&disk)));
     assert!(view.scan(Vec::new()..vec![0xFF]).map(Result::unwrap).eq(model.clone()));
     assert_holds(&store, &model);
     drop(view);
     assert!(store.is_worth_reclaiming().unwrap());
-    reclaim(&store, true).unwrap();
+    reclaim(&store).unwrap();
     assert!(free_bytes(&disk) > before + (1 << 20));
 }
 
@@ -311,7 +309,7 @@ fn a_purge_in_pieces_outlasts_a_failure_or_a_power_cut_at_any_step() {
         let disk = full.image();
         let store = open(&disk);
         disk.stop_after(steps);
-        _ = reclaim(&store, true);
+        _ = reclaim(&store);
         if goes_on {
             disk.end_failures();
             store.write_back().unwrap();
@@ -321,7 +319,7 @@ fn a_purge_in_pieces_outlasts_a_failure_or_a_power_cut_at_any_step() {
         let store = open(&disk);
         assert_holds(&store, &model);
         store.sync().unwrap();
-        reclaim(&store, true).unwrap();
+        reclaim(&store).unwrap();
         assert!(free_bytes(&disk) > free_bytes(&full) + (1 << 20), "after {steps} steps");
         assert_holds(&store, &model);
     }
