@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 from .lab import VOTERS, Lab
-from .verdicts import expect, open_bug, require
+from .verdicts import expect, require
 
 
 def back_up(lab: Lab, name: str) -> Path:
@@ -24,7 +24,6 @@ def restore(lab: Lab, *backups: Path) -> None:
         lab.order("backup", "restore", folder, "--control", "--node", lab.config(name), *key)
 
 
-@open_bug("drained-node-is-member-after-restore")
 def test_a_node_that_was_drained_after_the_backup_stays_out(lab: Lab) -> None:
     lab.found(zones="abcc")
     lab.bucket("acme").store(5)

@@ -56,17 +56,10 @@ impl FakeKeyService {
         };
         let key = |version| LiveKey { fingerprint: Default::default(), revoked: version < active };
         let tenant = Tenant {
-            quota: Default::default(),
-            is_at_quota: false,
-            exposure: None,
-            deletion: None,
-            deletion_order: None,
-            is_at_object_quota: false,
             name: "acme".into(),
             active: KeyVersion(active),
             live_keys: (1..=active).map(|version| (KeyVersion(version), key(version))).collect(),
-            job: None,
-            steering: Default::default(),
+            ..Tenant::default()
         };
         ClusterView {
             revision: Revision(active.into()),

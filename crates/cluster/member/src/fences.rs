@@ -14,6 +14,7 @@ use keyfall_types::NodeId;
 use crate::member::Shared;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
+const RETRY_FULL_DISK_AFTER: Duration = Duration::from_secs(2);
 
 /// A part of the node that holds keys or admits records.
 #[async_trait]
@@ -44,13 +45,17 @@ impl Shared {
                 OptionFuture::from(has_new_keys.then(|| self.call_keepers(&view))),
                 OptionFuture::from(view_keeper.as_mut().map(|keeper| keeper.store(&view))),
             );
-            if let Err(error) = fences.transpose().and(remembered.transpose()) {
-                self.report_trouble(
-                    Work::Fences,
-                    Some(format!("cannot store the fences: {error}")),
-                );
-                tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
-                continue;
+            let is_remembered = match fences.transpose().and(remembered.transpose()) {
+                Ok(is_remembered) => is_remembered,
+                Err(error) => {
+                    let cause = format!("cannot store the fences: {error}");
+                    self.report_trouble(Work::Fences, Some(cause));
+                    tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                    continue;
+                }
+            };
+            if is_remembered == Some(true) {
+                self.outbox.lock().stored_view = view.revision;
             }
             self.lease.send_modify(|lease| lease.store_fences(view.revision));
             self.report_trouble(Work::Fences, None);
@@ -62,7 +67,11 @@ impl Shared {
                 self.renew_now.notify_one();
             }
             stored = Some(view);
-            _ = views.changed().await;
+            if is_remembered == Some(false) {
+                _ = tokio::time::timeout(RETRY_FULL_DISK_AFTER, views.changed()).await;
+            } else {
+                _ = views.changed().await;
+            }
         }
     }
 
@@ -74,7 +83,9 @@ impl Shared {
     pub async fn send_acknowledgements(&self) {
         loop {
             self.acknowledge_now.notified().await;
-            let request = Acknowledge { start: self.start, fenced: self.lease.borrow().fenced() };
+            let fenced = self.lease.borrow().fenced();
+            let stored_view = self.outbox.lock().stored_view;
+            let request = Acknowledge { start: self.start, fenced, stored_view };
             // If this is lost, the next renewal says the same.
             _ = self.finder().call(request, self.view.load().settings.lease).await;
         }

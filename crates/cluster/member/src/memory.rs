@@ -10,15 +10,17 @@ use std::sync::Arc;
 use keyfall_disk::{Access, Disk, Format, FormatError, Queue, frame, unframe};
 use keyfall_net::{Net, requests};
 use keyfall_proto::keys::{CREDENTIAL_KEY, KnownKeys};
-use keyfall_proto::view::{AccessKey, ClusterView, Group, Node, changes};
-use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, Start, TenantId};
+use keyfall_proto::view::{AccessKey, ClusterView};
+use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::known_keys;
 
 /// Overwritten by turns, so that a torn write leaves the one before, and a full disk takes the next.
 const FILE_NAMES: [&str; 2] = ["last-view.0", "last-view.1"];
-const SPARE_BYTES: u64 = 8192;
+/// Each file reserves twice the view's size, which a revocation for every tenant does not reach, and
+/// then this much, for over a thousand new tenants.
+const SPARE_BYTES: u64 = 256 << 10;
 const PIECE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -143,37 +145,23 @@ impl ViewKeeper {
         Self { disk, me, saved: None }
     }
 
-    pub async fn store(&mut self, view: &Arc<ClusterView>) -> io::Result<()> {
-        let is_news = self.saved.as_ref().is_none_or(|(_, old)| is_news_to(self.me, old, view));
-        if !is_news {
-            return Ok(());
+    /// False if the disk is too full for it. That must not cost the lease, so control is told instead.
+    pub async fn store(&mut self, view: &Arc<ClusterView>) -> io::Result<bool> {
+        if self.saved.as_ref().is_some_and(|(_, old)| !view.is_news_to(self.me, old)) {
+            return Ok(true);
         }
         let (disk, to_save) = (self.disk.clone(), view.clone());
         let last = self.saved.as_ref().map(|(serial, _)| *serial);
         match self.disk.run(Queue::Writes, move || save(&*disk, last, &to_save)).await {
             Ok(serial) => self.saved = Some((serial, view.clone())),
-            // The view has outgrown the reserve. That must not cost the lease, and the store's own
-            // fences still tell of each revocation.
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 tracing::warn!(%error, "cannot store the view");
+                return Ok(false);
             }
             Err(error) => return Err(error),
         }
-        Ok(())
+        Ok(true)
     }
-}
-
-/// Each group's own nodes store its moves, so the newest view on any disk has them all.
-fn is_news_to(me: NodeId, old: &ClusterView, new: &ClusterView) -> bool {
-    let place = |node: &Node| (node.membership, node.incarnation, node.start > Start(0));
-    let is_mine = |group: &Group| group.is_kept_on(me);
-    new.has_orders_since(old)
-        || new.cluster_keys != old.cluster_keys
-        || new.restoration != old.restoration
-        || changes(&old.nodes, &new.nodes)
-            .any(|(id, node)| old.nodes.get(id).map(place) != node.map(place))
-        || changes(&old.groups, &new.groups)
-            .any(|(id, group)| old.groups.get(id).into_iter().chain(group).any(is_mine))
 }
 
 /// Returns the serial of this save.
@@ -203,10 +191,10 @@ fn save(disk: &dyn Disk, last: Option<u64>, view: &ClusterView) -> io::Result<u6
     if is_first {
         disk.sync_dir()?;
     }
-    let roomy = bytes.len() as u64 * 5 / 4 + SPARE_BYTES;
+    let wanted = bytes.len() as u64 * 2 + SPARE_BYTES;
     for file in files {
-        let reserve = || if file.size()? < roomy { file.allocate(roomy) } else { Ok(()) };
-        _ = reserve().inspect_err(|error| tracing::warn!(%error, "no room for later views"));
+        let reserve = || if file.size()? < wanted { file.allocate(wanted) } else { Ok(()) };
+        _ = reserve().inspect_err(|error| tracing::warn!(%error, "cannot reserve for later views"));
     }
     Ok(serial)
 }

@@ -30,6 +30,7 @@ const MAX_SWEEPS_PER_RENEWAL: usize = 64;
 pub(crate) struct Outbox {
     pub clean: BTreeMap<TenantId, CleanReport>,
     pub keys: Option<KeyReport>,
+    pub stored_view: Revision,
 }
 
 impl Outbox {
@@ -87,10 +88,10 @@ impl Shared {
         let share = MAX_REPORTS_IN_FLIGHT.div_ceil(self.view.load().nodes.len());
         let limit = share.min(MAX_REPORTS_PER_RENEWAL);
         // Taken before the counter advances, so a disk with that counter is as they describe it.
-        let (clean, keys) = {
+        let (clean, keys, stored_view) = {
             let outbox = self.outbox.lock();
             let ready = until_bytes(outbox.ready(fenced).take(limit), REPORT_BYTES_PER_RENEWAL);
-            (ready.cloned().collect(), outbox.keys.clone())
+            (ready.cloned().collect(), outbox.keys.clone(), outbox.stored_view)
         };
         // A node misses writes once its lease has ended, so this standing must not arrive after that.
         let left = self.lease.borrow().time_left(lease::now());
@@ -102,8 +103,16 @@ impl Shared {
             return Ok(());
         }
         let least_time = self.boot_time.lock().and_then(BootTime::least_time);
-        let renewal =
-            Renewal { start: self.start, counter, clean, keys, standing, fenced, least_time };
+        let renewal = Renewal {
+            start: self.start,
+            counter,
+            clean,
+            keys,
+            standing,
+            fenced,
+            least_time,
+            stored_view,
+        };
         let (load, reads) = (self.current_load(), FormatVersion::NEWEST);
         let request = Renew { renewal: renewal.clone(), fenced, load, reads };
         let (asked, length) = (Instant::now(), self.view.load().settings.lease);

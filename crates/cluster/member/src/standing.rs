@@ -310,17 +310,10 @@ mod tests {
     async fn one_tenants_lack_of_keys_hides_no_other_sweep_that_hangs() {
         let mut view = ClusterView::default();
         let tenant = Arc::new(Tenant {
-            is_at_object_quota: false,
             name: String::new(),
             active: KeyVersion::FIRST,
             live_keys: BTreeMap::new(),
-            job: None,
-            steering: Steering::default(),
-            quota: Default::default(),
-            is_at_quota: false,
-            exposure: None,
-            deletion: None,
-            deletion_order: None,
+            ..Tenant::default()
         });
         view.tenants.extend([1, 2].map(|id| (TenantId(id), tenant.clone())));
         let (member, _control) = Member::fake(NodeId(1), view);

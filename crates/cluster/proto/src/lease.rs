@@ -114,6 +114,9 @@ pub struct Renewal {
     /// The `least_time` of an earlier lease, plus the time since by the machine's boot clock.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub least_time: Option<Timestamp>,
+    /// As in [`Acknowledge`].
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub stored_view: Revision,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,6 +162,10 @@ pub enum Grant {
 pub struct Acknowledge {
     pub start: Start,
     pub fenced: Revision,
+    /// A restored control could learn every order up to this revision from the node's disk. It is
+    /// behind `fenced` if the disk is too full for the view, and zero on a key node.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub stored_view: Revision,
 }
 
 /// The node has synced everything and given up its lease.

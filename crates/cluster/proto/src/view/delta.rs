@@ -80,23 +80,42 @@ fn apply_changes<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, changes: &Cha
 
 impl ClusterView {
     pub fn delta_since(&self, old: &Self) -> ViewDelta {
+        // A new field does not compile until it is sent.
+        let Self {
+            first_ranges: _,
+            revision,
+            credential_key,
+            nodes,
+            groups,
+            tenants,
+            access_keys,
+            surveys,
+            cluster_keys,
+            archived_chains,
+            admins,
+            settings,
+            format,
+            conditions,
+            pairing,
+            restoration,
+        } = self;
         ViewDelta {
             from: old.revision,
-            to: self.revision,
-            credential_key: self.credential_key,
-            nodes: collect_changes(&old.nodes, &self.nodes),
-            groups: collect_changes(&old.groups, &self.groups),
-            tenants: collect_changes(&old.tenants, &self.tenants),
-            access_keys: collect_changes(&old.access_keys, &self.access_keys),
-            surveys: collect_changes(&old.surveys, &self.surveys),
-            cluster_keys: collect_changes(&old.cluster_keys, &self.cluster_keys),
-            archived_chains: collect_changes(&old.archived_chains, &self.archived_chains),
-            admins: collect_changes(&old.admins, &self.admins),
-            settings: (self.settings != old.settings).then(|| self.settings.clone()),
-            format: self.format,
-            conditions: collect_changes(&old.conditions, &self.conditions),
-            pairing: (self.pairing.since != old.pairing.since).then(|| self.pairing.clone()),
-            restoration: (self.restoration != old.restoration).then(|| self.restoration.clone()),
+            to: *revision,
+            credential_key: *credential_key,
+            nodes: collect_changes(&old.nodes, nodes),
+            groups: collect_changes(&old.groups, groups),
+            tenants: collect_changes(&old.tenants, tenants),
+            access_keys: collect_changes(&old.access_keys, access_keys),
+            surveys: collect_changes(&old.surveys, surveys),
+            cluster_keys: collect_changes(&old.cluster_keys, cluster_keys),
+            archived_chains: collect_changes(&old.archived_chains, archived_chains),
+            admins: collect_changes(&old.admins, admins),
+            settings: (*settings != old.settings).then(|| settings.clone()),
+            format: *format,
+            conditions: collect_changes(&old.conditions, conditions),
+            pairing: (pairing.since != old.pairing.since).then(|| pairing.clone()),
+            restoration: (*restoration != old.restoration).then(|| restoration.clone()),
         }
     }
 

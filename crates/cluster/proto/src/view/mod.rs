@@ -2,6 +2,7 @@
 
 mod delta;
 mod pairing;
+mod registry;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use keyfall_types::{
     Revision, Start, SurveyId, TenantId, Timestamp,
 };
 pub use pairing::Pairing;
+pub use registry::{Act, KeyHistory, Resumption};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{RangeDescriptor, Span};
@@ -75,6 +77,9 @@ pub struct Restoration {
     /// An offline backup may have these keys in vain, and data may be under another of the same number.
     /// They take no new data, so that a late disk or a restored key file can still correct them.
     pub doubtful_keys: OrdSet<(TenantId, KeyVersion)>,
+    /// Where each restore took the steady clock up, oldest first.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub resumptions: Vec<Resumption>,
 }
 
 impl Restoration {
@@ -95,8 +100,7 @@ impl ClusterView {
             || self.admins != old.admins
             || self.settings != old.settings
             || self.pairing.since != old.pairing.since
-            || !self.barred().eq(old.barred())
-            || !self.abandoned().eq(old.abandoned())
+            || self.has_lasting_conditions_since(old)
             || self.format >= FormatVersion::V4
                 && !self.nodes.ptr_eq(&old.nodes)
                 && !self.former_key_nodes().eq(old.former_key_nodes())
@@ -136,10 +140,6 @@ impl ClusterView {
     /// Whether key nodes refuse it: it is evicted, or an operator has ordered that.
     pub fn is_denied_keys(&self, node: NodeId) -> bool {
         self.is_evicted(node) || self.condition(node).barred
-    }
-
-    fn barred(&self) -> impl Iterator<Item = &NodeId> {
-        self.conditions.iter().filter(|(_, condition)| condition.barred).map(|(id, _)| id)
     }
 
     /// Whether an operator has given it up for good, and it has not started again since.
@@ -241,6 +241,9 @@ pub struct Condition {
     /// again. A storage node that returns after all loses this mark, and gets a new incarnation.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub abandoned: bool,
+    /// An operator has ordered a drain, which a restore must not take for a silence.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub draining: bool,
 }
 
 /// The nodes that hold the copies of some chunks.
@@ -294,7 +297,7 @@ pub enum KeyState {
     Destroyed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenant {
     pub name: String,
     /// Always the highest version.
@@ -320,6 +323,12 @@ pub struct Tenant {
     /// At the last count. Gateways then complete no upload either.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub is_at_object_quota: bool,
+    /// Of its revoked versions and its latest ones, for the certificates of a restored control.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub history: BTreeMap<KeyVersion, KeyHistory>,
+    /// It is deleted, and a later tenant has taken its name.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub is_name_taken: bool,
 }
 
 /// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.

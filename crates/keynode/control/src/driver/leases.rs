@@ -11,7 +11,7 @@ use keyfall_proto::lease::{
     StopCleanly, WatchView, WhichProcess,
 };
 use keyfall_proto::view::{NodeKind, ViewUpdate};
-use keyfall_types::{NodeId, Revision, Start, Timestamp, encoded_bytes};
+use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp, encoded_bytes};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -34,15 +34,14 @@ const EXPIRY_CHECKS_PER_LEASE: u32 = 20;
 pub(super) type QueuedRenewal =
     ((NodeId, Renewal), Revision, oneshot::Sender<ControlResult<Grant>>);
 
-/// For each node, the last revision at which a renewal found it down.
+/// For each node, the last revision at which a renewal found it down. It serves a cluster of
+/// format 4, whose state machine does not judge that itself, and goes with that format.
 #[derive(Default)]
 struct Lapses(BTreeMap<NodeId, Revision>);
 
 impl Lapses {
-    /// The network may deliver a renewal after its lease, when the node has missed writes. A node uses
-    /// its next lease only with a later view, so what it compared under an earlier one has lapsed.
     fn discount(&mut self, state: &State, (node, renewal): &mut (NodeId, Renewal), seen: Revision) {
-        if !state.view.is_up(*node) {
+        if state.format() < FormatVersion::V5 && !state.view.is_up(*node) {
             self.0.insert(*node, state.view.revision);
         }
         if let Some(standing) = &mut renewal.standing
@@ -53,13 +52,8 @@ impl Lapses {
     }
 }
 
-/// With 2% to spare, for clocks that run at different rates.
-fn longest_lease(state: &State) -> Duration {
-    state.view.settings.lease * 51 / 50
-}
-
 fn lease_end(state: &State, renewals: &Renewals, node: NodeId) -> Instant {
-    renewals.last(node) + longest_lease(state)
+    renewals.last(node) + state.longest_lease()
 }
 
 /// A former key node may have kept the credential key, and the view has what else goes into
@@ -74,7 +68,8 @@ impl Service {
         self.handle(|service, peer, request| service.renew(peer.node, request));
         self.handle(Self::relay_renewal);
         self.handle(Self::renew_for);
-        self.handle(|service, peer, Acknowledge { start, fenced }| async move {
+        self.handle(|service, peer, Acknowledge { start, fenced, stored_view }| async move {
+            service.note_stored_view(peer.node, stored_view);
             service.note_fences(peer.node, start, fenced);
             service.check_leader().await
         });
@@ -148,6 +143,14 @@ impl Service {
         Ok(())
     }
 
+    fn note_stored_view(&self, node: NodeId, revision: Revision) {
+        if self.replica.with(|state| state.would_be_asked(node)) {
+            self.view_stored.send_if_modified(|newest| {
+                std::mem::replace(newest, revision.max(*newest)) < revision
+            });
+        }
+    }
+
     fn note_fences(&self, node: NodeId, start: Start, fenced: Revision) {
         self.fences_stored.send_if_modified(|stored| {
             let known = stored.entry(node).or_default();
@@ -159,6 +162,7 @@ impl Service {
 
     async fn renew(self: Arc<Self>, node: NodeId, request: Renew) -> ControlResult<Grant> {
         self.check_leader().await?;
+        self.note_stored_view(node, request.renewal.stored_view);
         self.note_fences(node, request.renewal.start, request.fenced);
         self.note_release(node, request.renewal.start, request.reads);
         for (tenant, activity) in &request.load.activity {
@@ -272,7 +276,7 @@ impl Service {
         }
         // A process that was replaced may run on, cut off.
         if let Some(asked) = renewals.last_of_earlier_starts {
-            sleep_until(asked + longest_lease(&state)).await;
+            sleep_until(asked + state.longest_lease()).await;
         }
         if !outwaited.is_empty() {
             // So that the operator's next command already finds those nodes down.

@@ -408,6 +408,9 @@ impl Service {
         if change == NodeChange::Evict {
             // Until then, a key node that has not heard of it would still give the node keys.
             self.fence().await;
+        } else {
+            // So that a restore finds the order on the disks.
+            self.await_spread().await;
         }
         Ok(reporter
             .nodes()

@@ -46,6 +46,8 @@ pub(super) struct Service {
     // What only the leader hears. A new leader learns it again within one renewal.
     pub renewals: mpsc::Sender<QueuedRenewal>,
     pub fences_stored: watch::Sender<BTreeMap<NodeId, (Start, Revision)>>,
+    /// The newest view that any storage node has stored.
+    pub view_stored: watch::Sender<Revision>,
     /// The latest start of each node that was heard to read the newest format.
     pub upgraded: watch::Sender<BTreeMap<NodeId, Start>>,
     pub loads: Mutex<BTreeMap<NodeId, Arc<NodeLoad>>>,
@@ -154,6 +156,7 @@ impl Service {
             founds_alone: Default::default(),
             renewals,
             fences_stored,
+            view_stored: Default::default(),
             upgraded,
             loads,
             activity: Mutex::default(),

@@ -86,6 +86,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         audit_heads: state.heads_of(issued).to_vec(),
         not_scanned: former_disks
             .chain(backups)
+            .chain(facts.versions.iter().filter_map(|it| undated(state, facts.tenant, *it)))
             .chain(state.may_lack_nodes_at(serial).then(|| UNLISTED_NODES.into()))
             .chain(NEVER_SCANNED.map(String::from))
             .chain(issued.excepts_older_files.then(|| UNCOUNTED.into()))
@@ -107,6 +108,20 @@ fn destroyed_version(state: &State, tenant: TenantId, version: KeyVersion) -> De
         destruction_ordered_at: ordered.time,
         destruction_ordered_by: ordered.actor,
     }
+}
+
+fn undated(state: &State, tenant: TenantId, version: KeyVersion) -> Option<String> {
+    let record = &state.tenants[&tenant].versions[&version];
+    let lost = match (record.is_creation_undated, record.is_revocation_undated) {
+        (true, true) => "made and revoked",
+        (true, false) => "made",
+        (false, true) => "revoked",
+        (false, false) => return None,
+    };
+    Some(format!(
+        "Control was restored, and does not know when version {version} was {lost}. That was \
+         before the time that is given here, which is when control learned of it."
+    ))
 }
 
 fn outstanding(state: &State, facts: &Destroyed, issued: &Issued) -> Vec<OutstandingDisk> {

@@ -52,7 +52,7 @@ impl Reporter {
 
     /// Sooner than its lease runs out, so that advice names the real trouble.
     fn seems_down(&self, node: NodeId) -> bool {
-        !self.state.is_up(node) || self.silence(node) > self.state.view.settings.lease * 3 / 5
+        !self.state.is_up(node) || self.silence(node) > self.state.longest_silence()
     }
 
     fn live_loads(&self) -> impl Iterator<Item = &NodeLoad> {

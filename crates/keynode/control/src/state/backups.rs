@@ -2,7 +2,10 @@
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{BackupInfo, BackupStep, Order, RecordBackup};
-use keyfall_types::{Fingerprint, KeyVersion, Revision, Start, TenantId, Timestamp};
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{
+    Fingerprint, FormatVersion, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{About, CLUSTER_ACTOR, State, invalid};
@@ -43,6 +46,28 @@ impl State {
             holds_destroyed_keys: record.revision < record.destruction,
         };
         self.backups.iter().map(info).collect()
+    }
+
+    /// Whether a restored control would wait for this node's disk.
+    pub fn would_be_asked(&self, id: NodeId) -> bool {
+        let is_storage = self.view.nodes.get(&id).is_some_and(|it| it.kind == NodeKind::Storage);
+        is_storage && !self.view.is_denied_keys(id)
+    }
+
+    /// Whether a restore could undo an order that was given up to `revision`, as no storage node
+    /// has stored it and some backup lacks it. Nodes say what they have stored from format 5.
+    pub fn may_forget(&self, revision: Revision) -> bool {
+        let has_stored =
+            |id: &NodeId| self.nodes[id].stored_view >= revision && self.would_be_asked(*id);
+        let has_it = |backup: &BackupRecord| backup.revision >= revision;
+        let is_backed_up = !self.backups.is_empty() && self.backups.values().all(has_it);
+        self.format() >= FormatVersion::V5 && !is_backed_up && !self.nodes.keys().any(has_stored)
+    }
+
+    /// Whether the loss of every key node would cost a key.
+    pub fn has_keys_without_backup(&self) -> bool {
+        let newest = self.backups.values().map(|backup| backup.revision).max();
+        newest.unwrap_or_default() < self.newest_key_revision()
     }
 
     pub fn progress(&self) -> Progress {

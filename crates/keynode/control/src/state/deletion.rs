@@ -100,6 +100,7 @@ impl State {
         // A fence covers only versions below the active one.
         tenant.active = tenant.active.next();
         (tenant.deletion, tenant.steering) = (Some(Deletion::Emptied), Steering::default());
+        self.publish_history(id);
         self.open_job(id);
     }
 
@@ -124,7 +125,14 @@ impl State {
     pub(super) fn free_name(&mut self, name: &str) {
         if let Some(id) = self.tenant_names.get(name).copied().filter(|id| self.is_deleted(*id)) {
             self.tenant_names.remove(name);
-            self.tenant_names.insert(self.view.tenants[&id].name_once_taken(id), id);
+            self.give_up_name(id);
+        }
+    }
+
+    pub(super) fn give_up_name(&mut self, id: TenantId) {
+        self.tenant_names.insert(self.view.tenants[&id].name_once_taken(id), id);
+        if self.format() >= FormatVersion::V5 {
+            self.tenant_mut(id).is_name_taken = true;
         }
     }
 }

@@ -337,6 +337,12 @@ impl State {
                 facts.former_disks.push(*id);
             }
         }
+        if self.view.format >= FormatVersion::V5 {
+            // A disk that control lost sight of in a restore is as outstanding as any other.
+            facts.former_disks.append(&mut facts.disks_replaced);
+            facts.former_disks.sort_unstable();
+            facts.former_disks.dedup();
+        }
         let with_sealing = self.view.format >= FormatVersion::V3;
         facts.issued = Some(Issued {
             time: self.now,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::Condition;
-use keyfall_types::{FormatVersion, NodeId, Start, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, NodeId, TenantId, Timestamp};
 
 use super::{Reason, State};
 
@@ -44,36 +44,6 @@ impl State {
         self.known_downtime = self.known_downtime.max(time.min(self.now).since(self.steady_now()));
     }
 
-    /// A backup's steady clock is as old as the backup. Each storage disk brings its last reading.
-    /// Only those of the latest era count: it may have missed time, and then set periods on its clock.
-    pub fn resume_clock(&mut self, era: Start, recalled: Timestamp) {
-        if self.awaits_disks() {
-            let (now, is_gathering) = (self.steady_now(), self.is_gathering());
-            let recall = self.recall_mut();
-            let era = era.max(recall.unmarked_era);
-            if era > recall.clock_era {
-                recall.clock_era = era;
-                recall.clock_setback += now.since(recalled);
-            }
-            // Once storage nodes have leases, they may set periods on what those say.
-            if era == recall.clock_era && is_gathering {
-                self.skip_time(recalled.since(now));
-            }
-        }
-        self.note_least_time(recalled);
-    }
-
-    fn skip_time(&mut self, missed: Duration) {
-        self.uptime += missed;
-        // That time may have passed for downtime.
-        self.known_downtime = self.known_downtime.saturating_sub(missed);
-        // No node was seen to be unfit in that time.
-        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
-            let since = &mut self.nodes[&id].unfit_since;
-            *since = since.map(|since| since + missed);
-        }
-    }
-
     /// For how long control has run while the node was down or sick.
     pub fn unfit_for(&self, id: NodeId) -> Duration {
         self.nodes[&id].unfit_since.map_or(Duration::ZERO, |since| self.uptime - since)
@@ -110,7 +80,9 @@ impl State {
     pub(super) fn note_rights(&mut self, id: NodeId) {
         let leaving = self.nodes[&id].departure.as_ref();
         let barred = leaving.is_some_and(|leaving| leaving.reason == Reason::Evict);
-        self.change_condition(id, |condition| condition.barred = barred);
+        let draining = leaving.is_some_and(|leaving| leaving.reason == Reason::Drain)
+            && self.format() >= FormatVersion::V5;
+        self.change_condition(id, |it| (it.barred, it.draining) = (barred, draining));
     }
 
     pub(super) fn mark(

@@ -112,11 +112,14 @@ impl State {
             destroyed_at: None,
             heirs: None,
             made_after: None,
+            is_creation_undated: false,
+            is_revocation_undated: false,
         };
         self.record_mut(id).versions.insert(version, record);
         let tenant = self.tenant_mut(id);
         tenant.active = version;
         tenant.live_keys.insert(version, LiveKey { fingerprint, revoked: false });
+        self.publish_history(id);
     }
 
     fn revoke(&mut self, order: &Order, id: TenantId, chosen: &[KeyVersion], fresh: FreshKey) {

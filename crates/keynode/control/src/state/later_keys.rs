@@ -7,7 +7,7 @@ use keyfall_member::{KeyTraces, Memory, Traces};
 use keyfall_proto::control::KeyGaps;
 use keyfall_proto::keys::{CREDENTIAL_KEY, KnownKeys, UNUSED_KEY};
 use keyfall_proto::operator::Order;
-use keyfall_proto::view::{Deletion, LiveKey, Tenant};
+use keyfall_proto::view::{ClusterView, Deletion, LiveKey, Tenant};
 use keyfall_types::{Fingerprint, KeyVersion, TenantId};
 
 use super::{About, CLUSTER_ACTOR, FreshKey, State};
@@ -60,7 +60,12 @@ impl State {
         memory
     }
 
-    pub(super) fn recall_keys(&mut self, mut keys: BTreeMap<TenantId, KnownKeys>, source: &str) {
+    pub(super) fn recall_keys(
+        &mut self,
+        mut keys: BTreeMap<TenantId, KnownKeys>,
+        view: Option<&ClusterView>,
+        source: &str,
+    ) {
         keys.remove(&UNUSED_KEY.0);
         let sealing = keys.remove(&CREDENTIAL_KEY.0);
         if let Some(key) = sealing.and_then(|known| known.live.into_values().next()) {
@@ -72,7 +77,11 @@ impl State {
         }
         // A deleted tenant leaves its name to a later one.
         let mut oldest_first = Vec::from_iter(&keys);
-        oldest_first.sort_by_key(|(id, it)| (!is_emptied(it), !self.tenants.contains_key(*id)));
+        let keeps_name =
+            |id| view.and_then(|it| it.tenants.get(id)).is_none_or(|it| !it.is_name_taken);
+        oldest_first.sort_by_key(|(id, it)| {
+            (!is_emptied(it), !self.tenants.contains_key(*id), keeps_name(*id))
+        });
         for (id, known) in oldest_first {
             self.recall_tenant(*id, known, source);
         }
@@ -157,7 +166,7 @@ impl State {
         let holder = self.tenant_names.get(&known.name).copied();
         let name = match holder.map(|id| (id, self.view.tenants[&id].clone())) {
             Some((holder, tenant)) if tenant.is_emptied() => {
-                self.tenant_names.insert(tenant.name_once_taken(holder), holder);
+                self.give_up_name(holder);
                 known.name.clone()
             }
             // The order that made the holder was cut short, and given again.

@@ -1,34 +1,84 @@
 //! What a restored control takes from a view that is newer than its backup.
 //!
-//! A storage node's word can withdraw a credential, but never grants one.
+//! Settings, groups, and the entries of nodes and tenants are taken whole, so a new field of theirs
+//! comes back by itself. The exceptions are named here. A storage node's word can withdraw a
+//! credential, but never grants one.
 
 use keyfall_proto::operator::Order;
 use keyfall_proto::settings::Founder;
-use keyfall_proto::view::{ClusterView, Membership, Node, NodeKind};
-use keyfall_types::{DiskCounter, JobId, NodeId, Start, TenantId};
+use keyfall_proto::view::{AccessKey, ClusterView, Condition, Membership, Node, NodeKind, Tenant};
+use keyfall_types::{DiskCounter, FormatVersion, JobId, NodeId, Start, TenantId};
 
 use super::{About, CLUSTER_ACTOR, Reason, State};
 
 impl State {
     pub(super) fn take_later_view(&mut self, later: &ClusterView, source: &str) {
+        // A new field of the view does not compile until it is in one of these classes.
+        let ClusterView {
+            // These are taken whole.
+            settings,
+            tenants,
+            nodes: _,
+            conditions: _,
+            groups: _,
+            // These are credentials, which can only be withdrawn.
+            access_keys: _,
+            admins: _,
+            // These have rules of their own, here and in `later_keys`.
+            credential_key: _,
+            cluster_keys: _,
+            restoration: _,
+            // Key nodes erase what is archived, so only control may say so.
+            archived_chains: _,
+            // These are the restored control's own.
+            revision: _,
+            format: _,
+            first_ranges: _,
+            surveys: _,
+            pairing: _,
+        } = later;
         self.view.restoration.confirmer = None;
         self.withdraw_credentials(later, source);
-        later.tenants.keys().for_each(|id| self.take_exposure(*id, later));
+        self.take_resumptions(later);
+        tenants.keys().for_each(|id| self.take_exposure(*id, later));
         let version = &mut self.recall_mut().credential_version;
         *version = later.credential_version().max(*version);
         // Once nodes have started, they have acted on control's own groups and settings.
         if self.is_gathering() {
-            self.view.settings = later.settings.clone();
-            for (id, theirs) in &later.tenants {
-                if self.view.tenants.contains_key(id) {
-                    let mine = self.tenant_mut(*id);
-                    (mine.steering, mine.quota) = (theirs.steering, theirs.quota);
-                    mine.is_at_quota = theirs.is_at_quota;
-                    mine.is_at_object_quota = theirs.is_at_object_quota;
-                }
-            }
+            self.view.settings = settings.clone();
+            tenants.iter().for_each(|(id, theirs)| self.take_tenant(*id, theirs));
             self.take_nodes_and_groups(later);
         }
+    }
+
+    /// Its name, its keys and the work on them follow from what `later_keys` has recalled.
+    fn take_tenant(&mut self, id: TenantId, theirs: &Tenant) {
+        if !self.view.tenants.contains_key(&id) {
+            return;
+        }
+        let mine = self.tenant_mut(id);
+        let Tenant {
+            name,
+            active,
+            live_keys,
+            history,
+            job,
+            exposure,
+            deletion,
+            deletion_order,
+            ..
+        } = std::mem::take(mine);
+        *mine = Tenant {
+            name,
+            active,
+            live_keys,
+            history,
+            job,
+            exposure,
+            deletion,
+            deletion_order,
+            ..theirs.clone()
+        };
     }
 
     fn withdraw_credentials(&mut self, later: &ClusterView, source: &str) {
@@ -37,7 +87,13 @@ impl State {
         let mut valid = later.restoration.lost_access_keys.clone();
         valid.extend(later.access_keys.iter().map(|(id, key)| (id.clone(), key.tenant)));
         for (id, key) in self.view.access_keys.clone() {
-            if valid.remove(&id).is_none() && (waits || recall.access_keys.contains(&id)) {
+            // One whose rights have changed is withdrawn too. Disks store no salts.
+            let is_changed = later.access_keys.get(&id).is_some_and(|theirs| {
+                self.format() >= FormatVersion::V5 && key != AccessKey { salt: key.salt, ..*theirs }
+            });
+            if (valid.remove(&id).is_none() || is_changed)
+                && (waits || recall.access_keys.contains(&id))
+            {
                 _ = self.revoke_access_key(&order, key.tenant, &id);
             }
         }
@@ -98,7 +154,9 @@ impl State {
         }
         self.view.groups = later.groups.clone();
         for (&id, node) in &later.nodes {
-            self.change_condition(id, |condition| condition.abandoned = later.is_abandoned(id));
+            if self.format() >= FormatVersion::V5 {
+                self.take_node(id, later);
+            }
             match node.kind {
                 NodeKind::Storage => self.take_storage_node(id, later),
                 _ if later.is_evicted(id) => self.take_former_key_node(id),
@@ -106,6 +164,20 @@ impl State {
             }
         }
         self.void_surveys();
+    }
+
+    /// Its disk and its departure are left to the steps that keep control's records with them.
+    fn take_node(&mut self, id: NodeId, later: &ClusterView) {
+        self.change_condition(id, |mine| {
+            let Condition { barred, draining, .. } = *mine;
+            *mine = Condition { barred, draining, ..later.condition(id).lasting() };
+        });
+        // A voter that has registered since the restore has told control better.
+        if !self.has_started_since_restore(id) {
+            let Node { incarnation, start, membership, .. } = self.view.nodes[&id];
+            self.view.nodes[&id] =
+                Node { incarnation, start, membership, ..later.nodes[&id].lasting() };
+        }
     }
 
     /// It may hold keys or copies, so proofs wait for it and certificates name it.
@@ -151,21 +223,26 @@ impl State {
         (mine.incarnation, mine.zone) = (theirs.incarnation, theirs.zone.clone());
         // Only whether it has ever started still counts.
         mine.start = mine.start.max(theirs.start.min(Start(1)));
-        let (before, barred) = (mine.membership, later.condition(id).barred);
-        if before == theirs.membership && barred == self.view.condition(id).barred {
+        let (before, &Condition { barred, draining, .. }) = (mine.membership, later.condition(id));
+        let known = self.view.condition(id);
+        if (before, known.barred, known.draining) == (theirs.membership, barred, draining) {
             return;
         }
         if before != Membership::Member {
             self.nodes[&id].unerased_since = None;
             _ = self.resume(CLUSTER_ACTOR, id);
         }
-        // The view does not say who sent a node away, nor tell a drain from a silence.
+        // The view does not say who evicted a node.
         if theirs.membership == Membership::Evicted {
             self.nodes[&id].stays_out = true;
             self.evict(CLUSTER_ACTOR, id);
-        } else if barred {
+        } else if barred || draining {
             self.nodes[&id].stays_out = true;
-            self.begin_departure(CLUSTER_ACTOR, id, Reason::Evict);
+            self.begin_departure(
+                CLUSTER_ACTOR,
+                id,
+                if barred { Reason::Evict } else { Reason::Drain },
+            );
         }
     }
 }

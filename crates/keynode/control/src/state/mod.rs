@@ -16,6 +16,7 @@ mod format;
 mod genesis;
 mod groups;
 mod health;
+mod history;
 mod invariants;
 mod jobs;
 mod key_nodes;
@@ -42,7 +43,9 @@ use keyfall_proto::audit::{ChainHead, OperatorAction};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::ClusterId;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{GroupId, KeyVersion, NodeId, Revision, Start, SurveyId, TenantId, Timestamp};
+use keyfall_types::{
+    FormatVersion, GroupId, KeyVersion, NodeId, Revision, Start, SurveyId, TenantId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::tokens::refuse_token;
@@ -63,7 +66,7 @@ pub use recall::{Era, MemoryPiece};
 pub use restore::{Backup, BackupPiece};
 pub use safety::{Gap, Without};
 pub use surveys::{SurveyPurpose, SurveyRecord};
-pub use tenants::{Act, DestroyOrder, TenantRecord, VersionRecord};
+pub use tenants::{DestroyOrder, TenantRecord, VersionRecord};
 
 use repeats::{KeysUsed, Obeyed};
 
@@ -156,6 +159,7 @@ impl State {
             || !view.archived_chains.ptr_eq(&before.archived_chains)
             || !view.surveys.ptr_eq(&before.surveys)
             || !view.conditions.ptr_eq(&before.conditions)
+            || view.format >= FormatVersion::V5 && *view != before
         {
             view.revision = view.revision.next();
         }

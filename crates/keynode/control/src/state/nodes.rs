@@ -74,6 +74,12 @@ pub struct NodeRecord {
     /// The fences that this start had stored at its latest renewal.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub fenced: (Start, Revision),
+    /// The last revision at which a renewal found it down.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    lapsed_at: Revision,
+    /// As in its latest renewal.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub stored_view: Revision,
 }
 
 impl State {
@@ -247,7 +253,7 @@ impl State {
     fn renew_one(
         &mut self,
         id: NodeId,
-        renewal: Renewal,
+        mut renewal: Renewal,
         reported: &mut BTreeSet<TenantId>,
     ) -> bool {
         if !self.is_present_start(id, renewal.start) {
@@ -264,6 +270,13 @@ impl State {
         if self.view.format >= FormatVersion::V4 {
             record.fenced = record.fenced.max((renewal.start, renewal.fenced));
         }
+        record.stored_view = renewal.stored_view;
+        if self.is_outdated_renewal(id, &renewal)
+            && let Some(standing) = &mut renewal.standing
+        {
+            standing.groups_uncompared = standing.groups_uncompared.max(1);
+        }
+        let record = &mut self.nodes[&id];
         match renewal.keys {
             Some(report) if self.view.format >= FormatVersion::V2 => record.keys = report,
             Some(KeyReport { held, erased, .. }) => {
@@ -284,6 +297,30 @@ impl State {
             }
         }
         true
+    }
+
+    /// The network may deliver a renewal after its lease, when the node has missed writes. A node uses
+    /// its next lease only with a later view, so what it compared under an earlier one has lapsed.
+    fn is_outdated_renewal(&mut self, id: NodeId, renewal: &Renewal) -> bool {
+        if self.format() < FormatVersion::V5 {
+            return false;
+        }
+        if !self.is_up(id) {
+            self.nodes[&id].lapsed_at = self.view.revision;
+        }
+        // A new leader may get it before it has committed the lease's end.
+        let age = renewal.least_time.zip(self.least_time()).map(|(sent, now)| now.since(sent));
+        renewal.fenced < self.nodes[&id].lapsed_at || age > Some(self.longest_silence())
+    }
+
+    /// With 2% added, for clocks that run at different rates.
+    pub fn longest_lease(&self) -> Duration {
+        self.view.settings.lease * 51 / 50
+    }
+
+    /// What a node said longer ago than this no longer shows it as settled.
+    pub fn longest_silence(&self) -> Duration {
+        self.view.settings.lease * 3 / 5
     }
 
     pub(super) fn is_present_start(&self, id: NodeId, start: Start) -> bool {

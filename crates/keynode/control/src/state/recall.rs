@@ -12,6 +12,7 @@
 //!
 //! An operator may give a node's disk up, which stands in for its answer.
 
+mod clock;
 mod doubts;
 mod unconfirmed;
 
@@ -26,7 +27,7 @@ use keyfall_proto::lease::{DiskMark, Register};
 use keyfall_proto::operator::{Administer, Administration, Blocker, NodeChange, quoted};
 use keyfall_proto::settings::Founder;
 use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId};
+use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{About, BackupPiece, CLUSTER_ACTOR, Command, Reason, State};
@@ -68,6 +69,12 @@ pub struct Recall {
     pub(super) clock_setback: Duration,
     /// The last certificate before a restore that may have left later nodes unknown.
     unlisted_nodes_after: Option<u64>,
+    /// By earlier era, the lowest reading of the steady clock that a disk has had.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    lowest_readings: OrdMap<Start, Timestamp>,
+    /// The uptime until which a node may have a lease from before the clock was set back.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    old_clock_until: Duration,
 }
 
 /// Part of an encoded [`Memory`], from the process that registers with this nonce and this disk.
@@ -215,6 +222,7 @@ impl State {
         }
         match request.disk {
             Some(mark) if mark.era > self.least_start => Err(ControlError::NotLeader(None)),
+            Some(mark) if request.kind == NodeKind::Storage => self.check_clock(mark.era),
             _ => Ok(()),
         }
     }
@@ -259,17 +267,20 @@ impl State {
         let nodes = view.iter().map(|view| &view.nodes).chain([&self.view.nodes]);
         let name = nodes.filter_map(|nodes| nodes.get(&node)).map(|node| node.name.clone()).next();
         let source = format!("as {} remembers", name.unwrap_or_else(|| format!("node {node}")));
-        self.recall_keys(keys, &source);
-        if let Some(view) = view {
+        let before = self.tenants.clone();
+        self.recall_keys(keys, view.as_ref(), &source);
+        if let Some(view) = &view {
             self.recall_mut().newest = view.revision;
-            self.take_later_view(&view, &source);
+            self.take_later_view(view, &source);
         }
         self.recall_traces(traces, &source);
+        self.recall_history(&before, view.as_ref());
     }
 
     /// Ends each wait that has no more reason.
     fn count_answers(&mut self) {
         let Some(mut recall) = self.recall.clone() else { return };
+        let was_gathering = recall.is_gathering;
         let is_excused =
             |id: &NodeId| recall.given_up.contains(id) || self.view.condition(*id).barred;
         if recall.is_gathering {
@@ -302,6 +313,9 @@ impl State {
             self.view.restoration.awaits_disks = false;
         }
         self.recall = Some(recall);
+        if was_gathering && !self.is_gathering() {
+            self.begin_own_clock();
+        }
     }
 
     /// Refuses what has to wait, and notes what an order settles. True if nothing is left to do.

@@ -1,12 +1,12 @@
 //! Tenants, their records and their access keys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::OrdMap;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Order, Steer};
-use keyfall_proto::view::{AccessKey, Rights, Steering, Tenant};
+use keyfall_proto::view::{AccessKey, Act, Rights, Tenant};
 use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -15,13 +15,6 @@ use super::{About, FreshKey, NewTenant, State, check_name, invalid};
 const MAX_ACCESS_KEYS: usize = 100;
 /// How far back a retried order is recognised.
 const REMEMBERED_ORDERS: usize = 64;
-
-/// Who did something, and when.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Act {
-    pub actor: String,
-    pub time: Timestamp,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DestroyOrder {
@@ -55,6 +48,12 @@ pub struct VersionRecord {
     /// If a control that is lost made it: a revision from before that.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub made_after: Option<Revision>,
+    /// A restore has lost the time, so `created_at` is when control learned of the version.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub is_creation_undated: bool,
+    /// The same for `revoked`.
+    #[serde(default, with = "keyfall_types::since_v5")]
+    pub is_revocation_undated: bool,
 }
 
 impl VersionRecord {
@@ -254,20 +253,7 @@ impl State {
     /// The caller gives it a key version.
     pub(super) fn insert_tenant(&mut self, id: TenantId, name: String) {
         self.tenant_names.insert(name.clone(), id);
-        let (active, steering) = (KeyVersion::FIRST, Steering::default());
-        let tenant = Tenant {
-            quota: Default::default(),
-            is_at_quota: false,
-            exposure: None,
-            name,
-            active,
-            live_keys: BTreeMap::new(),
-            job: None,
-            steering,
-            deletion: None,
-            deletion_order: None,
-            is_at_object_quota: false,
-        };
+        let tenant = Tenant { name, active: KeyVersion::FIRST, ..Tenant::default() };
         self.view.tenants.insert(id, Arc::new(tenant));
         self.tenants.insert(id, Arc::default());
     }

@@ -299,3 +299,23 @@ fn a_learner_is_not_settled_while_it_has_trouble_with_its_keys() {
     world.stand(4, Standing::default());
     assert!(world.info(4).settled);
 }
+
+/// Each replica judges this alike, so it holds under a leader that never saw the first of them.
+#[test]
+fn no_renewal_from_before_a_lease_ended_shows_its_node_as_settled() {
+    for is_end_committed in [true, false] {
+        let mut world = World::new(3);
+        let (fenced, least_time) = (world.state.view.revision, world.state.least_time());
+        if is_end_committed {
+            world.kill(11);
+        } else {
+            world.pass(world.state.view.settings.lease);
+        }
+        for _ in 0..2 {
+            world.renew_with(11, |it| (it.fenced, it.least_time) = (fenced, least_time));
+            assert!(world.info(11).up && !world.info(11).settled, "{is_end_committed}");
+        }
+        world.renew(11, Vec::new(), None);
+        assert!(world.info(11).settled);
+    }
+}

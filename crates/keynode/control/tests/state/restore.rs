@@ -1,8 +1,10 @@
 //! What a restored control must not take for granted, nor one whose format has just risen.
 
+mod clock;
 mod later_keys;
 mod later_orders;
 mod recall;
+mod registry;
 mod unconfirmed;
 
 use keyfall_control::state::{Command, DeletionStep, KeyCommand, RaiseFormat};

@@ -193,11 +193,19 @@ impl World {
             let tenants = clean.iter().map(|report| report.tenant).collect();
             _ = self.apply(Command::Fenced { tenants, revision: self.state.view.revision });
         }
+        self.renew_with(id, |renewal| (renewal.clean, renewal.keys) = (clean, keys))
+    }
+
+    /// The node has stored the present view, unless `change` says otherwise.
+    pub fn renew_with(&mut self, id: u32, change: impl FnOnce(&mut Renewal)) -> bool {
         let disk = self.disks.get_mut(&id).unwrap();
         disk.counter = disk.counter.next();
         let (start, counter) = (self.state.view.nodes[&NodeId(id)].start, disk.counter);
         let standing = Some(self.standings.get(&id).cloned().unwrap_or_default());
-        let renewal = Renewal { start, counter, clean, keys, standing, ..Renewal::default() };
+        let (fenced, stored_view) = (self.state.view.revision, self.state.view.revision);
+        let mut renewal =
+            Renewal { start, counter, standing, fenced, stored_view, ..Renewal::default() };
+        change(&mut renewal);
         let outcome = self.apply(Command::Renew(vec![(NodeId(id), renewal)]));
         matches!(outcome, Ok(Outcome::Renewed { granted, .. }) if granted == [true])
     }

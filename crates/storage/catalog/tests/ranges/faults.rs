@@ -193,22 +193,9 @@ async fn a_held_up_delete_of_an_abandoned_deletion_does_not_apply_during_the_nex
     let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
     let (catalog, id) = (cluster.catalog.clone(), bucket().tenant);
     let begin = |order| {
-        let (name, live_keys, job, steering, quota, is_at_quota, exposure) = Default::default();
-        let (active, deletion, deletion_order) =
-            (KeyVersion(1), Some(Deletion::Emptying), Some(order));
-        let tenant = Tenant {
-            name,
-            active,
-            live_keys,
-            job,
-            steering,
-            quota,
-            is_at_quota,
-            exposure,
-            deletion,
-            deletion_order,
-            is_at_object_quota: false,
-        };
+        let (deletion, deletion_order) = (Some(Deletion::Emptying), Some(order));
+        let tenant =
+            Tenant { active: KeyVersion(1), deletion, deletion_order, ..Tenant::default() };
         move |view: &mut ClusterView| _ = view.tenants.insert(id, tenant.into())
     };
     put(&catalog, "key").await;

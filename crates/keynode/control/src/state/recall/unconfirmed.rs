@@ -3,7 +3,7 @@
 //! Nothing then shows which nodes, tokens and access keys were sent away after the backup. So control
 //! goes on gathering, and obeys only whoever restored it, until they have done that again and said so.
 
-use keyfall_proto::control::ControlResult;
+use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::Register;
 use keyfall_proto::operator::{Administer, Administration, Blocker, NodeChange};
 use keyfall_proto::settings::Founder;
@@ -78,7 +78,7 @@ impl State {
     /// The same goes for a node that an earlier restored control never listed.
     pub(in crate::state) fn missed_confirmation(&self, id: NodeId, request: &Register) -> bool {
         let Some((recall, disk)) = self.recall.as_ref().zip(request.disk) else { return false };
-        (recall.was_confirmed || disk.era.max(recall.unmarked_era) < recall.clock_era)
+        (recall.was_confirmed || disk.era.max(recall.unmarked_era) < recall.previous_era())
             && !self.nodes.contains_key(&id)
     }
 
@@ -96,6 +96,20 @@ impl State {
             return invalid(
                 "control was restored without this key node, which may have been evicted; add a new one",
             );
+        }
+        // Only the storage nodes' disks can show an earlier restore whose confirmation it missed.
+        let is_unheard =
+            self.recall.as_ref().is_some_and(|it| it.is_gathering || !it.awaited.is_empty());
+        let is_stranger = request.disk.is_some() && !self.nodes.contains_key(&id);
+        if self.format() >= FormatVersion::V5
+            && request.kind != NodeKind::Storage
+            && is_stranger
+            && is_unheard
+            && !self.awaits_confirmation()
+        {
+            let why = "it was restored without this key node, and first waits for the storage nodes; \
+                       see `keyfall status`";
+            return Err(ControlError::Unavailable(why.into()));
         }
         Ok(())
     }

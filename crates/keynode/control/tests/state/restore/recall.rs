@@ -197,7 +197,6 @@ fn a_name_goes_to_the_deleted_tenant_that_took_it_after_the_backup() {
 }
 
 #[test]
-#[should_panic(expected = "an earlier tenant has the name")]
 fn a_name_goes_to_the_last_of_two_deleted_tenants_that_took_it_after_the_backup() {
     let [low, high] = [1, 2].map(|step| TenantId(TENANT.0 + step));
     for later in [[low, high], [high, low]] {

@@ -164,3 +164,15 @@ fn a_certificate_says_that_a_restore_before_format_4_may_not_know_every_disk() {
     assert!(says_so(confirmed_without_a_key_node().0));
     assert!(!says_so(World::new(3)));
 }
+
+#[test]
+fn a_voter_that_missed_the_confirmation_does_not_get_in_before_the_disks_are_heard() {
+    let (mut world, old) = confirmed_without_a_key_node();
+    let last = Memory::of(world.state.view.clone());
+    world.lose_control_at(&old, Timestamp(1 << 41));
+    for id in 11..14 {
+        assert!(!may_start(&world, 4), "before node {id} is heard");
+        world.answer(id, last.clone());
+    }
+    assert!(!may_start(&world, 4) && may_start(&world, 5));
+}

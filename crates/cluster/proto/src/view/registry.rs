@@ -1,0 +1,80 @@
+//! The part of the view that outlasts control, because storage nodes store it (rule 14).
+//!
+//! Every field belongs to it, and so is stored and restored, unless this file names it as passing.
+//! A passing field is one that nodes report again, or work that control can redo.
+
+use std::time::Duration;
+
+use keyfall_types::{NodeId, Start, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterView, Condition, Group, Node, changes};
+
+/// Who did something, and when.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Act {
+    pub actor: String,
+    pub time: Timestamp,
+}
+
+/// What a certificate says of a key version's past. A field is `None` if a restore has lost it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyHistory {
+    pub created_at: Option<Timestamp>,
+    /// Also `None` until the version is revoked.
+    pub revoked: Option<Act>,
+}
+
+/// The control of `era` carried on the steady clock of era `from`, and knew of no era in between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resumption {
+    pub from: Start,
+    pub era: Start,
+    /// The reading that it began with, less every setback since.
+    pub reading: Timestamp,
+    /// How far it set the clock back while nodes ran.
+    pub setback: Duration,
+}
+
+impl Node {
+    /// Of its starts, only whether there was one lasts.
+    #[must_use]
+    pub fn lasting(&self) -> Self {
+        Self { up: false, start: self.start.min(Start(1)), ..self.clone() }
+    }
+}
+
+impl Condition {
+    #[must_use]
+    pub fn lasting(&self) -> Self {
+        let (sick, full, behind, ahead, groups_short) = Default::default();
+        Self { sick, full, behind, ahead, groups_short, ..self.clone() }
+    }
+}
+
+impl ClusterView {
+    pub(super) fn has_lasting_conditions_since(&self, old: &Self) -> bool {
+        changes(&old.conditions, &self.conditions)
+            .any(|(id, _)| self.condition(*id).lasting() != old.condition(*id).lasting())
+    }
+
+    /// Whether `node` must store this view, if `old` is the last that it stored. Each group's own
+    /// nodes store its moves, so the newest view on any disk has them all.
+    pub fn is_news_to(&self, node: NodeId, old: &Self) -> bool {
+        let is_its = |group: &Group| group.is_kept_on(node);
+        let rest = Self {
+            revision: old.revision,
+            surveys: old.surveys.clone(),
+            nodes: old.nodes.clone(),
+            conditions: old.conditions.clone(),
+            groups: old.groups.clone(),
+            ..self.clone()
+        };
+        rest != *old
+            || self.has_lasting_conditions_since(old)
+            || changes(&old.nodes, &self.nodes)
+                .any(|(id, node)| old.nodes.get(id).map(Node::lasting) != node.map(Node::lasting))
+            || changes(&old.groups, &self.groups)
+                .any(|(id, group)| old.groups.get(id).into_iter().chain(group).any(is_its))
+    }
+}
