@@ -10,3 +10,5 @@ Found by a tester's script (`clients-missing_policy_is_not_implemented`).
 The codes are those of S3's clients and reference as remembered; none was compared with AWS itself.
 
 **Test.** `test_a_setting_that_keyfall_lacks_reads_as_not_set` fails on 8b37ca8.
+
+**A check that changed.** The fault run tells whether a gateway accepts an access key by asking for an operation that Keyfall lacks. That was `GetBucketPolicy`, and is now `CreateSession`.

@@ -65,7 +65,7 @@ async fn confirm_revoked(context: &Context<'_>, key: &Tenant) {
 /// cut off from the catalog can say so, and says it only to a caller whom it has accepted.
 async fn accepting<'a>(context: &'a Context<'_>, key: &Tenant) -> Vec<&'a str> {
     let ask = async |endpoint: &'a Endpoint| {
-        let request = Request::new(Method::GET, BUCKET, "").query("policy", "");
+        let request = Request::new(Method::GET, BUCKET, "").query("session", "");
         let outcome = client(endpoint, key).send(request).await;
         let is_refused = outcome.is_err_and(|error| error.code() != "NotImplemented");
         (!is_refused).then(|| endpoint.authority())
