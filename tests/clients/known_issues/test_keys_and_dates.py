@@ -219,7 +219,6 @@ def test_a_running_prune_gives_way_to_an_order_that_puts_its_destruction_off(lab
     expect(stands == ordered, f"it was put off until {ordered}, and is now due at {stands}")
 
 
-@open_bug("evicted-nodes-keep-some-trust")
 def test_voters_that_were_evicted_while_down_cannot_sign_a_certificate(lab: Lab) -> None:
     lab.found()
     lab.order("tenant", "create", "acme")

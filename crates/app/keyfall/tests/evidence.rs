@@ -6,6 +6,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use common::{Cluster, Node, eventually};
+use keyfall_audit::certificate::{sign, signature};
+use keyfall_net::pki::Identity;
 use serde_json::{Value, json};
 
 async fn after_a_job() -> Cluster {
@@ -141,4 +143,50 @@ fn after_growth_and_a_renewal_a_minority_of_the_voters_cannot_sign() {
     fs::write(cluster.dir().join("c.json"), signed.to_string()).unwrap();
     let (code, said) = cluster.try_run("certificate verify c.json --ca ca.pem");
     assert!(code == 1 && said.contains("signatures of 3 voting key nodes"), "{said}");
+}
+
+#[test]
+fn voters_that_were_evicted_while_down_keep_their_true_certificates_and_sign_no_other() {
+    let cluster = Cluster::up_with("--nodes 3 --key-nodes 5");
+    cluster.run("tenant create acme");
+    let mut contents = cluster.json("reprotect acme --yes");
+    contents.as_object_mut().unwrap().remove("signature");
+    let file = |name: &str| cluster.dir().join(name);
+    let identities = ["key-3", "key-4", "key-5"].map(|name| {
+        Identity::load(&file(&format!("nodes/{name}/identity/node.pem")), &file("ca.pem")).unwrap()
+    });
+    let save = |name: &str, contents: &Value| {
+        let further = identities[1..].iter().map(|by| signature(contents, by)).collect();
+        fs::write(file(name), sign(contents, &identities[0], further, None).to_string()).unwrap();
+    };
+    save("true.json", &contents);
+    contents["tenant"] = "another".into();
+    save("made-up.json", &contents);
+    let verify =
+        |name: &str, ca: &str| cluster.try_run(&format!("certificate verify {name} --ca {ca}"));
+    let says = |(code, said): (i32, String), wanted, text: &str| {
+        assert!(code == wanted && said.contains(text), "{code}: {said}");
+    };
+    says(verify("made-up.json", "ca.pem"), 0, "cannot tell whether they were still voters");
+
+    for name in ["key-5", "key-4", "key-3"] {
+        cluster.dev(&format!("stop {name} --kill"));
+        let line = format!("node evict {name} --wait --yes");
+        eventually("the eviction", || (cluster.try_run(&line).0 == 0).then_some(()));
+    }
+    says(verify("true.json", "ca.pem"), 0, "Valid and attested");
+    says(verify("made-up.json", "ca.pem"), 1, "voters that have left");
+
+    fs::write(file("later.json"), cluster.run("reprotect acme --yes --json")).unwrap();
+    assert_eq!(cluster.json("certificate verify later.json --ca ca.pem")["attested"], false);
+    assert_eq!(cluster.json("pki attest --dir .")["certificates"], 2);
+    assert_eq!(cluster.json("certificate verify later.json --ca ca.pem")["attested"], true);
+
+    fs::copy(file("ca.pem"), file("alone.pem")).unwrap();
+    says(verify("true.json", "alone.pem"), 0, "NOT ATTESTED");
+    says(verify("made-up.json", "alone.pem --attestation ca.attestation.json"), 1, "have left");
+    says(verify("true.json", "alone.pem --attestation missing.json"), 1, "missing.json");
+    let attestation = fs::read_to_string(file("ca.attestation.json")).unwrap();
+    fs::write(file("alone.attestation.json"), attestation.replacen("\"1\"", "\"9\"", 1)).unwrap();
+    says(verify("true.json", "alone.pem"), 1, "it was changed");
 }

@@ -40,6 +40,9 @@ pub struct Verified {
     pub signer: Peer,
     /// The voters that signed it.
     pub signers: BTreeSet<NodeId>,
+    pub signers_needed: usize,
+    /// BLAKE3 of what they signed, in hexadecimal.
+    pub digest: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -141,8 +144,9 @@ pub fn verify(json: &str, trust: &Trust) -> Result<Verified, CertificateError> {
         signers.needed = verify_voters(&list, trust)?;
         signers.voters.retain(|voter| list.voters.contains(voter));
     }
+    let (signers_needed, digest) = (signers.needed, blake3::hash(&message).to_string());
     let (signer, signers) = (trust.verify(&message, &first)?, signers.if_enough()?);
-    Ok(Verified { contents: serde_json::json!(contents), signer, signers })
+    Ok(Verified { contents: serde_json::json!(contents), signer, signers, signers_needed, digest })
 }
 
 /// JSON that can be read in only one way: no key twice, and no fractions.

@@ -4,6 +4,7 @@
 //! (`library`): the author pushes new entries, and voters fetch from each other what they missed.
 
 mod archive;
+pub mod attestation;
 mod audit;
 mod author;
 mod backup;

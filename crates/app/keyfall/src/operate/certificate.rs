@@ -2,8 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use keyfall_admin::printable;
+use keyfall_audit::attestation::Verdict;
+use keyfall_audit::certificate::Verified;
 use keyfall_net::pki::Trust;
 use keyfall_proto::certificate::Certificate;
 use keyfall_proto::operator::CertificateSummary;
@@ -13,6 +15,7 @@ use serde_json::{Value, json};
 use super::{Session, tenant_name};
 use crate::client::{Api, escaped, tenant_path};
 use crate::output::{self, Output};
+use crate::setup::attestation;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -36,6 +39,9 @@ pub enum Command {
         /// The cluster's ca.pem
         #[arg(long, value_name = "FILE")]
         ca: PathBuf,
+        /// From `pki attest`. Default: ca.attestation.json beside ca.pem, if it is there
+        #[arg(long, value_name = "FILE")]
+        attestation: Option<PathBuf>,
     },
 }
 
@@ -85,29 +91,71 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let head = ["SERIAL", "TENANT", "VERSIONS", "DESTROYED", "DISKS OUTSTANDING"];
             out.report(&all, || output::table(head, all.iter().map(row)))
         }
-        Command::Verify { file, ca } => verify(&file, &ca, out),
+        Command::Verify { file, ca, attestation } => verify(&file, &ca, attestation, out),
     }
 }
 
-fn verify(file: &Path, ca: &Path, out: Output) -> Result<()> {
+pub fn check_signatures(file: &Path, trust: &Trust) -> Result<Verified> {
     let json =
         keyfall_disk::read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let verified =
-        keyfall_audit::certificate::verify(&json, &Trust::load(ca)?)
-            .map_err(|cause| anyhow!("{} is NOT a valid certificate: {cause}. Check --ca, and use the file just as `keyfall certificate show --json` printed it", file.display()))?;
+    keyfall_audit::certificate::verify(&json, trust).map_err(|cause| {
+        anyhow!(
+            "{} is NOT a valid certificate: {cause}. Check --ca, and use the file just as `keyfall \
+             certificate show --json` printed it",
+            file.display()
+        )
+    })
+}
+
+fn verify(file: &Path, ca: &Path, named: Option<PathBuf>, out: Output) -> Result<()> {
+    let trust = Trust::load(ca)?;
+    let verified = check_signatures(file, &trust)?;
+    let path = named.clone().unwrap_or_else(|| attestation::path_beside(ca));
+    let attestation = attestation::load(&path, &trust)?;
+    ensure!(attestation.is_some() || named.is_none(), "there is no file {}", path.display());
+    let attested_at = attestation.as_ref().map(|it| it.attested_at);
+    let verdict = attestation.map(|it| (it.judge(&verified), it.attested_at));
+    let (title, further) = match &verdict {
+        Some((Verdict::Listed, at)) => {
+            ("Valid and attested", format!("The CA's attestation of {at} lists it."))
+        }
+        Some((Verdict::Unlisted, at)) => (
+            "Valid signatures, NOT ATTESTED",
+            format!(
+                "The CA's attestation of {at} does not list it. Enough of its signers were voters then, but \
+                 this cannot tell who has their identities now. For proof, ask for a newer attestation."
+            ),
+        ),
+        Some((Verdict::SignedByFormerVoters(former), at)) => bail!(
+            "{} is NOT a valid certificate: it rests on the signatures of voters that have left (ids {}), \
+             and the CA's attestation of {at} does not list it. If it is true, get it again with `keyfall \
+             certificate show`, or have it listed with `keyfall pki attest --also`",
+            file.display(),
+            output::list(former)
+        ),
+        None => (
+            "Valid signatures, NOT ATTESTED",
+            format!(
+                "There is no {}, so this cannot tell whether they were still voters when they signed: former \
+                 voters' identities can sign anything. For proof, ask for the file from `keyfall pki attest`.",
+                path.display()
+            ),
+        ),
+    };
     let text = text(&verified.contents)?;
     let (signer, signers) = (verified.signer.node, &verified.signers);
     let by = match signers.len() {
-        1 => format!("ONE SIGNER only, the key node with id {}", output::list(signers)),
-        _ => format!("the voting key nodes with ids {}", output::list(signers)),
+        1 => format!(
+            "ONE SIGNER only, the identity of the key node with id {}",
+            output::list(signers)
+        ),
+        _ => format!("the identities of the key nodes with ids {}", output::list(signers)),
     };
-    out.report(
-        &json!({ "valid": true, "signer": signer, "signers": signers, "certificate": verified.contents }),
-        || {
-            format!(
-                "Valid: signed by {by}, under a CA in {}.\n\n{text}",
-                ca.display()
-            )
-        },
-    )
+    let report = json!({
+        "valid": true, "attested": matches!(verdict, Some((Verdict::Listed, _))), "attestation_of": attested_at,
+        "signer": signer, "signers": signers, "certificate": verified.contents,
+    });
+    out.report(&report, || {
+        format!("{title}: signed by {by}, under a CA in {}.\n{further}\n\n{text}", ca.display())
+    })
 }

@@ -163,6 +163,9 @@ async fn change(name: &str, action: NodeAction, wait: bool, session: &Session) -
         );
     }
     drop(progress);
+    if node.kind == NodeKind::KeyVoter && node.state == NodeState::Evicted {
+        crate::setup::attestation::attest_departure(session).await;
+    }
     let next = if under_way(&node) { "; `keyfall node list` shows the progress" } else { "" };
     session.out.report(&node, || format!("{name}: {}{next}", output::word(&node.state)))
 }

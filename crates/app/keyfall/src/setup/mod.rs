@@ -1,5 +1,6 @@
 //! Commands that work on files alone: making a cluster, adding hosts, certificates and tokens.
 
+pub mod attestation;
 mod bundle;
 mod cluster_dir;
 pub mod hosts;

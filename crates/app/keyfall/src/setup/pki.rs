@@ -13,7 +13,7 @@ use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
 use serde::Serialize;
 
-use super::{ClusterDir, DirArg, NodeEntry};
+use super::{ClusterDir, DirArg, NodeEntry, attestation};
 use crate::client::Https;
 use crate::exit;
 use crate::operate::Session;
@@ -29,6 +29,8 @@ pub enum Command {
     Renew(Step),
     /// Step 3 of replacing the CA: stop trusting the old one and all that it issued
     DropOldCa(Step),
+    /// Have the CA sign a list of the certificates of destruction so far, and of the voters that have left
+    Attest(attestation::Attest),
 }
 
 #[derive(clap::Args)]
@@ -54,11 +56,12 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let out = session.out;
     let step = match command {
         Command::NewCa(_) => "new-ca",
-        Command::Renew(_) | Command::Status(_) => "renew",
+        Command::Renew(_) | Command::Status(_) | Command::Attest(_) => "renew",
         Command::DropOldCa(_) => "drop-old-ca",
     };
     let (cluster, done) = match command {
         Command::Status(at) => return status(&ClusterDir::open(&at.dir)?, out).await,
+        Command::Attest(args) => return attestation::run(&args, session).await,
         Command::NewCa(at) => {
             (new_ca(&at)?, "Made a new CA. Once every node has it: keyfall pki renew")
         }
@@ -168,6 +171,7 @@ async fn drop_old_ca(step: &Step, session: &Session) -> Result<ClusterDir> {
     // Certificates of destruction that were saved earlier verify only against the old CA.
     let retired = cluster.path().join(format!("ca-until-{}.pem", Timestamp::now().0 / 1000));
     Trust::load(&cluster.trust_path())?.save(&retired)?;
+    attestation::carry_over(&cluster, &authority, &retired)?;
     authority.trust().save(&cluster.trust_path())?;
     refresh_all(cluster, None)
 }

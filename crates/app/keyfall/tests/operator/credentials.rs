@@ -32,6 +32,9 @@ async fn the_ca_is_replaced_under_traffic_and_no_step_can_be_skipped() {
         }
     }));
     fs::copy(cluster.dir().join("ca.pem"), cluster.dir().join("old.pem")).unwrap();
+    cluster.run("tenant create early");
+    fs::write(cluster.dir().join("e.json"), cluster.run("reprotect early --yes --json")).unwrap();
+    cluster.run("pki attest --dir .");
 
     cluster.run("pki new-ca --dir .");
     assert_says(cluster.try_run("pki renew --dir ."), 3, &["do not trust the new CA", "storage-1"]);
@@ -44,8 +47,15 @@ async fn the_ca_is_replaced_under_traffic_and_no_step_can_be_skipped() {
     // A repeat keeps the file by which earlier certificates verify.
     cluster.run("pki drop-old-ca --dir .");
     let files = fs::read_dir(cluster.dir()).unwrap().map(|entry| entry.unwrap());
-    let retired = files.filter(|file| file.file_name().to_string_lossy().starts_with("ca-until-"));
-    assert_eq!(retired.map(|file| fs::read(file.path()).unwrap()).collect::<Vec<_>>(), [both]);
+    let names = files.map(|file| file.file_name().into_string().unwrap());
+    let retired =
+        Vec::from_iter(names.filter(|it| it.starts_with("ca-until-") && it.ends_with(".pem")));
+    assert_eq!(
+        Vec::from_iter(retired.iter().map(|it| fs::read(cluster.dir().join(it)).unwrap())),
+        [both]
+    );
+    let early = format!("certificate verify e.json --ca {}", retired[0]);
+    assert_says(cluster.try_run(&early), 0, &["Valid and attested"]);
     reload_until(&cluster, "trust_is_current");
 
     fs::write(cluster.dir().join("c.json"), cluster.run("reprotect acme --yes --json")).unwrap();

@@ -6,10 +6,11 @@ use std::time::{Duration, SystemTime};
 use keyfall_types::NodeId;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, SigningKey,
 };
 use zeroize::Zeroizing;
 
+use super::trust::SIGNING_CONTEXT;
 use super::{DOMAIN, Identity, PkiError, Terms, Trust, files, holder_name, invalid};
 use crate::{Peer, Role};
 
@@ -65,6 +66,12 @@ impl Authority {
     /// A bundle that trusts this authority alone.
     pub fn trust(&self) -> &Trust {
         &self.trust
+    }
+
+    /// Signs `message`, for [`Trust::has_signed`]. The signature is in hexadecimal.
+    pub fn sign(&self, message: &[u8]) -> String {
+        let signed = self.issuer.key().sign(&[SIGNING_CONTEXT, message].concat());
+        hex::encode(signed.expect("a checked key can sign"))
     }
 
     pub fn issue(&self, node: NodeId, role: Role) -> Result<Identity, PkiError> {

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
@@ -94,6 +95,20 @@ impl Trust {
             )
             .map_err(|_| PkiError::BadSignature)?;
         holder(&certificate)
+    }
+
+    /// Whether one of the CAs itself signed `message`.
+    pub fn has_signed(&self, message: &[u8], signature: &str) -> bool {
+        let Ok(signature) = hex::decode(signature) else { return false };
+        let message = [SIGNING_CONTEXT, message].concat();
+        self.certificates.iter().any(|ca| {
+            x509_parser::parse_x509_certificate(ca).is_ok_and(|(_, ca)| {
+                let key = &ca.public_key().subject_public_key.data;
+                UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, key)
+                    .verify(&message, &signature)
+                    .is_ok()
+            })
+        })
     }
 
     pub(crate) fn admits(&self, certificate: &CertificateDer<'_>) -> bool {
