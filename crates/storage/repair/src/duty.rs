@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keyfall_proto::view::{Group, MAJORITY};
+use keyfall_proto::view::{ClusterView, Group, MAJORITY};
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,18 @@ pub struct Sources {
     pub copied: BTreeSet<NodeId>,
     /// Those of them that have nothing, readable or not, that the fill still lacks.
     pub exhausted: BTreeSet<NodeId>,
+    /// The group is moving off a lost member, and does not wait for others that are down.
+    pub are_all_that_is_left: bool,
+}
+
+impl Sources {
+    /// Before any has answered.
+    pub fn of(me: NodeId, group: &Group, view: &ClusterView) -> Self {
+        let asked = group.nodes().filter(|node| *node != me && view.is_up(*node)).collect();
+        let step = group.moving.filter(|step| step.to == me);
+        let are_all_that_is_left = step.is_some_and(|it| view.may_replace_in_doubt(group, it.from));
+        Self { asked, are_all_that_is_left, ..Self::default() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,7 +74,8 @@ pub fn judge_fill(group: &Group, sources: &Sources) -> Fill {
     if group.witnesses().count() >= MAJORITY && covers_every_write(group, &sources.exhausted) {
         Fill::Complete
     } else if covers_every_write(group, &sources.exhausted)
-        || covers_every_write(group, &sources.copied) && sources.copied == sources.asked
+        || (covers_every_write(group, &sources.copied) || sources.are_all_that_is_left)
+            && sources.copied == sources.asked
     {
         Fill::InDoubt
     } else {
@@ -142,12 +155,24 @@ mod tests {
     #[test]
     fn rule_10_a_source_with_damage_counts_only_once_all_who_are_up_have_answered() {
         let judge = |asked, copied, exhausted| {
-            judge_fill(&group([true; 3]), &Sources { asked, copied, exhausted })
+            let sources = Sources { asked, copied, exhausted, ..Sources::default() };
+            judge_fill(&group([true; 3]), &sources)
         };
         assert_eq!(judge(nodes([0, 1, 2]), nodes([0, 1]), nodes([0, 1])), Fill::Complete);
         assert_eq!(judge(nodes([0, 1, 2]), nodes([0, 1]), nodes([1])), Fill::Unfinished);
         assert_eq!(judge(nodes([0, 1]), nodes([0, 1]), nodes([1])), Fill::InDoubt);
         assert_eq!(judge(nodes([1]), nodes([1]), nodes([1])), Fill::Unfinished);
+    }
+
+    #[test]
+    fn rule_10_the_last_source_ends_a_move_off_a_lost_member_only_in_doubt() {
+        let judge = |copied: BTreeSet<_>| {
+            let (asked, exhausted) = (nodes([1]), copied.clone());
+            let sources = Sources { asked, copied, exhausted, are_all_that_is_left: true };
+            judge_fill(&group([true; 3]), &sources)
+        };
+        assert_eq!(judge(nodes([1])), Fill::InDoubt);
+        assert_eq!(judge(nodes([])), Fill::Unfinished);
     }
 
     #[test]

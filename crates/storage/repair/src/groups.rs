@@ -167,10 +167,10 @@ impl Repair {
     async fn fill(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
         // Every member that answers is a source, since a witness's copy may be damaged. Only
         // witnesses count.
-        let (began, mut peers) = (Instant::now(), self.peers_among(group.nodes()));
+        let mut sources = Sources::of(self.net.me(), group, &self.member.view());
+        let (began, mut peers) = (Instant::now(), Vec::from_iter(sources.asked.iter().copied()));
         let spread = id.0 as usize % peers.len().max(1);
         peers.rotate_left(spread);
-        let mut sources = Sources { asked: peers.iter().copied().collect(), ..Sources::default() };
         let mut withheld = BTreeMap::new();
         let mut failure = RepairError::TooFewWitnesses;
         for peer in peers {

@@ -29,6 +29,7 @@ fn random_shape() -> Shape {
         _ => rand::random_range(3..=5),
     });
     shape.key_nodes = if rand::random_bool(0.2) { 5 } else { 3 };
+    shape.zones = one_of([None, None, Some(3), Some(4)]);
     shape.settings.range_split_bytes = one_of([4 << 10, 16 << 10, 64 << 20]);
     shape
 }
@@ -69,7 +70,9 @@ pub async fn run() -> Report {
             clients.put(&node.storage().expect("every node serves"), &object, 1, false).await;
         assert!(outcome.is_ok(), "P6: at rest, a write through node {} gave {outcome:?}", node.id);
     }
-    operator::reprotect(&cluster, tenant).await.expect("P6: a cluster at rest takes an order");
+    if rand::random() || !nemesis::outlast_an_outage(&cluster, tenant, TIME_TO_COME_TO_REST).await {
+        operator::reprotect(&cluster, tenant).await.expect("P6: a cluster at rest takes an order");
+    }
     oracle::come_to_rest(&cluster, &clients, TIME_TO_COME_TO_REST).await;
     operator::check_audit(&cluster, cluster.trace.counts().contains_key("damaged-file")).await;
     cluster.trace.note("end", rand::random::<u64>());

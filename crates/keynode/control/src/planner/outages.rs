@@ -64,8 +64,16 @@ impl<'a> Outages<'a> {
     }
 
     /// Whether enough members are up for a move that replaces `from`.
-    pub fn has_sources(&self, group: &Group, _from: NodeId) -> bool {
-        self.state.view.witnesses_up(group).count() >= MAJORITY
+    ///
+    /// A move from fewer than a majority costs a survey, so it first waits out a restart.
+    pub fn has_sources(&self, group: &Group, from: NodeId) -> bool {
+        let view = &self.state.view;
+        let is_gone = |node: NodeId| {
+            view.is_abandoned(node) || self.lasted.get(&node) >= Some(&self.restart_time())
+        };
+        view.witnesses_up(group).count() >= MAJORITY
+            || view.may_replace_in_doubt(group, from)
+                && group.witnesses().all(|node| view.is_up(node) || is_gone(node))
     }
 
     fn restart_time(&self) -> Duration {

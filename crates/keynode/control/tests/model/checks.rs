@@ -104,7 +104,7 @@ impl World<'_> {
                 .map(|key| key.0);
             under.chain(keys).any(|v| certificate.versions.iter().any(|gone| gone.version == v))
                 && !node.hides_loss
-                && certificate.disks_outstanding.iter().all(|disk| disk.node != founder(*id).name)
+                && certificate.disks_outstanding.iter().all(|disk| disk.node != founder(*id, self.zones).name)
                 // An old disk that came back after the destruction.
                 && (id.0 < 10 || self.state.view.is_evicted(*id))
         };

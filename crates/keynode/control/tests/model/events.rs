@@ -6,15 +6,16 @@ impl World<'_> {
     fn plan(&mut self, evens_out: bool) -> Option<()> {
         let (view, to) = (self.state.view.clone(), self.any(false));
         let (id, group) = view.groups.iter().choose(&mut self.rng)?;
-        let leaving = group
-            .nodes()
-            .find(|n| view.nodes[n].membership != keyfall_proto::view::Membership::Member);
-        let sources = view.witnesses_up(group).count();
-        let step = match (group.moving, leaving) {
-            (Some(step), _) if !view.is_up(step.to) || sources < 2 || self.chance(0.02) => {
+        let leaves = |n: &NodeId| view.nodes[n].membership != Membership::Member;
+        let going = group.nodes().filter(|n| leaves(n) || evens_out && !view.is_up(*n));
+        let (going, sources) = (going.choose(&mut self.rng), view.witnesses_up(group).count());
+        let has_sources = |from| Outages::of(&self.state, &LongAgo).has_sources(group, from);
+        let can_go_on = group.moving.map(|step| step.from).or(going).is_some_and(has_sources);
+        let step = match (group.moving, going) {
+            (Some(step), _) if !view.is_up(step.to) || !can_go_on || self.chance(0.02) => {
                 Step::AbortMove(*id, group.epoch)
             }
-            (None, Some(from)) if sources >= 2 && view.is_up(to) => {
+            (None, Some(from)) if can_go_on && view.is_up(to) => {
                 Step::StartMove(*id, group.epoch, Move { from, to })
             }
             (None, None) if sources == 3 && view.is_up(to) && evens_out => Step::StartMove(
@@ -133,6 +134,12 @@ impl World<'_> {
             26 => self.lose_disk(storage, false),
             27 => self.lose_disk(key, false),
             28 => self.lose_disk(storage, true),
+            29 => {
+                for id in self.outage_around(storage) {
+                    self.node(id).process = None;
+                }
+                Some(())
+            }
             _ => {
                 let node = self.node(any);
                 node.image.replace(node.disk.clone()).map(drop)

@@ -12,6 +12,7 @@ mod checks;
 mod events;
 mod keys;
 mod members;
+mod outages;
 mod storage;
 
 #[allow(dead_code)]
@@ -21,6 +22,7 @@ mod duty;
 use std::collections::{BTreeMap, BTreeSet};
 
 use duty::{Duty, Fill, Sources};
+use keyfall_control::planner::Outages;
 use keyfall_control::report;
 use keyfall_control::state::{
     Command, FreshKey, Gap, KeyCommand, KeyOrder, NewTenant, Outcome, RaiseFormat, State, Step,
@@ -33,8 +35,9 @@ use keyfall_proto::lease::{CleanReport, ClusterId, DiskMark, Register, Renewal};
 use keyfall_proto::operator::{Destruction, NodeChange, Order};
 use keyfall_proto::settings::{Founder, Genesis};
 use keyfall_proto::standing::Standing;
-use keyfall_proto::view::{ClusterView, Group, KeyState, Move, NodeKind, Survey};
+use keyfall_proto::view::{ClusterView, Group, KeyState, Membership, Move, NodeKind, Survey};
 use keyfall_types::*;
+use outages::LongAgo;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -158,13 +161,14 @@ struct World<'a> {
     seen: BTreeSet<&'static str>,
     /// Hears nothing from control for a while, though its peers reach it.
     laggard: Option<NodeId>,
+    zones: u32,
     verbose: bool,
 }
 
-fn founder(id: NodeId) -> Founder {
+fn founder(id: NodeId, zones: u32) -> Founder {
     let kind = if id.0 < 10 { NodeKind::KeyVoter } else { NodeKind::Storage };
     let name = format!("n{id}");
-    Founder { id, kind, address: String::new(), zone: name.clone(), name }
+    Founder { id, kind, address: String::new(), zone: format!("z{}", id.0 % zones), name }
 }
 
 impl World<'_> {
@@ -265,15 +269,16 @@ impl World<'_> {
     }
 }
 
-fn run(seed: u64, without: &str, verbose: bool) -> (Option<&'static str>, BTreeSet<&'static str>) {
+fn run(seed: u64, without: &str, verbose: bool) -> World<'_> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let (storage, groups) = (rng.random_range(4..=5), rng.random_range(1..=2));
     let founders: Vec<_> = (1..=3).chain(11..11 + storage).map(NodeId).collect();
     let joiners =
         (4..4 + rng.random_range(0..=2)).chain(16..16 + rng.random_range(0..=1)).map(NodeId);
     let mut state = State::default();
-    let genesis =
-        Genesis { nodes: founders.iter().copied().map(founder).collect(), ..Genesis::default() };
+    let zones = if rng.random() { 3 } else { u32::MAX };
+    let nodes = founders.iter().map(|id| founder(*id, zones)).collect();
+    let genesis = Genesis { nodes, ..Genesis::default() };
     let range = RangeDescriptor {
         id: RangeId(1),
         span: Span::everything(),
@@ -303,7 +308,7 @@ fn run(seed: u64, without: &str, verbose: bool) -> (Option<&'static str>, BTreeS
     let draw_weights = |rng: &mut SmallRng| {
         let mut weights = vec![80, 60, 120, 50, 50, 30, 30, 25, 20, 20, 15, 4];
         weights.extend((12..19).map(|_| [0, 0, 3, 10, 30][rng.random_range(0..5)]));
-        weights.extend((19..30).map(|_| [0, 0, 0, 0, 2, 12][rng.random_range(0..6)]));
+        weights.extend((19..31).map(|_| [0, 0, 0, 0, 2, 12][rng.random_range(0..6)]));
         weights[28] *= 4;
         rand::distr::weighted::WeightedIndex::new(weights).unwrap()
     };
@@ -331,6 +336,7 @@ fn run(seed: u64, without: &str, verbose: bool) -> (Option<&'static str>, BTreeS
         broken,
         seen,
         laggard: None,
+        zones,
         verbose,
     };
     for id in founders {
@@ -350,7 +356,7 @@ fn run(seed: u64, without: &str, verbose: bool) -> (Option<&'static str>, BTreeS
         world.mend_budget();
         world.check();
     }
-    (world.broken, world.seen)
+    world
 }
 
 #[test]
@@ -358,24 +364,25 @@ fn no_order_of_events_breaks_a_proof() {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let without = std::env::var("WITHOUT").unwrap_or_default();
     if let Some(seed) = number("SEED") {
-        return assert_eq!(run(seed, &without, true).0, None);
+        return assert_eq!(run(seed, &without, true).broken, None);
     }
     let first = number("FIRST").unwrap_or(0);
     let (mut broken, mut seen) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
     for seed in first..first + number("RUNS").unwrap_or(3000) {
-        let (what, events) = run(seed, &without, false);
+        let World { broken: what, seen: events, .. } = run(seed, &without, false);
         seen.extend(events);
         what.into_iter().for_each(|what| broken.entry(what).or_default().push(seed));
     }
     assert!(broken.is_empty(), "{broken:?}");
     let rare = ["certified", "disk lost", "erased", "evicted", "fill in doubt", "key node evicted"];
+    assert!(seen.contains("fill from the last source"));
     assert!(rare.iter().all(|event| seen.contains(event)), "the search met only {seen:?}");
 }
 
 #[test]
 fn the_search_notices_each_rule_that_is_taken_out() {
     for rule in RULES {
-        let found = (0..20_000).find_map(|seed| Some((seed, run(seed, rule, false).0?)));
+        let found = (0..20_000).find_map(|seed| Some((seed, run(seed, rule, false).broken?)));
         println!("{rule}: {:?}", found.unwrap_or_else(|| panic!("{rule} breaks nothing")));
     }
 }

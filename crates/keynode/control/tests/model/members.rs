@@ -41,7 +41,7 @@ impl World<'_> {
 
     pub(super) fn start(&mut self, id: NodeId) -> Option<()> {
         self.nodes[&id].process.is_none().then_some(())?;
-        let Founder { name, kind, address, zone, .. } = founder(id);
+        let Founder { name, kind, address, zone, .. } = founder(id, self.zones);
         let (nonce, disk) = (self.rng.random(), self.nodes[&id].disk.mark);
         let latest = self.state.view.nodes.get(&id).map(|node| node.start);
         let (reads, follows) = (FormatVersion::NEWEST, Some(latest.unwrap_or_default()));

@@ -134,8 +134,12 @@ impl World<'_> {
 
     /// One step of `tend` in repair/groups.rs.
     pub(super) fn tend(&mut self, me: NodeId, compares: bool) -> Option<()> {
+        let id = *self.view_of(me)?.groups.keys().choose(&mut self.rng)?;
+        self.tend_group(me, id, compares)
+    }
+
+    pub(super) fn tend_group(&mut self, me: NodeId, id: GroupId, compares: bool) -> Option<()> {
         let (view, at) = (self.view_of(me)?, self.process(me)?.view);
-        let id = *view.groups.keys().choose(&mut self.rng)?;
         let Some(mut task) = self.process(me)?.tasks.remove(&id) else {
             let group = view.groups[&id].clone();
             let peers: Vec<_> = group.nodes().filter(|n| *n != me && view.is_up(*n)).collect();
@@ -151,7 +155,7 @@ impl World<'_> {
                     Some(Some(here.collect::<Vec<_>>()).filter(|here| !here.is_empty())?)
                 }
             };
-            let sources = Sources { asked: peers.iter().copied().collect(), ..Sources::default() };
+            let sources = Sources::of(me, &group, &view);
             let task = Task { view: at, group, peers, sources, withheld: BTreeMap::new(), offered };
             return self.process(me)?.tasks.insert(id, task).map(drop);
         };
@@ -206,6 +210,9 @@ impl World<'_> {
         };
         let incarnation = self.process(me)?.incarnation;
         self.seen.insert("fill");
+        if !duty::covers_every_write(&task.group, &task.sources.copied) {
+            self.seen.insert("fill from the last source");
+        }
         self.post(Command::GroupFilled(
             me,
             GroupFilled { group: id, epoch: task.group.epoch, incarnation, in_doubt },

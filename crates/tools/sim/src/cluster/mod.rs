@@ -13,7 +13,7 @@ use std::time::Duration;
 use keyfall_net::memory::Network;
 use keyfall_proto::settings::{Founder, Genesis, Settings};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{ChunkId, NodeId, TenantId};
+use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -37,6 +37,8 @@ const FIRST_STORAGE_NODE: u32 = 11;
 pub struct Shape {
     pub key_nodes: u32,
     pub storage_nodes: u32,
+    /// The nodes are dealt out to this many. Without it, each is a zone of its own.
+    pub zones: Option<u32>,
     pub settings: Settings,
 }
 
@@ -51,7 +53,7 @@ impl Shape {
             scrub_every: Duration::from_secs(16),
             ..Settings::default()
         };
-        Self { key_nodes: 3, storage_nodes, settings }
+        Self { key_nodes: 3, storage_nodes, zones: None, settings }
     }
 }
 
@@ -78,9 +80,12 @@ pub struct Cluster {
     /// The nodes whose reads were made to fail. A group may then have had to move without a chunk.
     pub failed_readers: Mutex<BTreeSet<NodeId>>,
     pub left_behind: Mutex<BTreeSet<ChunkId>>,
+    /// Groups that were moving while fewer than two members were up, and so may have left a chunk.
+    pub moved_from_few: Mutex<BTreeSet<GroupId>>,
     /// Those that its nodes had in another cluster.
     pub other_drives: OnceLock<BTreeMap<NodeId, Drive>>,
     genesis: Genesis,
+    zones: Option<u32>,
     tenants: OnceLock<[Tenant; 2]>,
     nodes: Mutex<BTreeMap<NodeId, Arc<Node>>>,
 }
@@ -91,12 +96,17 @@ fn founder(id: NodeId) -> Founder {
     Founder { id, kind, address: format!("{name}:1"), zone: name.clone(), name }
 }
 
+fn zone_of(id: NodeId, zones: Option<u32>) -> String {
+    zones.map_or_else(|| founder(id).zone, |zones| format!("z{}", id.0 % zones))
+}
+
 impl Cluster {
     /// Returns once every node serves, and two tenants exist. Call it inside a story.
     pub async fn start(shape: Shape) -> Arc<Self> {
         let storage = (FIRST_STORAGE_NODE..).take(shape.storage_nodes as usize);
         let ids: Vec<_> = (1..=shape.key_nodes).chain(storage).map(NodeId).collect();
-        let nodes = ids.iter().copied().map(founder).collect();
+        let in_zone = |id: &NodeId| Founder { zone: zone_of(*id, shape.zones), ..founder(*id) };
+        let nodes = ids.iter().map(in_zone).collect();
         let (trace, control, history, fences, keys) = Default::default();
         let (scans, losses, a_clock_was_ahead, rotted, failed_readers, tenants) =
             Default::default();
@@ -118,7 +128,9 @@ impl Cluster {
             rotted,
             failed_readers,
             left_behind: Mutex::default(),
+            moved_from_few: Mutex::default(),
             other_drives: OnceLock::new(),
+            zones: shape.zones,
             genesis: Genesis { settings: shape.settings, nodes },
             tenants,
             nodes: Mutex::default(),
@@ -168,11 +180,22 @@ impl Cluster {
         self.nodes().into_iter().filter(|node| !node.is_key_node()).collect()
     }
 
+    /// The nodes of both kinds that share a zone with this one, and itself.
+    pub fn zone_around(&self, id: NodeId) -> Vec<Arc<Node>> {
+        let zone = zone_of(id, self.zones);
+        self.nodes().into_iter().filter(|node| zone_of(node.id, self.zones) == zone).collect()
+    }
+
     /// The one that it was founded with.
     pub fn shape(&self) -> Shape {
         let key_nodes = self.founding_key_nodes() as u32;
         let storage_nodes = self.genesis.nodes.len() as u32 - key_nodes;
-        Shape { key_nodes, storage_nodes, settings: self.genesis.settings.clone() }
+        Shape {
+            key_nodes,
+            storage_nodes,
+            zones: self.zones,
+            settings: self.genesis.settings.clone(),
+        }
     }
 
     pub fn founding_key_nodes(&self) -> usize {

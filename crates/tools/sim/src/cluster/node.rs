@@ -382,7 +382,8 @@ impl Node {
     }
 
     fn config(&self, cluster: &Cluster) -> NodeConfig {
-        let Founder { name, kind, address, zone, .. } = founder(self.id);
+        let Founder { name, kind, address, .. } = founder(self.id);
+        let zone = super::zone_of(self.id, cluster.zones);
         let (listen, view) = (SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), cluster.control.view());
         let limits = Limits { client_timeout: Duration::from_mins(10), ..Limits::default() };
         let region = S3Config::default_region();

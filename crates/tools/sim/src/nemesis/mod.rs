@@ -1,6 +1,7 @@
 //! Faults. Any number of passing ones may overlap, but no chunk ever loses its last good copy.
 
 mod losses;
+mod outage;
 mod passing;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use self::losses::{Loss, Losses};
+pub use self::outage::outlast_an_outage;
 use self::passing::Passing;
 pub use self::passing::heal;
 use crate::cluster::{Cluster, Node};

@@ -29,6 +29,7 @@ pub enum Passing {
     CrashMidWrite,
     CrashOfAll,
     CrashOfTwo,
+    CrashOfZone,
     /// While it starts, and its messages arrive after those of the next start.
     CrashWithLateMessages,
     CleanStop,
@@ -165,6 +166,7 @@ pub async fn inject(cluster: Arc<Cluster>, node: Arc<Node>, fault: Passing) {
             let other = any_node(&cluster, f64::from(node.is_key_node()));
             crash(&cluster, &[node.clone(), other], self::Crash::random()).await;
         }
+        CrashOfZone => crash(&cluster, &cluster.zone_around(node.id), self::Crash::random()).await,
         CrashWithLateMessages => {
             delay_all_from(&cluster, node.id, random_ms(200..=4000));
             restart(&cluster, &node).await;

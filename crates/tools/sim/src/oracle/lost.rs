@@ -53,10 +53,10 @@ impl Excuses {
     }
 }
 
-/// Whether one copy of the chunk has rotted, and its group has moved on from the others.
+/// Whether its group has moved on from its good copies, after one has rotted or in doubt.
 pub fn is_left_behind(cluster: &Cluster, id: ChunkId) -> bool {
-    let has_rotted = cluster.rotted.lock().contains(&id);
-    has_rotted && holding_witnesses(cluster, &Copies::of(cluster), id).is_empty()
+    let has_cause = cluster.rotted.lock().contains(&id) || cluster.left_behind.lock().contains(&id);
+    has_cause && holding_witnesses(cluster, &Copies::of(cluster), id).is_empty()
 }
 
 fn holding_witnesses(cluster: &Cluster, copies: &Copies, id: ChunkId) -> Vec<NodeId> {

@@ -82,7 +82,9 @@ fn check_majority(
             })
         };
         let mut left_behind = cluster.left_behind.lock();
-        let is_so = !cluster.failed_readers.lock().is_empty()
+        let had_cause = !cluster.failed_readers.lock().is_empty()
+            || cluster.moved_from_few.lock().contains(&chunk.group);
+        let is_so = had_cause
             && (left_behind.contains(&chunk.id) || is_in_doubt())
             && copies.holders(chunk).any(|id| copies.is_kept(cluster, id, chunk));
         if is_so {
@@ -143,6 +145,11 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
                 || cluster.control.was_evicted_since(*id, old.revision)
         };
         assert!(!is_new_disk || has_cause(), "P6: node {id}'s sound disk was taken for a lost one");
+    }
+    for (id, group) in new.groups.iter().filter(|(_, group)| group.moving.is_some()) {
+        if new.witnesses_up(group).count() < MAJORITY && cluster.moved_from_few.lock().insert(*id) {
+            cluster.trace.note("move-from-few", id);
+        }
     }
     let has_other_members =
         |id| old.groups.get(&id).is_some_and(|was| was.members != new.groups[&id].members);

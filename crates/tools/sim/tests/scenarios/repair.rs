@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keyfall_control::state::Gap;
 use keyfall_proto::operator::{NodeChange, Steer};
 use keyfall_proto::view::Membership;
 use keyfall_sim::cluster::{Crash, Drive, PLAIN_BUCKET, until};
@@ -372,7 +371,7 @@ fn rule_10_a_copy_that_becomes_readable_during_an_offer_waits_for_the_next() {
 }
 
 #[test]
-fn a_lost_node_beside_an_old_disk_holds_up_a_job_until_it_starts_on_an_empty_disk() {
+fn a_lost_node_beside_an_old_disk_holds_up_no_job_if_the_third_member_has_every_chunk() {
     simulate(async {
         // With fewer, the two disks would be a majority of some range.
         let scene = Scene::of(5).await;
@@ -386,13 +385,10 @@ fn a_lost_node_beside_an_old_disk_holds_up_a_job_until_it_starts_on_an_empty_dis
         rolled_back.swap_drive(cluster, old[&rolled_back.id].clone());
         rolled_back.start(cluster);
         scene.reprotect().await;
-        assert!(!until(LONG, || scene.is_destroyed()).await);
-        assert_eq!(cluster.state().departure_gaps(lost.id), [Gap::NeededAsSource(rolled_back.id)]);
-        assert!(has(rolled_back, &chunk), "it has copied what it could meanwhile");
-
-        lost.swap_drive(cluster, Drive::default());
-        lost.start(cluster);
         eventually("the destruction", || scene.is_destroyed()).await;
+        assert!(cluster.control.view().is_evicted(lost.id));
+        assert_eq!(scene.placement(chunk.group).0.iter().filter(|it| has(it, &chunk)).count(), 3);
+        lost.start(cluster);
         scene.come_to_rest().await;
     });
 }

@@ -1,0 +1,130 @@
+//! After a run's faults, a zone or two nodes stay down for good, and the real planner takes over.
+
+use std::time::Duration;
+
+use keyfall_control::planner::{self, Ages};
+
+use super::*;
+
+const ROUNDS: usize = 400;
+
+/// Every node that is down has been so for long, and no move is stuck.
+pub struct LongAgo;
+
+impl Ages for LongAgo {
+    fn silence(&self, _: NodeId) -> Duration {
+        Duration::from_hours(1)
+    }
+
+    fn move_age(&self, _: GroupId) -> Duration {
+        Duration::ZERO
+    }
+}
+
+impl World<'_> {
+    fn storage(&self) -> Vec<NodeId> {
+        self.nodes.keys().copied().filter(|id| id.0 >= 10).collect()
+    }
+
+    /// The storage nodes of this one's zone, or it and one other.
+    pub(super) fn outage_around(&mut self, id: NodeId) -> BTreeSet<NodeId> {
+        if self.zones == u32::MAX || self.chance(0.5) {
+            return [id, self.any(false)].into();
+        }
+        self.storage().into_iter().filter(|it| it.0 % self.zones == id.0 % self.zones).collect()
+    }
+
+    /// Each node that runs does all that it has to do once.
+    fn work_without(&mut self, dead: &BTreeSet<NodeId>) {
+        std::mem::take(&mut self.mail).into_iter().for_each(|command| self.deliver(command));
+        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            if dead.contains(&id) || self.state.view.is_former_key_node(id) {
+                self.node(id).process = None;
+                self.outwait(id);
+                continue;
+            }
+            self.start(id);
+            self.follow(id);
+            self.renew(id);
+            if id.0 < 10 {
+                self.tend_keys(id);
+                continue;
+            }
+            self.process(id).into_iter().for_each(|process| process.unread.clear());
+            let groups = self.view_of(id).unwrap_or_default().groups;
+            groups.keys().for_each(|group| _ = self.tend_group(id, *group, true));
+            self.sweep(id);
+            self.rejoin(id);
+        }
+        (0..10).for_each(|_| _ = self.survey());
+        self.spread(false);
+        self.certify();
+        self.apply(Command::Plan(planner::plan(&self.state, &LongAgo)));
+        self.check();
+    }
+
+    /// Whether the nodes that run have all that a proof needs.
+    fn has_lost_nothing(&self, dead: &BTreeSet<NodeId>) -> bool {
+        let alive = || self.storage().into_iter().filter(|id| !dead.contains(id));
+        let mut committed = (0..self.chunks.len()).filter(|n| self.chunks[*n].committed);
+        let has_source = |group: &Group| group.witnesses().any(|id| !dead.contains(&id));
+        committed.all(|n| alive().any(|id| self.is_good(id, n)))
+            && self.state.view.groups.values().all(has_source)
+    }
+
+    /// Returns whether a job was open, and has ended.
+    fn outlast_an_outage(&mut self) -> bool {
+        self.laggard = None;
+        (16..=19).for_each(|id| _ = self.nodes.entry(NodeId(id)).or_default());
+        let victim =
+            *self.state.view.groups.get_min().unwrap().1.members.map(|m| m.node).first().unwrap();
+        let mut dead = self.outage_around(victim);
+        dead.retain(|id| id.0 < 16);
+        self.order_keys();
+        // The scrub removes what was never committed, even if it is damaged.
+        for n in (0..self.chunks.len()).filter(|n| !self.chunks[*n].committed).collect::<Vec<_>>() {
+            self.chunks[n].acks = 0;
+            self.storage().into_iter().for_each(|id| self.put(id, n, None));
+        }
+        let mut had_job = false;
+        for _ in 0..ROUNDS {
+            // The operator takes back drains and evictions.
+            let is_out = |id: &NodeId| self.state.nodes.get(id).is_some_and(|it| it.stays_out);
+            for node in Vec::from_iter(
+                (&BTreeSet::from_iter(self.storage()) - &dead).into_iter().filter(is_out),
+            ) {
+                let order = self.order();
+                self.apply(Command::ChangeNode { order, node, change: NodeChange::Resume });
+            }
+            self.work_without(&dead);
+            had_job |= !self.state.jobs.is_empty();
+            let view = &self.state.view;
+            if self.state.proven_jobs().len() == self.state.jobs.len()
+                && dead.iter().all(|id| view.is_evicted(*id))
+                && view.degraded_groups().next().is_none()
+            {
+                return had_job;
+            }
+        }
+        if self.has_lost_nothing(&dead) {
+            note!(self, "dead {dead:?}: {:?}", self.state.destruction_gaps(T));
+            note!(self, "{:?}", Vec::from_iter(self.state.view.degraded_groups()));
+            self.fail("the outage holds up repair or the job");
+        }
+        false
+    }
+}
+
+#[test]
+fn every_job_ends_beside_two_dead_nodes_or_a_zone_unless_a_chunk_is_lost() {
+    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    let seeds = number("SEED").map_or(0..number("RUNS").unwrap_or(300), |seed| seed..seed + 1);
+    let (mut broken, mut jobs_ended) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    for seed in seeds.clone() {
+        let mut world = run(seed, "", number("SEED").is_some());
+        jobs_ended += usize::from(world.outlast_an_outage());
+        world.broken.into_iter().for_each(|what| broken.entry(what).or_default().push(seed));
+    }
+    assert!(broken.is_empty(), "{broken:?}");
+    assert!(jobs_ended * 3 > seeds.count(), "only {jobs_ended} runs had a job that ended");
+}
